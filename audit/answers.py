@@ -1,11 +1,11 @@
 """Gathers all that a history holds about each question and each answer."""
 
 import functools
+import itertools
 import json
 import multiprocessing
 import os
 from dataclasses import dataclass, field
-from datetime import datetime
 
 from . import evidence as protocol
 from . import questions
@@ -13,10 +13,6 @@ from . import questions
 HEARD = {"matched": questions.MATCH, "no_match": questions.NO_MATCH, "failed": questions.ERROR}
 CORES = min(8, len(os.sched_getaffinity(0)))
 EXAMINED = {}  # By the hashes of the evidence. The self-test checks one history many times.
-
-
-def seconds(rfc3339):
-    return datetime.fromisoformat(rfc3339).timestamp()
 
 
 @dataclass
@@ -44,17 +40,22 @@ class Answer:
     saved_at: float = None  # When we were first told that it is saved.
     evidence: dict = None
     evidence_hash: str = None
+    undone_by: dict = None  # The restore that rightly lost it.
 
     def __getattr__(self, name):
         return self.body.get(name)
 
     @functools.cached_property
     def t(self):
-        return seconds(self.asked_at)
+        return self.world.when(self.asked_at)
 
     @functools.cached_property
     def period(self):
-        return self.world.during(self.t, seconds(self.answered_at) + 0.001)
+        return self.world.during(self.t, self.world.when(self.answered_at) + 0.001)
+
+    @property
+    def registry(self):
+        return self.world.registry_at(self.undone_by["t"]) if self.undone_by else self.world.registry
 
     @property
     def examined(self):
@@ -63,8 +64,8 @@ class Answer:
     @functools.cached_property
     def states(self):
         """Each member's state by the evidence, with `no_match` for those in no set."""
-        agents = self.world.registry["agents"]
-        states = dict.fromkeys(protocol.members_at(self.world.registry, self.evidence["registry_version"]), "no_match")
+        agents = self.registry["agents"]
+        states = dict.fromkeys(protocol.members_at(self.registry, self.evidence["registry_version"]), "no_match")
         for state in protocol.STATES:
             states.update(dict.fromkeys(protocol.members_of(self.evidence["hosts"][state]), state))
         return {agents[agent]["host"]: state for agent, state in states.items()}
@@ -73,7 +74,7 @@ class Answer:
         return {host for host, state in self.states.items() if state in states}
 
     def named(self, agents):
-        return {self.world.registry["agents"][agent]["host"] for agent in agents}
+        return {self.registry["agents"][agent]["host"] for agent in agents}
 
     def facts(self, host):
         """All the facts that the host may rightly have gone by."""
@@ -104,13 +105,18 @@ class Answer:
         return f"answer {self.id} to `{self.where}` ({self.status}, count {self.count})"
 
 
+def lines_of(text):
+    """`splitlines` would also split at U+2028, which JSON may hold."""
+    return text.removesuffix("\n").split("\n") if text else []
+
+
 def stream_lines(world, stream, querier):
     calls = (
         call
         for call in world.events["http"]
         if call["querier"] == querier and call["path"].startswith(f"/v1/streams/{stream}") and call["status"] == 200
     )
-    return [line for call in calls if call["purpose"] == "final" for line in world.texts[call["reply"]].splitlines()]
+    return [line for call in calls if call["purpose"] == "final" for line in lines_of(world.texts[call["reply"]])]
 
 
 def gather(world):
@@ -150,13 +156,25 @@ def gather(world):
         if answer and not answer.evidence:
             answer.evidence, answer.evidence_hash = world.json(call["reply"]), call["reply"]
 
-    new = sorted({answer.evidence_hash for answer in answers.values() if answer.evidence} - set(EXAMINED))
-    work = functools.partial(examine, world.registry), [world.texts[digest] for digest in new]
+    # A restore may lose an answer that was first called saved after its backup began, but then from every querier.
+    kept = {
+        call["path"].split("/")[3]
+        for call in world.events["http"]
+        if call["purpose"] == "final" and call["status"] == 200 and call["path"].startswith("/v1/queries/")
+    }
+    for answer in (answer for answer in answers.values() if answer.id not in kept):
+        restores = (
+            it for it in world.events["restore"] if answer.t < it["t1"] and it["backup_at"] < (answer.saved_at or 0)
+        )
+        answer.undone_by = next(restores, None)
+
+    new = {it.evidence_hash: it for it in answers.values() if it.evidence and it.evidence_hash not in EXAMINED}
+    work = [(answer.registry, world.texts[digest]) for digest, answer in new.items()]
     if len(new) > 200:
         with multiprocessing.Pool(CORES) as pool:
-            EXAMINED.update(zip(new, pool.map(*work)))
+            EXAMINED.update(zip(new, pool.starmap(examine, work)))
     else:
-        EXAMINED.update(zip(new, map(*work)))
+        EXAMINED.update(zip(new, itertools.starmap(examine, work)))
     return asks, answers
 
 

@@ -15,7 +15,7 @@ from math import inf
 
 from . import evidence as protocol
 from . import questions
-from .answers import HEARD, gather, seconds, stream_lines
+from .answers import HEARD, gather, lines_of, stream_lines
 from .questions import ERROR, MATCH
 from .world import World
 
@@ -27,6 +27,9 @@ ENROLLED_WITHIN_S = 10
 CHANGES_SPREAD_S = 2  # How long a querier that is in touch with the others gets to learn of a change.
 CLONE_IS_FOUND_S = 3
 MONITOR_NOTICES_S = 10
+FULL_DISK_IS_NOTICED_S = 5
+FREED_DISK_REJOINS_S = 10
+RESTORE_IS_FOLLOWED_S = 30  # By a host that enrolled since the backup: one period of its check-ins.
 
 
 def promise(number, title, may_fail=0.0):
@@ -99,11 +102,10 @@ class Audit:
             if call["method"] == "GET"
         )
         found = ((call, self.by_id.get(path[1]), path[2]) for call, path in paths if path)
-        return [
-            (call, answer, part)
-            for call, answer, part in found
-            if answer and answer.saved_at and answer.saved_at <= call["t1"]
-        ]
+        is_saved = lambda answer, t: (
+            answer.saved_at and answer.saved_at <= t and not (answer.undone_by and t > answer.undone_by["t"])
+        )
+        return [(call, answer, part) for call, answer, part in found if answer and is_saved(answer, call["t1"])]
 
     @functools.cached_property
     def keys(self):
@@ -139,7 +141,7 @@ class Audit:
                 enrolled.setdefault(run["words"][2], run["t1"])
         for run in self.commands("host", "revoke"):
             doubted.setdefault(run["words"][2], run["t"])
-            if run["code"] == 0:
+            if run["code"] == 0 and not self.world.restore_that_undoes(run["t1"]):  # Or it is repeated.
                 revoked.setdefault(run["words"][2], run["t1"])
         return enrolled, doubted, revoked
 
@@ -236,7 +238,10 @@ class Audit:
         # An agent that has just started or woken may rightly have no fresh reading yet, and any agent may not have
         # finished a scan.
         may_fail = lambda host: (
-            host in answer.period.possible or answer.period.may_have_clone(host) or "indicators" in answer.where
+            host in answer.period.possible
+            or answer.period.may_have_clone(host)
+            or "indicators" in answer.where
+            or questions.is_costly(answer.where)
         )
         return {
             host: verdict
@@ -528,7 +533,7 @@ def nothing_is_lost(a):
     end, (created, _, revoked), (enrolled, doubted, removed) = a.world.ended, a.tokens, a.members
     read = Counter(answer.id for call, answer, _ in a.reads if call["purpose"] == "final" and call["status"] == 200)
     for answer in a.by_id.values():
-        if answer.saved_at:
+        if answer.saved_at and not answer.undone_by:
             yield unless(
                 read[answer.id] == 10,
                 answer.saved_at,
@@ -675,9 +680,17 @@ def evidence_gives_the_answer(a):
         yield unless(not rules and not differ, answer.t, lambda: f"{answer}: {some(rules + differ)}")
 
 
+def keys_in_each_history(a):
+    """A restore that loses an answer frees its key."""
+    for (_, key), asks in a.keys.items():
+        lost_at = next((ask.answer.undone_by["t1"] for ask in asks if ask.answer and ask.answer.undone_by), inf)
+        yield key, [ask for ask in asks if ask.t < lost_at]
+        yield key, [ask for ask in asks if ask.t >= lost_at]
+
+
 @promise("D7", "all answers under one idempotency key are saved, and are the same bytes")
 def keys_give_one_answer(a):
-    for (_, key), asks in a.keys.items():
+    for key, asks in keys_in_each_history(a):
         if given := [ask for ask in asks if ask.answer]:
             ids = {ask.answer.id for ask in given}
             yield unless(
@@ -740,7 +753,7 @@ def lists_are_whole(a):
             listed = call["status"] == 200 and (
                 json.loads(text)["hosts"]
                 if part.startswith("/hosts")
-                else [json.loads(line)["host"] for line in text.splitlines()]
+                else [json.loads(line)["host"] for line in lines_of(text)]
             )
             yield unless(
                 listed is not False and sorted(listed) == sorted(expected),
@@ -758,11 +771,11 @@ def groups_are_right(a):
         }
         for host in values.keys() & answer.period.possible.keys():
             values[host].add("")  # It may have no fresh reading yet.
-        groups = {"" if group.get("failed") else json.dumps(group["value"]): group for group in answer.groups}
+        groups = {questions.value_of_group(answer.group_by, group): group for group in answer.groups}
         wrong = [
             f"{it['host']} signed {it['value']}"
             for it in answer.evidence["witnesses"]
-            if it["value"] not in values.get(it["host"], {""})
+            if questions.value_of_witness(answer.group_by, it) not in values.get(it["host"], {""})
         ]
         for value in groups.keys() | (set().union(*values.values()) if answer.groups_exact else set()):
             least, most = sum(it == {value} for it in values.values()), sum(value in it for it in values.values())
@@ -1218,8 +1231,36 @@ def readiness_is_true(a):
                     )
 
 
-@promise("D40", "a querier with a damaged disk gives no damaged answer, and repairs itself")
+def full_disks(a):
+    for querier, fault in ((querier, fault) for querier, fault in a.world.troubles if fault.how != "replaced"):
+        began, ended = fault.possibly_from, fault.ended
+        # Only a write finds that a disk is full, and a follower is given none while there is no majority.
+        is_alone = set(a.during(began, ended).possible) & set(a.world.queriers) == {querier}
+        if fault.how == "full" and is_alone and ended - began > FULL_DISK_IS_NOTICED_S:
+            noticed = a.world.first_status(querier, began, lambda status: status["readyz"] != 200)
+            yield unless(
+                noticed < began + FULL_DISK_IS_NOTICED_S, began, lambda: f"{querier} stayed ready on a full disk"
+            )
+        later = ended + FREED_DISK_REJOINS_S
+        others = {
+            it
+            for it, faults in a.during(ended + 1, later).possible.items()
+            if any(it.ended > ended + 1 for it in faults)
+        }
+        ready = a.world.first_status(querier, ended, lambda status: status["readyz"] == 200)
+        if len(others & set(a.world.queriers)) <= 2:
+            yield unless(
+                ready < later or a.world.is_ready_at(querier, later),
+                ended,
+                lambda: f"{querier} was ready only {ready - ended:.0f} s after its disk worked again",
+            )
+
+
+@promise(
+    "D40", "a querier whose disk is damaged or full gives no damaged answer, stops being ready, and repairs itself"
+)
 def damage_is_repaired(a):
+    yield from full_disks(a)
     for querier, start in (
         (querier, start)
         for querier in a.world.queriers
@@ -1262,6 +1303,49 @@ def stops_gracefully(a):
                         "was not saved"
                     ),
                 )
+
+
+@promise("D42", "a restored backup has all that was saved before it began, and nodes follow by themselves")
+def restores_are_whole(a):
+    for run in (run for run in a.runs if run["purpose"] == "must_work"):
+        yield unless(
+            run["code"] == 0,
+            run["t"],
+            lambda: f"`{' '.join(run['words'][:3])}` exited with {run['code']}: {run['err'].strip()}",
+        )
+    for restore in a.world.events["restore"]:
+        yield from is_kept_to_the_end(a, restore["backup_at"])
+        settled = next(it for it in a.world.events["settled"] if it["t"] > restore["t"])
+        yield unless(
+            settled["all_ready"] and not settled["missing"],
+            settled["t"],
+            lambda: f"after the restore a querier was not ready, or no answer heard {some(settled['missing'])}",
+        )
+        lost = sum(answer.undone_by is restore for answer in a.by_id.values())
+        a.remarks["D42"].append(
+            f"{lost} answers were from the {restore['t'] - restore['backup_at']:.0f} s after the backup, and lost"
+        )
+
+
+def is_kept_to_the_end(a, saved_before):
+    gone = {answer.id for call, answer, _ in a.reads if call["purpose"] == "final" and call["status"] != 200}
+    for answer in a.by_id.values():
+        if answer.saved_at and answer.saved_at < saved_before and not answer.undone_by:
+            yield unless(answer.id not in gone, answer.saved_at, lambda: f"{answer} could not be read at the end")
+
+
+@promise("D43", "with a retention period, one clock that jumps deletes nothing")
+def one_clock_deletes_nothing(a):
+    return is_kept_to_the_end(a, max((note["t"] for note in a.world.notes("retention")), default=0))
+
+
+@promise("D44", "the clocks of hosts and relays do not matter")
+def other_clocks_do_not_matter(a):
+    spans = [(since, until) for node, _, since, until in a.world.wrong_clocks if node not in a.world.queriers]
+    is_wrong = lambda t: any(since < t < until + 10 for since, until in spans)
+    yield from a.due_when(lambda ask, period: period.queriers_were_calm and is_wrong(ask.t))
+    for answer in (answer for answer in a.answers if is_wrong(answer.t)):
+        yield unless(not (wrong := a.wrong_verdicts(answer)), answer.t, lambda: f"{answer}: {some(wrong.items())}")
 
 
 # Access, enrolment and keys
@@ -1354,6 +1438,11 @@ def secrets_are_kept(a):
             )
 
 
+def is_still_to_follow(a, enrolled_at, t):
+    restore = a.world.restore_that_undoes(enrolled_at)
+    return restore and restore["t"] < t < restore["t1"] + RESTORE_IS_FOLLOWED_S
+
+
 @promise("D51", f"a revoked host is in no later answer, and an enrolled one in all from {ENROLLED_WITHIN_S} s on")
 def membership_is_current(a):
     enrolled, doubted, revoked = a.members
@@ -1368,6 +1457,7 @@ def membership_is_current(a):
                 and answer.period.b < doubted.get(host, inf)
                 and host not in answer.states
             }
+            wrong -= {host for host in wrong if is_still_to_follow(a, enrolled[host], answer.t)}
             wrong |= {host for host, at in revoked.items() if at < answer.t and host in answer.states}
             yield unless(
                 not wrong,
@@ -1428,12 +1518,12 @@ def rotations_finish(a):
 # Monitors and streams
 
 
-def state_at(events, t, kinds):
+def state_at(a, events, t, kinds):
     return next(
         (
             event["type"][8:]
             for event in reversed(events)
-            if event["type"][8:] in kinds and seconds(event["timestamp"]) <= t
+            if event["type"][8:] in kinds and a.world.when(event["timestamp"]) <= t
         ),
         None,
     )
@@ -1444,6 +1534,7 @@ def steady(a, is_so):
     times = range(
         int(a.world.events["settled"][0]["t1"]) + MONITOR_NOTICES_S, int(a.world.events["settled"][-1]["t"]), 2
     )
+    times = (t for t in times if not a.world.restore_that_undoes(t))  # The events of that time are lost.
     return (t for t in times if (period := a.during(t - MONITOR_NOTICES_S, t)).has_majority() and is_so(period))
 
 
@@ -1460,7 +1551,11 @@ def monitors_fire(a):
     for name, settings, events in a.monitors:
         is_firing = False
         for event in events:
-            kind, t, answer = event["type"][8:], seconds(event["timestamp"]), a.by_id.get(event["data"]["answer_id"])
+            kind, t, answer = (
+                event["type"][8:],
+                a.world.when(event["timestamp"]),
+                a.by_id.get(event["data"]["answer_id"]),
+            )
             if kind in ("firing", "spread"):
                 is_backed = (
                     answer
@@ -1482,7 +1577,7 @@ def monitors_fire(a):
 
         for t in steady(a, has_outbreak):
             yield unless(
-                state_at(events, t, ("firing", "recovered")) == "firing",
+                state_at(a, events, t, ("firing", "recovered")) == "firing",
                 t,
                 lambda: f"{name} was not firing, {MONITOR_NOTICES_S} s into an outbreak",
             )
@@ -1493,7 +1588,7 @@ def monitors_recover(a):
     for name, settings, events in a.monitors:
         known = set()
         for event in events:
-            t, answer = seconds(event["timestamp"]), a.by_id.get(event["data"]["answer_id"])
+            t, answer = a.world.when(event["timestamp"]), a.by_id.get(event["data"]["answer_id"])
             if event["type"] == "monitor.recovered":
                 # A host that has been down since it last matched has not said no either.
                 since = lambda host: min(
@@ -1511,7 +1606,7 @@ def monitors_recover(a):
                 known = set()
             elif answer and answer.evidence:
                 known |= answer.hosts_in("matched")
-        last = state_at(events, inf, ("firing", "recovered"))
+        last = state_at(a, events, inf, ("firing", "recovered"))
         yield unless(
             last != "firing",
             a.world.ended,
@@ -1531,7 +1626,7 @@ def events_are_delivered(a):
         is_saved = (
             {**sent, "id": call["id"]} == saved[call["id"]]
             if call["id"] in saved
-            else sent["type"] in ("monitor.stopped", "monitor.resumed")
+            else sent["type"] in ("monitor.stopped", "monitor.resumed") or a.world.restore_that_undoes(call["t"])
         )
         yield unless(
             f"v1,{signature}" in call["signature"].split() and is_saved,
@@ -1549,7 +1644,7 @@ def events_are_delivered(a):
         for event, taken in itertools.zip_longest(events, accepted):
             yield unless(
                 event["id"] == taken,
-                seconds(event["timestamp"]),
+                a.world.when(event["timestamp"]),
                 lambda: f"{event['type']} {event['id']} of {name} was not the next call accepted, which was {taken}",
             )
 
@@ -1583,12 +1678,12 @@ def monitors_report_their_health(a):
             ),
         ):
             yield unless(
-                state_at(events, t, ("suspect", "stopped", "resumed")) in ("suspect", "stopped"),
+                state_at(a, events, t, ("suspect", "stopped", "resumed")) in ("suspect", "stopped"),
                 t,
                 lambda: f"{name} had said nothing, 7 s after relays began to hide much",
             )
         yield unless(
-            state_at(events, inf, ("suspect", "stopped", "resumed")) in (None, "resumed"),
+            state_at(a, events, inf, ("suspect", "stopped", "resumed")) in (None, "resumed"),
             a.world.ended,
             lambda: f"{name} never said that it had resumed",
         )
@@ -1620,7 +1715,7 @@ def streams_agree(a):
         files = [
             a.world.texts[digest] for it in a.world.events["followed"] if it["stream"] == name for digest in it["files"]
         ]
-        followed = [line for text in files for line in text.splitlines() if is_whole(line)]
+        followed = [line for text in files for line in lines_of(text) if is_whole(line)]
         for at, (line, written) in enumerate(itertools.zip_longest(lines, followed[: len(lines)])):
             yield unless(
                 line == written,
@@ -1633,7 +1728,7 @@ def streams_agree(a):
     yield from (
         unless(streamed[it.id] == 1, it.saved_at, lambda: f"{it} is in the stream {streamed[it.id]} times")
         for it in a.by_id.values()
-        if it.saved_at
+        if it.saved_at and not it.undone_by
     )
     yield from (
         broken(note["t"], f"`follow {note['stream']}` ended with {note['status']}: {note['stderr']!r}")
@@ -1649,8 +1744,10 @@ def is_whole(line):
         return False
 
 
-@promise("D66", "what is streamed is saved")
+@promise("D66", "what is streamed is saved, and a cursor that a restore lost gets 410")
 def streams_are_saved(a):
+    for call in (call for call in a.calls if call["purpose"] == "lost_cursor"):
+        yield unless(call["status"] == 410, call["t"], lambda: a.describe(call))
     for line in a.stream("answers", "answer"):
         saved = a.by_id.get(line["id"])
         # An answer that its asker was told is not saved may turn up later, and the stream leaves out sensitive groups.
@@ -1658,7 +1755,7 @@ def streams_are_saved(a):
         shown = lambda body: {name: value for name, value in body.items() if name not in may_differ}
         yield unless(
             saved and saved.saved_at and line["saved"] and shown(line) == shown(saved.body),
-            seconds(line["asked_at"]),
+            a.world.when(line["asked_at"]),
             lambda: f"the streamed answer {line['id']} is not as saved",
         )
 
@@ -1678,6 +1775,81 @@ def hosts_are_heard(a):
                 not lost, ask.t, lambda: f"{answer} is the third or later in a row that has not heard {some(lost)}"
             )
     a.remarks["D67"].append(f"such a host was missed {once} times")
+
+
+# Added since
+
+
+@promise("A1", "every verified interval holds the truth, but for hosts that truly are away or switched off")
+def every_interval_holds(a):
+    by_chance = 0
+    for answer in (answer for answer in a.answers if answer.status == "verified"):
+        if answer.evidence:
+            hosts = answer.states.keys()
+            estimated = answer.hosts_in("away", "switched_off") & answer.period.possible.keys()
+        else:
+            hosts = {host for host, at in a.members[0].items() if at < answer.t - 60 and host not in a.members[1]}
+            estimated = answer.period.possible.keys()
+        least, most = answer.true_count(hosts - estimated)[0], answer.true_count(answer.truth)[1]
+        by_chance += least <= answer.interval[1] < answer.true_count(hosts)[0]
+        yield unless(
+            answer.interval[0] <= most and least <= answer.interval[1],
+            answer.t,
+            lambda: f"{answer} has the interval {answer.interval}, and {least} match",
+        )
+    a.remarks["A1"].append(f"with those hosts, {by_chance} did not")
+
+
+@promise("A2", "a machine that was replaced, or that has a disk from before a restore, stays out")
+def outcasts_stay_out(a):
+    spans = [
+        (name, fault.surely_from + CHANGES_SPREAD_S, fault.ended)
+        for name, fault in a.world.troubles
+        if fault.surely_from < inf
+    ]
+    for name in a.world.queriers:
+        starts = a.world.starts[name]
+        spans += [
+            (name, start["t"] + 0.5, after["t"])
+            for start, after in zip(starts, starts[1:])
+            if start["disk"] == "undone"
+        ]
+    for name, since, until in spans:
+        was_ready = (
+            a.world.is_ready_at(name, since)
+            or a.world.first_status(name, since, lambda it: it["readyz"] == 200) < until
+        )
+        yield unless(not was_ready, since, lambda: f"{name} was ready")
+        for ask in a.asks:
+            if ask.querier == name and since < ask.t and ask.t1 < until and not ask.key:
+                yield unless(not ask.reply.get("saved"), ask.t, lambda: f"{name} called {ask.answer} saved")
+
+
+@promise("A3", "one analyst's costly questions cost nobody else an answer")
+def costly_questions_hurt_nobody(a):
+    costly = [ask for ask in a.asks if ask.purpose == "costly"]
+    a.remarks["A3"] += [
+        f"{number} got {status}" for status, number in sorted(Counter(ask.status for ask in costly).items())
+    ]
+    return a.due_when(lambda ask, period: period.queriers_were_calm and any(0 < ask.t - it.t < 5 for it in costly))
+
+
+@promise("A4", "no group value makes an answer, or anything that shows it, unreadable")
+def hostile_values_are_harmless(a):
+    for it in a.calls + a.runs:
+        what, _, answer = (it["purpose"] or "").partition(" ")
+        if what == "shows" and a.during(it["t"], it["t1"]).queriers_were_calm:
+            if it["kind"] == "cli":
+                yield unless(
+                    it["code"] in (0, 3, 4),
+                    it["t"],
+                    lambda: f"`{' '.join(it['words'])}` exited with {it['code']}: {it['err'].strip()}",
+                )
+            else:
+                is_listed = not it["path"].startswith("/v1/queries?") or answer in a.world.texts[it["reply"]]
+                yield unless(
+                    it["status"] == 200 and is_listed, it["t"], lambda: f"{a.describe(it)}, and did not show {answer}"
+                )
 
 
 def results(audit, numbers=None):

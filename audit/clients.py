@@ -5,6 +5,7 @@ They judge nothing. A request's `purpose` tells the checker what it was for, whe
 """
 
 import base64
+import contextlib
 import http.server
 import itertools
 import json
@@ -15,7 +16,7 @@ import time
 import traceback
 
 from . import questions
-from .fleet import PATCHES, in_parallel, wait_until
+from .fleet import PATCHES, in_parallel, make_disk, wait_until
 from .network import ROUTER
 
 QUESTIONS_A_MINUTE = 190  # Races, repeats, failing over and the scenes add half as many again.
@@ -62,10 +63,11 @@ class Clients:
         self.numbers = itertools.count()
         self.saved, self.keyed, self.live_tokens, self.revoked_tokens, self.extra_hosts = [], [], [], [], []
         self.followers, self.is_over = {}, threading.Event()
+        self.followers_disk, self.admins_rest, self.admins_at_work = fleet.dir / "followed", False, set()
 
     def start(self):
         fleet = self.fleet
-        for name, role in [*((name, "analyst") for name in ANALYSTS), ("reader", "reader")]:
+        for name, role in [*((name, "analyst") for name in ANALYSTS), ("eve", "analyst"), ("reader", "reader")]:
             fleet.must("token", "create", name, "--role", role, keep_as=name)
         fleet.must("sensitive", "mark", "pin")
         self.receive_webhooks()
@@ -85,8 +87,8 @@ class Clients:
                 "whsec_" + base64.b64encode(WEBHOOK_KEY).decode(),
             )
         self.record.add("note", about="monitors", monitors=MONITORS, key=WEBHOOK_KEY.decode())
-        for stream in STREAMS:
-            self.follow(stream)
+        make_disk(self.followers_disk)
+        self.start_followers()
         for querier in fleet.queriers:
             threading.Thread(target=self.watch, args=(querier,), daemon=True).start()
         self.spawn(self.watch_for_stalls)
@@ -127,9 +129,29 @@ class Clients:
         while not self.stopping.wait(rng.expovariate(per_second)):
             self.spawn(work, random.Random(rng.random()))
 
+    def as_admin(self, work, rng):
+        self.admins_at_work.add(threading.current_thread())
+        try:
+            if not self.admins_rest:
+                work(rng)
+        finally:
+            self.admins_at_work.remove(threading.current_thread())
+
+    @contextlib.contextmanager
+    def without_admins(self):
+        """No token or host is added or revoked meanwhile, except by the scene."""
+        self.admins_rest = True
+        wait_until(lambda: not self.admins_at_work, 300)
+        try:
+            yield
+        finally:
+            self.admins_rest = False
+
     def pick_querier(self, rng):
-        """Any of the five, dead or alive, but half of the time one that has just restarted."""
-        fresh = [querier for querier in self.fleet.queriers if time.time() - querier.started_at < 6]
+        """Any of the five, dead or alive, but half of the time one that has just restarted or got its disk back."""
+        fresh = [
+            querier for querier in self.fleet.queriers if time.time() - max(querier.started_at, querier.troubled_at) < 6
+        ]
         return rng.choice(fresh if fresh and rng.random() < 0.5 else self.fleet.queriers)
 
     # Asking
@@ -247,6 +269,9 @@ class Clients:
     # Tokens and rights
 
     def replace_a_token(self, rng):
+        self.as_admin(self._replace_a_token, rng)
+
+    def _replace_a_token(self, rng):
         name = f"temp-{next(self.numbers)}"
         reply = self.fleet.call(self.pick_querier(rng), "POST", "/v1/tokens", {"name": name, "role": "analyst"})
         if reply.status == 201:
@@ -317,7 +342,10 @@ class Clients:
             dict(patch=rng.choice(PATCHES)),
             dict(lease="held", lease_ends=int(time.time()) + rng.choice([5, 20, 120])),
         ]
-        self.fleet.set_facts(host, **rng.choice(changes))
+        change = rng.choice(changes)
+        with self.fleet.lock:
+            if "lease" not in change or host.clock_is_right_from < time.time():  # A lease ends by the host's own clock.
+                self.fleet.set_facts(host, **change)
 
     def plant_outbreaks(self, rng):
         while not self.stopping.wait(rng.uniform(15, 25)):
@@ -329,31 +357,34 @@ class Clients:
 
     def enrol_and_revoke(self, rng):
         """These hosts are not in `fleet.hosts`, so no scene touches them."""
-        fleet = self.fleet
         while not self.stopping.wait(rng.uniform(5, 12)):
-            store, other = rng.sample(list(fleet.stores), 2)
-            token = f"once-{next(self.numbers)}"
-            reply = fleet.cli("token", "create", token, "--role", "agent", "--max-uses", 1, "--stores", store)
-            if reply.status:
-                continue
-            fleet.secrets[token] = reply.raw.decode().strip()
-            if rng.random() < 0.3:
-                fleet.enrol_host(fleet.add_host(other, rng), token=token, purpose="beyond_limits")
-            host = fleet.add_host(store, rng)
-            if not any(fleet.enrol_host(host, token=token).status == 0 for _ in range(3)):
-                continue
-            host.start()
-            self.extra_hosts.append(host)
-            kind = rng.randrange(3)
-            if kind == 0:
-                fleet.enrol_host(host, token=token, purpose="enrol_again")
-            elif kind == 1:
-                fleet.enrol_host(fleet.add_host(store, rng), token=token, purpose="beyond_limits")
-            else:
-                fleet.enrol_host(fleet.add_host(store, rng), name=host.name, purpose="name_taken")
-            if len(self.extra_hosts) > 2 and fleet.cli("host", "revoke", self.extra_hosts[0].name).status == 0:
-                self.stopping.wait(3)  # It goes on running for a while, and must not be counted.
-                self.extra_hosts.pop(0).kill()
+            self.as_admin(self._enrol_and_revoke, rng)
+
+    def _enrol_and_revoke(self, rng):
+        fleet = self.fleet
+        store, other = rng.sample(list(fleet.stores), 2)
+        token = f"once-{next(self.numbers)}"
+        reply = fleet.cli("token", "create", token, "--role", "agent", "--max-uses", 1, "--stores", store)
+        if reply.status:
+            return
+        fleet.secrets[token] = reply.raw.decode().strip()
+        if rng.random() < 0.3:
+            fleet.enrol_host(fleet.add_host(other, rng), token=token, purpose="beyond_limits")
+        host = fleet.add_host(store, rng)
+        if not any(fleet.enrol_host(host, token=token).status == 0 for _ in range(3)):
+            return
+        host.start()
+        self.extra_hosts.append(host)
+        kind = rng.randrange(3)
+        if kind == 0:
+            fleet.enrol_host(host, token=token, purpose="enrol_again")
+        elif kind == 1:
+            fleet.enrol_host(fleet.add_host(store, rng), token=token, purpose="beyond_limits")
+        else:
+            fleet.enrol_host(fleet.add_host(store, rng), name=host.name, purpose="name_taken")
+        if len(self.extra_hosts) > 2 and fleet.cli("host", "revoke", self.extra_hosts[0].name).status == 0:
+            self.stopping.wait(3)  # It goes on running for a while, and must not be counted.
+            self.extra_hosts.pop(0).kill()
 
     # Watching
 
@@ -404,14 +435,26 @@ class Clients:
     def follow(self, stream):
         with (self.fleet.logs / f"follow-{stream}.log").open("a") as log:
             self.followers[stream] = subprocess.Popen(
-                [self.fleet.bin / "tallyproof", "follow", stream, "--output", self.fleet.dir / f"{stream}.jsonl"],
+                [self.fleet.bin / "tallyproof", "follow", stream, "--output", self.followers_disk / f"{stream}.jsonl"],
                 env=self.fleet.client_env(STREAMS[stream]),
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
             )
 
-    def end_follower(self, stream):
+    def start_followers(self):
+        with self.fleet.lock:
+            for stream in STREAMS:
+                self.follow(stream)
+
+    def take_followers(self):
+        """Their processes, which nothing else then disturbs until `start_followers`."""
+        with self.fleet.lock:
+            for stream in STREAMS:
+                self.note_if_ended(stream)
+            return [self.followers.pop(stream) for stream in STREAMS]
+
+    def note_if_ended(self, stream):
         process = self.followers[stream]
         if process.poll() is not None:
             self.record.add(
@@ -421,21 +464,26 @@ class Clients:
                 status=process.returncode,
                 stderr=(self.fleet.logs / f"follow-{stream}.log").read_text()[-300:],
             )
-        process.kill()
-        process.wait()
+
+    def end_follower(self, stream):
+        self.note_if_ended(stream)
+        self.followers[stream].kill()
+        self.followers[stream].wait()
 
     def disturb_a_follower(self, rng):
         """Rotates its file, or kills and restarts it, or both."""
         stream, kind = rng.choice(list(STREAMS)), rng.randrange(3)
         with self.fleet.lock:
-            if kind > 0 and (file := self.fleet.dir / f"{stream}.jsonl").exists():
+            if stream not in self.followers:
+                return
+            if kind > 0 and (file := self.followers_disk / f"{stream}.jsonl").exists():
                 file.rename(f"{file}.{next(self.numbers):08}")
             if kind < 2:
                 self.end_follower(stream)
                 self.follow(stream)
 
     def followed(self, stream):
-        files = [*sorted(self.fleet.dir.glob(f"{stream}.jsonl.[0-9]*")), self.fleet.dir / f"{stream}.jsonl"]
+        files = [*sorted(self.followers_disk.glob(f"{stream}.jsonl.[0-9]*")), self.followers_disk / f"{stream}.jsonl"]
         return [file.read_text() for file in files if file.exists()]
 
     # The end

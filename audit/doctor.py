@@ -9,7 +9,7 @@ import json
 import multiprocessing
 
 from . import check
-from .answers import CORES
+from .answers import CORES, lines_of
 from .history import hash_of
 
 LIES, TRUE = [], {}
@@ -63,9 +63,7 @@ class Doctor:
     def edit_stream(self, stream, edit):
         for call in self.a.calls:
             if call["path"].startswith(f"/v1/streams/{stream}") and call["status"] == 200:
-                call["reply"] = self.text(
-                    "".join(edit(line) for line in self.texts[call["reply"]].splitlines(keepends=True))
-                )
+                call["reply"] = self.text("".join(edit(line + "\n") for line in lines_of(self.texts[call["reply"]])))
 
 
 @lie("B1")
@@ -358,7 +356,7 @@ def an_event_never_reaches_the_webhook(d):
 @lie("D65")
 def follow_repeats_a_line(d):
     files = d.a.world.events["followed"][0]["files"]
-    files.insert(0, d.text(d.texts[files[0]].splitlines()[0]))
+    files.insert(0, d.text(lines_of(d.texts[files[0]])[0]))
 
 
 def rows(audit, numbers=None):

@@ -1,5 +1,6 @@
 """A fleet of the shipped programs, set up as docs/operations.md and docs/enrolment.md say, and ways to harm it."""
 
+import glob
 import http.client
 import json
 import os
@@ -14,8 +15,10 @@ import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from math import inf
 
-from .network import Network
+from .network import Network, shell
+from .questions import HOSTILE_VALUES
 
 # Both are far shorter than by default, so that hosts can become away, and links be repaired, within a run.
 CHECK_IN_S, KEEPALIVE_S = 30, 5
@@ -23,6 +26,8 @@ REGIONS = "north", "south", "east", "west"
 PATCHES = "7.1", "7.2", "7.2", "7.9", "7.10", "7.11"
 ROLES = "pos", "pos", "pos", "kiosk", "office", "server"
 MARKER, STORE_WITHOUT_SCANS = "track2-dump", "s02"
+DISK_BYTES = 2 << 30
+CLOCK_IS_READ_S = 2
 
 
 def wait_until(is_so, seconds, pause=0.2):
@@ -35,6 +40,29 @@ def wait_until(is_so, seconds, pause=0.2):
 def in_parallel(work, items, threads=32):
     with ThreadPoolExecutor(threads) as pool:
         return list(pool.map(work, items))
+
+
+def empty(directory):
+    """Leaves the directory itself, which may be a mount."""
+    for path in directory.glob("*"):
+        shutil.rmtree(path, ignore_errors=True) if path.is_dir() else path.unlink(missing_ok=True)
+
+
+def make_disk(directory):
+    """A file system of its own, so that it can be filled."""
+    directory.mkdir(parents=True, exist_ok=True)
+    shell("mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES},mode=700", "none", str(directory))
+
+
+def fill(disk):
+    """Shrinks it to what is in use. That is refused if it has grown meanwhile."""
+    shrink = lambda: ["mount", "-o", f"remount,size={max(shutil.disk_usage(disk).used, 1)}", disk]
+    if not wait_until(lambda: subprocess.run(shrink(), capture_output=True).returncode == 0, 5, 0):
+        raise RuntimeError(f"{disk} could not be filled")
+
+
+def free(disk):
+    shell("mount", "-o", f"remount,size={DISK_BYTES}", str(disk))
 
 
 @dataclass
@@ -60,6 +88,8 @@ class Node:
         self.machine_id.write_text(uuid.uuid5(uuid.NAMESPACE_DNS, name).hex + "\n")
         self.process, self.ended, self.told, self.is_paused, self.started_at = None, threading.Event(), None, False, 0
         self.ended.set()
+        self.clock, self.clock_is_right_from, self.troubled_at = fleet.dir / f"{name}.clock", 0, 0
+        self.clock.write_text("+0\n")
 
     @property
     def is_running(self):
@@ -73,10 +103,10 @@ class Node:
     def start(self, disk="own"):
         if self.is_running:
             return
-        if disk in ("old", "empty"):
-            shutil.rmtree(self.data, ignore_errors=True)
-        if disk == "old":
-            shutil.copytree(self.old_data, self.data)
+        if disk in ("old", "undone", "empty"):
+            empty(self.data)
+        if disk in ("old", "undone"):
+            shutil.copytree(self.old_data, self.data, dirs_exist_ok=True)
         program = (
             [self.fleet.bin / "tallyproof-agent"]
             if self.role == "agent"
@@ -86,7 +116,7 @@ class Node:
         self.fleet.record.add("start", node=self.name, disk=disk)
         with self.log.open("a") as log:
             self.process = subprocess.Popen(
-                self.on_machine(*program, "--config", self.home / f"{self.role}.toml"),
+                self.on_machine(*self._with_own_clock(), *program, "--config", self.home / f"{self.role}.toml"),
                 env=self.fleet.env,
                 cwd=self.fleet.dir,
                 stdin=subprocess.DEVNULL,
@@ -94,6 +124,23 @@ class Node:
                 stderr=log,
             )
         threading.Thread(target=self._await_exit, args=(self.process, self.ended), daemon=True).start()
+
+    def _with_own_clock(self):
+        return [
+            "env",
+            f"LD_PRELOAD={self.fleet.faketime}",
+            f"FAKETIME_TIMESTAMP_FILE={self.clock}",
+            "FAKETIME_CACHE_DURATION=1",
+            "FAKETIME_DONT_FAKE_MONOTONIC=1",
+            "NO_FAKE_STAT=1",
+        ]
+
+    def set_clock(self, offset_s):
+        self.fleet.record.add("clock", node=self.name, offset_s=offset_s)
+        self.clock_is_right_from = inf if offset_s else time.time() + CLOCK_IS_READ_S
+        new = self.clock.with_suffix(".new")
+        new.write_text(f"{offset_s:+}\n")
+        new.rename(self.clock)
 
     def _await_exit(self, process, ended):
         status = process.wait()
@@ -146,11 +193,24 @@ class Node:
         shutil.rmtree(self.old_data, ignore_errors=True)
         shutil.copytree(self.data, self.old_data)
 
+    def renew_old_disk(self):
+        """The same, for a node that is running."""
+        self.pause()
+        if self.data.exists():
+            self.keep_old_disk()
+        self.resume()
+
 
 class Fleet:
     def __init__(self, binaries, directory, logs, record, seed):
         self.bin, self.dir, self.logs, self.record, self.seed = binaries, directory, logs, record, seed
         self.network = Network(record)
+        self.faketime = next(
+            path
+            for folder in ("/usr/lib*", "/usr/lib*/*")
+            for path in glob.glob(f"{folder}/faketime/libfaketimeMT.so.1")
+        )
+        shell("mount", "-t", "tmpfs", "none", "/dev/shm")  # Where libfaketime leaves files when it is killed.
         self.env = {
             name: value
             for name, value in os.environ.items()
@@ -209,6 +269,7 @@ class Fleet:
         for name, address in addresses.items():
             querier = self._add(name, "querier", address, self.dir / "fleet" / name)
             querier.data = self.dir / "disks" / name
+            make_disk(querier.data)
             self.queriers.append(querier)
             querier.start()
         if not wait_until(self.all_ready, 60):
@@ -253,6 +314,7 @@ class Fleet:
             ticket=rng.randrange(1000),
             alerts=[],
             pin=f"secret-{rng.randrange(4)}",
+            label=HOSTILE_VALUES[len(self.facts) % len(HOSTILE_VALUES)],
             **({"scanner": "clean"} if rng.random() < 0.7 else {}),
         )
         return host
@@ -409,6 +471,10 @@ class Fleet:
             **more,
         )
         return Reply(code, out)
+
+    def ledger(self, querier, *words, **options):
+        """`tallyproof ledger`, on this querier's machine."""
+        return self.cli("ledger", *words, "--config", querier.home / "querier.toml", token=None, on=querier, **options)
 
     def client_env(self, token, urls=None):
         if not token:

@@ -7,11 +7,16 @@ The checker reads nothing else. Where something takes time, `t` is when it began
 | run       | the seed, and the fleet's settings and first key                                                  |
 | node      | a machine exists: its role, and for a host its store and region                                   |
 | facts     | a host's facts were replaced                                                                      |
-| start     | a node's process was started, on its `own` disk, or one that is `old`, `empty` or `damaged`       |
+| start     | a node's process was started, on its `own` disk, or one that is `old`, `empty`, `damaged`,        |
+|           | `restored` from a backup, or `undone`, which is one from before a restore                         |
 | signal    | it was sent KILL, TERM, STOP or CONT                                                              |
 | exit      | it ended: its status, whether it was `told` to, and the end of its standard error                 |
 | cut, mend | the network began or ceased to drop all packets, or all UDP, from some nodes to others            |
 | clone     | a copy of a host's disk was put on another machine                                                |
+| clock     | a node's clock was set this many seconds off. It is read within 2 s                               |
+| trouble   | a running querier's disk is `full` or `emptied`, or it is being `replaced`                        |
+| relief    | that has ended                                                                                    |
+| restore   | every querier's disk was lost, and a backup that began at `backup_at` was restored                |
 | scene     | a scene began. Only for people who read the record, and for the examples                          |
 | settled   | the wait for the fleet to recover after a scene has ended, well or not                            |
 | http      | a request to a querier, and its reply. A `status` of 0 means that none came                       |

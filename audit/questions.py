@@ -7,6 +7,34 @@ import re
 MATCH, NO_MATCH, ERROR = "match", "no_match", "error"
 LABELS = "host", "store", "region"
 
+# Values of the fact `label`, which a JSON library, a cut at 64 bytes or a spreadsheet might trip over.
+HOSTILE_VALUES = [
+    {"a": 1, "$serde_json::private::RawValue": 1},
+    [{"a": 1, "$serde_json::private::Number": "x"}],
+    "$serde_json::private::RawValue",
+    "é" * 40,
+    "x" * 62,
+    "x" * 63,
+    list(range(40)),
+    'a "quote", a \\ and a\nnew line',
+    "\0\x1b[2J\u2028\u202e",
+    "=1+1",
+    "</script>",
+    "",
+    [[[[[[[[{}]]]]]]]],
+    -(2**63),
+    0.1,
+    True,
+]
+
+# Each is true of every host, and takes much of one host's budget to work out.
+NINE = "[1,2,3,4,5,6,7,8,9]"
+COSTLY = [
+    f"!{NINE}.exists(a, {NINE}.exists(b, host.matches('(.?){{100}}!')))",
+    f"{NINE}.all(a, {NINE}.all(b, host != string(a * b)))",
+    "[host]" + ".map(x, [x,x,x,x])" * 10 + ".all(x, x == x)",
+]
+
 
 def version(text):
     return [int(part) for part in text.split(".")]
@@ -25,9 +53,17 @@ TESTS = [
     (r'alerts\.exists\(a, a == "([^"]*)"\)', lambda facts, alert: alert in facts["alerts"]),
     (r"size\(alerts\) > 0", lambda facts: bool(facts["alerts"])),
     (r'indicators\["[\w-]+"\]', lambda facts: facts["infected"]),
+    ("|".join(map(re.escape, COSTLY)), lambda facts: True),
 ]
 GROUPS = {name: lambda facts, name=name: facts[name] for name in ("store", "region", "role", "patch", "scanner", "pin")}
 GROUPS["disk_free / 25"] = lambda facts: facts["disk_free"] // 25
+HOSTILE_GROUPS = {
+    "label": lambda facts: facts["label"],
+    '{"a": region, "$serde_json::private::RawValue": 1}': lambda facts: {
+        "a": facts["region"],
+        "$serde_json::private::RawValue": 1,
+    },
+}
 
 
 @functools.cache
@@ -54,16 +90,50 @@ def verdict(where, facts):
 
 def greatest_age(where, group_by):
     """What docs/questions.md gives for the facts that a question reads."""
-    reads_only_labels = all(text.split()[0] in (*LABELS, "true") for text in [*where.split(" && "), group_by or "true"])
+    reads_only_labels = all(
+        text.split()[0] in (*LABELS, "true") or text.startswith('{"a": region')
+        for text in [*where.split(" && "), group_by or "true"]
+    )
     return 3600 if "indicators" in where else 0 if reads_only_labels else 10
 
 
 def group_value(group_by, facts):
     """As a witness gives it: JSON, or empty if `group_by` fails."""
     try:
+        if group_by in HOSTILE_GROUPS:
+            return as_shown(compact(HOSTILE_GROUPS[group_by](facts)).encode()[:64].decode(errors="ignore"))
         return json.dumps(GROUPS[group_by](facts))
     except KeyError:
         return ""
+
+
+def compact(value):
+    return json.dumps(value, sort_keys=True, separators=(",", ":"), ensure_ascii=False)
+
+
+def as_shown(signed):
+    """The group of a hostile value, from the text that a host signed. One that was cut is shown as a string."""
+    try:
+        text = compact(json.loads(signed))
+        return "cut " + text if re.search(r'"\$serde_json::private::\w+":', text) else text
+    except ValueError:
+        return signed and "cut " + signed.removeprefix('"')
+
+
+def value_of_witness(group_by, witness):
+    return as_shown(witness["value"]) if group_by in HOSTILE_GROUPS else witness["value"]
+
+
+def value_of_group(group_by, group):
+    if group.get("failed"):
+        return ""
+    if group_by in HOSTILE_GROUPS:
+        return "cut " + group["value"] if group.get("cut") else compact(group["value"])
+    return json.dumps(group["value"])
+
+
+def is_costly(where):
+    return any(test in where for test in COSTLY)
 
 
 def draw(rng, fleet):

@@ -4,7 +4,7 @@ import re
 import subprocess
 
 from .clients import Clients
-from .fleet import Fleet, in_parallel
+from .fleet import Fleet, Node, in_parallel
 from .history import Recorder
 from .scenes import SCENES, Director
 
@@ -20,7 +20,7 @@ def record(binaries, directory, options, say):
     try:
         fleet.build(stores=20, hosts=options.hosts, relays=options.relays)
         say(f"{len(fleet.queriers)} queriers, {len(fleet.relays)} relays and {len(fleet.hosts)} agents are running")
-        in_parallel(keep_old_disk, list(fleet.nodes.values()))
+        in_parallel(Node.renew_old_disk, list(fleet.nodes.values()))
         clients = Clients(fleet)
         director = Director(fleet, clients, options.only)
         clients.start()
@@ -38,10 +38,3 @@ def record(binaries, directory, options, say):
         )
     finally:
         fleet.shut_down()
-
-
-def keep_old_disk(node):
-    node.pause()
-    if node.data.exists():
-        node.keep_old_disk()
-    node.resume()

@@ -1,21 +1,38 @@
-"""The faults. A run is a series of acts, each a scene among the queriers, or one in the fleet, or one of each at once.
+"""The faults. A run is a series of acts, each a scene among the queriers, or one in the fleet, or one of each at
+once, or one that takes the whole stage.
 
 Whatever a scene has harmed is healed when it ends. Then the fleet must recover, before the next act begins.
 The seed decides the order, the victims and the lengths, but not the timing of the programs.
 """
 
 import itertools
+import json
 import random
+import re
 import shutil
 import socket
 import threading
 import time
 import traceback
 
-from .fleet import KEEPALIVE_S, MARKER, STORE_WITHOUT_SCANS, Node, in_parallel, wait_until
+from . import questions
+from .fleet import (
+    CLOCK_IS_READ_S,
+    KEEPALIVE_S,
+    MARKER,
+    STORE_WITHOUT_SCANS,
+    Node,
+    empty,
+    fill,
+    free,
+    in_parallel,
+    wait_until,
+)
 
 RECOVER_WITHIN_S = 60
-QUERIER_SCENES, FLEET_SCENES, WHOLE_SCENES = [], [], []
+HOUR, DAY = 3600, 86400
+JUMPS = 5 * HOUR, -5 * HOUR, 2 * DAY, -2 * DAY, 400 * DAY  # Longer than any run, so that the checker can undo them.
+QUERIER_SCENES, FLEET_SCENES, WHOLE_SCENES, OPERATOR_SCENES = [], [], [], []
 
 
 def among(scenes):
@@ -28,7 +45,7 @@ class Stage:
     def __init__(self, fleet, clients, rng, reserved=()):
         self.fleet, self.clients, self.rng = fleet, clients, rng
         self.queriers, self.hosts = fleet.queriers, [host for host in fleet.hosts if host not in reserved]
-        self.harmed, self.cuts = [], []
+        self.harmed, self.cuts, self.wrong_clocks, self.troubled = [], [], [], []
 
     def hold(self, least, most=None):
         time.sleep(self.rng.uniform(least, most or least))
@@ -61,8 +78,41 @@ class Stage:
         while self.cuts:
             self.fleet.network.mend(self.cuts.pop())
 
+    def set_clocks(self, offset_s, *nodes):
+        self.wrong_clocks += nodes
+        for node in nodes:
+            node.set_clock(offset_s)
+
+    def put_clocks_right(self):
+        if self.wrong_clocks:
+            while self.wrong_clocks:
+                self.wrong_clocks.pop().set_clock(0)
+            self.hold(CLOCK_IS_READ_S)
+
+    def trouble(self, querier, how):
+        """Its process runs on, but may be out of service until `relieve`."""
+        self.troubled.append(querier)
+        self.fleet.record.add("trouble", node=querier.name, how=how)
+
+    def fill(self, *queriers):
+        for querier in queriers:
+            self.trouble(querier, "full")
+            fill(querier.data)
+
+    def relieve(self, *queriers):
+        for querier in queriers:
+            free(querier.data)
+            self.troubled.remove(querier)
+            querier.troubled_at = time.time()
+            self.fleet.record.add("relief", node=querier.name)
+
+    def await_ready(self, *queriers, seconds=20):
+        return wait_until(lambda: all(map(self.fleet.is_ready, queriers)), seconds)
+
     def heal(self):
         self.mend()
+        self.relieve(*self.troubled)
+        self.put_clocks_right()
         in_parallel(lambda node: (node.resume(), node.start()), set(self.harmed), 64)
         self.harmed = []
 
@@ -308,6 +358,58 @@ def queriers_restart_in_turn(s):
         s.hold(0.5)
 
 
+@among(QUERIER_SCENES)
+def the_leaders_clock_jumps(s):
+    """Perhaps another's too, and perhaps the leader then restarts."""
+    leader = s.leader()
+    s.set_clocks(s.rng.choice(JUMPS), leader, *s.peers(leader)[: s.rng.randrange(2)])
+    s.hold(4, 6)
+    if s.rng.random() < 0.5:
+        s.kill(leader)
+        leader.start()
+        s.hold(3)
+
+
+def a_revoked_admin_waits_for(s, querier, harm):
+    """The token is revoked while this querier is out of service, and keeps trying it as it comes back."""
+    fleet, name = s.fleet, f"leaver-{next(s.clients.numbers)}"
+    made = fleet.call(querier, "POST", "/v1/tokens", {"name": name, "role": "admin"})
+    harm()
+    is_revoked = lambda: fleet.call(s.peers(querier)[0], "DELETE", f"/v1/tokens/{name}").status == 204
+    if made.status == 201 and wait_until(is_revoked, 10):
+        fleet.secrets[name], until = made.json["token"], time.time() + 4
+
+        def keep_trying():
+            connection = fleet.connect(querier)
+            while time.time() < until:
+                body = {"name": f"{name}-{next(s.clients.numbers)}", "role": "admin"}
+                fleet.call(querier, "POST", "/v1/tokens", body, name, purpose="forbidden", connection=connection)
+                time.sleep(0.01)
+
+        for _ in range(3):
+            s.clients.spawn(keep_trying)
+    s.relieve(querier)
+    s.await_ready(querier)
+
+
+@among(QUERIER_SCENES)
+def the_leaders_disk_fills(s):
+    leader = s.fleet.leader()
+    a_revoked_admin_waits_for(s, leader, lambda: (s.leader(), s.fill(leader), s.hold(7, 9)))
+
+
+@among(QUERIER_SCENES)
+def a_disk_is_emptied_under_a_running_querier(s):
+    querier = s.rng.choice([s.fleet.leader(), s.peers()[0]])
+
+    def harm():
+        s.trouble(querier, "emptied")
+        empty(querier.data)
+        wait_until(lambda: not s.fleet.is_ready(querier), 10, 0.05)
+
+    a_revoked_admin_waits_for(s, querier, harm)
+
+
 # In the fleet
 
 
@@ -493,6 +595,58 @@ def relays_join_and_leave(s):
     s.hold(2)
 
 
+@among(FLEET_SCENES)
+def clocks_of_hosts_and_relays_jump(s):
+    """Some of them then restart."""
+    hosts, relays = s.rng.sample(s.hosts, 60), s.rng.sample(s.fleet.relays, len(s.fleet.relays) // 2)
+    for node in hosts + relays:
+        with s.fleet.lock:
+            if node in hosts:
+                s.fleet.set_facts(node, lease="held", lease_ends=int(time.time()) + 1000 * DAY)
+            s.set_clocks(s.rng.choice(JUMPS), node)
+    s.hold(4)
+    restarted = hosts[:4] + [relay for relay in s.spare_relays(6) if relay in relays]
+    s.stop(*restarted)
+    in_parallel(Node.start, restarted)
+    s.hold(5, 6)
+
+
+@among(FLEET_SCENES)
+def an_analyst_asks_costly_questions(s):
+    """Most cost only the leader, which works out their scope, since no host has a ticket under 0."""
+    for number in range(48):
+        where = (
+            f"ticket < {s.rng.choice([0, 0, 0, 50])} && ticket % {number + 2} == 0 && {s.rng.choice(questions.COSTLY)}"
+        )
+        s.clients.spawn(s.clients.ask, s.rng.choice(s.queriers), {"where": where}, "eve", None, "costly")
+        s.hold(0.15)
+    s.hold(1)
+
+
+@among(FLEET_SCENES)
+def groups_have_hostile_values(s):
+    """Everything that shows such an answer must go on working."""
+    for group_by, where in itertools.product(questions.HOSTILE_GROUPS, ["true", "ticket < 300"]):
+        body, key = {"where": where, "group_by": group_by}, f"hostile-{next(s.clients.numbers)}"
+        answer = s.clients.ask(s.rng.choice(s.queriers), body, "ann", key).json
+        if answer.get("saved"):
+            s.clients.ask(s.rng.choice(s.queriers), body, "ann", key)
+            own = [
+                f"/v1/queries/{answer['id']}{part}"
+                for part in ("?explain=true", "/export?format=csv", "/export?format=jsonl")
+            ]
+            for path in (
+                *own,
+                "/v1/queries?limit=100",
+                "/v1/queries?limit=100&explain=true",
+                f"/v1/hosts/{s.hosts[0].name}",
+            ):
+                s.fleet.call(s.rng.choice(s.queriers), "GET", path, token="reader", purpose=f"shows {answer['id']}")
+            for words in ("answer", "show", answer["id"]), ("host", "show", s.hosts[0].name):
+                s.fleet.cli(*words, token="reader", purpose=f"shows {answer['id']}", timeout=15)
+        s.hold(0.5)
+
+
 # In the fleet and among the queriers together
 
 
@@ -605,6 +759,162 @@ def keys_are_rotated(s):
         )
 
 
+# What an operator does, or has to mend
+
+
+@among(OPERATOR_SCENES)
+def agents_crash_after_the_leaders_clock_was_ahead(s):
+    s.set_clocks(5 * HOUR, s.leader())
+    s.keep_asking(4)
+    s.put_clocks_right()
+    s.kill(*s.rng.sample(s.hosts, 4))
+    s.hold(2)
+
+
+@among(OPERATOR_SCENES)
+def the_leaders_clock_is_wrong_while_answers_expire(s):
+    """Every answer is well under a day old, so none may go."""
+    if s.fleet.ledger(s.peers()[0], "retention", "1d").status == 0:
+        began = time.time()
+        for offset_s in -2 * DAY, 400 * DAY:
+            s.set_clocks(offset_s, s.leader())
+            s.hold(5)
+        s.put_clocks_right()
+        s.hold(10)
+        wait_until(lambda: s.fleet.ledger(s.peers()[0], "retention", "forever").status == 0, 30)
+        s.note("retention", began=began)
+
+
+@among(OPERATOR_SCENES)
+def every_disk_fills_and_four_are_freed(s):
+    queriers = s.peers()
+    s.fill(*queriers)
+    s.hold(7, 8)
+    s.relieve(*queriers[:4])
+    s.await_ready(*queriers[:4])
+    s.hold(4)
+
+
+@among(OPERATOR_SCENES)
+def three_disks_fill_and_the_other_two_are_lost(s):
+    """So an answer that was called saved, and that the three had not written, is gone."""
+    leader = s.leader()
+    *full, other = s.peers(leader)
+    s.fill(*full)
+    s.keep_asking(4, at=[leader, other])
+    s.kill(leader, other)
+    s.relieve(*full)
+    leader.start("empty")
+    other.start("old")
+
+
+@among(OPERATOR_SCENES)
+def the_followers_disk_fills(s):
+    """`follow` may end then. Started again, it must neither lose a line nor repeat one."""
+    processes = s.clients.take_followers()
+    fill(s.clients.followers_disk)
+    s.hold(4)
+    free(s.clients.followers_disk)
+    s.hold(2)
+    end(processes)
+    s.clients.start_followers()
+
+
+def end(processes):
+    for process in processes:
+        process.kill()
+        process.wait()
+
+
+@among(OPERATOR_SCENES)
+def the_leader_is_replaced_and_its_old_machine_runs_on(s):
+    """The new machine will have the same address. Until it comes, the old one and two others are cut off together."""
+    fleet, old = s.fleet, s.leader()
+    peers = s.peers(old)
+    s.trouble(old, "replaced")
+    if (
+        fleet.ledger(
+            peers[0], "replace", old.name, f"{fleet.network.addresses[old.name]}:7541", purpose="must_work"
+        ).status
+        == 0
+    ):
+        s.hold(4)
+        s.cut([old, *peers[:2]], peers[2:])
+        s.keep_asking(4, at=[old, *peers[:2]])
+        s.mend()
+        s.kill(old)
+        s.relieve(old)
+        old.start("empty")
+        s.await_ready(old)
+        old.renew_old_disk()
+
+
+@among(OPERATOR_SCENES)
+def every_disk_is_lost_and_a_backup_is_restored(s):
+    """As docs/operations.md says. Since the backup one host has enrolled and one was revoked. Later a lost disk
+    turns up."""
+    fleet, clients, backup = s.fleet, s.clients, s.fleet.dir / f"backup-{next(s.clients.numbers)}"
+    leaver, newcomer = (fleet.add_host(s.rng.choice(list(fleet.stores)), s.rng) for _ in range(2))
+    fleet.enrolled(fleet.enrol_host(leaver))
+    leaver.start()
+    with clients.without_admins():
+        end(clients.take_followers())  # Or they would rightly stop, at a line that is lost.
+        try:
+            backup_at = time.time()
+            if fleet.ledger(s.peers()[0], "backup", backup, purpose="must_work").status:
+                return
+            fleet.enrolled(fleet.enrol_host(newcomer))
+            newcomer.start()
+            fleet.hosts.append(newcomer)
+            fleet.cli("host", "revoke", leaver.name)
+            for _ in range(3):  # So that the lost disks are from a later term than the restored ones.
+                s.kill(s.leader())
+                s.hold(1)
+                s.heal()
+                s.await_ready(*s.queriers)
+            cursor = restore(s, backup, backup_at)
+        finally:
+            clients.start_followers()
+        wait_until(lambda: fleet.cli("host", "revoke", leaver.name, purpose="must_work").status == 0, 20, 2)
+    late, *rest = s.peers()
+    for querier in rest:
+        querier.renew_old_disk()
+    s.kill(late)
+    late.start("undone")
+    s.keep_asking(6, at=[late, *rest[:1]])
+    s.kill(late, leaver)
+    late.start("empty")
+    s.await_ready(late)
+    late.renew_old_disk()
+    fleet.call(late, "GET", f"/v1/streams/answers?after={cursor}", token="reader", purpose="lost_cursor")
+
+
+def restore(s, backup, backup_at):
+    """Returns the cursor of a line that is lost by it."""
+    fleet, cursor = s.fleet, None
+    after = lambda: f"&after={cursor}" if cursor else ""
+    while lines := fleet.call(
+        s.queriers[0], "GET", f"/v1/streams/answers?limit=1000{after()}", token="reader", recorded=False
+    ).raw.splitlines():
+        cursor = json.loads(lines[-1])["cursor"]
+        if len(lines) < 1000:
+            break
+    fleet.get("/v1/fleet", recorded=True)  # For the evidence that will be lost.
+    lost_at = time.time()
+    s.kill(*s.queriers)
+    for querier in s.queriers:
+        querier.keep_old_disk()
+        empty(querier.data)
+    first, *others = s.peers()
+    fleet.ledger(first, "restore", backup, purpose="must_work")
+    fleet.record.add("restore", t=lost_at, t1=time.time(), backup_at=backup_at)
+    first.start("restored")
+    for querier in others:
+        querier.start("empty")
+    s.await_ready(*s.queriers, seconds=RECOVER_WITHIN_S)
+    return cursor
+
+
 def two_hosts_die_and_one_is_hidden_for_long(s):
     """Goes on behind the other scenes, for over two check-in periods."""
     s.kill(*s.hosts[:2])
@@ -612,7 +922,7 @@ def two_hosts_die_and_one_is_hidden_for_long(s):
     s.clients.stopping.wait(100)
 
 
-SCENES = {scene.__name__: scene for scene in QUERIER_SCENES + FLEET_SCENES + WHOLE_SCENES}
+SCENES = {scene.__name__: scene for scene in QUERIER_SCENES + FLEET_SCENES + WHOLE_SCENES + OPERATOR_SCENES}
 
 
 class Director:
@@ -629,9 +939,9 @@ class Director:
 
         if self.only:
             yield from itertools.cycle([[SCENES[name] for name in act.split("+")] for act in self.only.split(",")])
-        querier, fleet, whole = map(deck, (QUERIER_SCENES, FLEET_SCENES, WHOLE_SCENES))
+        querier, fleet, whole, operator = map(deck, (QUERIER_SCENES, FLEET_SCENES, WHOLE_SCENES, OPERATOR_SCENES))
         while True:
-            for decks in [querier], [fleet], [querier, fleet], [whole], [querier]:
+            for decks in [querier], [fleet], [querier, fleet], [whole], [querier], [operator]:
                 yield [next(it) for it in decks]
 
     def play(self, scene, stage, delay=0):
@@ -657,10 +967,12 @@ class Director:
         self.clients.spawn(play)
 
     def run(self, seconds, say):
-        began = time.time()
+        """For so many seconds, or else until every scene has been played."""
+        began, unplayed = time.time(), set(re.split("[,+]", self.only) if self.only else SCENES)
         for number, act in enumerate(self.acts()):
-            if time.time() - began > seconds:
+            if time.time() - began > seconds if seconds else not unplayed:
                 break
+            unplayed -= {scene.__name__ for scene in act}
             if number == 12 and not self.only:
                 self.begin_long_scene()
             say(f"{time.time() - began:4.0f} s  " + ", while ".join(scene.__name__.replace("_", " ") for scene in act))

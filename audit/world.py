@@ -13,6 +13,7 @@ import itertools
 import json
 from collections import defaultdict
 from dataclasses import dataclass
+from datetime import datetime
 from math import inf
 
 # A fault may cost time. These are the seconds after its end in which it still excuses a refusal, or a host that is not
@@ -27,10 +28,13 @@ CLONE_IS_FORGOTTEN_S = 120
 AGENTS_LEARN_RELAYS_S = 60
 SIGNAL_S = 0.05
 
+WRONG_DATES_S = 8  # After a clock is put right: it is read within 2 s, and a question then runs for up to 5 s.
+TROUBLES = "full", "emptied", "replaced"
+
 
 @dataclass
 class Fault:
-    how: str  # KILL, TERM, STOP, died, unborn or cut
+    how: str  # KILL, TERM, STOP, died, unborn, cut, or one of TROUBLES
     possibly_from: float
     surely_from: float
     ended: float = inf
@@ -74,6 +78,8 @@ class World:
             self.starts[event["node"]].append(event)
         self.json, self.during = functools.cache(self._json), functools.cache(lambda a, b: Period(self, a, b))
         self._read_faults(events)
+        self._read_troubles()
+        self._read_clocks()
         self._read_cuts()
         self._read_facts()
         self._read_registries()
@@ -135,6 +141,53 @@ class World:
         return next(
             (status["t1"] for status in self.statuses[querier] if status["t1"] > after and is_wanted(status)), inf
         )
+
+    def is_ready_at(self, querier, t):
+        return next((it["readyz"] == 200 for it in reversed(self.statuses[querier]) if it["t1"] <= t), False)
+
+    def _read_troubles(self):
+        """A querier whose process runs on. Only one that was replaced is surely out, since a full disk may have a
+        little room."""
+        self.troubles = []
+        for event in self.events["trouble"]:
+            name, t = event["node"], event["t"]
+            ended = next((it["t"] for it in self.events["relief"] if it["node"] == name and it["t"] > t), inf)
+            replaced = (
+                run["t1"]
+                for run in self.events["cli"]
+                if run["words"][:3] == ["ledger", "replace", name] and run["code"] == 0 and t < run["t"] < ended
+            )
+            back = ended + QUERIER_REJOINS_S
+            if not self.is_ready_at(name, back):
+                back = self.first_status(name, back, lambda status: status["readyz"] == 200)
+            self.troubles.append((name, Fault(event["how"], t, next(replaced, inf), ended, back)))
+            self.faults[name].append(self.troubles[-1][1])
+
+    def _read_clocks(self):
+        """Each time that a clock was wrong: the node, by how much, and from when until when. That excuses nothing."""
+        self.wrong_clocks = []
+        for at, event in enumerate(self.events["clock"]):
+            until = next((it["t"] for it in self.events["clock"][at + 1 :] if it["node"] == event["node"]), inf)
+            self.wrong_clocks += [(event["node"], event["offset_s"], event["t"], until)] * bool(event["offset_s"])
+
+    def when(self, rfc3339):
+        """The true time of a querier's date. It may be off by just as much as a querier's clock then was."""
+        t = datetime.fromisoformat(rfc3339).timestamp()
+        undone = (
+            t - offset
+            for node, offset, since, until in self.wrong_clocks
+            if node in self.queriers and since <= t - offset <= until + WRONG_DATES_S
+        )
+        return next(undone, t)
+
+    def restore_that_undoes(self, t):
+        """The restore of a backup that began before this time, if the disks were lost after it."""
+        return next((it for it in self.events["restore"] if it["backup_at"] < t < it["t1"]), None)
+
+    def registry_at(self, t):
+        """The newest registry of the history that held at this time."""
+        restore = self.restore_that_undoes(t)
+        return [it for seen_at, it in self.registries if seen_at < restore["t1"]][-1] if restore else self.registry
 
     def _read_cuts(self):
         mends, self.cuts = {event["number"]: event for event in self.events["mend"]}, []
@@ -265,7 +318,9 @@ class Period:
 
     def is_running(self, querier):
         """Not ended or paused at any time, though perhaps not yet ready."""
-        return all(fault.ended + SIGNAL_S < self.a for fault in self.possible.get(querier, []))
+        return all(
+            fault.ended + SIGNAL_S < self.a for fault in self.possible.get(querier, []) if fault.how not in TROUBLES
+        )
 
     @functools.cache
     def majority_of(self, querier):
