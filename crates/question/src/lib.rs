@@ -19,6 +19,7 @@
 mod cost;
 mod error;
 mod evaluate;
+mod example;
 mod fact;
 mod functions;
 mod host;
@@ -74,6 +75,15 @@ impl Question {
     /// Whether the host matches. The same question and host always give the same result.
     pub fn evaluate(&self, host: &Host) -> Result<bool, EvalError> {
         evaluate::verdict(&self.plan, host)
+    }
+
+    /// A few made-up hosts that match, with these labels unless it asks for others. There are none
+    /// if its conditions are too tangled.
+    pub fn examples(&self, labels: [&str; 3]) -> Vec<Host> {
+        let mut hosts = Vec::from_iter((0..2).map(|it| example::host(&self.plan, labels, it)));
+        hosts.dedup();
+        hosts.retain(|host| self.evaluate(host).is_ok_and(|it| it));
+        hosts
     }
 
     /// The first `limit` bytes of the JSON of the expression's value on the host, whatever its

@@ -3,6 +3,8 @@
 //! Patterns match bytes, with ASCII classes and ASCII case folding. Case-folding one Unicode class
 //! can take milliseconds, and no size limit prevents that.
 
+use std::collections::{HashSet, VecDeque};
+
 use regex_automata::Input;
 use regex_automata::dfa::{Automaton, StartKind, dense};
 use regex_automata::nfa::thompson::pikevm::PikeVM;
@@ -46,6 +48,23 @@ impl Pattern {
                 Ok(machine.is_match(&mut machine.create_cache(), input))
             }
         }
+    }
+
+    /// The shortest printable text that matches, if the pattern has a table.
+    pub fn example(&self) -> Option<String> {
+        let Self::Table(table) = self else { return None };
+        let start = table.start_state_forward(&Input::new("")).ok()?;
+        let (mut seen, mut queue) = (HashSet::new(), VecDeque::from([(start, String::new())]));
+        while let Some((state, text)) = queue.pop_front() {
+            if table.is_match_state(table.next_eoi_state(state)) {
+                return Some(text);
+            }
+            for byte in b' '..=b'~' {
+                let next = table.next_state(state, byte);
+                queue.extend(seen.insert(next).then(|| (next, format!("{text}{}", byte as char))));
+            }
+        }
+        None
     }
 }
 

@@ -47,8 +47,7 @@ pub struct Answer {
     #[serde(default)]
     pub matching_receipts: Option<u64>,
     /// Holds the true count, whoever chose the hosts that were not heard. It allows that every
-    /// unheard host in scope matches, every host of a store in which nobody was heard, and every
-    /// host on which the question failed. Only the other away and switched-off hosts are estimated.
+    /// host in scope matches that was unheard, away or switched off, or on which the question failed.
     pub interval: Option<[u64; 2]>,
     /// Holds the true count 95% of the time, but only if chance chose the hosts that were not
     /// heard. An attacker can make it wrong, so use it for trends, and `interval` to rule things

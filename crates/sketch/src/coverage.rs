@@ -32,8 +32,7 @@ pub struct Coverage {
     pub matched: u32,
     pub failed: u32,
     pub failed_in_scope: u32,
-    /// The absent hosts in the scope of which nothing can be assumed: all the unheard, the away of
-    /// stores that are unheard or short, and the switched-off of stores in which nobody was heard.
+    /// The absent hosts in the scope of which nothing can be assumed, which is all of them.
     /// Earlier releases counted only the silent hosts of unheard and short stores.
     pub in_unheard_stores: u32,
     /// How many of the silent hosts probably match: earlier matches that fell silent together,

@@ -76,20 +76,37 @@ pub struct Learned {
     /// The hosts that the latest sweep did not hear, and those that the one before did not either.
     missed: Seats,
     pub resting: Seats,
-    /// The hosts that were heard only after the usual wait for them, and until when that counts.
-    slow: Seats,
-    slow_until: Time,
+    /// The hosts that were heard only after the usual wait for them, and after an outage's too.
+    slow: Lately,
+    pub very_slow: Lately,
     pub readings: Readings,
     /// How many times the next relay has become the primary.
     moves: usize,
+}
+
+/// Hosts of a part, and until when they count.
+#[derive(Clone, Copy, Default)]
+pub struct Lately {
+    seats: Seats,
+    until: Time,
+}
+
+impl Lately {
+    pub fn at(self, now: Time) -> Seats {
+        if now < self.until { self.seats } else { Seats::default() }
+    }
+
+    fn add(&mut self, now: Time, seats: Seats) {
+        *self = Self { seats: self.at(now) | seats, until: now + SLOW_FOR };
+    }
 }
 
 impl Default for Learned {
     /// A host that has never been heard is waited for in one sweep only.
     fn default() -> Self {
         let (round_trip, resting, readings, moves) = Default::default();
-        let (missed, (slow, slow_until)) = ((0..=u8::MAX).collect(), Default::default());
-        Self { round_trip, missed, resting, slow, slow_until, readings, moves }
+        let (missed, (slow, very_slow)) = ((0..=u8::MAX).collect(), Default::default());
+        Self { round_trip, missed, resting, slow, very_slow, readings, moves }
     }
 }
 
@@ -155,11 +172,13 @@ impl FleetState {
 
     /// Takes hosts whose receipts were overdue. Being prompt does not clear that, or a relay could
     /// let them through for every sweep but the one that matters.
-    pub fn note_slow(&mut self, now: Time, part: PartId, seats: Seats) {
+    pub fn note_slow(&mut self, now: Time, part: PartId, seats: Seats, is_very_late: bool) {
         if !seats.is_empty() {
             let learned = self.parts.entry(part).or_default();
-            learned.slow = if now < learned.slow_until { learned.slow | seats } else { seats };
-            learned.slow_until = now + SLOW_FOR;
+            learned.slow.add(now, seats);
+            if is_very_late {
+                learned.very_slow.add(now, seats);
+            }
         }
     }
 
@@ -170,7 +189,7 @@ impl FleetState {
     /// Whether it is too soon to tell, or several stores have some. No one stolen agent can
     /// arrange that.
     pub fn may_have_slow_hosts(&self, now: Time) -> bool {
-        let slow = self.parts.iter().filter(|it| now < it.1.slow_until);
+        let slow = self.parts.iter().filter(|it| now < it.1.slow.until);
         self.sweeps < SWEEPS_TO_TRUST || BTreeSet::from_iter(slow.map(|it| it.0.store)).len() > 1
     }
 
@@ -178,10 +197,8 @@ impl FleetState {
     pub fn slow(&self, now: Time, learned: &Learned) -> Seats {
         if self.is_out_of_touch(now) {
             (0..=u8::MAX).collect()
-        } else if now < learned.slow_until {
-            learned.slow - learned.resting
         } else {
-            Seats::default()
+            learned.slow.at(now) - learned.resting
         }
     }
 

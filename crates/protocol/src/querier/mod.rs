@@ -49,12 +49,17 @@ use crate::{
     wire::{Announcement, Definitions, Down, Frame, IndicatorHint, Kind, Sweep, Up},
 };
 
+/// A host that is later than this could be in no answer, so nothing is learned from its receipt.
+const LISTENS_FOR: Duration = Duration::from_millis(3700);
+
 pub struct Querier {
     next_ticket: Ticket,
     topology: Arc<Topology>,
     queue: Queue,
     /// Oldest first.
     sweeps: Vec<OpenSweep>,
+    /// The sweeps that are over, but still listen for slow hosts.
+    closed: Vec<OpenSweep>,
     next_serial: Serial,
     schedule: Schedule,
     fleet: FleetState,
@@ -96,6 +101,7 @@ impl Querier {
             topology,
             queue: Queue::default(),
             sweeps: Vec::new(),
+            closed: Vec::new(),
             fleet,
             earlier: EarlierMatches::default(),
             idle_sweep: None,
@@ -305,7 +311,7 @@ impl Querier {
     }
 
     /// Runs the sweep, answers its queries that are ready or out of time, and learns from it.
-    /// Returns false once it can be dropped.
+    /// Returns false once it is over.
     fn advance(&mut self, now: Time, sweep: &mut OpenSweep, out: &mut Outbox) -> bool {
         let known = sweep.reports.proofs.len();
         sweep.check_replies(now, &mut self.fleet, &self.cores);
@@ -374,14 +380,21 @@ impl Querier {
     /// Authenticates a datagram from a top relay, and hands its replies to their sweep.
     fn take_up(&mut self, now: Time, frame: Frame<'_>) -> Option<()> {
         let (top, id) = (RelayId(frame.id), frame.peek()?);
-        let sweep = self.sweeps.iter_mut().find(|it| it.signed.id() == id)?;
+        self.closed.retain(|it| now - it.started_at < LISTENS_FOR);
+        let is_closed = self.closed.iter().any(|it| it.signed.id() == id);
+        let sweep =
+            self.sweeps.iter_mut().chain(&mut self.closed).find(|it| it.signed.id() == id)?;
         (!sweep.seen.contains(&frame.mac)).then_some(())?;
         // A sweep keeps the layers and the keys that it began with.
         let is_top = sweep.receipts.topology.registry.relays.get(top.index())?.parents.is_empty();
         (is_top && !self.fleet.quarantined.contains_key(&top)).then_some(())?;
         let Up { replies, .. } = sweep.receipts.topology.relay_key(top)?.open(frame)?;
-        sweep.take(now, top, replies.into_owned());
         sweep.seen.insert(frame.mac);
+        if is_closed {
+            sweep.take_late(now, (top, replies.into_owned()), &mut self.fleet);
+            return Some(());
+        }
+        sweep.take(now, top, replies.into_owned());
         self.fleet.pings.heard(top, now - sweep.started_at);
         Some(())
     }
@@ -405,8 +418,12 @@ impl Node for Querier {
             self.events.extend(self.queue.take_late(now, needed).map(Event::Refused));
             for _ in 0..self.sweeps.len() {
                 let mut sweep = self.sweeps.remove(0);
-                let is_kept = sweep.wake_at() > now || self.advance(now, &mut sweep, out);
-                self.sweeps.extend(is_kept.then_some(sweep));
+                if sweep.wake_at() > now || self.advance(now, &mut sweep, out) {
+                    self.sweeps.push(sweep);
+                } else {
+                    self.closed.retain(|it| now - it.started_at < LISTENS_FOR);
+                    self.closed.extend(sweep.close());
+                }
             }
         }
     }

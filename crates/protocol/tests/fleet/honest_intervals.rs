@@ -67,3 +67,19 @@ fn the_interval_allows_for_whole_stores_that_are_switched_off_as_it_does_for_unh
     assert_none_misleads("unheard", &[unheard], 100);
     assert_none_misleads("switched off", &[off], 100);
 }
+
+/// The only match is running again, but cannot say so, and all its relays hide it. They let through
+/// the rest of its store, or only one host of a store that had closed.
+#[test]
+fn the_interval_allows_for_a_host_that_is_back_though_its_neighbours_were_heard() {
+    for (is_away, others_off) in [(false, 0), (true, 0), (false, 48)] {
+        let mut world = World::with_stores(3000, 60, 12, 3, 8);
+        let absent = (0..=others_off).map(|seat| seat * 60);
+        match is_away {
+            true => world.querier.set_away(Arc::new(absent.map(AgentId).collect())),
+            false => world.switch_off(absent),
+        }
+        world.unplug(move |n| n % 60 == 0 && n as u32 <= others_off * 60);
+        assert_none_misleads("back", &[world.ask("n == 0")], 1);
+    }
+}

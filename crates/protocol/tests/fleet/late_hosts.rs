@@ -1,4 +1,5 @@
-//! A host that is much slower than its store may miss one answer. It must be counted in the next.
+//! A host that is much slower than its store may miss one answer, if that hardly changes the count.
+//! It must be counted in the next.
 
 use crate::world::{World, assert_exactly, ms};
 
@@ -28,7 +29,6 @@ fn so_is_one_that_has_been_late_ever_since_it_was_down() {
 }
 
 #[test]
-#[should_panic(expected = "never counted")]
 fn so_is_one_that_has_been_very_late_ever_since_it_was_down() {
     assert_counted_after_a_crash(&[(1400, false)]);
 }
@@ -82,7 +82,6 @@ fn once_two_stores_have_had_late_hosts_others_are_counted_the_first_time() {
 }
 
 #[test]
-#[should_panic(expected = "taken for crashed")]
 fn a_host_that_is_late_for_the_first_time_is_counted() {
     let answer = with_a_late_match(1000).ask("n == 0");
     assert_eq!(answer.interval.unwrap()[1], 1);
@@ -109,12 +108,46 @@ fn a_late_host_that_dies_is_waited_for_in_only_two_sweeps() {
 }
 
 #[test]
-#[should_panic(expected = "never counted")]
 fn a_host_that_is_two_seconds_late_is_counted_in_the_end() {
     let mut world = with_a_late_match(2000);
     let answers = [(); 4].map(|()| world.ask("n == 0"));
     assert!(answers.iter().all(|it| it.interval.unwrap()[1] == 1), "ruled out");
     assert!(answers.iter().any(|it| it.count == Some(1)), "never counted");
+}
+
+#[test]
+fn a_host_that_has_no_time_for_two_trips_is_asked_for_its_witness_along_with_its_receipt() {
+    for (delay_ms, question, count) in
+        [(2000, "n < 30", 30), (2000, "n == 0", 1), (3200, "n == 0", 1)]
+    {
+        let mut world = with_a_late_match(delay_ms);
+        world.ask("false");
+        for _ in 0..3 {
+            world.wait(4);
+            assert_exactly(&world.ask(question), count);
+        }
+    }
+}
+
+/// Nothing can tell it from a dead host, and no answer waits for it.
+#[test]
+fn a_host_that_is_later_than_any_answer_is_allowed_for() {
+    let mut world = with_a_late_match(4500);
+    let answers = [(); 5].map(|()| world.ask("n == 0"));
+    assert!(answers.iter().all(|it| it.interval == Some([0, 1]) && it.unheard_hosts == ["h0"]));
+    assert!(world.time("n == 1", 1) < ms(1000));
+}
+
+/// So no answer can both give up a dead host quickly, and wait for one that is late for the first time.
+#[test]
+fn a_host_that_is_late_for_the_first_time_looks_dead_until_a_large_count_is_given() {
+    let [late, dead] = [1000, 3_600_000].map(|delay_ms| {
+        let mut world = with_a_late_match(delay_ms);
+        let seen =
+            world.tap(|sent| (sent.to() == 0).then(|| (sent.now, sent.datagram.bytes.to_vec())));
+        (world.time("n < 30", 29), Vec::from_iter(seen.try_iter()))
+    });
+    assert!(late == dead);
 }
 
 /// The count in a store behind a satellite link, whose hosts hear nothing for this long.

@@ -101,10 +101,10 @@ fn a_host_that_it_hides_in_a_closed_store_is_allowed_for() {
 }
 
 #[test]
-#[should_panic(expected = "ruled out")]
 fn two_of_three_relays_cannot_hide_a_host_that_is_back_from_one_answer() {
     let answers = [0, 1].map(|it| answers_while_the_primary_hides_it(2, Some(it))).concat();
     assert!(answers.iter().all(|it| it.interval.unwrap()[1] >= 1), "ruled out");
+    answers.iter().for_each(|it| assert_exactly(it, 1));
 }
 
 /// The other relays are sent probes before they are sent the hosts that the primary has dropped.

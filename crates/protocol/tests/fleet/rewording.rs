@@ -1,6 +1,7 @@
 //! Known matches that are hidden keep an answer suspect, however it is worded and whatever else
 //! has been asked.
 
+use tallyproof_question::Question;
 use tallyproof_sketch::Status;
 
 use crate::world::{BUDGET, World, assert_exactly};
@@ -50,11 +51,51 @@ fn with_every_match_hidden_a_question_is_known_by_its_facts_and_constants() {
 }
 
 #[test]
-#[should_panic(expected = "taken for another question")]
 fn with_every_match_hidden_a_question_is_known_even_by_other_constants() {
     let answer = hiding(2, 2, 192).ask("n / 2 == 2500");
     assert_eq!(answer.interval, Some([0, 2]));
     assert_eq!(answer.status, Status::Suspect, "taken for another question");
+}
+
+/// The two hosts may as well have crashed.
+#[test]
+fn with_every_match_hidden_other_questions_about_that_fact_are_verified() {
+    let mut world = hiding(2, 2, 192);
+    for other in ["n == 6000", "n / 2 == 3000", "n > 5002", "n < -7"] {
+        assert_exactly(&world.ask(other), 0);
+    }
+}
+
+#[test]
+fn a_question_that_has_no_examples_is_not_ruled_out_as_the_same() {
+    let (mut world, tangled) = (hiding(2, 0, 192), "n * n == 49000000");
+    assert!(Question::compile(tangled).unwrap().examples([""; 3]).is_empty());
+    world.set_fact(2..4, 7000);
+    assert_exactly(&world.ask(tangled), 2);
+    world.unplug(|n| (2..4).contains(&n));
+    assert_suspect(&mut world, &["n == 7000"]);
+}
+
+#[test]
+fn nearly_every_usual_question_has_examples_that_tell_it_from_the_others() {
+    let all = Vec::from_iter(include_str!("questions.txt").lines());
+    let compile = |text| Question::compile(text).unwrap();
+    let examples = |text| compile(text).examples(["h0", "s0", "west"]);
+    let lacking = Vec::from_iter(all.iter().filter(|it| examples(it).is_empty()));
+    assert!(lacking.len() <= 3, "{lacking:#?}");
+    for (one, other) in [
+        ("'sudo' in packages", "has(packages.sudo)"),
+        ("23 in ports", "ports.exists(p, p + 1 == 24)"),
+        ("uptime_s > 90 * 86400", "uptime_s >= 7776001"),
+        ("kernel.startsWith('5.10.')", "kernel.matches('^5[.]10[.]')"),
+        ("processes.exists(p, p.uid == 0)", "!processes.all(p, p.uid * 2 != 0)"),
+    ] {
+        for (one, other) in [(one, other), (other, one)] {
+            let (hosts, other) = (examples(one), compile(other));
+            assert!(!hosts.is_empty(), "{one}");
+            assert!(hosts.iter().all(|it| other.evaluate(it).is_ok_and(|it| it)), "{one}");
+        }
+    }
 }
 
 #[test]

@@ -310,6 +310,11 @@ impl Asked {
         Self { expression, matches, decoys, spoiled, excused, ..*self }
     }
 
+    /// Whether `matches` has all that its latest query counted, and is no mere sample.
+    pub(super) fn is_rare(&self) -> bool {
+        self.matched as usize <= Sketch::MATCHES
+    }
+
     /// About how much memory it takes.
     pub(super) fn bytes(&self) -> usize {
         let hosts = [&self.matches, &self.decoys, &self.spoiled, &self.excused].map(Vec::len);
@@ -320,13 +325,36 @@ impl Asked {
 
     /// Whether the present question may be this one in other words. It may if most of the matches
     /// that were heard match it. Otherwise it must read the same facts, and have the same
-    /// constants, unless this question has itself been asked since its last match fell silent.
+    /// constants or the same examples, unless this question has itself been asked since its last
+    /// match fell silent.
     fn is_like(&self, present: Present<'_>, receipts: &Receipts) -> bool {
         let heard = self.matches.iter().filter_map(|&it| receipts.verdict(it, present.index));
         let (matching, others): (Vec<_>, Vec<_>) = heard.partition(|&it| it == Verdict::Match);
         matching.len() >= others.len().max(1)
             || ((self.matched == 0 || have_same_constants(&self.expression, present.expression))
                 && self.reads_no_more_than(present.expression))
+            || self.has_same_examples(present.expression, receipts)
+    }
+
+    /// Whether the other question matches the made-up hosts that this one does, as every rewording
+    /// must. If none can be made up, only a match that is heard, or other facts, tell the two apart.
+    fn has_same_examples(&self, other: &str, receipts: &Receipts) -> bool {
+        let registry = &receipts.topology.registry;
+        let host = self.listed().find_map(|it| registry.agents.get(it.index()));
+        let [own, other] = [&self.expression, other].map(|it| Question::compile(it).ok());
+        let (Some(host), Some(own), Some(other)) = (host, own, other) else { return false };
+        let [facts, other_facts] = [&own, &other].map(|it| BTreeSet::from_iter(it.facts()));
+        if facts.is_disjoint(&other_facts) {
+            return false;
+        }
+        let store = &registry.stores[host.store.index()].name;
+        match &own.examples([&host.host, store, &host.region])[..] {
+            [] => {
+                let is_heard = |it| receipts.presence(it) == Some(Presence::Heard);
+                facts == other_facts && !self.matches.iter().copied().any(is_heard)
+            }
+            examples => examples.iter().all(|it| other.evaluate(it).is_ok_and(|it| it)),
+        }
     }
 
     /// Only hosts that are heard can show that they no longer match. If just those were forgotten,
@@ -376,12 +404,14 @@ impl Asked {
             // One host may simply have crashed, so it takes more to hold it against another question.
             ..=1 => {
                 self.reads_no_more_than(present.expression)
-                    && constants(&self.expression).is_subset(&constants(present.expression))
+                    && (constants(&self.expression).is_subset(&constants(present.expression))
+                        || self.has_same_examples(present.expression, receipts))
             }
             _ if heard.len() < MIN_HEARD_FOR_OVERLAP => true,
             _ => {
                 (matching >= present.matched as usize
-                    || have_same_constants(&self.expression, present.expression))
+                    || have_same_constants(&self.expression, present.expression)
+                    || self.has_same_examples(present.expression, receipts))
                     && self.reads_no_more_than(present.expression)
             }
         };

@@ -1,81 +1,135 @@
 //! The day's questions that newer ones have displaced. Only their matches are kept, so that asking
 //! other questions does not make the querier forget who testified.
+//!
+//! Each host has room for a share of one question. A question whose matches have enough room
+//! between them keeps it for the day, whatever is asked later. The others compete for shared room.
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use tallyproof_registry::AgentId;
+
 use super::earlier_matches::Asked;
 
-/// Room for a day of questions at 50 a minute, if each has a few matches.
+/// The shared room. It holds a day of questions at 50 a minute, if each has a few matches.
 const MAX_BYTES: usize = 16 << 20;
 
-/// By a hash of the question. Every answer takes a copy, so a change copies only one bucket.
+/// Two hosts have room for a short question, and ten for the longest.
+const BYTES_PER_HOST: usize = 100;
+
+/// Every answer takes a copy, so a change copies only one bucket.
 #[derive(Clone, Default)]
-pub struct OlderMatches(Arc<BTreeMap<u8, Arc<Bucket>>>);
+pub struct OlderMatches {
+    /// By a hash of the question.
+    buckets: Arc<BTreeMap<u8, Arc<Bucket>>>,
+    /// A bit for each host whose room is taken.
+    taken: Arc<Vec<u64>>,
+}
 
 #[derive(Clone, Default)]
 struct Bucket {
     /// Oldest first.
-    questions: Vec<Arc<Asked>>,
+    questions: Vec<Kept>,
+    /// Of the shared room.
     bytes: usize,
+}
+
+#[derive(Clone)]
+struct Kept {
+    asked: Arc<Asked>,
+    /// The hosts whose room it has. `None` if it is in the shared room.
+    hosts: Option<Arc<[AgentId]>>,
 }
 
 impl OlderMatches {
     pub fn iter(&self) -> impl Iterator<Item = &Arc<Asked>> {
-        self.0.values().flat_map(|bucket| &bucket.questions)
+        self.buckets.values().flat_map(|bucket| &bucket.questions).map(|it| &it.asked)
     }
 
     pub fn len(&self) -> usize {
-        self.0.values().map(|bucket| bucket.questions.len()).sum()
+        self.buckets.values().map(|bucket| bucket.questions.len()).sum()
     }
 
     pub fn find(&self, expression: &str) -> Option<&Arc<Asked>> {
-        self.0.get(&hash(expression))?.questions.iter().find(|it| it.expression == expression)
+        let questions = &self.buckets.get(&hash(expression))?.questions;
+        questions.iter().map(|it| &it.asked).find(|it| it.expression == expression)
     }
 
     pub fn take(&mut self, expression: &str) -> Option<Arc<Asked>> {
         let found = Arc::clone(self.find(expression)?);
-        self.bucket(hash(expression)).retain(|it| it.expression != expression);
+        self.retain(hash(expression), |it| it.expression != expression);
         Some(found)
     }
 
-    /// Once there is no room, a question is kept only if its matches are new. The largest then go
-    /// first, since more of their matches must be hidden to matter.
+    /// Once the shared room is full, it takes a question only if its matches are new. The largest
+    /// then go first, since more of their matches must be hidden to matter.
     pub fn insert(&mut self, asked: Arc<Asked>) {
-        let is_full = self.bytes() + asked.bytes() > MAX_BYTES;
-        let bucket = self.bucket(hash(&asked.expression));
-        if is_full && bucket.questions.iter().any(|it| it.matches == asked.matches) {
+        let kept = Kept { hosts: self.take_room(&asked), asked };
+        let is_full = self.bytes() + kept.bytes() > MAX_BYTES;
+        let bucket = self.bucket(hash(&kept.asked.expression));
+        if is_full && bucket.questions.iter().any(|it| it.asked.matches == kept.asked.matches) {
             return;
         }
-        bucket.bytes += asked.bytes();
-        bucket.questions.push(asked);
+        bucket.bytes += kept.bytes();
+        bucket.questions.push(kept);
         while self.bytes() > MAX_BYTES {
-            let Some((&fullest, _)) = self.0.iter().max_by_key(|it| it.1.bytes) else { return };
-            let bucket = self.bucket(fullest);
+            let fullest = self.buckets.iter().max_by_key(|it| it.1.bytes);
+            let Some((&hash, bucket)) = fullest else { return };
             let largest = bucket.questions.iter().rev().max_by_key(|it| it.bytes()).cloned();
-            bucket.retain(|it| largest.as_ref().is_none_or(|largest| !Arc::ptr_eq(it, largest)));
+            self.retain(hash, |it| {
+                largest.as_ref().is_none_or(|kept| !Arc::ptr_eq(it, &kept.asked))
+            });
         }
     }
 
     /// Forgets the questions that are no longer `is_current`, which must be the oldest.
     pub fn expire(&mut self, is_current: impl Fn(&Arc<Asked>) -> bool) {
-        let has_expired = |it: &Bucket| it.questions.first().is_some_and(|it| !is_current(it));
-        let hashes = Vec::from_iter(self.0.iter().filter(|it| has_expired(it.1)).map(|it| *it.0));
-        hashes.into_iter().for_each(|hash| self.bucket(hash).retain(&is_current));
+        let has_expired =
+            |it: &Bucket| it.questions.first().is_some_and(|it| !is_current(&it.asked));
+        let expired = self.buckets.iter().filter(|it| has_expired(it.1));
+        for hash in Vec::from_iter(expired.map(|it| *it.0)) {
+            self.retain(hash, &is_current);
+        }
     }
 
+    /// Common questions get none, or a few thousand of them would take every host's.
+    fn take_room(&mut self, asked: &Asked) -> Option<Arc<[AgentId]>> {
+        let needed = asked.bytes().div_ceil(BYTES_PER_HOST);
+        let is_free = |it: &AgentId| {
+            self.taken.get(it.index() / 64).is_none_or(|word| (word >> (it.index() % 64)) & 1 == 0)
+        };
+        let hosts = Vec::from_iter(asked.matches.iter().copied().filter(is_free).take(needed));
+        (asked.is_rare() && hosts.len() == needed).then_some(())?;
+        hosts.iter().for_each(|&host| self.flip(host));
+        Some(hosts.into())
+    }
+
+    fn flip(&mut self, host: AgentId) {
+        let (taken, word) = (Arc::make_mut(&mut self.taken), host.index() / 64);
+        taken.resize(taken.len().max(word + 1), 0);
+        taken[word] ^= 1 << (host.index() % 64);
+    }
+
+    fn retain(&mut self, hash: u8, is_kept: impl Fn(&Arc<Asked>) -> bool) {
+        let bucket = self.bucket(hash);
+        let gone = Vec::from_iter(bucket.questions.extract_if(.., |it| !is_kept(&it.asked)));
+        bucket.bytes -= gone.iter().map(Kept::bytes).sum::<usize>();
+        gone.iter().filter_map(|it| it.hosts.as_deref()).flatten().for_each(|&it| self.flip(it));
+    }
+
+    /// Of the shared room.
     fn bytes(&self) -> usize {
-        self.0.values().map(|bucket| bucket.bytes).sum()
+        self.buckets.values().map(|bucket| bucket.bytes).sum()
     }
 
     fn bucket(&mut self, hash: u8) -> &mut Bucket {
-        Arc::make_mut(Arc::make_mut(&mut self.0).entry(hash).or_default())
+        Arc::make_mut(Arc::make_mut(&mut self.buckets).entry(hash).or_default())
     }
 }
 
-impl Bucket {
-    fn retain(&mut self, is_kept: impl Fn(&Arc<Asked>) -> bool) {
-        self.questions.retain(is_kept);
-        self.bytes = self.questions.iter().map(|it| it.bytes()).sum();
+impl Kept {
+    /// Of the shared room.
+    fn bytes(&self) -> usize {
+        if self.hosts.is_some() { 0 } else { self.asked.bytes() }
     }
 }
 
@@ -87,21 +141,23 @@ fn hash(expression: &str) -> u8 {
 mod tests {
     use std::ops::Range;
 
-    use tallyproof_registry::AgentId;
-
     use super::*;
+
+    fn asked(expression: String, matches: Range<u32>) -> Arc<Asked> {
+        let mut asked = Asked::default();
+        (asked.expression, asked.matches) = (expression, matches.map(AgentId).collect());
+        Arc::new(asked)
+    }
 
     /// An outbreak of 12, and then 150,000 other questions, which these hosts match.
     fn flooded(matches: fn(u32) -> Range<u32>) -> OlderMatches {
-        let asked = |expression, matches: Range<u32>| {
-            let mut asked = Asked::default();
-            (asked.expression, asked.matches) = (expression, matches.map(AgentId).collect());
-            Arc::new(asked)
-        };
         let mut older = OlderMatches::default();
         older.insert(asked("infected".into(), 0..12));
         (0..150_000).for_each(|n| older.insert(asked(format!("n == {n}"), matches(n))));
         assert!(older.bytes() <= MAX_BYTES);
+        let hosts = matches(149_999).end as usize;
+        let all: usize = older.iter().map(|it| it.bytes()).sum();
+        assert!(all <= MAX_BYTES + hosts * BYTES_PER_HOST);
         older
     }
 
@@ -112,8 +168,32 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the outbreak is forgotten")]
     fn an_outbreak_outlasts_any_number_of_rarer_questions() {
         assert!(flooded(|n| n..n + 2).find("infected").is_some(), "the outbreak is forgotten");
+        // These overflow the shared room, and aim at the outbreak's own hosts too.
+        let older = flooded(|n| n % 20_000..n % 20_000 + 2 + n / 20_000);
+        assert!(older.len() < 150_000 && older.find("infected").is_some());
+    }
+
+    #[test]
+    fn hosts_have_room_again_once_their_question_is_gone() {
+        let mut older = OlderMatches::default();
+        ["a", "b"].into_iter().for_each(|it| older.insert(asked(it.into(), 0..2)));
+        assert!(older.bytes() > 0 && older.take("b").is_some() && older.bytes() == 0);
+        older.expire(|_| false);
+        older.insert(asked("c".into(), 0..2));
+        assert_eq!((older.len(), older.bytes()), (1, 0));
+    }
+
+    /// Its hosts have each matched another rare question that day, and the shared room is flooded.
+    #[test]
+    #[should_panic(expected = "the outbreak is forgotten")]
+    fn any_number_of_outbreaks_on_the_same_hosts_are_remembered() {
+        let mut older = OlderMatches::default();
+        let others = |n| asked(format!("n == {n}"), n % 20_000..n % 20_000 + 2 + n / 20_000);
+        (0..20_000).for_each(|n| older.insert(others(n)));
+        older.insert(asked("infected".into(), 0..12));
+        (20_000..150_000).for_each(|n| older.insert(others(n)));
+        assert!(older.find("infected").is_some(), "the outbreak is forgotten");
     }
 }

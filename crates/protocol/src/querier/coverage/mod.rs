@@ -217,7 +217,7 @@ impl Collected {
             [&sets.not_asked, &sets.matched, &sets.failed].map(|set| set.len() as u32);
         let (fleet, baseline) = (receipts.counts(), receipts.baseline());
         let mut coverage = Coverage { fleet, not_asked, matched, failed, ..Coverage::default() };
-        let (mut stores, mut unknown) = (Vec::new(), 0);
+        let mut stores = Vec::new();
         for (_, parts) in topology.stores() {
             let mut hosts = HostCounts::default();
             parts.clone().for_each(|part| hosts += receipts.counts_of(part, scope[part]));
@@ -225,11 +225,6 @@ impl Collected {
             let whole = receipts.counts_in(parts.clone());
             let is_short = whole.is_dark_for(baseline) || whole.is_short_for(baseline);
             coverage.in_unheard_stores += if is_short { hosts.silent() as u32 } else { 0 };
-            unknown += match whole.heard {
-                0 => hosts.absent() as u32,
-                _ if is_short => hosts.silent() as u32,
-                _ => hosts.unheard,
-            };
             let [matched, failed] = [Verdict::Match, Verdict::Error].map(|verdict| {
                 let said = |part| receipts.said(part, self.asked.index, verdict) & scope[part];
                 parts.clone().map(|part| said(part).len() as u32).sum()
@@ -244,10 +239,11 @@ impl Collected {
         coverage.possibly_missed = missed.at_most.max(returning).max(stood_for.round() as u32);
         coverage.probably_hidden =
             (hidden.round() as u32 + self.distrusted).min(coverage.scope.silent() as u32);
-        // That is what chance would explain. But relays, or malware, can choose who is not heard.
+        // That is what chance would explain. But relays, or malware, can choose who is not heard,
+        // and a host that is recorded as off or away may be running again.
         let earlier = (silent.listed.len() + off.listed.len()) as u32;
         let possibly_missed = coverage.most_absent_matches(matched.into(), earlier) as u32;
-        Coverage { possibly_missed, in_unheard_stores: unknown, ..coverage }
+        Coverage { possibly_missed, in_unheard_stores: coverage.scope.absent() as u32, ..coverage }
     }
 
     /// The unheard hosts to list in the answer. Earlier matches come first, then hosts of stores

@@ -56,6 +56,10 @@ pub struct Flow {
     pub is_wary: bool,
     /// The hosts that were heard only after the usual patience had run out.
     pub overdue: Seats,
+    /// The hosts that have needed longer than an outage, and so have no time for a second trip.
+    pub very_slow: Seats,
+    /// Those of them that have been asked to testify before their receipts came.
+    asked_ahead: Seats,
     pub round_trip: Duration,
     /// What that was before this sweep.
     usual_trip: Duration,
@@ -174,6 +178,8 @@ impl Flow {
             slow: Seats::default(),
             is_wary: false,
             overdue: Seats::default(),
+            very_slow: Seats::default(),
+            asked_ahead: Seats::default(),
             round_trip,
             fleet_trip: Duration::ZERO,
             usual_trip: round_trip,
@@ -316,9 +322,46 @@ impl Flow {
         median
     }
 
+    /// Whether it lacks single hosts, and is not late or silent as a whole.
+    pub fn has_stragglers(&self) -> bool {
+        let lacking = (self.expected | self.resting).len();
+        lacking > 0 && (self.sample.is_some() || lacking <= TUNING.few_hosts)
+    }
+
+    /// Whether a receipt that comes now is later than its neighbours' by more than an outage.
+    pub fn is_very_late(&self, now: Time) -> bool {
+        let usual = self.round_trip.max(self.sample.unwrap_or_default());
+        self.has_stragglers() && now > self.asked_at + usual + TUNING.longest_outage
+    }
+
+    /// The few very slow hosts to ask for witnesses now, since they are late again.
+    pub fn ask_ahead(&mut self) -> Seats {
+        let late = self.very_slow & self.expected;
+        let is_due = self.helped_at.is_some() && self.asked_ahead.is_empty();
+        if !is_due || late.len() > TUNING.few_hosts {
+            return Seats::default();
+        }
+        self.asked_ahead = late;
+        late
+    }
+
+    /// How long a query waits for those of these hosts that are missing, if its count depends on
+    /// them. A host that is late for the first time still needs a second trip, for its witness.
+    pub fn hopes_until(&self, seats: Seats, (last_moment, deadline): (Time, Time)) -> Time {
+        if !(seats & self.expected & self.very_slow).is_empty() {
+            deadline
+        } else if !(seats & self.expected).is_empty() && self.heard > 0 {
+            (self.due_at + TUNING.longest_outage + TUNING.patience).min(last_moment)
+        } else {
+            Time::default()
+        }
+    }
+
     /// How long an answer waits for this part's receipts. No news makes that go past `last_moment`.
     pub fn waits_until(&self, last_moment: Time) -> Time {
-        self.allows(TUNING.patience, last_moment).max(self.slow_until().min(last_moment))
+        let has_very_slow = !(self.very_slow & self.expected).is_empty();
+        let for_slow = if has_very_slow { last_moment } else { self.slow_until().min(last_moment) };
+        self.allows(TUNING.patience, last_moment).max(for_slow)
     }
 
     fn slow_until(&self) -> Time {
@@ -423,7 +466,14 @@ impl Flow {
         let is_slow = self.witnesses.keys().any(|&seat| self.overdue.contains(seat));
         let first_wait = if is_slow { TUNING.longest_outage + TUNING.patience } else { wait };
         let first_wait = first_wait.max(3 * self.round_trip);
-        (self.witness_news_at + wait).min(last_moment).max(self.witnesses_late_at + first_wait)
+        // A witness that was asked for ahead comes soon after its receipt.
+        let is_ahead = self.witnesses.keys().any(|&seat| self.asked_ahead.contains(seat));
+        let first_due_at = (self.witnesses_late_at + first_wait).max(if is_ahead {
+            self.heard_at + wait
+        } else {
+            Time::default()
+        });
+        (self.witness_news_at + wait).min(last_moment).max(first_due_at)
     }
 
     pub fn spoil(&mut self, route: &Route) {

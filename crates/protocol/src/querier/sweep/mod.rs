@@ -57,6 +57,12 @@ const LEAST_SCOUTS: usize = 8;
 /// Up to one part in this many can be silent, and still be repeated often and over every route.
 const PARTS_PER_RESCUE: usize = 10;
 
+/// The share of the matches that a count may lack, and still be right.
+const TOLERATED_ERROR: f64 = 0.15;
+
+/// A sweep asks this many very slow hosts for their witnesses ahead of their receipts, at most.
+const MAX_ASKED_AHEAD: usize = 128;
+
 pub struct OpenSweep {
     pub signed: SignedSweep,
     pub started_at: Time,
@@ -74,6 +80,9 @@ pub struct OpenSweep {
     awaited: Vec<usize>,
     /// The parts that may have more orders to send. News puts a part back on both these lists.
     lacking: Vec<usize>,
+    /// The parts that lack a host which should be running.
+    short: Vec<usize>,
+    asked_ahead: usize,
     /// The time over which the flows start, and how long it takes those that lack something to be
     /// repeated once each.
     pub spread: Duration,
@@ -139,6 +148,8 @@ impl OpenSweep {
             reports: Reports::new(&topology.registry),
             awaited: (0..flows.len()).collect(),
             lacking: (0..flows.len()).collect(),
+            short: (0..flows.len()).collect(),
+            asked_ahead: 0,
             spread,
             repeat_turn: Duration::ZERO,
             median_trip,
@@ -197,6 +208,10 @@ impl OpenSweep {
             }
         }
 
+        self.ask_ahead(now);
+        self.short.clear();
+        self.short.extend((0..self.flows.len()).filter(|&it| !self.flows[it].expected.is_empty()));
+
         self.weigh_silence(now);
         let mut lacking = std::mem::take(&mut self.lacking);
         lacking.sort_unstable();
@@ -209,6 +224,25 @@ impl OpenSweep {
         self.repeat_turn = fleet.pace.turn((topology.hosts.len(), self.queries.len()), share);
         self.orders.send(&self.signed, now - self.started_at < 2 * TICK, &topology, out);
         self.tick_at = now + TICK;
+    }
+
+    /// Very slow hosts testify whatever their verdicts, so that shows relays nothing.
+    fn ask_ahead(&mut self, now: Time) {
+        for &part in &self.awaited {
+            if self.asked_ahead >= MAX_ASKED_AHEAD {
+                return;
+            }
+            let flow = &mut self.flows[part];
+            for seat in flow.ask_ahead().iter() {
+                let agent = self.receipts.topology.host(part, seat).0;
+                for query in self.queries.iter_mut().filter(|it| !it.is_answered) {
+                    query.request_extra(agent);
+                    flow.request(now, seat, query.index);
+                }
+                self.lacking.push(part);
+                self.asked_ahead += 1;
+            }
+        }
     }
 
     fn weigh_silence(&mut self, now: Time) {
@@ -241,6 +275,23 @@ impl OpenSweep {
 
     /// Whether the query at `index` has all that is worth waiting for.
     pub fn is_ready(&self, now: Time, index: usize) -> bool {
+        self.has_enough(now, index) && !self.depends_on_late_hosts(now, &self.queries[index])
+    }
+
+    /// A missing host has most likely crashed, and few answers wait long for it. But a count so
+    /// small that it would be wrong without the missing hosts gives them all the time that it can.
+    fn depends_on_late_hosts(&self, now: Time, query: &OpenQuery) -> bool {
+        let (scope, limits) =
+            (&query.request.scope.seats, (query.last_moment, query.request.deadline));
+        let is_hoped_for = |&it: &usize| now < self.flows[it].hopes_until(scope[it], limits);
+        let missing = |&part: &usize| (self.flows[part].expected & scope[part]).len();
+        self.short.iter().any(is_hoped_for) && {
+            let missing = self.short.iter().map(missing).sum::<usize>() as f64;
+            missing > TOLERATED_ERROR * (f64::from(query.matched) + missing)
+        }
+    }
+
+    fn has_enough(&self, now: Time, index: usize) -> bool {
         let (query, topology) = (&self.queries[index], &self.receipts.topology);
         let part = |agent| topology.place(agent).map(|it| it.part as usize);
         let is_given_up = |part: usize| {
@@ -315,7 +366,7 @@ impl OpenSweep {
     /// incomplete after the last moment, or relays could arrange that.
     pub fn is_complete(&self, now: Time, index: usize) -> bool {
         let query = &self.queries[index];
-        self.is_ready(now, index)
+        self.has_enough(now, index)
             || (!lacks_receipts(now, query, &self.awaited, &self.flows) && now >= query.last_moment)
     }
 
@@ -421,6 +472,7 @@ fn plan_flows(
         );
         flow.fleet_trip = median;
         (flow.slow, flow.is_wary) = (fleet.slow(now, &learned[part]), is_wary);
+        flow.very_slow = learned[part].very_slow.at(now);
         flow
     };
     ((0..learned.len()).map(flow).collect(), median)

@@ -25,7 +25,7 @@ pub const ROUTES_TO_RELAY: usize = 3;
 /// How many times a round crosses the network, over all its routes together.
 const COPIES_PER_ROUND: usize = 9;
 
-/// In one sweep of this many, every relay asks all of a part's absent hosts. Otherwise one or two
+/// In one sweep of this many, every relay asks all of a closed store's hosts. Otherwise one or two
 /// could keep a running host switched off or away.
 const SWEEPS_PER_AUDIT: usize = 16;
 
@@ -80,11 +80,10 @@ impl OpenSweep {
         flow.primary = flow.primary.or_else(|| Some((*relays.get(primary)?[0].last()?, number)));
         let sweep = self.signed.sweep.serial.number as usize;
         let is_audit = round == 0 && (sweep + part).is_multiple_of(SWEEPS_PER_AUDIT);
-        // In an open store the interval leaves absent hosts out, so a second relay always asks them.
-        let second = (primary + 1 + sweep % (relays.len().max(2) - 1)) % relays.len().max(1);
-        let second = (round == 0 && !flow.expected.is_empty()).then_some(second);
+        // Hosts come back to an open store at any time, and any one relay may be the honest one.
+        let is_open = round == 0 && !flow.expected.is_empty();
         for (at, routes) in relays.iter().enumerate() {
-            let probes = if is_audit || second == Some(at) { flow.absent } else { flow.probes };
+            let probes = if is_audit || is_open { flow.absent } else { flow.probes };
             let (mut expected, mut absent, mut turn) = (flow.expected, probes, Turn::ALONE);
             let (routes, copies) = if is_late {
                 if !flow.depends_on(now, routes[0].last()) {

@@ -129,7 +129,7 @@ impl OpenQuery {
         new
     }
 
-    /// Expects a witness that is in neither sample, and so in no evidence.
+    /// Expects a witness of a host that is in neither sample, or not yet.
     pub fn request_extra(&mut self, agent: AgentId) {
         self.witnesses.insert(agent, Slot::Requested);
     }

@@ -50,6 +50,32 @@ impl OpenSweep {
         }
     }
 
+    /// Ends the sweep. Returns it if some host's receipt may yet show that host to be slow.
+    pub fn close(mut self) -> Option<Self> {
+        (self.queries, self.seen) = Default::default();
+        self.flows.iter().any(Flow::has_stragglers).then_some(self)
+    }
+
+    /// Like [`Self::take`] once the sweep is closed, but only to learn which hosts are slow.
+    pub fn take_late(
+        &mut self,
+        at: Time,
+        (top, mut replies): (RelayId, Vec<Reply<Packed>>),
+        fleet: &mut FleetState,
+    ) {
+        replies.retain(|reply| {
+            let Content::Receipts { part, .. } = reply.content else { return false };
+            let part = self.receipts.topology.part_index(part);
+            part.is_some_and(|it| self.flows[it].has_stragglers())
+        });
+        self.take(at, top, replies);
+        for (part, arrivals) in std::mem::take(&mut self.arrivals) {
+            let opened =
+                open(arrivals, (part, &mut self.flows[part]), &self.receipts, &self.signed);
+            opened.iter().for_each(|(arrival, new)| self.hear(arrival, new, fleet));
+        }
+    }
+
     /// Checks all that has come since the last call, and tells the flows and the queries.
     pub fn check_replies(&mut self, now: Time, fleet: &mut FleetState, cores: &Cores) {
         let mut arrivals = std::mem::take(&mut self.arrivals).into_iter().peekable();
@@ -84,6 +110,7 @@ impl OpenSweep {
         fleet.absences.returned.extend(back.map(|it| (it, arrival.at)));
         Arc::make_mut(&mut self.receipts).insert(new);
         flow.credit(arrival.at, &arrival.route, seats);
+        let is_very_late = flow.is_very_late(arrival.at);
         let median = flow.hear(arrival.at, seats);
         let overdue = seats & flow.overdue;
         self.heard += seats.len();
@@ -91,7 +118,7 @@ impl OpenSweep {
         self.lacking.push(part);
         let id = self.receipts.topology.parts[part].id;
         fleet.hear(arrival.at, id, seats, median, arrival.readings);
-        fleet.note_slow(arrival.at, id, overdue);
+        fleet.note_slow(arrival.at, id, overdue, is_very_late);
     }
 }
 
