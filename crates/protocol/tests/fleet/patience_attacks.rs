@@ -110,22 +110,22 @@ fn nor_does_one_that_a_stolen_agent_helps() {
 /// The stores are 300 ms further than the rest. Only a fleet whose flows start over at least as long
 /// leaves time to gather their receipts.
 #[test]
-fn one_that_does_so_in_a_slow_store_hides_a_match_only_once_and_it_is_allowed_for() {
+fn nor_does_one_that_gathered_them_early_in_a_slow_store() {
     let mut world = fleet(2);
     world.loss = 0.0;
     world.slow_down(0..4, 300);
     world.warm_up();
-    let answer = ask_through_trickles(&mut world, (4, 1), ms(20), ms(0));
-    assert_exactly(&answer, 0);
-    assert_eq!(answer.unheard_hosts, ["h0", "h1", "h2", "h3"]);
-    assert_eq!(answer.interval, Some([0, 4]));
-    assert_exactly(&ask_through_trickles(&mut world, (4, 1), ms(20), ms(0)), 4);
+    for _ in 0..2 {
+        let answer = ask_through_trickles(&mut world, (4, 1), ms(20), ms(0));
+        assert_exactly(&answer, 4);
+        assert_eq!(answer.interval, Some([4, 4]));
+    }
 }
 
 /// The primary leaves the matches out, and keeps a queue on the uplink while the others ask for them.
 #[test]
-fn a_primary_that_also_fills_the_uplink_hides_a_lone_match_only_once_and_it_is_allowed_for() {
-    for (queue_ms, matches, unheard) in [(100, 1, &[][..]), (400, 1, &["h0"]), (400, 2, &[])] {
+fn a_primary_that_also_fills_the_uplink_hides_no_match() {
+    for (queue_ms, matches) in [(100, 1), (400, 1), (400, 2)] {
         let mut world = fleet(3);
         world.loss = 0.0;
         plug_in(&mut world);
@@ -145,8 +145,8 @@ fn a_primary_that_also_fills_the_uplink_hides_a_lone_match_only_once_and_it_is_a
             world.ask(&format!("n % 30 == 0 && n < {}", matches * STORES))
         };
         let answer = ask(&mut world);
-        assert_exactly(&answer, (matches - unheard.len()) as u64);
-        assert_eq!(answer.unheard_hosts, unheard);
+        assert_exactly(&answer, matches as u64);
+        assert_eq!(answer.unheard_count, 0);
         assert_eq!(answer.interval.unwrap()[1], matches as u64);
         world.wait(3);
         assert_exactly(&ask(&mut world), matches as u64);

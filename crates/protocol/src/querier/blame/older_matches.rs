@@ -155,7 +155,7 @@ mod tests {
         older.insert(asked("infected".into(), 0..12));
         (0..150_000).for_each(|n| older.insert(asked(format!("n == {n}"), matches(n))));
         assert!(older.bytes() <= MAX_BYTES);
-        let hosts = matches(149_999).end as usize;
+        let hosts = (0..150_000).map(|n| matches(n).end).max().unwrap() as usize;
         let all: usize = older.iter().map(|it| it.bytes()).sum();
         assert!(all <= MAX_BYTES + hosts * BYTES_PER_HOST);
         older
@@ -190,7 +190,7 @@ mod tests {
     #[should_panic(expected = "the outbreak is forgotten")]
     fn any_number_of_outbreaks_on_the_same_hosts_are_remembered() {
         let mut older = OlderMatches::default();
-        let others = |n| asked(format!("n == {n}"), n % 20_000..n % 20_000 + 2 + n / 20_000);
+        let others = |n: u32| asked(format!("n == {n}"), n % 20_000..n % 20_000 + 2 + n / 20_000);
         (0..20_000).for_each(|n| older.insert(others(n)));
         older.insert(asked("infected".into(), 0..12));
         (20_000..150_000).for_each(|n| older.insert(others(n)));

@@ -57,8 +57,8 @@ const LEAST_SCOUTS: usize = 8;
 /// Up to one part in this many can be silent, and still be repeated often and over every route.
 const PARTS_PER_RESCUE: usize = 10;
 
-/// The share of the matches that a count may lack, and still be right.
-const TOLERATED_ERROR: f64 = 0.15;
+/// A count of up to this many is over 15% out if it lacks one match.
+const SMALL_COUNT: u32 = 5;
 
 /// A sweep asks this many very slow hosts for their witnesses ahead of their receipts, at most.
 const MAX_ASKED_AHEAD: usize = 128;
@@ -279,16 +279,12 @@ impl OpenSweep {
     }
 
     /// A missing host has most likely crashed, and few answers wait long for it. But a count so
-    /// small that it would be wrong without the missing hosts gives them all the time that it can.
+    /// small that it would be wrong without that one host gives it all the time that it can.
     fn depends_on_late_hosts(&self, now: Time, query: &OpenQuery) -> bool {
         let (scope, limits) =
             (&query.request.scope.seats, (query.last_moment, query.request.deadline));
         let is_hoped_for = |&it: &usize| now < self.flows[it].hopes_until(scope[it], limits);
-        let missing = |&part: &usize| (self.flows[part].expected & scope[part]).len();
-        self.short.iter().any(is_hoped_for) && {
-            let missing = self.short.iter().map(missing).sum::<usize>() as f64;
-            missing > TOLERATED_ERROR * (f64::from(query.matched) + missing)
-        }
+        query.matched <= SMALL_COUNT && self.short.iter().any(is_hoped_for)
     }
 
     fn has_enough(&self, now: Time, index: usize) -> bool {
