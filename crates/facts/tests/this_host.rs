@@ -234,11 +234,35 @@ fn with_several_versions() -> Host {
 }
 
 #[test]
-#[should_panic(expected = "denied")]
 fn a_loop_denies_no_combination_of_installed_versions() {
     let question = "['libxz', 'libssl'].all(name, packages[name] in ['5.6', '1.1'])";
     let verdict = Question::compile(question).unwrap().evaluate(&with_several_versions());
     assert_ne!(verdict.ok(), Some(false), "installed versions were denied");
+}
+
+#[test]
+fn a_host_with_a_few_kernels_answers_loops_over_all_its_packages_or_fails_them() {
+    let kernels = (0..8).flat_map(|n| ["5.1", "5.2", "5.3"].map(|it| (format!("kernel-{n}"), it)));
+    let installed = Vec::from_iter(kernels.chain((0..1500).map(|n| (format!("p{n}"), "1"))));
+    let records = Vec::from_iter(installed.iter().map(|it| [&*it.0, it.1, "installed", it.1]));
+    let host = Host::new("h", "s", "r", with_dpkg_files(&[("status", &records)]));
+    for (question, verdict) in [
+        ("packages.exists(it, packages[it] == '6')", Some(false)),
+        ("!packages.all(it, packages[it] != '6')", Some(false)),
+        ("packages.exists_one(it, packages[it] == '6')", Some(false)),
+        ("size(packages.filter(it, packages[it].startsWith('5'))) > 8", Some(false)),
+        ("packages.exists(it, packages[it] == '5.3') && packages.p1 == '2'", Some(false)),
+        ("packages.p1 == '2' && packages.exists(it, packages[it] == '5.3')", Some(false)),
+        ("packages.exists(it, packages[it] == '5.1')", Some(true)),
+        ("packages.exists(it, packages[it] == '5.3')", None),
+        ("packages.exists_one(it, packages[it] == '5.3')", None),
+        ("[packages].exists(all, all['kernel-3'] == '5.2')", None),
+        // One combination of 6,561 makes it true, and there is no time to try them all.
+        ("size(packages.filter(it, packages[it] == '5.3')) == 8", None),
+    ] {
+        let given = Question::compile(question).unwrap().evaluate(&host);
+        assert_eq!(given.clone().ok(), verdict, "{question}: {given:?}");
+    }
 }
 
 #[test]

@@ -1,10 +1,9 @@
 //! Walks a plan over one host's facts.
 
-use std::cell::RefCell;
-
 use crate::error::{EvalError, Failure, Outcome};
 use crate::functions::Function;
 use crate::host::Host;
+use crate::installed::Choices;
 use crate::kind::Kind;
 use crate::library::MAX_ARGUMENTS;
 use crate::meter::Meter;
@@ -13,23 +12,27 @@ use crate::packed::PackedMap;
 use crate::plan::{Goal, Loop, MAX_NESTED_LOOPS, Node};
 use crate::value::{List, Map, Value};
 
-pub fn verdict(plan: &Node, host: &Host) -> Result<bool, EvalError> {
+pub fn verdict(plan: &Node, reads_packages: bool, host: &Host) -> Result<bool, EvalError> {
     let meter = &Meter::new();
     let truth = |value| match value {
         Value::Bool(matches) => Ok(matches),
         other => Err(EvalError::NotBoolean(other.kind().name())),
     };
-    let scope = Versioned { facts: host.facts(), choices: &RefCell::default() };
-    if truth(value(plan, scope, meter)?)? {
+    if truth(value(plan, host.facts(), meter)?)? {
         return Ok(true);
     }
-    // A no must hold for each installed version of the packages that were read.
-    while scope.choose_next() {
-        if truth(value(plan, scope, meter)?)? {
+    // A no must hold for every combination of the installed versions that it depends on.
+    let Some(choices) = &Choices::of(host.facts()).filter(|_| reads_packages) else {
+        return Ok(false);
+    };
+    loop {
+        if truth(value(plan, Versioned { facts: host.facts(), choices }, meter)?)? {
             return Err(EvalError::SeveralVersions);
         }
+        if !choices.try_next(0) {
+            return Ok(false);
+        }
     }
-    Ok(false)
 }
 
 #[inline(always)]
@@ -50,14 +53,10 @@ pub trait Scope<'a>: Copy {
         Ok(())
     }
 
-    /// The version to use in place of the one that `packages` has for `name`.
-    fn newer_version(
-        self,
-        _name: Value<'a>,
-        _is_spelt_out: bool,
-        _meter: &'a Meter,
-    ) -> Outcome<'a, Option<Value<'a>>> {
-        Ok(None)
+    /// `None` if each package has just the version that `packages` gives.
+    #[inline(always)]
+    fn choices(self) -> Option<&'a Choices<'a>> {
+        None
     }
 }
 
@@ -65,25 +64,7 @@ pub trait Scope<'a>: Copy {
 #[derive(Clone, Copy)]
 struct Versioned<'a> {
     facts: PackedMap<'a>,
-    /// In the order that they were first read.
-    choices: &'a RefCell<Vec<Choice>>,
-}
-
-struct Choice {
-    /// `None` stands for all that a loop names, since those would have too many combinations.
-    package: Option<Vec<u8>>,
-    /// 0 is the oldest, which `packages` holds. The others are in `newer_packages`.
-    version: usize,
-    newest: usize,
-}
-
-impl Versioned<'_> {
-    /// False once every combination has been tried.
-    fn choose_next(self) -> bool {
-        let mut choices = self.choices.borrow_mut();
-        while choices.pop_if(|it| it.version == it.newest).is_some() {}
-        choices.last_mut().map(|it| it.version += 1).is_some()
-    }
+    choices: &'a Choices<'a>,
 }
 
 impl<'a> Scope<'a> for Versioned<'a> {
@@ -92,25 +73,8 @@ impl<'a> Scope<'a> for Versioned<'a> {
         self.facts.fact(name, meter)
     }
 
-    fn newer_version(
-        self,
-        name: Value<'a>,
-        is_spelt_out: bool,
-        meter: &'a Meter,
-    ) -> Outcome<'a, Option<Value<'a>>> {
-        let Ok(Value::Map(all)) = self.fact(b"newer_packages", meter) else { return Ok(None) };
-        let (Value::Text(text), Some(Value::List(newer))) =
-            (name, operators::look_up(all, name, meter)?)
-        else {
-            return Ok(None);
-        };
-        let (package, mut choices) = (is_spelt_out.then(|| text.into()), self.choices.borrow_mut());
-        let Some(choice) = choices.iter_mut().find(|it| it.package == package) else {
-            choices.push(Choice { package, version: 0, newest: newer.len() });
-            return Ok(None);
-        };
-        choice.newest = choice.newest.max(newer.len());
-        Ok(newer.items().take(choice.version).last())
+    fn choices(self) -> Option<&'a Choices<'a>> {
+        Some(self.choices)
     }
 }
 
@@ -151,13 +115,17 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
                 self.scope.check_variable(*variable).map(|()| self.variables[*variable])
             }
             Node::Field(map, name) => {
+                let map = self.value(map)?;
                 let member = self.field(map, name)?.ok_or(Failure::MissingKey(name))?;
-                self.chosen(map, (Value::Text(name), true), member)
+                self.chosen(map, Value::Text(name), member)
             }
-            Node::Has(map, name) => Ok(Value::Bool(self.field(map, name)?.is_some())),
+            Node::Has(map, name) => {
+                let map = self.value(map)?;
+                Ok(Value::Bool(self.field(map, name)?.is_some()))
+            }
             Node::Not(operand) => Ok(Value::Bool(!self.truth(operand, "!")?)),
-            Node::And(operands) => settle(false, operands.iter().map(|it| self.truth(it, "&&"))),
-            Node::Or(operands) => settle(true, operands.iter().map(|it| self.truth(it, "||"))),
+            Node::And(operands) => self.join(false, operands, "&&"),
+            Node::Or(operands) => self.join(true, operands, "||"),
             Node::Conditional(operands) => {
                 let [test, yes, no] = &**operands;
                 if self.truth(test, "?")? { self.value(yes) } else { self.value(no) }
@@ -165,7 +133,7 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
             Node::Operator(Operator::Index, operands) => {
                 let (map, key) = (self.value(&operands[0])?, self.value(&operands[1])?);
                 let member = Operator::Index.apply(map, key, meter)?;
-                self.chosen(&operands[0], (key, matches!(operands[1], Node::Literal(_))), member)
+                self.chosen(map, key, member)
             }
             Node::Operator(operator, operands) => {
                 operator.apply(self.value(&operands[0])?, self.value(&operands[1])?, meter)
@@ -208,26 +176,17 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
         Ok(Value::Map(map))
     }
 
-    fn field(&mut self, map: &'a Node, name: &'a [u8]) -> Outcome<'a, Option<Value<'a>>> {
-        match self.value(map)? {
+    fn field(&self, map: Value<'a>, name: &'a [u8]) -> Outcome<'a, Option<Value<'a>>> {
+        match map {
             Value::Map(map) => operators::look_up(map, Value::Text(name), self.meter),
             other => Err(Failure::WrongType(".field", other.kind(), None)),
         }
     }
 
     /// `member`, unless it is a package's version and the scope has chosen another.
-    fn chosen(
-        &self,
-        map: &Node,
-        (key, is_spelt_out): (Value<'a>, bool),
-        member: Value<'a>,
-    ) -> Outcome<'a, Value<'a>> {
-        match map {
-            Node::Fact(name) if **name == *b"packages" => {
-                Ok(self.scope.newer_version(key, is_spelt_out, self.meter)?.unwrap_or(member))
-            }
-            _ => Ok(member),
-        }
+    fn chosen(&self, map: Value<'a>, key: Value<'a>, member: Value<'a>) -> Outcome<'a, Value<'a>> {
+        let Some(choices) = self.scope.choices() else { return Ok(member) };
+        Ok(choices.newer_version(map, key, self.meter)?.unwrap_or(member))
     }
 
     fn call(&mut self, function: &Function, nodes: &'a [Node]) -> Outcome<'a, Value<'a>> {
@@ -268,7 +227,38 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
     /// Sets the loop's variable to `item`, and tests the loop's condition.
     fn admits(&mut self, body: &'a Loop, item: Value<'a>) -> Outcome<'a, bool> {
         self.variables[body.variable] = item;
-        self.truth(&body.condition, body.goal.name())
+        let (choices, meter) = (self.scope.choices(), self.meter);
+        let mut test = || self.truth(&body.condition, body.goal.name());
+        match choices {
+            Some(choices) => choices.keep_if_they_matter(meter, test),
+            None => test(),
+        }
+    }
+
+    fn join(
+        &mut self,
+        decisive: bool,
+        operands: &'a [Node; 2],
+        operation: &'static str,
+    ) -> Outcome<'a, Value<'a>> {
+        let Some(choices) = self.scope.choices() else {
+            return settle(decisive, operands.iter().map(|it| self.truth(it, operation)));
+        };
+        let before = choices.len();
+        let first = self.truth(&operands[0], operation);
+        let (between, reads, is_settled) =
+            (choices.len(), choices.reads(), first.ok() == Some(decisive));
+        if is_settled && between == before {
+            return Ok(Value::Bool(decisive));
+        }
+        // If the second decides it whatever the versions, those that the first read do not matter.
+        let second = self.truth(&operands[1], operation);
+        if second.ok() == Some(decisive) && choices.reads() == reads {
+            choices.truncate(before);
+        } else if is_settled {
+            choices.truncate(between);
+        }
+        settle(decisive, [first, second].into_iter())
     }
 }
 

@@ -23,6 +23,7 @@ mod example;
 mod fact;
 mod functions;
 mod host;
+mod installed;
 mod json;
 mod keys;
 mod kind;
@@ -74,7 +75,7 @@ impl Question {
 
     /// Whether the host matches. The same question and host always give the same result.
     pub fn evaluate(&self, host: &Host) -> Result<bool, EvalError> {
-        evaluate::verdict(&self.plan, host)
+        evaluate::verdict(&self.plan, self.facts().any(|it| it == "packages"), host)
     }
 
     /// A few made-up hosts that match, with these labels unless it asks for others. There are none

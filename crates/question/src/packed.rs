@@ -40,6 +40,11 @@ impl<'a> PackedMap<'a> {
         read_word(self.0, 0)
     }
 
+    /// Whether they are the very same map, and not just equal ones.
+    pub fn is(self, other: Self) -> bool {
+        self.0.as_ptr() == other.0.as_ptr()
+    }
+
     #[inline(always)]
     pub fn entry(self, index: usize) -> (&'a [u8], Value<'a>) {
         let (key, rest) = self.key(index);
