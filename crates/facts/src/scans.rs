@@ -285,6 +285,7 @@ impl Entry {
             Some(Some(Outcome::Unreadable(path))) => ["unreadable", "", path],
             Some(Some(Outcome::OutsideLimits(path))) => ["outside_limits", "", path],
             Some(Some(Outcome::TooLarge(path))) => ["too_large", "", path],
+            Some(Some(Outcome::Undecided(path))) => ["undecided", "", path],
             Some(Some(Outcome::OutOfTime)) => ["out_of_time", "", ""],
         }
     }

@@ -302,12 +302,73 @@ fn a_long_jump_leaves_no_doubt_about_a_large_file_that_lacks_part_of_the_string(
 }
 
 #[test]
-#[should_panic(expected = "YARA 4.5 matches")]
 fn a_rule_that_forbids_a_string_matches_where_yara_gives_up_on_that_string() {
     let host = Host::new("");
     host.plant("opt/dropper", format!("SKIM{}TRACK", ".".repeat(2000)));
     let rule = r#"rule R { strings: $a = "SKIM" $b = /SKIM.*TRACK/ condition: $a and not $b }"#;
     assert_ne!(host.scan_with(rule), "clean", "YARA 4.5 matches, though 4.2 does not");
+}
+
+#[test]
+fn a_file_is_undecided_only_if_the_verdict_depends_on_how_far_yara_looks() {
+    let [whole, pieces] =
+        ["", "max_file_bytes = 100"].map(|limit| Host::new(&format!("cpu_percent = 100\n{limit}")));
+    let apart = |bytes| format!("SKIM{}TRACK\n", ".".repeat(bytes));
+    let (near, far, plain) = (apart(900), apart(2000), "/SKIM.*TRACK/");
+    let wide = String::from_iter(near.chars().flat_map(|it| [it, '\0']));
+    for (string, contents, condition, verdict) in [
+        (plain, &*near, "$a and not $b", "clean"),
+        (plain, &far, "$a and not $b", "version"),
+        (plain, &(far.clone() + &near), "$a and not $b", "clean"),
+        (plain, &far, "$a and $b", "found"),
+        (plain, &far, "filesize > 1MB and not $b", "clean"),
+        (plain, &far, "$a and not all of them", "version"),
+        (plain, &far, "$a and none of ($b*)", "version"),
+        (plain, &far, "filesize > 9 and not any of them", "clean"),
+        (plain, &far, "$a and not Other", "version"),
+        (plain, &(far.clone() + &near), "$b and not $b at 0", "version"),
+        (plain, &apart(9000), "$b", "clean"),
+        ("/SKIM.*TRACK/ wide", &wide, "filesize > 9 and not $b", "version"),
+        // YARA may look both ways from the middle.
+        ("/SKIM.*MIDDLE.*K/", &apart(6000).replacen("..", "MIDDLE", 1), "$b", "version"),
+        // It takes just one length of the part before a long jump.
+        ("{ 53 4B 49 4D [0-9] 2E [895] 54 52 }", &near, "$a and not $b", "version"),
+    ] {
+        let rule = format!(
+            "private rule Other {{ strings: $b = {string} condition: $b }} rule R {{ strings: \
+             $a = \"SKIM\" $b = {string} condition: ({condition}) and (true or any of them) }}"
+        );
+        for host in [&whole, &pieces] {
+            host.plant("opt/dropper", contents);
+            let said = host.scan_with(&rule);
+            assert!(said.contains(verdict), "{string}, {condition}: {said}");
+        }
+    }
+    whole.plant("opt/dropper", far + &near);
+    for (condition, verdict) in [("#b == 1", "version"), ("@b > 0", "version"), ("#b > 2", "clean")]
+    {
+        let said =
+            whole.scan_with(&format!("rule R {{ strings: $b = {plain} condition: {condition} }}"));
+        assert!(said.contains(verdict), "{condition}: {said}");
+    }
+}
+
+#[test]
+fn a_file_is_undecided_where_versions_of_yara_evaluate_a_test_differently() {
+    let host = Host::new("");
+    for (condition, verdict) in [
+        ("not $a at @b", "version"),
+        ("for any of them : (not $ at @b)", "version"),
+        ("not (not any of them in (0..@b) or false)", "version"),
+        ("for #b i in (1..2) : (i > 0)", "version"),
+        ("not $a at @a", "clean"),
+        ("$a at @b", "clean"),
+    ] {
+        let said = host.scan_with(&format!(
+            "rule R {{ strings: $a = \"milk\" $b = \"eggs\" condition: ({condition}) and any of them }}"
+        ));
+        assert!(said.contains(verdict), "{condition}: {said}");
+    }
 }
 
 #[test]

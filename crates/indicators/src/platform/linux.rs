@@ -1,5 +1,7 @@
 use std::ffi::OsStr;
 use std::fs::{self, File, Metadata};
+use std::mem::MaybeUninit;
+use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
@@ -9,11 +11,13 @@ use std::time::Duration;
 use std::{env, io};
 
 use anyhow::{Context, Result};
+use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use rustix::fs::{Mode, OFlags, RawDir, fstatfs, statfs};
 use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::scanner::moves::{Change, Event};
 use crate::scanner::walk::{FileId, Listed};
 
 pub const NAMES_HAVE_CASE: bool = true;
@@ -156,6 +160,46 @@ pub fn list(path: &Path, expected: Option<FileId>) -> io::Result<Vec<Listed>> {
             return Ok(listed);
         }
         buffer = Vec::with_capacity(2 * bytes);
+    }
+}
+
+/// Hears of the moves in some directories, and of the directories that are made there.
+pub struct Watches(OwnedFd);
+
+impl Watches {
+    pub fn new() -> Option<Self> {
+        inotify::init(CreateFlags::NONBLOCK | CreateFlags::CLOEXEC).ok().map(Self)
+    }
+
+    /// Gives the number by which events name the directory, wherever it is moved.
+    pub fn add(&self, directory: &Path) -> Option<i32> {
+        let flags = WatchFlags::MOVE | WatchFlags::CREATE | WatchFlags::ONLYDIR;
+        inotify::add_watch(&self.0, directory, flags).ok()
+    }
+
+    /// Takes what has happened since the last call. False if some of that was lost.
+    pub fn read(&self, events: &mut Vec<Event>, most: usize) -> bool {
+        let mut buffer = [MaybeUninit::uninit(); 16 << 10];
+        let mut reader = inotify::Reader::new(&self.0, &mut buffer);
+        while events.len() < most {
+            let event = match reader.next() {
+                Ok(event) => event,
+                Err(error) => return error == Errno::AGAIN,
+            };
+            let has = |flag| event.events().contains(flag);
+            let change = match has(ReadFlags::ISDIR) {
+                _ if has(ReadFlags::QUEUE_OVERFLOW) => return false,
+                _ if has(ReadFlags::MOVED_FROM) => Change::Left(event.cookie()),
+                is_directory if has(ReadFlags::MOVED_TO) => {
+                    Change::Came { cookie: event.cookie(), is_directory }
+                }
+                true if has(ReadFlags::CREATE) => Change::MadeDirectory,
+                _ => continue,
+            };
+            let name = OsStr::from_bytes(event.file_name().unwrap_or_default().to_bytes());
+            events.push(((event.wd(), name.into()), change));
+        }
+        false
     }
 }
 

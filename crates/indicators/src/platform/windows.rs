@@ -11,6 +11,7 @@ use anyhow::{Result, anyhow};
 use cap::Cap;
 use winsafe::{HPROCESS, co};
 
+use crate::scanner::moves::Event;
 use crate::scanner::walk::{FileId, Listed};
 
 pub const NAMES_HAVE_CASE: bool = false;
@@ -96,6 +97,23 @@ pub fn id(_file: &Metadata) -> Option<FileId> {
 
 pub fn list(path: &Path, _expected: Option<FileId>) -> io::Result<Vec<Listed>> {
     fs::read_dir(path)?.map(|entry| Ok(Listed { name: entry?.file_name(), id: None })).collect()
+}
+
+/// Moves are not followed here.
+pub enum Watches {}
+
+impl Watches {
+    pub fn new() -> Option<Self> {
+        None
+    }
+
+    pub fn add(&self, _directory: &Path) -> Option<i32> {
+        match *self {}
+    }
+
+    pub fn read(&self, _events: &mut Vec<Event>, _most: usize) -> bool {
+        match *self {}
+    }
 }
 
 pub fn is_mount_point(_path: &Path) -> bool {

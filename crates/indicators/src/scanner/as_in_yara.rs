@@ -6,8 +6,10 @@
 //!   a regular expression with an anchor in a branch that never matches. That is slow, so it is kept
 //!   for the files that hold the string's clue, which is its longest run of plain bytes.
 //! - It does not verify a program's signature.
+//!
+//! It also notes the strings about which versions of YARA may disagree.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::ops::Range;
 use std::path::Path;
@@ -25,16 +27,21 @@ use boreal_parser::regex::{
 use boreal_parser::rule::{VariableDeclaration, VariableDeclarationValue};
 
 use super::pieces::LONGEST_MATCH_BYTES;
+use super::unsteady::Unsteady;
 
-/// How far from a literal `boreal` looks.
+/// How far from a literal `boreal` looks, and most versions of YARA.
 const REACH_BYTES: u64 = 4096;
+/// How far YARA 4.5.4 looks.
+const LEAST_REACH_BYTES: u64 = 1024;
+/// In YARA, the most that `{1,}` stands for.
+const MOST_REPEATS: u64 = 32_767;
 /// YARA splits a string at a jump that can be longer, and finds the parts separately.
 const LONGEST_SHORT_JUMP: u32 = 200;
 const MAX_CLUE_BYTES: usize = 64;
 const ANY_BYTE: &str = r"[\x00-\xff]";
 const NEVER: &str = r"\x00^";
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Source {
     /// With its includes in their places.
     pub text: String,
@@ -44,6 +51,8 @@ pub struct Source {
     pub unbounded: HashSet<String>,
     /// The strings that were given an anchor, by rule and name.
     pub anchored: HashSet<(String, String)>,
+    /// By rule, and by their place among its strings.
+    pub unsteady: HashMap<(String, usize), Unsteady>,
     /// Whether a match can depend on the bytes next to it.
     pub minds_words: bool,
     /// For each string with a long jump, bytes that any match holds in some case, as escapes.
@@ -51,16 +60,19 @@ pub struct Source {
     /// The same rules, for a file that holds none of `clues`.
     pub simpler: Option<Box<Self>>,
     /// Whether this is such a version, in which each clue stands in for its string.
-    is_simpler: bool,
+    pub is_simpler: bool,
 }
 
 type Edits = Vec<(Range<usize>, String)>;
 
 /// A regular expression, and what it could match.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Pattern {
     text: String,
+    min_bytes: u64,
     max_bytes: u64,
+    /// The same, if no repeat of one byte goes beyond `REACH_BYTES`.
+    max_reached_bytes: u64,
     has_anchor: bool,
     minds_words: bool,
 }
@@ -92,7 +104,9 @@ impl Source {
                 }
                 YaraFileComponent::Rule(rule) => {
                     let in_rule = || format!("in rule {}", rule.name);
-                    for string in &rule.variables {
+                    for (at, string) in rule.variables.iter().enumerate() {
+                        self.unsteady
+                            .extend(unsteady(string).map(|it| ((rule.name.clone(), at), it)));
                         let rewritten = self.string(&rule.name, string).with_context(in_rule)?;
                         edits.extend(rewritten);
                     }
@@ -161,6 +175,66 @@ impl Source {
     }
 }
 
+fn unsteady(string: &VariableDeclaration) -> Option<Unsteady> {
+    let VariableDeclaration { value, modifiers, .. } = string;
+    // Its pieces, each with whether it is a long jump if it lies between others.
+    let (pieces, regex): (Vec<_>, _) = match value {
+        VariableDeclarationValue::Bytes(_) => return None,
+        VariableDeclarationValue::HexString(tokens) => {
+            let is_long = |it: &Pattern| it.max_bytes > LONGEST_SHORT_JUMP.into();
+            let piece = |it| (matches!(it, &Token::Jump(_)) && is_long(&token(it)), token(it));
+            (tokens.iter().map(piece).collect(), None)
+        }
+        VariableDeclarationValue::Regex(regex) => {
+            let parts = match &regex.ast {
+                Node::Concat(parts) => &parts[..],
+                whole => std::slice::from_ref(whole),
+            };
+            let piece = |(at, it)| {
+                let is_jump = at > 0 && at + 1 < parts.len() && is_long_jump(it);
+                (is_jump, node(it, if is_jump { ANY_BYTE } else { "." }))
+            };
+            (parts.iter().enumerate().map(piece).collect(), Some(regex))
+        }
+    };
+    let width = if modifiers.wide { 2 } else { 1 };
+    // YARA finds each of these by itself, and takes just one of its lengths.
+    let parts =
+        pieces.split(|it| it.0).map(|part| Pattern::all(part.iter().map(|it| it.1.clone())));
+    let parts = Vec::from_iter(parts);
+    let varies = |it: &Pattern| it.min_bytes != it.max_bytes;
+    let is_long = |it: &Pattern| it.max_bytes.saturating_mul(width) > LEAST_REACH_BYTES;
+    let whole = Pattern::all(pieces.into_iter().map(|it| it.1));
+    let all_find = if parts.iter().rev().skip(1).any(varies) {
+        0
+    } else if parts.iter().any(is_long) || (modifiers.fullword && varies(&whole)) {
+        LEAST_REACH_BYTES
+    } else if regex.is_some() && whole.max_bytes == u64::MAX {
+        MOST_REPEATS
+    } else {
+        return None;
+    };
+    let reached = whole.max_reached_bytes.saturating_mul(width).min(2 * REACH_BYTES);
+    let (clue, is_split) = (clue(value), parts.len() > 1);
+    let is_raw = whole.has_anchor || is_split || (regex.is_none() && whole.max_bytes > REACH_BYTES);
+    let bytes = |it: u64| usize::try_from(it).unwrap_or(usize::MAX);
+    let encodings = [(false, modifiers.ascii || !modifiers.wide), (true, modifiers.wide)];
+    Some(Unsteady {
+        ignores_case: modifiers.nocase || regex.is_some_and(|it| it.case_insensitive),
+        dot_all: regex.is_none_or(|it| it.dot_all),
+        encodings: encodings.into_iter().filter_map(|it| it.1.then_some(it.0)).collect(),
+        fullword: modifiers.fullword,
+        minds_words: whole.minds_words,
+        all_find: bytes(all_find),
+        we_find: if is_raw { usize::MAX } else { bytes(REACH_BYTES) },
+        some_find: bytes(if is_split { whole.max_bytes } else { reached }),
+        may_be_raw: is_raw || clue.is_none(),
+        clue,
+        pattern: whole.text,
+        ..Unsteady::default()
+    })
+}
+
 fn clue(string: &VariableDeclarationValue) -> Option<String> {
     let of_token = |it: &Token| if let Token::Byte(byte) = it { Some(*byte) } else { None };
     let of_node = |it: &Node| if let Node::Literal(it) = it { Some(it.byte) } else { None };
@@ -176,7 +250,7 @@ fn clue(string: &VariableDeclarationValue) -> Option<String> {
     (!longest.is_empty()).then(|| clue.collect())
 }
 
-fn apply(edits: Edits, text: &str, within: Range<usize>) -> String {
+pub fn apply(edits: Edits, text: &str, within: Range<usize>) -> String {
     let (mut rewritten, mut done) = (String::new(), within.start);
     for (span, new) in edits {
         rewritten += &text[done..span.start];
@@ -186,8 +260,8 @@ fn apply(edits: Edits, text: &str, within: Range<usize>) -> String {
     rewritten + &text[done..within.end]
 }
 
-/// Visits from left to right.
-fn condition(expression: &Expression, text: &str, edits: &mut Edits) -> Result<()> {
+/// From left to right, and then the bounds of its range of offsets.
+pub fn operands(expression: &Expression) -> Result<(Vec<&Expression>, Option<[&Expression; 2]>)> {
     use ExpressionKind::*;
     let (mut parts, mut range): (Vec<&Expression>, _) = (Vec::new(), None);
     if let For { selection, .. }
@@ -201,7 +275,7 @@ fn condition(expression: &Expression, text: &str, edits: &mut Edits) -> Result<(
     }
     match &expression.expr {
         VariableIn { from, to, .. } | ForIn { from, to, .. } | CountInRange { from, to, .. } => {
-            range = Some((from, to));
+            range = Some([&**from, &**to]);
         }
         ReadInteger { addr: it, .. }
         | Offset { occurence_number: it, .. }
@@ -253,8 +327,15 @@ fn condition(expression: &Expression, text: &str, edits: &mut Edits) -> Result<(
         | For { body: None, .. }
         | ForRules { .. } => {}
     }
+    Ok((parts, range))
+}
+
+/// Visits from left to right.
+fn condition(expression: &Expression, text: &str, edits: &mut Edits) -> Result<()> {
+    use ExpressionKind::Integer;
+    let (parts, range) = operands(expression)?;
     parts.into_iter().try_for_each(|part| condition(part, text, edits))?;
-    let Some((from, to)) = range else { return Ok(()) };
+    let Some([from, to]) = range else { return Ok(()) };
     let [start, end] = [from, to].map(|bound| {
         let mut edits = Edits::new();
         condition(bound, text, &mut edits).map(|()| apply(edits, text, bound.span.clone()))
@@ -377,22 +458,27 @@ fn escaped(byte: u8) -> String {
 
 impl Pattern {
     fn byte(text: String) -> Self {
-        Self { text, max_bytes: 1, ..Self::default() }
+        Self { text, min_bytes: 1, max_bytes: 1, max_reached_bytes: 1, ..Self::default() }
     }
 
     fn all(parts: impl IntoIterator<Item = Self>) -> Self {
-        parts.into_iter().reduce(|a, b| a.join("", u64::saturating_add, b)).unwrap_or_default()
+        parts.into_iter().reduce(|a, b| a.join("", [u64::saturating_add; 2], b)).unwrap_or_default()
     }
 
     fn any(parts: impl IntoIterator<Item = Self>) -> Self {
-        let any = parts.into_iter().reduce(|a, b| a.join("|", u64::max, b)).unwrap_or_default();
+        let any = parts
+            .into_iter()
+            .reduce(|a, b| a.join("|", [u64::min, u64::max], b))
+            .unwrap_or_default();
         Self { text: format!("({})", any.text), ..any }
     }
 
-    fn join(self, between: &str, bytes: fn(u64, u64) -> u64, next: Self) -> Self {
+    fn join(self, between: &str, [least, most]: [fn(u64, u64) -> u64; 2], next: Self) -> Self {
         Self {
             text: self.text + between + &next.text,
-            max_bytes: bytes(self.max_bytes, next.max_bytes),
+            min_bytes: least(self.min_bytes, next.min_bytes),
+            max_bytes: most(self.max_bytes, next.max_bytes),
+            max_reached_bytes: most(self.max_reached_bytes, next.max_reached_bytes),
             has_anchor: self.has_anchor || next.has_anchor,
             minds_words: self.minds_words || next.minds_words,
         }
@@ -400,9 +486,15 @@ impl Pattern {
 
     fn repeated(self, (least, most): (u32, Option<u32>), is_greedy: bool) -> Self {
         let (count, lazy) = (most.map(|it| it.to_string()), if is_greedy { "" } else { "?" });
+        let max_bytes = self.max_bytes.saturating_mul(most.map_or(u64::MAX, u64::from));
+        // A repeated literal could be the one from which YARA looks both ways.
+        let is_class =
+            self.max_bytes == 1 && !self.text.starts_with('(') && !self.text.starts_with(r"\x");
         Self {
             text: format!("{}{{{least},{}}}{lazy}", self.text, count.unwrap_or_default()),
-            max_bytes: self.max_bytes.saturating_mul(most.map_or(u64::MAX, u64::from)),
+            min_bytes: self.min_bytes.saturating_mul(least.into()),
+            max_bytes,
+            max_reached_bytes: if is_class { max_bytes.min(REACH_BYTES) } else { max_bytes },
             ..self
         }
     }

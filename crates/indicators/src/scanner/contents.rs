@@ -141,6 +141,7 @@ impl Search<'_> {
                 .fold(Outcome::Clean, Outcome::then),
             Err(Gap::Unreadable) => Outcome::Unreadable(shown()),
             Err(Gap::TooLarge) => Outcome::TooLarge(shown()),
+            Err(Gap::Undecided) => Outcome::Undecided(shown()),
             Err(Gap::OutOfTime) => Outcome::OutOfTime,
         })
     }

@@ -13,11 +13,14 @@ mod cleared;
 mod collector;
 mod contents;
 mod files;
+mod hopeful;
+pub(crate) mod moves;
 mod names;
 mod pieces;
 mod piecewise;
 mod rules;
 mod signatures;
+mod unsteady;
 pub(crate) mod walk;
 
 use std::collections::BTreeSet;
@@ -78,6 +81,8 @@ pub enum Outcome {
     OutsideLimits(String),
     /// The first file that is too large to read at once, and that a rule cannot judge in pieces.
     TooLarge(String),
+    /// The first file that some version of YARA may match, though the scanner does not.
+    Undecided(String),
     OutOfTime,
 }
 
@@ -109,6 +114,7 @@ pub struct OwnMatches {
 enum Gap {
     Unreadable,
     TooLarge,
+    Undecided,
     OutOfTime,
 }
 

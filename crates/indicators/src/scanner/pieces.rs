@@ -63,6 +63,19 @@ impl<'a> LargeFile<'a> {
 }
 
 impl Pieces<'_> {
+    /// Each comes with the start of the next.
+    pub fn try_for_each(
+        mut self,
+        mut take: impl FnMut(&[u8]) -> Result<(), Gap>,
+    ) -> Result<(), Gap> {
+        while self.advance().is_some()
+            && let Some(piece) = self.read()
+        {
+            take(piece.mem)?;
+        }
+        self.gap.get().copied().map_or(Ok(()), Err)
+    }
+
     /// The first offset from `near` on whose byte is no part of a word, narrow or wide.
     fn separator(&self, near: usize) -> Result<usize, Gap> {
         if !self.minds_words || near >= self.file.bytes {
@@ -77,13 +90,7 @@ impl Pieces<'_> {
         found.map(|at| near + at).or(end).ok_or(Gap::TooLarge)
     }
 
-    fn or_gap<T>(&self, result: Result<T, Gap>) -> Option<T> {
-        result.map_err(|gap| self.gap.set(gap)).ok()
-    }
-}
-
-impl FragmentedMemory for Pieces<'_> {
-    fn next(&mut self, _: &MemoryParams) -> Option<RegionDescription> {
+    fn advance(&mut self) -> Option<RegionDescription> {
         let number = *self.present.insert(self.present.map_or(0, |number| number + 1));
         let start = *self.starts.get(number)?;
         if self.starts.len() == number + 1 {
@@ -94,7 +101,7 @@ impl FragmentedMemory for Pieces<'_> {
         (length > 0 && self.gap.get().is_none()).then_some(RegionDescription { start, length })
     }
 
-    fn fetch(&mut self, _: &MemoryParams) -> Option<Region<'_>> {
+    fn read(&mut self) -> Option<Region<'_>> {
         let number = self.present?;
         let start = self.starts[number];
         if self.buffered.take() != Some(start) {
@@ -105,6 +112,20 @@ impl FragmentedMemory for Pieces<'_> {
         }
         self.buffered = Some(start);
         Some(Region { start, mem: &self.buffer })
+    }
+
+    fn or_gap<T>(&self, result: Result<T, Gap>) -> Option<T> {
+        result.map_err(|gap| self.gap.set(gap)).ok()
+    }
+}
+
+impl FragmentedMemory for Pieces<'_> {
+    fn next(&mut self, _: &MemoryParams) -> Option<RegionDescription> {
+        self.advance()
+    }
+
+    fn fetch(&mut self, _: &MemoryParams) -> Option<Region<'_>> {
+        self.read()
     }
 
     fn reset(&mut self) {

@@ -83,7 +83,7 @@ impl Rewriter {
             }
             Integer(_) | Double(_) | Boolean(_) | Bytes(_) => true,
             Identifier(it) => it.operations.is_empty() && !self.unsure_names.contains(&it.name),
-            ReadInteger { addr: it, .. } | Neg(it) | BitwiseNot(it) | Not(it) => {
+            ReadInteger { addr: it, .. } | Neg(it) | BitwiseNot(it) | Not(it) | Defined(it) => {
                 self.is_decidable(it)
             }
             Add(a, b)

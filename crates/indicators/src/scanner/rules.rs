@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
 use std::sync::OnceLock;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use boreal::compiler::CompilerParams;
@@ -17,8 +17,10 @@ use super::Gap;
 use super::as_in_yara::Source;
 use super::budget::Budget;
 use super::files::Contents;
+use super::hopeful;
 use super::pieces::{LargeFile, PIECE_BYTES};
 use super::piecewise::{self, FILESIZE, HOPEFUL};
+use super::unsteady::{Seen, Unsteady};
 
 /// As in YARA itself. Rules count matches, so a lower limit would change what they mean.
 const MAX_MATCHES_PER_STRING: u32 = 1_000_000;
@@ -32,6 +34,19 @@ pub struct Rules {
     piecewise: OnceCell<Option<Scanner>>,
     /// Looks for the clues of the strings with long jumps, and has the rules for a file without any.
     shortcut: Option<(Scanner, Box<Self>)>,
+    /// `None` if every version of YARA gives the same verdicts.
+    doubts: Option<Box<Doubts>>,
+}
+
+struct Doubts {
+    strings: Vec<Unsteady>,
+    /// Whether `rules` must run even if no string is in doubt.
+    always_differ: bool,
+    /// Has a rule for each string that is minded, which matches if a file holds its clue.
+    clues: Scanner,
+    /// As [`hopeful`] rewrites them. They are compiled for the first file that raises a doubt.
+    sources: Vec<Source>,
+    rules: OnceCell<Option<Rules>>,
 }
 
 /// The rules that surely match a file.
@@ -57,7 +72,7 @@ impl Rules {
             let column = before.rsplit('\n').next().unwrap_or_default().chars().count() + 1;
             anyhow!("line {line}, column {column}: {}", diagnostic.message)
         })?;
-        let rules = Self::new(compiler, vec![Source::new(source, None)?])?;
+        let rules = Self::new(compiler, vec![Source::new(source, None)?])?.with_doubts()?;
         ensure!(rules.names().next().is_some(), "there is no rule that is not `private`");
         Ok(rules)
     }
@@ -78,7 +93,7 @@ impl Rules {
                     .push(Source::new(&text, Some(path)).with_context(|| format!("in {path:?}"))?);
             }
         }
-        let rules = Self::new(compiler, sources)?;
+        let rules = Self::new(compiler, sources)?.with_doubts()?;
         ensure!(rules.names().next().is_some(), "there are no rules in {paths:?}");
         Ok(rules)
     }
@@ -96,7 +111,32 @@ impl Rules {
         }
         let whole = compiler.finalize();
         let shortcut = Self::shortcut(&mut sources)?;
-        Ok(Self { whole, time_per_piece: None, sources, piecewise: OnceCell::new(), shortcut })
+        let (time_per_piece, piecewise, doubts) = Default::default();
+        Ok(Self { whole, time_per_piece, sources, piecewise, shortcut, doubts })
+    }
+
+    fn with_doubts(self) -> Result<Self> {
+        let (mut strings, mut sources, mut compiler) = (Vec::new(), Vec::new(), Compiler::new());
+        let mut always_differ = false;
+        for source in &self.sources {
+            let (text, differs) = hopeful::rewrite(source, &mut strings)?;
+            always_differ |= differs;
+            sources.push(Source { text, ..source.clone() });
+        }
+        for (number, string) in strings.iter().enumerate().filter(|it| it.1.minded != 0) {
+            let body = string.clue.as_ref().map_or("condition: true".into(), |clue| {
+                format!("strings: $a = \"{clue}\" nocase ascii wide condition: $a")
+            });
+            let rule = format!("rule {} {{ {body} }}", hopeful::variable(number));
+            compiler.add_rules_str(rule).map_err(|error| anyhow!("{error}"))?;
+        }
+        let mut clues = compiler.finalize();
+        clues.set_scan_params(ScanParams::default().string_max_nb_matches(1));
+        let has_any = always_differ || clues.rules().next().is_some();
+        let doubts = has_any.then(|| {
+            Doubts { strings, always_differ, clues, sources, rules: OnceCell::new() }.into()
+        });
+        Ok(Self { doubts, ..self })
     }
 
     fn shortcut(sources: &mut [Source]) -> Result<Option<(Scanner, Box<Self>)>> {
@@ -133,28 +173,108 @@ impl Rules {
     }
 
     pub fn matching(&self, contents: &Contents, budget: &Budget) -> Matches {
+        let Matches { names, gap } = self.matching_with(&[], contents, budget);
+        let gap = gap.or_else(|| self.rule_out_others(&names, contents, budget).err());
+        Matches { names, gap }
+    }
+
+    /// Fails if some version of YARA could match a rule that is not in `names`.
+    fn rule_out_others(
+        &self,
+        names: &BTreeSet<String>,
+        contents: &Contents,
+        budget: &Budget,
+    ) -> Result<(), Gap> {
+        let Some(doubts) = &self.doubts else { return Ok(()) };
+        let raised = self.doubts_about(doubts, contents, budget)?;
+        if !doubts.always_differ && raised.iter().all(|it| *it == 0) {
+            return Ok(());
+        }
+        let rules = doubts.rules.get_or_init(|| self.compile_hopeful(doubts).ok());
+        let possible =
+            rules.as_ref().ok_or(Gap::Undecided)?.matching_with(&raised, contents, budget);
+        possible
+            .gap
+            .or((!possible.names.is_subset(names)).then_some(Gap::Undecided))
+            .map_or(Ok(()), Err)
+    }
+
+    fn doubts_about(
+        &self,
+        doubts: &Doubts,
+        contents: &Contents,
+        budget: &Budget,
+    ) -> Result<Vec<i64>, Gap> {
+        let mut seen = Vec::from_iter(doubts.strings.iter().map(|_| Seen::default()));
+        let mut look_in = |bytes: &[u8]| {
+            let due = self.time_per_piece.map(|time| Instant::now() + time);
+            let clues = names_in(&doubts.clues, doubts.clues.scan_mem(bytes))?;
+            (doubts.strings.iter().zip(&mut seen).enumerate())
+                .filter(|(number, _)| {
+                    !clues.is_empty() && clues.contains(&hopeful::variable(*number))
+                })
+                .try_for_each(|(_, (string, seen))| string.look_in(bytes, seen, due))
+        };
+        match *contents {
+            Contents::Whole(ref bytes) => look_in(bytes)?,
+            Contents::Large(ref file, bytes) => {
+                let (file, gap) = (LargeFile { file, bytes, budget }, OnceLock::new());
+                file.pieces(&gap, self.minds_words()).try_for_each(look_in)?;
+            }
+        }
+        Ok(seen.iter().zip(&doubts.strings).map(|(seen, it)| seen.doubts() & it.minded).collect())
+    }
+
+    fn compile_hopeful(&self, doubts: &Doubts) -> Result<Self> {
+        let mut compiler = with_variables(Compiler::new(), doubts.strings.len());
+        for (number, source) in doubts.sources.iter().enumerate() {
+            let added = compiler.add_rules_str_in_namespace(&source.text, number.to_string());
+            added.map_err(|error| anyhow!("{error}"))?;
+        }
+        let mut whole = compiler.finalize();
+        whole.set_scan_params(self.params(1));
+        let (sources, (piecewise, shortcut, doubts)) = (doubts.sources.clone(), Default::default());
+        Ok(Self {
+            whole,
+            time_per_piece: self.time_per_piece,
+            sources,
+            piecewise,
+            shortcut,
+            doubts,
+        })
+    }
+
+    fn minds_words(&self) -> bool {
+        self.sources.iter().any(|it| it.minds_words)
+    }
+
+    /// `doubts` are for the variables of hopeful rules. Others have none.
+    fn matching_with(&self, doubts: &[i64], contents: &Contents, budget: &Budget) -> Matches {
         if let Some((clues, simpler)) = &self.shortcut
             && finds_nothing(clues, contents, budget)
         {
-            return simpler.matching(contents, budget);
+            return simpler.matching_with(doubts, contents, budget);
         }
         let matches = match *contents {
-            Contents::Whole(ref bytes) => names_in(&self.whole, self.whole.scan_mem(bytes))
-                .map(|names| Matches { names, gap: None }),
+            Contents::Whole(ref bytes) => {
+                let scanner = with_values(&self.whole, doubts);
+                names_in(&scanner, scanner.scan_mem(bytes))
+                    .map(|names| Matches { names, gap: None })
+            }
             Contents::Large(ref file, bytes) => {
-                self.matching_pieces(LargeFile { file, bytes, budget })
+                self.matching_pieces(doubts, LargeFile { file, bytes, budget })
             }
         };
         matches.unwrap_or_else(|gap| Matches { gap: Some(gap), ..Matches::default() })
     }
 
     /// Most files cannot match whatever is guessed, and are read only once.
-    fn matching_pieces(&self, file: LargeFile<'_>) -> Result<Matches, Gap> {
-        let compiled = self.piecewise.get_or_init(|| self.compile_piecewise().ok());
-        let mut scanner = compiled.clone().ok_or(Gap::TooLarge)?;
+    fn matching_pieces(&self, doubts: &[i64], file: LargeFile<'_>) -> Result<Matches, Gap> {
+        let compiled = self.piecewise.get_or_init(|| self.compile_piecewise(doubts.len()).ok());
+        let mut scanner = with_values(compiled.as_ref().ok_or(Gap::TooLarge)?, doubts);
         scanner.set_scan_params(self.params(file.bytes.div_ceil(PIECE_BYTES)));
         scanner.define_symbol(FILESIZE, file.bytes as i64).expect("it was compiled in");
-        let minds_words = self.sources.iter().any(|it| it.minds_words);
+        let minds_words = self.minds_words();
         let mut scan = |is_hopeful: bool| {
             scanner.define_symbol(HOPEFUL, is_hopeful).expect("it was compiled in");
             let gap = OnceLock::new();
@@ -166,11 +286,11 @@ impl Rules {
         Ok(Matches { gap: (names != possible).then_some(Gap::TooLarge), names })
     }
 
-    fn compile_piecewise(&self) -> Result<Scanner> {
+    fn compile_piecewise(&self, variables: usize) -> Result<Scanner> {
         let [mut original, mut rewritten] = [true, false].map(|with_statistics| {
             let (mut compiler, params) = (Compiler::new(), CompilerParams::default());
             compiler.set_params(params.disable_includes(true).compute_statistics(with_statistics));
-            compiler
+            with_variables(compiler, variables)
         });
         rewritten.define_symbol(FILESIZE, 0);
         rewritten.define_symbol(HOPEFUL, false);
@@ -199,6 +319,19 @@ impl Rules {
         let params = ScanParams::default().string_max_nb_matches(MAX_MATCHES_PER_STRING);
         params.match_max_length(0).timeout_duration(timeout)
     }
+}
+
+fn with_variables(mut compiler: Compiler, count: usize) -> Compiler {
+    (0..count).for_each(|number| _ = compiler.define_symbol(hopeful::variable(number), 0));
+    compiler
+}
+
+fn with_values(scanner: &Scanner, doubts: &[i64]) -> Scanner {
+    let mut scanner = scanner.clone();
+    for (number, doubts) in doubts.iter().enumerate() {
+        scanner.define_symbol(hopeful::variable(number), *doubts).expect("it was compiled in");
+    }
+    scanner
 }
 
 fn finds_nothing(scanner: &Scanner, contents: &Contents, budget: &Budget) -> bool {

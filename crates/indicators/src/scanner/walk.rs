@@ -2,7 +2,8 @@
 //!
 //! A name that has gone may belong to a file that is still there. So its directory is listed again,
 //! and the file is known by its inode. After the walk, each directory that has changed is listed
-//! again too, for the files that were moved into it.
+//! again too, for the files that were moved into it. If some never stop changing, the kernel is
+//! asked to report every move, and the files that moved are followed until they have been read.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ffi::OsString;
@@ -10,11 +11,11 @@ use std::fs::{self, File, Metadata};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, ErrorKind};
 use std::iter::repeat_n;
-use std::mem;
 use std::path::{Path, PathBuf};
 
 use super::cleared::{is_settled, now_s};
 use super::files::is_gone;
+use super::moves::{Moves, Round};
 use crate::platform;
 
 /// A file that escapes this many listings in a row is a gap. Names that come and go are not.
@@ -65,13 +66,15 @@ struct Walk<'a, V> {
     /// Files above `max_bytes` are put off, and then taken smallest first, so that one that takes all
     /// the time keeps no other from being read. `None` once the first pass is over.
     large: Option<Vec<(FileId, Entry)>>,
+    /// Only at the end of a walk on a busy host.
+    moves: Option<Moves>,
 }
 
 /// Returns the paths that do not exist.
 pub fn walk<'a>(paths: &'a [PathBuf], max_bytes: u64, visitor: &mut impl Visitor) -> Vec<&'a Path> {
     let (directories, visited, escaped) = Default::default();
-    let mut walk =
-        Walk { visitor, paths, directories, visited, escaped, max_bytes, large: Some(Vec::new()) };
+    let (large, moves) = (Some(Vec::new()), None);
+    let mut walk = Walk { visitor, paths, directories, visited, escaped, max_bytes, large, moves };
     let absent = paths.iter().map(|it| &**it).filter(|path| !walk.at(path, None, true)).collect();
     let mut large = walk.large.take().unwrap_or_default();
     large.sort_by_key(|(_, file)| file.metadata.len());
@@ -81,19 +84,17 @@ pub fn walk<'a>(paths: &'a [PathBuf], max_bytes: u64, visitor: &mut impl Visitor
             again.extend(file.path.parent().filter(|_| !file.is_named).map(Path::to_owned));
         }
     }
+    again.extend(walk.changed());
     for _ in 0..MAX_ROUNDS {
-        again.extend(walk.changed());
         if again.is_empty() {
             break;
         }
-        for mut pass in repeat_n(mem::take(&mut again), PASSES) {
-            while let Some(directory) = pass.pop_last() {
-                pass.extend(walk.enter_again(&directory));
-            }
-        }
+        repeat_n(again, PASSES).for_each(|pass| walk.enter_all_again(pass));
+        again = walk.changed();
     }
-    for directory in walk.escaped.values().filter_map(|it| it.get(MAX_MOVES - 1)) {
-        walk.visitor.cannot_read(directory, io::Error::other("something is moved all the time"));
+    let restless = again.first().and_then(|_| walk.follow_moves(&again));
+    for path in walk.escaped.values().filter_map(|it| it.get(MAX_MOVES - 1)).chain(&restless) {
+        walk.visitor.cannot_read(path, io::Error::other("something is moved all the time"));
     }
     absent
 }
@@ -154,6 +155,7 @@ impl<V: Visitor> Walk<'_, V> {
         if !self.visitor.may_go_on() {
             return true;
         }
+        self.moves.iter_mut().for_each(Moves::hear);
         let metadata = match if is_named { fs::metadata(path) } else { fs::symlink_metadata(path) }
         {
             Ok(metadata) if is_listed(id, path, &metadata) => metadata,
@@ -183,6 +185,7 @@ impl<V: Visitor> Walk<'_, V> {
 
     fn enter(&mut self, path: &Path, id: Option<FileId>, metadata: Metadata) -> bool {
         let (opened, now_s) = (platform::id(&metadata), now_s());
+        self.moves.iter_mut().for_each(|it| it.watch(path));
         let list = || platform::list(path, opened);
         let walked = each_listed(list, |Listed { name, id }| {
             let is_done = self.at(&path.join(name), *id, false);
@@ -212,18 +215,57 @@ impl<V: Visitor> Walk<'_, V> {
         is_there
     }
 
-    fn changed(&mut self) -> Vec<PathBuf> {
-        let mut changed = Vec::new();
+    fn changed(&mut self) -> BTreeSet<PathBuf> {
+        let mut changed = BTreeSet::new();
         for (path, (_, before)) in &self.directories {
             if !self.visitor.may_go_on() {
-                return Vec::new();
+                return BTreeSet::new();
             }
+            self.moves.iter_mut().for_each(Moves::hear);
             let version = |it: &Metadata| platform::version(path, it);
             let is_same =
                 |before| fs::metadata(path).is_ok_and(|now| version(&now) == version(before));
             changed.extend((!before.as_ref().is_some_and(is_same)).then(|| path.clone()));
         }
         changed
+    }
+
+    /// Returns a place from which something still escapes. `busy` is watched first, since the kernel
+    /// allows only so many watches.
+    fn follow_moves(&mut self, busy: &BTreeSet<PathBuf>) -> Option<PathBuf> {
+        let moves = self.moves.insert(Moves::new()?);
+        for directory in busy.iter().chain(self.directories.keys()) {
+            self.visitor.may_go_on().then_some(())?;
+            moves.watch(directory);
+            moves.hear();
+        }
+        let mut round = Round { paths: BTreeSet::new(), lists_changed: true };
+        for _ in 0..MAX_LISTINGS {
+            if round.lists_changed {
+                let changed = self.changed();
+                self.enter_all_again(changed);
+            }
+            for path in &round.paths {
+                // A directory that has come back may have been away while those in it were watched.
+                let under = self.directories.range(path.clone()..).map(|it| it.0.clone());
+                for directory in Vec::from_iter(under.take_while(|it| it.starts_with(path))) {
+                    self.directories.remove(&directory);
+                }
+                match fs::symlink_metadata(path) {
+                    Ok(metadata) => self.at(path, platform::id(&metadata), false),
+                    Err(error) => self.visitor.excludes(path) || self.failed(path, error),
+                };
+            }
+            self.visitor.may_go_on().then_some(())?;
+            round = self.moves.as_mut()?.next_round()?;
+        }
+        round.paths.first().or(busy.first()).cloned()
+    }
+
+    fn enter_all_again(&mut self, mut directories: BTreeSet<PathBuf>) {
+        while let Some(directory) = directories.pop_last() {
+            directories.extend(self.enter_again(&directory));
+        }
     }
 
     /// If the directory has gone, returns its parent, where it may have another name.
@@ -315,7 +357,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "passed over")]
     fn a_file_that_is_always_moved_out_of_the_way_of_a_listing_is_not_passed_over() {
         /// Learns that a directory is about to be listed, as a program could from inotify.
         struct Watching(PathBuf, bool);
@@ -347,6 +388,109 @@ mod tests {
         let mut visitor = Watching(dir.path().into(), false);
         walk(&[dir.path().into()], 100, &mut visitor);
         assert!(visitor.1, "the file was passed over");
+    }
+
+    /// Runs `meddle` just before each name is looked at.
+    struct Stalked<F>(F, Reader<fn(&Path)>);
+
+    impl<F: Fn(&Path)> Visitor for Stalked<F> {
+        fn excludes(&self, path: &Path) -> bool {
+            self.0(path);
+            false
+        }
+
+        fn visit(&mut self, file: &Entry) -> io::Result<()> {
+            self.1.visit(file)
+        }
+
+        fn cannot_read(&mut self, path: &Path, error: io::Error) {
+            self.1.cannot_read(path, error);
+        }
+
+        fn may_go_on(&mut self) -> bool {
+            true
+        }
+    }
+
+    /// Whenever the walk is about to look at the file or its directory, `flee` takes it from there,
+    /// given a new number, and says where to. Gives whether it was read, and whether there was a gap.
+    fn walk_after(flee: impl Fn(&Path, &Path, usize) -> PathBuf) -> (bool, bool) {
+        let dir = tempfile::tempdir().unwrap();
+        ["a", "b"].iter().for_each(|name| fs::create_dir(dir.path().join(name)).unwrap());
+        let place = std::cell::RefCell::new((dir.path().join("a/file"), 0));
+        fs::write(&place.borrow().0, "hidden").unwrap();
+        let meddle = |path: &Path| {
+            let (file, count) = &mut *place.borrow_mut();
+            if file == path || file.parent() == Some(path) {
+                *count += 1;
+                let other = if file.starts_with(dir.path().join("a")) { "b" } else { "a" };
+                *file = flee(file, &dir.path().join(other), *count);
+            }
+        };
+        let mut visitor =
+            Stalked(meddle, Reader { meddle: |_| {}, read: BTreeSet::new(), has_gap: false });
+        walk(&[dir.path().into()], 100, &mut visitor);
+        (visitor.1.read.contains("hidden"), visitor.1.has_gap)
+    }
+
+    fn moved(from: &Path, to: PathBuf) -> PathBuf {
+        fs::create_dir_all(to.parent().unwrap()).and_then(|()| fs::rename(from, &to)).unwrap();
+        to
+    }
+
+    #[test]
+    fn a_file_that_always_keeps_ahead_of_the_walk_is_a_gap() {
+        let flights: [fn(&Path, &Path, usize) -> PathBuf; 3] = [
+            |file, other, count| moved(file, other.join(count.to_string())),
+            // It takes the place of a harmless file.
+            |file, other, _| {
+                let (here, to) = (rustix::fs::CWD, other.join("file"));
+                File::options().append(true).create(true).open(&to).unwrap();
+                let exchange = rustix::fs::RenameFlags::EXCHANGE;
+                rustix::fs::renameat_with(here, file, here, &to, exchange).unwrap();
+                to
+            },
+            // It goes along with its directory.
+            |file, other, count| match file.parent().unwrap() {
+                parent if count == 1 => moved(file, parent.join("with/file")),
+                parent => moved(parent, other.join(count.to_string())).join("file"),
+            },
+        ];
+        for (number, flee) in flights.into_iter().enumerate() {
+            assert_eq!(walk_after(flee), (false, true), "flight {number}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "passed over")]
+    fn a_file_that_is_always_deleted_and_written_again_elsewhere_is_not_passed_over() {
+        let written_again = |file: &Path, other: &Path, _| {
+            fs::remove_file(file).and_then(|()| fs::write(other.join("file"), "hidden")).unwrap();
+            other.join("file")
+        };
+        assert_ne!(walk_after(written_again), (false, false), "the file was passed over");
+    }
+
+    #[test]
+    fn files_that_are_written_renamed_and_taken_away_before_every_listing_are_no_gap() {
+        let [dir, outside] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (at, open) = (|name: &str| dir.path().join(name), std::cell::RefCell::new(Vec::new()));
+        fs::create_dir(at("spool")).unwrap();
+        let work = |path: &Path| {
+            if !path.ends_with("spool") {
+                return;
+            }
+            for (name, last) in [("saved", None), ("spool/job", Some(outside.path().join("job")))] {
+                // It is kept open, so that no later file gets its inode.
+                open.borrow_mut().push(File::create(at("new")).unwrap());
+                fs::rename(at("new"), at(name)).unwrap();
+                last.inspect(|it| fs::rename(at(name), it).unwrap());
+            }
+        };
+        let mut visitor =
+            Stalked(work, Reader { meddle: |_| {}, read: BTreeSet::new(), has_gap: false });
+        walk(&[dir.path().into()], 100, &mut visitor);
+        assert!(!visitor.1.has_gap);
     }
 
     #[test]

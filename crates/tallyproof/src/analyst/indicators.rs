@@ -206,6 +206,9 @@ fn try_here(wanted: Wanted, agent_config: Option<&Path>) -> Result<()> {
                 harmless(&path)
             )
         }
+        Outcome::Undecided(path) => {
+            bail!("not scanned: whether {} matches depends on the version of YARA", harmless(&path))
+        }
         Outcome::OutOfTime => bail!("not scanned: it ran out of time"),
     };
     Ok(print([verdict])?)
