@@ -6,10 +6,8 @@
 
 **Cause.** The layout takes the relays with the least load, and knew nothing of their state.
 
-**Fix.** The leader tells the layout which relays are quarantined or down. They get no new path and no place at the top while there are others. They lose no path for it, since a leader that is cut off finds them all down.
+**Fix.** Before a version that lays paths, the leader pings every relay that it does not know to be down. Those that do not answer, and those in quarantine, get no new path and no place at the top while there are others. They lose no path for it, since a leader that is cut off finds them all down. Going by the routine pings was tried first, but those take up to 17 s to find a dead relay, and a new leader has none.
 
-**Test.** `a_new_store_is_not_given_the_dead_relays_that_another_was_moved_from` in `crates/tallyproof/tests/fleet/new_relays.rs`, and `unfit_relays_get_no_new_path_and_no_higher_place_and_lose_no_path` in `crates/registry/src/layout.rs`.
+**Test.** `a_new_store_is_not_given_relays_that_have_only_just_died`, `a_new_store_is_not_given_the_dead_relays_that_another_was_moved_from` and `a_new_leader_gives_no_new_store_the_dead_relays_that_another_was_moved_from` in `crates/tallyproof/tests/fleet/new_relays.rs`, and `unfit_relays_get_no_new_path_and_no_higher_place_and_lose_no_path` in `crates/registry/src/layout.rs`.
 
-**Cost.** None. A relay is down only once the leader's pings have missed it for up to 17 s, and until then it can be chosen.
-
-**Checked.** A new leader knew of no relay that was down, and gave the next store exactly the three dead ones. For its first 30 s it now also avoids the relays that any store was moved from. `a_new_leader_gives_no_new_store_the_dead_relays_that_another_was_moved_from` failed before that.
+**Cost.** A version that adds a store or changes a relay takes 0.1 to 1.5 s longer, and a ping to each relay.

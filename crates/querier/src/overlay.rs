@@ -11,7 +11,7 @@ use tallyproof_net::{Driver, Link, UdpLink, Waker};
 use tallyproof_protocol::{
     Collected, Cores, Event, Health, LastHeard, Outbox, Querier, Scope, Ticket, Time, Topology,
 };
-use tallyproof_registry::{AgentId, QuerierId};
+use tallyproof_registry::{AgentId, QuerierId, RelayId};
 use tallyproof_sketch::{AskOptions, Proof};
 use tokio::sync::mpsc::error::TryRecvError;
 use tokio::sync::{Mutex, mpsc, oneshot};
@@ -27,6 +27,9 @@ const MAX_WAITING_FINDINGS: usize = 4096;
 const COMMANDS_TURN: Duration = Duration::from_millis(1);
 /// The least time between two reads of one kind that go through the whole fleet.
 const SHARED_READS_APART: Duration = Duration::from_millis(25);
+/// A relay that answers none of this many pings is taken for dead.
+const PROBES: usize = 15;
+const PROBE_EVERY: Duration = Duration::from_millis(100);
 
 pub struct Overlay {
     commands: mpsc::Sender<Command>,
@@ -149,6 +152,32 @@ impl Overlay {
         })
         .await;
         value.await.map_err(|_| stopped())
+    }
+
+    /// Pings `relays` until the first `needed` have answered, and returns all that have, in the same
+    /// order. Nothing else shows that an idle relay has just died.
+    pub async fn running(
+        &self,
+        mut relays: Vec<RelayId>,
+        needed: usize,
+    ) -> Result<Vec<RelayId>, Refusal> {
+        let mut silent = relays.clone();
+        for _ in 0..PROBES {
+            let pinged = silent.clone();
+            self.tell(move |querier, _, out| querier.probe(&pinged, out)).await;
+            tokio::time::sleep(PROBE_EVERY).await;
+            let read = move |querier: &Querier| {
+                silent.retain(|&it| !querier.has_answered_probe(it));
+                silent.sort_unstable();
+                silent
+            };
+            silent = self.read(read).await?;
+            if relays.iter().take(needed).all(|it| silent.binary_search(it).is_err()) {
+                break;
+            }
+        }
+        relays.retain(|it| silent.binary_search(it).is_err());
+        Ok(relays)
     }
 
     pub async fn health(&self) -> Result<Health, Refusal> {

@@ -34,8 +34,6 @@ const PACE_PER_AGENT: Duration = Duration::from_micros(20);
 /// clock.
 const LEAST_PACE: Duration = Duration::from_secs(1);
 const MAX_EDITS_PER_VERSION: usize = 10_000;
-/// By then a new leader's pings have shown which relays are down.
-const KNOWS_RELAYS_AFTER: Duration = Duration::from_secs(30);
 
 /// Removals are subjects of their own, which sort first. So no edit that a node asks for can keep one
 /// from being saved, or out of the next version.
@@ -205,12 +203,9 @@ impl Edits {
     pub async fn publish(self: Arc<Self>) {
         self.fleet.settled().await;
         let revisions = self.ledger.watch(PENDING);
-        let (mut empty_at, mut led_since) = (None, Instant::now());
+        let mut empty_at = None;
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
-            if !self.ledger.is_leader() {
-                led_since = Instant::now();
-            }
             let revision = *revisions.borrow();
             if empty_at == Some(revision) {
                 continue;
@@ -223,7 +218,7 @@ impl Edits {
                 empty_at = Some(revision);
             } else if self.ledger.is_leader()
                 && Instant::now() >= self.next_version_due()
-                && let Err(refusal) = self.make_version(rows, led_since).await
+                && let Err(refusal) = self.make_version(rows).await
             {
                 tracing::warn!(refusal.reason, "cannot amend the registry yet");
             }
@@ -237,23 +232,33 @@ impl Edits {
             + (PACE_PER_RELAY * relays).max(PACE_PER_AGENT * newest.registered).max(LEAST_PACE)
     }
 
-    async fn make_version(
-        self: &Arc<Self>,
-        rows: Vec<Row>,
-        led_since: Instant,
-    ) -> Result<(), Refusal> {
+    async fn make_version(self: &Arc<Self>, rows: Vec<Row>) -> Result<(), Refusal> {
         self.fleet.current().await;
         let (loaded, shared) = (self.fleet.newest(), self.clone());
-        let mut down = self.overlay.health().await?.down_relays;
-        // Relays that stores were moved from are the idlest, and may have been left for being dead.
-        if led_since.elapsed() < KNOWS_RELAYS_AFTER {
-            let Registry { shunned, relays, .. } = &*loaded.registry;
-            down.extend(shunned.iter().map(|(_, relay)| relays[relay.index()].name.clone()));
-        }
-        let change = run_blocking(move || shared.plan(&loaded, &rows, down)).await?;
+        let read = move || {
+            let waiting: Result<Vec<Queued>, _> = rows.iter().map(tables::decode).collect();
+            waiting.map(|waiting| (rows, waiting))
+        };
+        let (rows, waiting) = run_blocking(read).await?;
+        let down = match lays_paths(&loaded.registry, &waiting) {
+            true => self.relays_down(&loaded.registry).await?,
+            false => Vec::new(),
+        };
+        let change = run_blocking(move || shared.plan(&loaded, &rows, waiting, down)).await?;
         // After a conflict the rows are still there, or another querier has dealt with them.
         self.ledger.change(change, ledger_deadline()).await?;
         Ok(())
+    }
+
+    /// The names of the relays that answer no ping now. Those that are known to be down get none.
+    async fn relays_down(&self, registry: &Registry) -> Result<Vec<String>, Refusal> {
+        let known: HashSet<_> = self.overlay.health().await?.down_relays.into_iter().collect();
+        let others =
+            registry.serving().filter(|(_, it)| !it.is_waiting() && !known.contains(&it.name));
+        let others = Vec::from_iter(others.map(|(id, _)| id));
+        let running = self.overlay.running(others.clone(), usize::MAX).await?;
+        let silent = others.into_iter().filter(|it| running.binary_search(it).is_err());
+        Ok(silent.map(|id| registry.relays[id.index()].name.clone()).chain(known).collect())
     }
 
     /// `down` names the relays that answer no pings.
@@ -261,14 +266,13 @@ impl Edits {
         &self,
         loaded: &LoadedRegistry,
         rows: &[Row],
+        mut waiting: Vec<Queued>,
         down: Vec<String>,
     ) -> Result<Change, Refusal> {
         let registry = &*loaded.registry;
         let mut change = history::expect_newest(&self.ledger, registry)?;
-        let mut waiting = Vec::new();
         for row in rows {
             change = change.expect(PENDING, &row.key, Some(row.revision)).delete(PENDING, &row.key);
-            waiting.push(tables::decode::<Queued>(row)?);
         }
         // Revocations go first, so that a host cannot escape one by changing its name.
         waiting.sort_by_key(|row| !matches!(row.pending.edit, Edit::RemoveAgent(_)));
@@ -312,6 +316,19 @@ impl Edits {
         let amendment = registry.amendment_from(least_version(&self.ledger), &unfit, &batch.edits);
         Ok(history::append(spending.add_to(change), registry, &amendment))
     }
+}
+
+/// Whether these edits can give a relay a new path, or a place at the top.
+fn lays_paths(registry: &Registry, waiting: &[Queued]) -> bool {
+    let stores: HashSet<_> = registry.stores.iter().map(|it| &it.name).collect();
+    waiting.iter().any(|it| match &it.pending.edit {
+        Edit::AddAgent { store, .. } => !stores.contains(store),
+        Edit::AddRelay { .. }
+        | Edit::PlaceRelay(_)
+        | Edit::RemoveRelay(_)
+        | Edit::MoveRelay(..) => true,
+        _ => false,
+    })
 }
 
 fn bars_against(edit: &Edit, has_token: bool) -> [Option<Barred<'_>>; 2] {

@@ -106,6 +106,20 @@ fn a_new_leader_gives_no_new_store_the_dead_relays_that_another_was_moved_from()
 }
 
 #[test]
+fn a_new_store_is_not_given_relays_that_have_only_just_died() {
+    let mut rig = Rig::start(3, 9, 1);
+    let relays_of = |rig: &Rig, at: usize| rig.get("/v1/stores")["stores"][at]["relays"].take();
+    let busy = relays_of(&rig, 0);
+    let mut idle = Vec::from_iter((0..9).map(|n| format!("r{n}")));
+    idle.retain(|it| rig.relay(it)["layer"] == 1 && !busy.as_array().unwrap().contains(&json!(it)));
+    idle.iter().for_each(|relay| _ = rig.stop(relay, Signal::KILL));
+    rig.enrol_all(&["h1".into()]);
+    eventually("it is listed", || relays_of(&rig, 1).is_array());
+    let given: Vec<String> = serde_json::from_value(relays_of(&rig, 1)).unwrap();
+    assert!(!idle.is_empty() && given.iter().all(|relay| !idle.contains(relay)), "{given:?}");
+}
+
+#[test]
 fn agents_replace_a_removed_relay_that_is_left_running() {
     let mut rig = Rig::start(3, 4, 0);
     rig.run(&["settings", "--check-in-s", "3600"]);

@@ -1,8 +1,6 @@
 //! An admin's changes to one store: its relays, and whether it uses its LAN.
 
-use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
@@ -10,7 +8,6 @@ use axum::response::Response;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tallyproof_ledger::Ledger;
-use tallyproof_protocol::Querier;
 use tallyproof_registry::{Edit, Registry, RelayId, StoreId};
 use utoipa::ToSchema;
 
@@ -23,10 +20,8 @@ use crate::fleet::quarantine;
 use crate::overlay::Overlay;
 use crate::refusal::Refusal;
 
-/// The best of the spare relays are pinged, up to this many times each.
+/// The best of the spare relays are pinged, up to this many.
 const RELAYS_PINGED: usize = 64;
-const PINGS: usize = 15;
-const PING_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct StoreRelays {
@@ -65,8 +60,9 @@ pub async fn spare_relays(
     let accused: Vec<_> = ids(&accused.collect::<Vec<_>>());
 
     let needed = registry.stores[store.index()].relays.len().max(1);
-    let chosen =
-        running(&overlay, choose(&registry, store, &quarantined, &accused), needed).await?;
+    let mut best = choose(&registry, store, &quarantined, &accused);
+    best.truncate(RELAYS_PINGED);
+    let chosen = overlay.running(best, needed).await?;
     if chosen.len() < needed {
         return Err(Refusal::conflict(format!(
             "{name} needs {needed} other relays, and {} can take it and answer pings: \
@@ -155,33 +151,6 @@ pub async fn use_lan(
 pub fn find(registry: &Registry, name: &str) -> Result<StoreId, Refusal> {
     (registry.store_named(name))
         .ok_or_else(|| Refusal::not_found(format!("no store is named {name:?}")))
-}
-
-/// Those of `relays` that answer a ping, in the same order. Nothing else shows that an idle relay
-/// has died.
-async fn running(
-    overlay: &Overlay,
-    mut relays: Vec<RelayId>,
-    needed: usize,
-) -> Result<Vec<RelayId>, Refusal> {
-    relays.truncate(RELAYS_PINGED);
-    let mut answered = HashSet::new();
-    for _ in 0..PINGS {
-        let pinged = relays.clone();
-        overlay.tell(move |querier, _, out| querier.probe(&pinged, out)).await;
-        tokio::time::sleep(PING_EVERY).await;
-        let mut alive = relays.clone();
-        let read = move |querier: &Querier| {
-            alive.retain(|&it| querier.has_answered_probe(it));
-            alive
-        };
-        answered.extend(overlay.read(read).await?);
-        if relays.iter().take(needed).all(|relay| answered.contains(relay)) {
-            break;
-        }
-    }
-    relays.retain(|relay| answered.contains(relay));
-    Ok(relays)
 }
 
 /// Every relay that could take the store, best first. Ties are in random order, so that an attacker
