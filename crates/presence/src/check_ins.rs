@@ -65,6 +65,15 @@ impl CheckIns {
         }
     }
 
+    /// Follows a clock that has been set back. Otherwise a dead host would seem to have checked in
+    /// since it died, and a running one's later check-ins would not count.
+    pub fn turn_back(&mut self, now_s: u32, by_s: u32) {
+        for Latest { at_s, routine_s, .. } in &mut self.0 {
+            let future = [at_s].into_iter().chain(routine_s).filter(|it| **it > now_s);
+            future.for_each(|it| *it = it.saturating_sub(by_s));
+        }
+    }
+
     /// When the host last checked in.
     pub fn last_s(&self, agent: AgentId) -> Option<u32> {
         Some(self.latest(agent).at_s).filter(|&at_s| at_s > 0)

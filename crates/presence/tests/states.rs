@@ -389,3 +389,12 @@ fn relays_that_let_some_check_ins_through_make_few_hidden_hosts_of_tiny_stores_a
         assert!(most <= at_most);
     }
 }
+
+#[test]
+fn a_host_that_dies_after_the_clock_is_set_back_is_not_taken_to_be_cut_off() {
+    let mut fleet = Fleet::new(2, 3, 3);
+    fleet.now_s -= 3600;
+    fleet.check_ins.turn_back(fleet.now_s, 3600);
+    fleet.run(10, |n| n == 0, |_| false);
+    assert_eq!([fleet.hosts(State::Unheard), fleet.hosts(State::CutOff)], [vec![0], vec![]]);
+}

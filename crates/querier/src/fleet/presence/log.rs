@@ -1,6 +1,7 @@
 //! The ledger's log of check-ins, as far as it has been read into memory.
 
 use std::collections::VecDeque;
+use std::time::Instant;
 
 use jiff::Timestamp;
 use tallyproof_ledger::{Change, Ledger, Scan};
@@ -16,11 +17,19 @@ pub struct Log {
     /// The keys and times of the rows that may still be in the ledger, oldest first.
     rows: VecDeque<(String, u32)>,
     last_key: Option<String>,
+    /// When it was last read, by both clocks.
+    read_at: Option<(Instant, u32)>,
 }
 
 impl Log {
     /// Merges the rows that are new in this querier's copy of the ledger.
     pub fn read_new(&mut self, ledger: &Ledger) -> Result<(), Refusal> {
+        if let Some((then, then_s)) = self.read_at.replace((Instant::now(), now_s())) {
+            let lost_s = (then_s + then.elapsed().as_secs() as u32).saturating_sub(now_s());
+            if lost_s > 0 {
+                self.check_ins.turn_back(now_s(), lost_s);
+            }
+        }
         let scan = Scan { after: self.last_key.clone(), ..Scan::default() };
         for row in ledger.scan(CHECK_INS, scan)? {
             let batch: Batch = tables::unpack(&row)?;
