@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tallyproof_api::client::ClientConfig;
-use tallyproof_api::enrolment::AgentApplication;
+use tallyproof_api::enrolment::{AgentApplication, Voucher};
 use tallyproof_api::identity::Identity;
 use tallyproof_daemon::enrol::{any_address, join, own_key};
 use tallyproof_files as files;
@@ -71,14 +71,18 @@ pub fn enrol(
         moves,
         addresses: client.own_addresses(),
         hardware: machine.fingerprint(),
+        voucher: None,
     };
     let reply = client.until_done(|client| client.post("/v1/hosts", &application))?;
-    let identity: Identity = reply.json()?;
+    let mut identity: Identity = reply.json()?;
+    let Identity { host, store, region, .. } = &identity;
+    let terms = AgentApplication::terms_for(&key.public(), host, store, region);
+    identity.voucher = Some(Voucher::new(&fleet.token, &terms));
     if let Some(new) = new_key_file {
         fs::rename(&new, &key_file).with_context(|| format!("cannot rename {}", new.display()))?;
     }
     old_config.iter().filter(|_| moves).for_each(Machine::forget);
-    files::write_secret(&dir.join("credentials.json"), &reply.body)?;
+    files::write_secret(&dir.join("credentials.json"), &serde_json::to_vec(&identity)?)?;
     if files::is_absent(&path) {
         first_config(data_dir, fleet, Some(&identity))?.save(&path)?;
     }

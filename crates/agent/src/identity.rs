@@ -30,7 +30,7 @@ pub fn load(config: &AgentConfig, key: &SecretKey) -> Result<Identity> {
             };
             is_ours && it.version() >= enrolled.version()
         });
-    Ok(newer.unwrap_or(enrolled))
+    Ok(Identity { voucher: enrolled.voucher, ..newer.unwrap_or(enrolled) })
 }
 
 pub fn saved_in(config: &AgentConfig) -> PathBuf {

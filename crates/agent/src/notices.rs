@@ -1,6 +1,7 @@
 //! Sends the agent's notices: one at start, retried until it succeeds, and "off" at shutdown, for at
 //! most 3 s.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -20,6 +21,8 @@ const STOP_WITHIN: Duration = Duration::from_secs(3);
 const NEXT_QUERIER_AFTER: Duration = Duration::from_millis(600);
 /// How often an agent that is starting asks whether it may answer.
 const ASK_EVERY: Duration = Duration::from_secs(2);
+/// The time in which a hello that was lost is repeated a few times.
+const LOST_HELLOS: Duration = Duration::from_secs(3);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 /// For an agent that the queriers turn away.
@@ -30,22 +33,39 @@ pub struct Notices {
     notifier: Arc<Notifier>,
     queriers: ClientConfig,
     longest_retry: Duration,
+    /// Set when the queriers want to listen for another agent, while this one is answering.
+    must_listen: Arc<AtomicBool>,
+    /// Since when the relays have seen this key at one address only.
+    alone_since: Instant,
+    /// By then another agent would have said hello, and so would this one after it.
+    alone_after: Duration,
 }
 
 impl Notices {
-    pub fn new(config: &AgentConfig, key: &SecretKey, credentials: &Credentials) -> Self {
+    /// `has_answered` says that this process has just been answering as the same agent.
+    pub fn new(
+        config: &AgentConfig,
+        key: &SecretKey,
+        credentials: &Credentials,
+        has_answered: bool,
+    ) -> Self {
         let notifier = Notifier::new(credentials.agent, key.clone());
+        notifier.set_unchecked(has_answered);
+        let keepalive = Duration::from_secs(credentials.store_config.keepalive_s.into());
         let (url, ca_cert) = (config.queriers.clone(), Some(config.ca_cert.clone()));
         Self {
             notifier: notifier.into(),
             queriers: ClientConfig { url, ca_cert, ..<_>::default() },
             longest_retry: longest_retry(credentials.agent.0),
+            must_listen: Arc::default(),
+            alone_since: Instant::now(),
+            alone_after: keepalive.mul_f64(2.2) + LOST_HELLOS,
         }
     }
 
     /// Waits until the agent may answer, or is stopped. False if another agent is answering as this
     /// host. If the queriers cannot be reached, a thread goes on trying to give notice.
-    pub fn switch_on(&self, stop: &Stop) -> bool {
+    pub fn switch_on(&mut self, stop: &Stop) -> bool {
         self.notifier.set(Power::Starting);
         let (notices, (sender, statuses)) = (self.clone(), mpsc::channel());
         spawn(move || notices.keep_sending(&sender));
@@ -66,8 +86,29 @@ impl Notices {
                 _ => {}
             }
         }
+        self.notifier.set_unchecked(true);
         self.notifier.set(Power::On);
+        self.alone_since = Instant::now();
         true
+    }
+
+    /// Whether the agent must stop answering, and call [`Self::switch_on`] again.
+    pub fn take_must_listen(&self) -> bool {
+        self.must_listen.swap(false, Ordering::Relaxed)
+    }
+
+    /// Whether the agent answers without leave, and its relays have yet to show that it is alone.
+    pub fn may_be_a_clone(&self) -> bool {
+        self.notifier.is_unchecked()
+    }
+
+    /// `seems_alone` if some relay answers, and none has lately seen the key at another address.
+    pub fn watch_relays(&mut self, seems_alone: bool) {
+        if !seems_alone {
+            self.alone_since = Instant::now();
+        } else if self.alone_since.elapsed() >= self.alone_after {
+            self.notifier.set_unchecked(false);
+        }
     }
 
     pub fn run(&self) -> Option<u32> {
@@ -88,6 +129,7 @@ impl Notices {
             let is_awaited = statuses.send(status).is_ok();
             match reply.and_then(Reply::success) {
                 Ok(_) if status == 200 => return,
+                Ok(_) if !is_awaited => return self.must_listen.store(true, Ordering::Relaxed),
                 Ok(_) => thread::sleep(ASK_EVERY),
                 Err(_) if status == 423 && is_awaited => return,
                 Err(error) => {

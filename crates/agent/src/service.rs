@@ -51,10 +51,14 @@ pub fn run_until(config: AgentConfig, stop: impl FnOnce(&Waker) -> io::Result<St
     link.set_offload(config.udp_offload);
     let stop = stop(&link.waker())?;
     let (waker, mut driver) = (link.waker(), Driver::new(LanLink::new(link, &config)));
+    let mut has_answered = false;
     while !stop.requested() {
-        match answer_as(identity.clone(), &config, &key, &mut driver, &waker, &stop)? {
+        let own = (identity.clone(), std::mem::take(&mut has_answered));
+        match answer_as(own, &config, &key, &mut driver, &waker, &stop)? {
             Ended::Stopped => {}
-            Ended::Changed(next) => identity = *next,
+            Ended::Changed(next) => {
+                (has_answered, identity) = (next.is_same_agent(&identity), *next)
+            }
             Ended::IsClone(sign, caller) => {
                 driver.link().reset();
                 let next =
@@ -73,7 +77,7 @@ pub fn run_until(config: AgentConfig, stop: impl FnOnce(&Waker) -> io::Result<St
 }
 
 fn answer_as(
-    identity: Identity,
+    (identity, has_answered): (Identity, bool),
     config: &AgentConfig,
     key: &SecretKey,
     driver: &mut Driver<LanLink>,
@@ -82,7 +86,7 @@ fn answer_as(
 ) -> Result<Ended> {
     let mut updater = StoreConfigUpdater::new(config, key, identity.clone(), waker.clone());
     let Identity { host, store, region, credentials, .. } = identity;
-    let notices = Notices::new(config, key, &credentials);
+    let mut notices = Notices::new(config, key, &credentials, has_answered);
     let machine = Machine::read(&config.facts.root);
     if machine.is_foreign_to(key.public(), config) {
         return Ok(Ended::IsClone(Sign::OtherHardware, updater.caller().clone().into()));
@@ -122,7 +126,12 @@ fn answer_as(
     agent.restore_replay_window(window.saved());
     driver.link().reset();
     while !stop.requested() {
+        if notices.take_must_listen() && !notices.switch_on(stop) {
+            return Ok(Ended::IsClone(Sign::HeardElsewhere, updater.caller().clone().into()));
+        }
+        agent.set_may_be_a_clone(notices.may_be_a_clone());
         let now = driver.now();
+        updater.save_if_retired(agent.retire_keys(now));
         driver.link().update(&mut agent, updater.credentials(), now);
         agent.set_definitions(indicators.definitions());
         let mut node = Guarded { agent: &mut agent, refresh, window: &mut window };
@@ -132,7 +141,7 @@ fn answer_as(
         indicators.is_outdated |= agent.take_has_other_list();
         indicators.update(agent.indicator_hint(), updater.credentials(), updater.caller());
         findings.update(&agent, &watcher, updater.caller());
-        if let Some(next) = updater.update(&mut agent, &notices) {
+        if let Some(next) = updater.update(&mut agent, &mut notices) {
             return Ok(Ended::Changed(next.into()));
         }
     }

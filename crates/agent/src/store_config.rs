@@ -43,6 +43,8 @@ pub struct StoreConfigUpdater {
     reasons: Reasons,
     path: PathBuf,
     identity: Identity,
+    /// Whether the saved identity lacks the older of two sets of keys.
+    is_retirement_saved: bool,
     /// When the agent lost its last working relay.
     unlinked_since: Option<Instant>,
     /// The keys that relays say the agent lacks. Cleared when a later check-in succeeds.
@@ -81,6 +83,7 @@ impl StoreConfigUpdater {
             reasons: Reasons::default(),
             path,
             identity,
+            is_retirement_saved: false,
             unlinked_since: None,
             missing_keys: None,
             missing_keys_after: Instant::now(),
@@ -104,7 +107,7 @@ impl StoreConfigUpdater {
 
     /// Returns an identity if the agent must start afresh as that: it is a new one, or another agent
     /// has started with this one. The caller must then replace both this updater and `agent`.
-    pub fn update(&mut self, agent: &mut Agent, notices: &Notices) -> Option<Identity> {
+    pub fn update(&mut self, agent: &mut Agent, notices: &mut Notices) -> Option<Identity> {
         let has_relays = !self.identity.credentials.store_config.relays.is_empty();
         // Relays that answer hellos and pass on no sweeps are of no more use than dead ones.
         let linked = agent.is_linked() && !agent.is_idle() && has_relays;
@@ -122,7 +125,9 @@ impl StoreConfigUpdater {
                 if missing_keys == MissingKeys::Staged { self.key_spread } else { AT_ONCE };
             self.fetcher.expedite(within, self.key_spread.max(RELAY_CLAIM_BACKOFF));
         }
-        let was_missed = self.missed.look(agent.take_moved());
+        let has_moved = agent.take_moved();
+        notices.watch_relays(agent.has_a_link() && !has_moved);
+        let was_missed = self.missed.look(has_moved);
         // While check-ins are failing, a stall does not cut the backoff short more than once.
         if was_missed && !self.reasons.missed {
             self.fetcher.no_later_than(Instant::now());
@@ -175,6 +180,22 @@ impl StoreConfigUpdater {
         })
     }
 
+    /// Takes keys off the disk once the agent has dropped them, or a restart would bring them back.
+    pub fn save_if_retired(&mut self, is_retired: bool) {
+        if is_retired && !std::mem::replace(&mut self.is_retirement_saved, true) {
+            let mut identity = self.identity.clone();
+            let credentials = &mut identity.credentials;
+            credentials.first_key = Some(credentials.fleet());
+            credentials.keys = credentials.newer_keys.take().unwrap_or(credentials.keys);
+            self.save(&identity);
+        }
+    }
+
+    fn save(&self, identity: &Identity) {
+        let json = serde_json::to_vec(identity).expect("an identity always encodes");
+        files::write_secret(&self.path, &json).unwrap_or_else(|e| tracing::warn!("{e:#}"));
+    }
+
     /// Sets the time of the next check-in, after one that got this reply or failed. Whatever else
     /// happens, it is no later than the routine says.
     fn schedule(&mut self, reply: Option<&CheckIn>) {
@@ -202,6 +223,7 @@ impl StoreConfigUpdater {
         {
             *fresh = old;
         }
+        new.voucher = self.identity.voucher;
         let old = std::mem::replace(&mut self.identity, new.clone());
         let (was, store_config) = (&old.credentials.store_config, &new.credentials.store_config);
         let (is_same, moved) = (new.is_same_agent(&old), store_config.relays != was.relays);
@@ -211,8 +233,8 @@ impl StoreConfigUpdater {
             || store_config.lan != was.lan
             || new.certificate != old.certificate
         {
-            let json = serde_json::to_vec(&new).expect("an identity always encodes");
-            files::write_secret(&self.path, &json).unwrap_or_else(|e| tracing::warn!("{e:#}"));
+            self.save(&new);
+            self.is_retirement_saved = false;
         }
         if !is_same {
             return Some(new);

@@ -37,6 +37,10 @@ pub struct AgentApplication {
     /// Whether nobody chose `host`, so that a reimaged machine would rather have its old name.
     #[serde(default)]
     pub host_is_default: bool,
+    /// Only from a host that asks to be taken back.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub voucher: Option<Voucher>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -57,6 +61,14 @@ pub struct RelayApplication {
 pub struct Certificate {
     /// A registry version that contains this enrolment. For an agent, the first such version.
     pub version: u32,
+    signature: Signature,
+}
+
+/// A signature on an enrolment, by a key that is made from the token that allowed it. No querier
+/// keeps that key, so a thief of the fleet's cannot make one. It is good while the token is.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Voucher {
+    pub by: PublicKey,
     signature: Signature,
 }
 
@@ -100,8 +112,9 @@ pub enum Member {
 
 impl AgentApplication {
     pub fn new(key: &SecretKey, host: String, store: String, region: String) -> Self {
-        let (moves, addresses, hardware, host_is_default) = Default::default();
-        Self { host, store, region, key: key.public(), moves, addresses, hardware, host_is_default }
+        let (moves, addresses, hardware, host_is_default, voucher) = Default::default();
+        let key = key.public();
+        Self { host, store, region, key, moves, addresses, hardware, host_is_default, voucher }
     }
 
     /// What a [`Certificate`] for this application covers.
@@ -138,6 +151,21 @@ impl Certificate {
 
     fn signed_bytes(version: u32, terms: &[u8]) -> Vec<u8> {
         [b"tallyproof certificate v1".as_slice(), &version.to_be_bytes(), terms].concat()
+    }
+}
+
+impl Voucher {
+    pub fn new(token: &str, terms: &[u8]) -> Self {
+        let key = Self::key(token);
+        Self { by: key.public(), signature: key.sign(terms) }
+    }
+
+    pub fn key(token: &str) -> SecretKey {
+        SecretKey::from_seed(blake3::derive_key("tallyproof voucher v1", token.trim().as_bytes()))
+    }
+
+    pub fn covers(&self, terms: &[u8]) -> bool {
+        self.by.verify(terms, &self.signature)
     }
 }
 

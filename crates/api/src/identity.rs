@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, Credentials, PublicKey, Registry, SecretKey};
 use utoipa::ToSchema;
 
-use crate::enrolment::{AgentApplication, Certificate, Readmission};
+use crate::enrolment::{AgentApplication, Certificate, Readmission, Voucher};
 use crate::notice::Notice;
 
 /// Where an agent asks to be taken back, after a restore has forgotten it.
@@ -21,6 +21,9 @@ pub struct Identity {
     pub certificate: Option<Certificate>,
     /// The agent's own key. Earlier releases left it out.
     pub key: Option<PublicKey>,
+    /// The agent makes this itself, as it enrols.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub voucher: Option<Voucher>,
 }
 
 /// The reply to an agent's check-in.
@@ -53,7 +56,7 @@ impl Identity {
         let certificate = Some(Certificate::new(fleet, entry.since, &terms));
         let newer_keys = accepted.get(1).map(|newer| registry.agent_keys(newer, agent));
         let credentials = Credentials { newer_keys, ..registry.credentials(fleet, agent) };
-        Self { host, store, region, credentials, certificate, key: Some(entry.key) }
+        Self { host, store, region, credentials, certificate, key: Some(entry.key), voucher: None }
     }
 
     pub fn version(&self) -> u32 {
@@ -70,8 +73,9 @@ impl Identity {
     }
 
     pub fn readmission(&self, key: &SecretKey) -> Option<Readmission<AgentApplication>> {
-        let Self { host, store, region, certificate, .. } = self.clone();
-        let application = AgentApplication::new(key, host, store, region);
+        let Self { host, store, region, certificate, voucher, .. } = self.clone();
+        let application =
+            AgentApplication { voucher, ..AgentApplication::new(key, host, store, region) };
         Some(Readmission { application, certificate: certificate? })
     }
 }

@@ -22,6 +22,9 @@ pub struct KeyStatus {
     pub progress: Option<Progress>,
     /// Hosts that were revoked or expired, and may hold the question secret that is in force.
     pub revoked_with_secret: usize,
+    /// Up to 1,000 hosts that a restore forgot, and that ask to come back under a retired key.
+    #[serde(default)]
+    pub turned_away: Vec<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -24,8 +24,8 @@ const MAX_TRIES: usize = 4;
 /// Queriers take an agent that is [`Power::Starting`] to be silent for this long after it last said so.
 pub const LISTENING_LAPSES: Duration = Duration::from_secs(7);
 
-/// An agent that gets no word from the queriers for this long answers without it. By then they no
-/// longer take it to be silent.
+/// An agent that gets no word from the queriers for this long answers without it, but is *unchecked*
+/// and never says no. By then they no longer take it to be silent.
 pub const START_ANYWAY_AFTER: Duration = LISTENING_LAPSES.saturating_add(Duration::from_secs(3));
 
 /// The longest pause before one of the first `agents` to enrol repeats a notice that got no reply.
@@ -75,11 +75,13 @@ struct State {
     serial: u32,
     /// The serial of the latest notice of ours that was taken.
     taken: Option<u32>,
+    is_unchecked: bool,
 }
 
 impl Notifier {
     pub fn new(agent: AgentId, key: SecretKey) -> Self {
-        let state = Mutex::new(State { power: Power::On, serial: 1, taken: None });
+        let state =
+            Mutex::new(State { power: Power::On, serial: 1, taken: None, is_unchecked: false });
         Self { agent, key, run: rand::random(), state }
     }
 
@@ -87,6 +89,17 @@ impl Notifier {
     /// slow "on" cannot overtake the "off" that followed it.
     pub fn set(&self, power: Power) {
         self.state().power = power;
+    }
+
+    /// Says that the agent has answered, or still does, while another may have its key.
+    pub fn set_unchecked(&self, is_unchecked: bool) {
+        self.state().is_unchecked = is_unchecked;
+    }
+
+    /// Whether that is so, and no notice has been taken since.
+    pub fn is_unchecked(&self) -> bool {
+        let state = self.state();
+        state.is_unchecked && state.taken.is_none()
     }
 
     /// This agent's run, once the queriers have taken a notice that names it.
@@ -102,12 +115,15 @@ impl Notifier {
     /// Gives notice over the connections of `client`, trying the queriers in turn from `first`.
     /// The reply is 200 once the notice is in the ledger, and 401 if the host has been revoked.
     /// To [`Power::Starting`] it may also be 202 for "ask again", or 423 for "you are a clone".
+    /// To an unchecked [`Power::On`], 202 means "stop answering, and start again".
     pub fn send(&self, client: &Client, first: usize) -> Result<Reply> {
         let client = client.with_token(&Member::Agent(self.agent).token()).signing(&self.key);
         client.prefer(first);
         for _ in 0..MAX_TRIES {
             let State { power, serial, .. } = *self.state();
-            let reply = client.post("/v1/notices", &Notice { power, serial, run: self.run })?;
+            let query = if self.is_unchecked() { "?unchecked=true" } else { "" };
+            let notice = Notice { power, serial, run: self.run };
+            let reply = client.post(&format!("/v1/notices{query}"), &notice)?;
             if matches!(reply.status, 200 | 409) {
                 let mut state = self.state();
                 state.serial = reply.json::<NextSerial>()?.next_serial;

@@ -15,7 +15,7 @@ mod replay_window;
 mod tuning;
 pub mod wire;
 
-pub use agent::{Agent, MissingKeys, Subnet, SweepCache, key_check};
+pub use agent::{Agent, MissingKeys, Subnet, SweepCache, key_check, says_hello_within};
 pub use node::{Datagram, MAX_DATAGRAM_BYTES, Node, Outbox, Time};
 pub use querier::{
     Collected, Cores, EarlierMatches, Event, FlowHealth, Health, LastHeard, Load, Overloaded, Pace,

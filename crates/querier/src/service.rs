@@ -40,7 +40,7 @@ use crate::fleet::restore::Renewal;
 use crate::fleet::rollout::Rollout;
 use crate::fleet::rotation::Rotator;
 use crate::fleet::store_list::StoreLists;
-use crate::fleet::{history, quarantine, relay_addresses};
+use crate::fleet::{history, quarantine, relay_addresses, turned_away};
 use crate::http::connections::Connections;
 use crate::http::routes;
 use crate::http::server::Server;
@@ -126,6 +126,8 @@ async fn serve<L: Link>(
     let clones =
         Clones::new(core.ledger(), core.fleet(), core.overlay(), leases.clone(), core.name());
     let clones = Arc::new(clones);
+    let (warning, turned_away) = tokio::sync::watch::channel(None);
+    tokio::spawn(turned_away::follow(core.ledger(), core.fleet(), warning));
     let standing = Arc::new(Standing {
         ledger: core.ledger(),
         fleet: core.fleet(),
@@ -134,6 +136,7 @@ async fn serve<L: Link>(
         leases: leases.clone(),
         presence: presence.clone(),
         clones: clones.clone(),
+        turned_away,
         reign: Default::default(),
     });
     let store_lists = Arc::new(StoreLists::new(core.ledger(), core.fleet()));
@@ -282,6 +285,7 @@ impl Core {
         tokio::spawn(sweeper.clone().report_reach());
         tokio::spawn(sweeper.clone().offer_trials());
         tokio::spawn(sweeper.clone().follow_pace());
+        tokio::spawn(sweeper.clone().pass_on_newcomers());
         sweeper.serve();
         let pipeline =
             Pipeline::new(self.ledger(), admission, sweeper.clone(), self.metrics.clone());

@@ -16,6 +16,10 @@ use crate::refusal::Refusal;
 pub const TOKENS: &str = "tokens";
 /// From a token's name to its newest hash. A name is never used twice, so `asked_by` means one token.
 pub const TOKEN_NAMES: &str = "token-names";
+/// From the key that signs a token's vouchers to the token's hash.
+pub const VOUCHER_KEYS: &str = "voucher-keys";
+/// By the host's key. See [`crate::fleet::turned_away`].
+pub const TURNED_AWAY: &str = "turned-away";
 /// By the token's name. See [`crate::fleet::token_uses`].
 pub const TOKEN_USES: &str = "token-uses";
 /// One packed row, with the imported stores and their subnets.

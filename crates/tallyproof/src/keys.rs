@@ -120,6 +120,13 @@ fn print(status: &KeyStatus) {
         0 => println!("No revoked host can read questions."),
         hosts => println!("Revoked hosts that can read questions until the next rotation: {hosts}"),
     }
+    if !status.turned_away.is_empty() {
+        println!(
+            "A restore forgot these hosts, and they ask to come back under a retired key: {}. They \
+             are not counted. Run `tallyproof-agent enrol` on each that is yours, and revoke the rest.",
+            status.turned_away.join(", ")
+        );
+    }
 }
 
 fn activity(status: &KeyStatus) -> String {

@@ -90,6 +90,7 @@ impl OpenedSweep {
         host: &Host,
         keyring: &Keyring,
         definitions: Option<&Definitions>,
+        may_be_a_clone: bool,
     ) -> Verdicts {
         let check_key = |text: &str| {
             let fleet_key = PublicKey(text.strip_prefix(KEY_CHECK)?.parse().ok()?);
@@ -98,7 +99,7 @@ impl OpenedSweep {
         let verdict = |question: &Option<Question>, text: &QuestionText| {
             let holds = match question {
                 _ if !text.means(definitions)[0] => None,
-                Some(question) => question.evaluate(host).ok(),
+                Some(question) => question.evaluate(host).ok().filter(|&it| it || !may_be_a_clone),
                 None => check_key(text.wording().expression),
             };
             holds.map_or(Verdict::Error, |it| if it { Verdict::Match } else { Verdict::NoMatch })

@@ -76,6 +76,7 @@ pub struct Agent {
     /// Whether a sweep has said that the store has other relays than the agent knows.
     has_old_relays: bool,
     has_moved: bool,
+    may_be_a_clone: bool,
     may_move_at: Time,
     /// The version of the registry in the latest sweep.
     swept_version: u32,
@@ -139,6 +140,7 @@ impl Agent {
             is_idle: false,
             has_old_relays: false,
             has_moved: false,
+            may_be_a_clone: false,
             may_move_at: now,
             swept_version: 0,
             wake_at: now,
@@ -195,6 +197,23 @@ impl Agent {
     /// one address. That is a clone, or a NAT that has changed its mapping, or a lie.
     pub fn take_moved(&mut self) -> bool {
         std::mem::take(&mut self.has_moved)
+    }
+
+    /// While another machine may be the host, this one's "no" proves nothing. So it fails every
+    /// question that it does not match.
+    pub fn set_may_be_a_clone(&mut self, may_be: bool) {
+        self.may_be_a_clone = may_be;
+    }
+
+    /// Whether any of its relays answers.
+    pub fn has_a_link(&self) -> bool {
+        self.uplinks.iter().any(Uplink::is_up)
+    }
+
+    /// Drops the keys that a rotation has replaced, if that is due. Returns whether they are gone.
+    pub fn retire_keys(&mut self, now: Time) -> bool {
+        self.keyring.retire_if_due(now);
+        self.keyring.find(&self.credentials.keys.fleet_key).is_none()
     }
 
     /// The `where` of each question in the sweeps that are open.
@@ -403,7 +422,8 @@ impl Agent {
             let expired = self.open.remove(at).id;
             self.collections.retain(|collection| collection.sweep != expired);
         }
-        let verdicts = opened.evaluate(&self.host, &self.keyring, self.definitions.as_deref());
+        let definitions = self.definitions.as_deref();
+        let verdicts = opened.evaluate(&self.host, &self.keyring, definitions, self.may_be_a_clone);
         let host = opened.has_groups().then(|| (Arc::clone(&self.host), self.definitions.clone()));
         let (polls, signed, receipts, witnesses) = Default::default();
         let opened_at = now;
@@ -532,6 +552,12 @@ impl Agent {
 /// Queriers sweep even an idle fleet, so a silence this long means that something is wrong.
 fn next_idle(now: Time) -> Time {
     now + TUNING.idle_sweep_every.mul_f64(1.6)
+}
+
+/// How soon an agent that gets no sweeps greets its relays.
+pub fn says_hello_within(keepalive_s: u16) -> std::time::Duration {
+    let keepalive = std::time::Duration::from_secs(keepalive_s.into());
+    keepalive.mul_f64(1.1).min(next_idle(Time::default()) - Time::default()) + uplink::HELLO_SPREAD
 }
 
 impl Node for Agent {

@@ -5,13 +5,14 @@
 use std::time::{Duration, Instant};
 
 use jiff::{SignedDuration, Timestamp};
+use tallyproof_api::enrolment::Voucher;
 use tallyproof_api::token::{self, FIRST_NAME, Role, Token};
 use tallyproof_ledger::{Change, Ledger, Revision};
 use tokio::sync::Semaphore;
 
 use crate::deadlines::ledger_deadline;
 use crate::refusal::Refusal;
-use crate::tables::{self, SESSIONS, TOKEN_NAMES, TOKENS};
+use crate::tables::{self, SESSIONS, TOKEN_NAMES, TOKENS, VOUCHER_KEYS};
 
 /// An unknown token may have just been created at another querier, so we sync with the leader and
 /// look again. This limits how many such syncs unauthenticated clients can cause at once.
@@ -52,12 +53,7 @@ impl TokenStore {
     pub async fn authenticate(&self, secret: &str) -> Result<Token, Refusal> {
         let (hash, is_session) = (token::hash(secret), token::is_session(secret));
         let table = if is_session { SESSIONS } else { TOKENS };
-        let look = || match self.ledger.get(table, &hash)? {
-            Some(row) => tables::decode::<Token>(&row).map(|it| Some((it, Some(row.revision)))),
-            // The first token is known from the config, and has a row only once it is revoked or
-            // rotated.
-            None => Ok((!is_session && hash == self.first_hash).then(|| (first(), None))),
-        };
+        let look = || self.look_up(table, &hash);
         let mut found = look()?;
         if found.is_none() && token::is_well_formed(secret) {
             // If the token cannot be checked, reply 503 and not 401, so that the client tries another
@@ -85,6 +81,43 @@ impl TokenStore {
             Some(_) => "this token has expired",
         };
         Err(Refusal::unauthorized(format!("{problem}: ask an admin for a new one")))
+    }
+
+    /// The token that made this voucher, if that is still valid. It stands as in [`Self::authenticate`].
+    pub fn vouching(&self, voucher: &Voucher) -> Result<Option<Token>, Refusal> {
+        let hash: Option<String> =
+            tables::get(&self.ledger, VOUCHER_KEYS, &voucher.by.0.to_string())?;
+        let Some(hash) = hash else { return Ok(None) };
+        match self.look_up(TOKENS, &hash)? {
+            Some((token, revision)) if token.revoked_at.is_none() && !token.has_expired() => {
+                tallyproof_ledger::require(TOKENS, &hash, revision)?;
+                Ok(Some(token))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// For the fleet's first token, and those of earlier releases, whose secrets are seen only in use.
+    pub async fn learn_voucher_key(&self, secret: &str) -> Result<(), Refusal> {
+        if !token::is_session(secret)
+            && self.ledger.get(VOUCHER_KEYS, &voucher_key(secret))?.is_none()
+        {
+            self.ledger.change(with_voucher_key(Change::new(), secret), ledger_deadline()).await?;
+        }
+        Ok(())
+    }
+
+    fn look_up(
+        &self,
+        table: &str,
+        hash: &str,
+    ) -> Result<Option<(Token, Option<Revision>)>, Refusal> {
+        match self.ledger.get(table, hash)? {
+            Some(row) => tables::decode(&row).map(|it| Some((it, Some(row.revision)))),
+            // The first token is known from the config, and has a row only once it is revoked or
+            // rotated.
+            None => Ok((table == TOKENS && hash == self.first_hash).then(|| (first(), None))),
+        }
     }
 
     /// Returns the secret, which is not kept.
@@ -220,7 +253,15 @@ fn edited(change: Change, secrets: Vec<Stored>, edit: impl Fn(&mut Token)) -> Ch
 fn with_newest(change: Change, secret: &str, token: &Token) -> Change {
     let hash = token::hash(secret);
     let change = change.put(TOKEN_NAMES, &token.name, tables::encode(&hash));
-    change.put(TOKENS, &hash, tables::encode(token))
+    with_voucher_key(change, secret).put(TOKENS, &hash, tables::encode(token))
+}
+
+fn with_voucher_key(change: Change, secret: &str) -> Change {
+    change.put(VOUCHER_KEYS, &voucher_key(secret), tables::encode(&token::hash(secret)))
+}
+
+fn voucher_key(secret: &str) -> String {
+    Voucher::key(secret).public().0.to_string()
 }
 
 fn first() -> Token {

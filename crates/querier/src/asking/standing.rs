@@ -12,6 +12,7 @@ use tallyproof_ledger::{Change, Ledger};
 use tallyproof_presence::State;
 use tallyproof_protocol::Collected;
 use tallyproof_registry::AgentId;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::deadlines::ledger_deadline;
@@ -43,6 +44,8 @@ pub struct Standing {
     pub leases: Arc<Leases>,
     pub presence: Arc<Presence>,
     pub clones: Arc<Clones>,
+    /// A warning, while there are hosts that the registry lacks.
+    pub turned_away: watch::Receiver<Option<String>>,
     pub reign: Mutex<Reign>,
 }
 

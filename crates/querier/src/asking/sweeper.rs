@@ -22,6 +22,7 @@ use super::standing::{OUT_OF_TOUCH, Standing};
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::fleet::clones::{Clones, Finding, Newcomer};
+use crate::fleet::presence::hosts::LastSweep;
 use crate::fleet::registry::Fleet;
 use crate::freshness;
 use crate::overlay::{Asker, Overlay, unix_ms};
@@ -37,6 +38,7 @@ const MAX_LEADERS_TRIED: usize = 3;
 /// The time that a sweep on trial gets, which is about that of a question.
 const TRIAL_TIME: Duration = Duration::from_millis(3900);
 
+const PASS_ON_NEWCOMERS_EVERY: Duration = Duration::from_secs(1);
 const FOLLOW_PACE_EVERY: Duration = Duration::from_millis(500);
 
 pub struct Sweeper {
@@ -77,6 +79,9 @@ enum Call {
     WantsTrial { from: NodeId },
     Trial { from: NodeId, lacking: u32 },
     Pace,
+    ListenLonger(Newcomer),
+    Unjudged(Vec<(Newcomer, Duration)>),
+    LastSweep,
 }
 
 /// A host that sweeps may have missed, and that has just called a querier.
@@ -264,19 +269,58 @@ impl Sweeper {
         Ok(last_heard)
     }
 
-    /// Asks the leader, whose sweeps would show it, whether another agent has a newcomer's key.
-    pub async fn listen(&self, newcomer: Newcomer) -> Result<Finding, Refusal> {
-        if self.ledger.is_leader() {
-            return self.listen_here(newcomer).await;
+    /// Like [`Self::last_heard`], with the leader's word on which notices came after that sweep.
+    pub async fn last_sweep(&self) -> Result<LastSweep, Refusal> {
+        let ordered = match self.ledger.is_leader() {
+            true => self.last_sweep_here().await,
+            false => self.forward(&Call::LastSweep, ledger_deadline()).await,
+        };
+        match ordered {
+            Some(ordered) => Ok(ordered),
+            None => Ok(LastSweep { heard: self.last_heard().await?, later_notices: None }),
         }
-        let finding = self.forward(&Call::Listen(newcomer), ledger_deadline()).await;
+    }
+
+    async fn last_sweep_here(&self) -> Option<LastSweep> {
+        let (heard, _) =
+            self.overlay.last_heard().await.ok().filter(|(_, is_current)| *is_current)?;
+        let (began, ()) = self.overlay.own_sweep(|_| ()).await.ok()??;
+        Some(LastSweep {
+            heard,
+            later_notices: self.standing.leases.noticed_after(began).await.ok(),
+        })
+    }
+
+    /// Tells each leader of the agents that asked this querier while there was none.
+    pub async fn pass_on_newcomers(self: Arc<Self>) {
+        let mut leaders = self.ledger.watch_leader();
+        loop {
+            tokio::time::timeout(PASS_ON_NEWCOMERS_EVERY, leaders.changed()).await.ok();
+            let newcomers = self.clones.tidy_unjudged();
+            if !newcomers.is_empty() && leaders.borrow().is_some() && !self.ledger.is_leader() {
+                self.forward::<()>(&Call::Unjudged(newcomers), ledger_deadline()).await;
+            }
+        }
+    }
+
+    /// Asks the leader, whose sweeps would show it, whether another agent has a newcomer's key.
+    pub async fn listen(&self, newcomer: Newcomer, has_answered: bool) -> Result<Finding, Refusal> {
+        if self.ledger.is_leader() {
+            return self.listen_here(newcomer, has_answered).await;
+        }
+        let call = if has_answered { Call::ListenLonger(newcomer) } else { Call::Listen(newcomer) };
+        let finding = self.forward(&call, ledger_deadline()).await;
         finding.ok_or_else(|| Refusal::unavailable("the leader is out of reach: try again"))
     }
 
-    async fn listen_here(&self, newcomer: Newcomer) -> Result<Finding, Refusal> {
+    async fn listen_here(
+        &self,
+        newcomer: Newcomer,
+        has_answered: bool,
+    ) -> Result<Finding, Refusal> {
         let led = self.standing.prepare(ledger_deadline()).await;
         led.ok_or_else(|| Refusal::unavailable("the leader is changing: try again"))?;
-        self.clones.listen(newcomer).await
+        self.clones.listen(newcomer, has_answered).await
     }
 
     /// Has the next question wait for a host. The saved states would take many seconds to say so.
@@ -375,12 +419,14 @@ impl Sweeper {
         };
         let doubts = self.clones.doubts(asked);
         let registry = self.fleet.registry();
+        let turned_away = self.standing.turned_away.borrow().clone();
         let conclude = move || {
             let warnings = [
                 known.apply(&mut collected),
                 doubts.apply(&mut collected),
                 collected.warn_of_returns(),
                 collected.warn_of_impostors(),
+                turned_away,
             ];
             let (mut answer, evidence) = collected.conclude();
             answer.warnings.extend(warnings.into_iter().flatten());
@@ -411,7 +457,13 @@ impl Sweeper {
                 let own = self.overlay.last_heard().await.ok();
                 encode(own.and_then(|(last_heard, is_current)| is_current.then_some(last_heard)))
             }
-            Call::Listen(newcomer) => encode(self.listen_here(newcomer).await.ok()),
+            Call::Listen(newcomer) => encode(self.listen_here(newcomer, false).await.ok()),
+            Call::ListenLonger(newcomer) => encode(self.listen_here(newcomer, true).await.ok()),
+            Call::Unjudged(newcomers) => {
+                self.clones.take_unjudged(newcomers);
+                encode(Some(()))
+            }
+            Call::LastSweep => encode(self.last_sweep_here().await),
             Call::Expect(running) => {
                 self.expect_here(running).await;
                 encode(Some(()))

@@ -7,7 +7,6 @@ use tallyproof_api::enrolment::AgentApplication;
 use tallyproof_api::hosts::HostState;
 use tallyproof_api::token::{Reimage, Token};
 use tallyproof_ledger::Ledger;
-use tallyproof_protocol::LastHeard;
 use tallyproof_registry::{AgentId, PublicKey, Registry};
 
 use super::clones::Clones;
@@ -15,7 +14,7 @@ use super::edits::{Edits, Grant};
 use super::enrolment_request::{EnrolmentRequest, EnrolmentState};
 use super::leases::Leases;
 use super::presence::Presence;
-use super::presence::hosts::Snapshot;
+use super::presence::hosts::{LastSweep, Snapshot};
 use super::registry::Fleet;
 use super::store_list::{Origin, StoreLists};
 use super::{hardware, token_uses};
@@ -33,13 +32,13 @@ pub struct Enroller {
 
 impl Enroller {
     /// Returns the agent's ID once it is enrolled, and until then `None`. `seen` is where the request
-    /// came from, and `last_heard` fetches what the leader's sweeps have heard.
+    /// came from, and `last_sweep` fetches what the leader's sweeps have heard.
     pub async fn apply(
         &self,
         token: Token,
         application: AgentApplication,
         seen: IpAddr,
-        last_heard: impl Future<Output = Result<LastHeard, Refusal>>,
+        last_sweep: impl Future<Output = Result<LastSweep, Refusal>>,
     ) -> Result<Option<AgentId>, Refusal> {
         let (Self { ledger, fleet, edits, .. }, limits) = (self, &token.limits);
         // Read before the registry, so that the host that took the last use is not refused for it.
@@ -86,7 +85,7 @@ impl Enroller {
             )));
         }
         if let Some(holder) = request.takes_over {
-            self.check_gone(holder, &known.registry, last_heard).await?;
+            self.check_gone(holder, &known.registry, last_sweep).await?;
         }
         let (max_uses, takes_over) = (limits.max_uses, request.takes_over);
         let grant = Grant { max_uses, takes_over, hardware: application.hardware };
@@ -146,11 +145,11 @@ impl Enroller {
         &self,
         holder: AgentId,
         registry: &Registry,
-        last_heard: impl Future<Output = Result<LastHeard, Refusal>>,
+        last_sweep: impl Future<Output = Result<LastSweep, Refusal>>,
     ) -> Result<(), Refusal> {
         self.leases.refresh().await?;
         let entry = &registry.agents[holder.index()];
-        let state = Snapshot::take(self.presence.clone(), last_heard).await?.state(holder, entry);
+        let state = Snapshot::take(self.presence.clone(), last_sweep).await?.state(holder, entry);
         let has_clones = self.clones.list().iter().any(|(id, _)| *id == holder);
         if matches!(state, HostState::SwitchedOff | HostState::Away) && !has_clones {
             return Ok(());

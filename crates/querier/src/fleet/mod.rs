@@ -20,3 +20,4 @@ pub mod rollout;
 pub mod rotation;
 pub mod store_list;
 pub mod token_uses;
+pub mod turned_away;

@@ -1,7 +1,7 @@
 //! Agents whose directory was copied to another machine, as from a disk image.
 
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use rustix::process::Signal;
@@ -311,12 +311,80 @@ fn a_host_whose_copy_was_waiting_to_start_stays_in_doubt_while_there_is_no_major
 }
 
 #[test]
-#[should_panic(expected = "the host is not in doubt")]
 fn a_host_whose_copy_starts_while_there_is_no_majority_is_in_doubt() {
     let mut rig = Rig::start(3, 3, HOSTS);
     ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
     newcomer(&rig).send(&rig.client, 2).ok();
     assert!(warnings_alone(&rig, 2).contains("clones of h0"), "the host is not in doubt");
+}
+
+#[test]
+fn the_next_leader_doubts_a_host_whose_copy_asked_only_during_an_outage() {
+    let mut rig = Rig::start(3, 3, HOSTS);
+    ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    let copy = newcomer(&rig);
+    copy.send(&rig.client, 2).ok();
+    ["q1", "q2"].iter().for_each(|querier| rig.launch(querier));
+    eventually("a saved answer doubts the host", || {
+        let answer = rig.client.ask_at(0, "true", None).and_then(|it| it.json::<Value>());
+        answer.is_ok_and(|it| {
+            it["saved"] == true && it["warnings"].to_string().contains("clones of h0")
+        })
+    });
+}
+
+#[test]
+fn a_copy_that_reaches_no_querier_never_says_no_for_its_original() {
+    let mut rig = Rig::start(3, 3, HOSTS);
+    copy(&rig);
+    configure(&rig, "copy", |it| it.queriers = vec!["https://127.0.0.1:9".into()]);
+    rig.launch("copy");
+    eventually("the copy answers", || rig.ask(QUESTION).1["count"] == 1);
+    for _ in 0..10 {
+        let (_, answer) = rig.ask(crate::rig::QUESTION);
+        assert!(answer["status"] != "verified" || answer["interval"][1] == 2, "{answer}");
+    }
+}
+
+/// While the original holds the links, nothing from the copy reaches a querier.
+#[test]
+#[should_panic(expected = "the copy's match is missed")]
+fn the_match_of_a_copy_that_reaches_no_querier_is_not_missed() {
+    let mut rig = Rig::start(3, 3, HOSTS);
+    copy(&rig);
+    configure(&rig, "copy", |it| it.queriers = vec!["https://127.0.0.1:9".into()]);
+    rig.launch("copy");
+    eventually("the copy answers", || rig.ask(QUESTION).1["count"] == 1);
+    let until = Instant::now() + Duration::from_secs(60);
+    let mut answers = std::iter::repeat_with(|| rig.ask(QUESTION).1);
+    let is_clean = |it: &Value| it["status"] == "verified" && it["interval"] == json!([0, 0]);
+    let answer = answers.find(|it| is_clean(it) || Instant::now() > until).unwrap();
+    // A rig that is dropped by a panic keeps its logs.
+    drop(rig);
+    assert!(!is_clean(&answer), "the copy's match is missed");
+}
+
+#[test]
+fn a_copy_that_started_in_an_outage_is_found_after_it_and_hosts_that_restarted_are_counted() {
+    let mut rig = Rig::start(3, 3, HOSTS);
+    copy(&rig);
+    rig.stop("h2", Signal::TERM);
+    rig.stop("h3", Signal::KILL);
+    ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    ["copy", "h2", "h3"].iter().for_each(|host| rig.launch(host));
+    eventually("the copy has started without leave", || {
+        fs::read_to_string(rig.path("copy.log")).unwrap().contains("answering host")
+    });
+    eventually("the others say no while there is no majority", || {
+        let question = format!(r#"host in ["h2", "h3"] && {QUESTION}"#);
+        let answer: Value = rig.client.ask_at(2, &question, None).unwrap().json().unwrap();
+        answer["status"] == "verified" && answer["interval"] == json!([0, 0])
+    });
+    ["q1", "q2"].iter().for_each(|querier| rig.launch(querier));
+    (0..3).for_each(|querier| rig.await_ready(querier));
+    eventually("the clone is listed", || rig.ask("true").0 < 5 && !clones(&rig).is_empty());
+    assert_eq!(await_clone(&rig)["host"], "h0");
+    assert_not_clean(&rig);
 }
 
 #[test]

@@ -305,3 +305,20 @@ fn a_rotation_goes_on_waiting_for_hosts_that_lack_the_keys_while_they_are_unhear
         checks.len() > 4
     });
 }
+
+#[test]
+fn a_retired_key_leaves_an_agents_disk_without_a_check_in() {
+    let mut rig = Rig::start(3, 1, 0);
+    rig.run(&["settings", "--check-in-s", "3600"]);
+    rig.add(&["h0".into()]);
+    eventually("it has checked in", || rig.get("/v1/hosts/h0")["checked_in_at"].is_string());
+    let old = rig.identity("h0/credentials.json").credentials.keys;
+    rig.run(&["keys", "rotate"]);
+    eventually("the old keys are gone", || {
+        rig.ask("true");
+        rig.identity("h0/data/identity.json").credentials.all_keys().all(|it| *it != old)
+    });
+    rig.stop("h0", Signal::TERM);
+    rig.launch("h0");
+    rig.await_hosts(0, 1);
+}

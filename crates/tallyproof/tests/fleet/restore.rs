@@ -241,7 +241,6 @@ fn a_host_that_started_while_the_clocks_were_ahead_is_not_listed_as_on_once_it_i
 
 /// The date stands still a little before the host started, so every sweep seems older than its notice.
 #[test]
-#[should_panic(expected = "a dead host is listed as on")]
 fn a_dead_host_is_not_listed_as_on_while_the_clocks_are_behind() {
     let mut rig = Rig::start(3, 1, 2);
     rig.stop("h0", Signal::TERM);
@@ -279,9 +278,8 @@ fn one_clock_that_is_ahead_gives_the_registry_no_version_from_the_future() {
     assert!(u64::from(version) < std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 3600);
 }
 
-/// It has only a signature by the retired key, which a thief of that key can make too.
+/// A thief of the retired key can make its certificate too, but not its voucher.
 #[test]
-#[should_panic(expected = "has been retired")]
 fn a_host_that_enrolled_since_the_backup_outlasts_a_rotation_that_it_sleeps_through() {
     let mut rig = Rig::start(3, 1, 0);
     ledger(&rig, "backup");
@@ -293,6 +291,65 @@ fn a_host_that_enrolled_since_the_backup_outlasts_a_rotation_that_it_sleeps_thro
     let client = rig.client_with(&back.certificate.token()).signing(&key);
     let reply = client.post("/v1/readmissions/hosts", &back.application).unwrap();
     // A rig that is dropped by a panic keeps its logs.
+    drop(rig);
+    reply.success().unwrap();
+}
+
+#[test]
+fn a_forgotten_host_comes_back_while_its_token_is_valid_and_is_otherwise_named_in_answers() {
+    let mut rig = Rig::start(3, 1, 1);
+    let tokens = ["good", "lost"].map(|it| rig.run(&["token", "create", it, "--role", "agent"]));
+    ledger(&rig, "backup");
+    let enrol = |rig: &Rig, host, token: &str| {
+        let mut command =
+            rig.command(&["enrol", "agent", "--host", host, "--store", "s0", "--dir", host]);
+        assert!(command.env("TALLYPROOF_TOKEN", token).output().unwrap().status.success());
+    };
+    for (host, token) in [("back", 0), ("barred", 0), ("left", 1), ("thief", 1)] {
+        enrol(&rig, host, &tokens[token]);
+        crate::clones::configure(&rig, host, |it| it.facts.indicators.enabled = false);
+    }
+    restore(&mut rig);
+    rig.run(&["token", "revoke", "lost"]);
+    rig.run(&["host", "revoke", "barred"]);
+    rig.run(&["keys", "rotate", "--no-wait"]);
+    eventually("the old key is retired", || rig.get("/v1/keys")["state"] == "settled");
+
+    let status = |dir: &str, voucher_of: &str| {
+        let key = rig.key(&format!("{dir}/agent.key"));
+        let mut back = rig.identity(&format!("{dir}/credentials.json")).readmission(&key).unwrap();
+        back.application.voucher = rig.identity(&format!("{voucher_of}/credentials.json")).voucher;
+        let client = rig.client_with(&back.certificate.token()).signing(&key);
+        client.post("/v1/readmissions/hosts", &back.application).unwrap().status
+    };
+    assert_eq!([status("barred", "barred"), status("thief", "back")], [401, 401]);
+    ["back", "left"].iter().for_each(|host| rig.launch(host));
+    rig.await_hosts(0, 2);
+    let warnings = |rig: &Rig| rig.ask("true").1["warnings"].to_string();
+    eventually("answers name them", || warnings(&rig).contains("turned away: left, thief."));
+    assert!(rig.run(&["keys"]).contains("left, thief"));
+
+    rig.run(&["host", "revoke", "thief"]);
+    enrol(&rig, "left", &tokens[0]);
+    eventually("answers name nobody", || warnings(&rig) == "[]");
+}
+
+/// The backup knows neither the host nor its token, so it has nothing that a thief could not make.
+#[test]
+#[should_panic(expected = "has been retired")]
+fn a_host_that_enrolled_with_a_token_from_after_the_backup_outlasts_a_rotation_too() {
+    let mut rig = Rig::start(3, 1, 0);
+    ledger(&rig, "backup");
+    let token = rig.run(&["token", "create", "later", "--role", "agent"]);
+    let mut enrol =
+        rig.command(&["enrol", "agent", "--host", "h0", "--store", "s0", "--dir", "h0"]);
+    assert!(enrol.env("TALLYPROOF_TOKEN", token).output().unwrap().status.success());
+    restore(&mut rig);
+    rig.run(&["keys", "rotate"]);
+    let key = rig.key("h0/agent.key");
+    let back = rig.identity("h0/credentials.json").readmission(&key).unwrap();
+    let client = rig.client_with(&back.certificate.token()).signing(&key);
+    let reply = client.post("/v1/readmissions/hosts", &back.application).unwrap();
     drop(rig);
     reply.success().unwrap();
 }

@@ -69,6 +69,11 @@ impl Listening {
         self.newcomers.get(newcomer).is_some_and(|it| !it.is_older && it.first >= then)
     }
 
+    /// When a newcomer that is still asking began to.
+    pub fn first_asked(&mut self, newcomer: Newcomer, now: Instant) -> Instant {
+        self.asked(newcomer, now).first
+    }
+
     /// Takes in a run that has found another in its place, and is about to start again as a
     /// newcomer. The two have shared the key, so even the questions in progress are in doubt.
     pub fn displaced(&mut self, newcomer: Newcomer, now: Instant) {

@@ -4,6 +4,7 @@
 //! the machines, so answers treat it as unheard, and as a likely match.
 
 mod listening;
+mod unjudged;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -12,12 +13,14 @@ use std::time::{Duration, Instant};
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tallyproof_api::clones::{CloneReport, ListedClone, REPORT_EVERY_S};
+use tallyproof_api::notice::{LISTENING_LAPSES, longest_retry};
 use tallyproof_ledger::{Change, Changed, Ledger, Revision, Scan};
-use tallyproof_protocol::{Collected, LastHeard};
+use tallyproof_protocol::{Collected, LastHeard, says_hello_within};
 use tallyproof_registry::{AgentEntry, AgentId, PublicKey, Registry};
 
 use self::listening::Listening;
 pub use self::listening::{Finding, Newcomer};
+use self::unjudged::Unjudged;
 use super::leases::Leases;
 use super::registry::Fleet;
 use crate::callers;
@@ -32,6 +35,8 @@ const LEASE: Duration = Duration::from_secs(5 * REPORT_EVERY_S as u64);
 /// One image may be on thousands of machines. This bounds the rows and the writes for one key.
 const MAX_PER_HOST: usize = 20;
 const NAMED_IN_A_WARNING: usize = 5;
+/// The time that an agent may need to try every querier, while some are frozen or have no leader.
+const TRIES_ALL_WITHIN: Duration = Duration::from_secs(30);
 const ROW: &str = "silent";
 
 pub struct Clones {
@@ -41,6 +46,7 @@ pub struct Clones {
     own_name: String,
     notices: Arc<Leases>,
     listening: Mutex<Listening>,
+    unjudged: Mutex<Unjudged>,
     /// How many of the changes to `listening` the ledger has, and the revision of its row.
     saved: tokio::sync::Mutex<(u64, Option<Revision>)>,
     /// The newcomers in this querier's copy of the ledger, as they were at this revision.
@@ -103,7 +109,7 @@ impl Clones {
         notices: Arc<Leases>,
         own_name: String,
     ) -> Self {
-        let (listening, saved, listed, unrenewed, leases) = Default::default();
+        let (listening, unjudged, saved, listed, unrenewed, leases) = Default::default();
         Self {
             ledger,
             fleet,
@@ -111,6 +117,7 @@ impl Clones {
             own_name,
             notices,
             listening,
+            unjudged,
             saved,
             listed,
             unrenewed,
@@ -119,18 +126,54 @@ impl Clones {
     }
 
     /// At the leader, judges whether another agent is answering with a newcomer's key. The next
-    /// leader knows of the newcomer before this returns.
-    pub async fn listen(&self, newcomer: Newcomer) -> Result<Finding, Refusal> {
+    /// leader knows of the newcomer before this returns. One that `has_answered` took the other's
+    /// place at the relays, so the other is unheard until it next says hello.
+    pub async fn listen(&self, newcomer: Newcomer, has_answered: bool) -> Result<Finding, Refusal> {
         let (agent, registry) = (newcomer.agent, self.fleet.registry());
+        let relinks_within = says_hello_within(registry.settings.keepalive_s);
         let heard = move |last: &LastHeard| {
             let was_asked = registry.agents.get(agent.index())?.counts_in(last.registry_version);
             was_asked.then(|| !last.silent.contains_key(&agent))
         };
         self.notices.read_new().await?;
         let swept = self.overlay.own_sweep(heard).await?.and_then(|(at, it)| Some((at, it?)));
-        let (other_started, now) = (self.notices.seen(agent), Instant::now());
-        let finding = self.listening().judge(newcomer, other_started.unwrap_or(now), swept, now);
-        self.save_newcomers().await.map(|()| finding)
+        let now = Instant::now();
+        let relinked =
+            has_answered.then(|| self.listening().first_asked(newcomer, now) + relinks_within);
+        let other_started = self.notices.seen(agent).max(relinked).unwrap_or(now);
+        let finding = self.listening().judge(newcomer, other_started, swept, now);
+        self.save_newcomers().await?;
+        self.forget_unjudged(newcomer);
+        Ok(finding)
+    }
+
+    /// Remembers an agent that asks for leave to answer, in case no leader can be told of it.
+    pub fn note_unjudged(&self, newcomer: Newcomer) {
+        let now = Instant::now();
+        self.unjudged().note(newcomer, Some(now), now + longest_pause(newcomer) + TRIES_ALL_WITHIN);
+    }
+
+    pub fn forget_unjudged(&self, newcomer: Newcomer) {
+        self.unjudged().forget(newcomer);
+    }
+
+    /// Returns the agents of which the leader must be told. None lapses while there is no leader.
+    pub fn tidy_unjudged(&self) -> Vec<(Newcomer, Duration)> {
+        let now = Instant::now();
+        self.unjudged().tidy(self.ledger.status().ready.then_some(now), |it| self.has_started(it));
+        self.unjudged().before(now).filter(|(it, _)| self.has_a_rival(it)).collect()
+    }
+
+    /// At the leader, takes what [`Self::tidy_unjudged`] returned at another querier.
+    pub fn take_unjudged(&self, newcomers: Vec<(Newcomer, Duration)>) {
+        let (mut unjudged, now) = (self.unjudged(), Instant::now());
+        newcomers.into_iter().for_each(|(it, left)| unjudged.note(it, None, now + left));
+    }
+
+    /// Whether the host's latest notice is that another run is on.
+    pub fn has_a_rival(&self, newcomer: &Newcomer) -> bool {
+        let running = self.notices.latest(newcomer.agent).and_then(|it| it.running());
+        running.is_some_and(|run| run != newcomer.run)
     }
 
     /// At the leader, doubts a host at once: a run that was taken for dead is still alive.
@@ -145,7 +188,11 @@ impl Clones {
     pub async fn take_over(&self) -> Result<(), Refusal> {
         let mut saved = self.saved.lock().await;
         let row = self.ledger.get(NEWCOMERS, ROW)?;
-        let newcomers = row.as_ref().map(tables::unpack).transpose()?.unwrap_or_default();
+        let newcomers: Vec<_> = row.as_ref().map(tables::unpack).transpose()?.unwrap_or_default();
+        // One that has given up waiting during an outage asks less often.
+        for &it in &newcomers {
+            self.unjudged().note(it, None, Instant::now() + longest_pause(it) + LISTENING_LAPSES);
+        }
         self.listening().take_over(newcomers, |it| self.has_started(it), Instant::now());
         saved.1 = row.map(|row| row.revision);
         self.unrenewed.lock().expect("nothing panics while holding this").clear();
@@ -271,8 +318,10 @@ impl Clones {
         // The last leader's may have been let in since.
         let silent = listening.silent_since(asked, Instant::now());
         let silent = silent.filter(|it| !self.has_started(it));
-        let newcomers = silent.chain(listed).map(|it| it.agent).collect();
+        let mut newcomers: Vec<_> = silent.chain(listed).map(|it| it.agent).collect();
         drop(listening);
+        let unjudged = Vec::from_iter(self.unjudged().before(asked).map(|(it, _)| it));
+        newcomers.extend(unjudged.iter().filter(|it| self.has_a_rival(it)).map(|it| it.agent));
         let reported = self.list().into_iter().map(|(agent, _)| agent).collect();
         Doubts { reported, newcomers, registry: self.fleet.registry() }
     }
@@ -312,11 +361,20 @@ impl Clones {
         self.listening.lock().expect("nothing panics while holding the newcomers")
     }
 
+    fn unjudged(&self) -> MutexGuard<'_, Unjudged> {
+        self.unjudged.lock().expect("nothing panics while holding the newcomers")
+    }
+
     fn rows_of(&self, key: &PublicKey) -> Result<Vec<(String, Lease)>, Refusal> {
         let rows =
             self.ledger.scan(CLONES, Scan { prefix: format!("{}/", key.0), ..<_>::default() })?;
         rows.iter().map(|row| Ok((row.key.clone(), tables::decode(row)?))).collect()
     }
+}
+
+/// Between an agent's notices while they fail, with its jitter.
+fn longest_pause(newcomer: Newcomer) -> Duration {
+    longest_retry(newcomer.agent.0).mul_f64(1.25)
 }
 
 /// Notes since when each row has been as it is, and returns those that have been so for a whole lease.

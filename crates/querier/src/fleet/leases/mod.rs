@@ -17,7 +17,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 pub use self::table::Entry;
 use self::table::Table;
 use super::registry::Fleet;
-use crate::blocking::run_blocking;
+use crate::blocking::{run_blocking, run_queued};
 use crate::deadlines::ledger_deadline;
 use crate::overlay::Overlay;
 use crate::refusal::Refusal;
@@ -92,6 +92,13 @@ impl Leases {
     /// When this querier first saw [`Self::latest`].
     pub fn seen(&self, agent: AgentId) -> Option<Instant> {
         self.table().seen(agent)
+    }
+
+    /// The hosts whose latest notice reached this querier after `then`, in order of ID.
+    pub async fn noticed_after(self: &Arc<Self>, then: Instant) -> Result<Vec<AgentId>, Refusal> {
+        self.read_new().await?;
+        let shared = self.clone();
+        Ok(run_queued(move || shared.table().seen_after(then)).await)
     }
 
     /// Ends the leases of `agents`, whose receipts came in a sweep that began at `sweep_began`. A

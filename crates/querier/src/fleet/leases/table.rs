@@ -17,6 +17,7 @@ pub struct Entry {
     /// How long the host counts as switched off from `at_s`. 0 means that the host is on.
     pub lease_s: u32,
     /// The run of the agent that gave the notice. The log keeps these apart: see [`super::log`].
+    /// It is 0 for the end of a lease, since a receipt does not say which run made it.
     #[serde(skip)]
     pub run: u32,
 }
@@ -32,6 +33,11 @@ pub struct Table {
 impl Entry {
     pub fn is_off_at(&self, now_s: i64) -> bool {
         self.lease_s > 0 && now_s < self.ends_s()
+    }
+
+    /// The run that has given notice of being on.
+    pub fn running(&self) -> Option<u32> {
+        Some(self.run).filter(|&run| self.lease_s == 0 && run != 0)
     }
 
     pub fn notice(&self) -> Notice {
@@ -59,6 +65,12 @@ impl Table {
     /// When this querier first saw the host's entry.
     pub fn seen(&self, agent: AgentId) -> Option<Instant> {
         Some(self.hosts.get(agent.index()).copied()??.1)
+    }
+
+    /// The hosts whose entry this querier first saw after `then`, in order.
+    pub fn seen_after(&self, then: Instant) -> Vec<AgentId> {
+        let later = self.hosts.iter().flatten().filter(|(_, seen)| *seen > then);
+        later.map(|(entry, _)| entry.agent).collect()
     }
 
     pub fn next_serial(&self, agent: AgentId) -> u32 {
@@ -93,6 +105,7 @@ impl Table {
         (held.lease_s > 0 && seen < sweep_began).then_some(Entry {
             at_s: now_s,
             lease_s: 0,
+            run: 0,
             ..held
         })
     }

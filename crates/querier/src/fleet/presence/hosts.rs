@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
 use tallyproof_api::hosts::{HostPresence, HostState};
 use tallyproof_presence::{Silences, State};
 use tallyproof_protocol::LastHeard;
@@ -14,6 +15,14 @@ use crate::refusal::Refusal;
 
 /// A notice that is dated further ahead than this was taken by a wrong clock, and so has no date.
 const MAX_SKEW_S: i64 = 60;
+
+#[derive(Serialize, Deserialize)]
+pub struct LastSweep {
+    pub heard: LastHeard,
+    /// The hosts whose latest notice came after the sweep began, in order. Only the leader that swept
+    /// can tell, and without its word the dates must do.
+    pub later_notices: Option<Vec<AgentId>>,
+}
 
 /// What sweeps have heard of one host.
 #[derive(Clone, Copy)]
@@ -29,6 +38,7 @@ struct Swept {
 pub struct Snapshot {
     presence: Arc<Presence>,
     swept: LastHeard,
+    later_notices: Option<Vec<AgentId>>,
     /// If not, the saved states may know of a later sweep.
     is_current: bool,
     now: Timestamp,
@@ -36,15 +46,16 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    /// `last_heard` fetches what the leader's sweeps have heard.
+    /// `last_sweep` fetches what the leader's sweeps have heard.
     pub async fn take(
         presence: Arc<Presence>,
-        last_heard: impl Future<Output = Result<LastHeard, Refusal>>,
+        last_sweep: impl Future<Output = Result<LastSweep, Refusal>>,
     ) -> Result<Self, Refusal> {
         presence.refresh().await?;
-        let (swept, now) = (last_heard.await?, Timestamp::now());
+        let (LastSweep { heard: swept, later_notices }, now) =
+            (last_sweep.await?, Timestamp::now());
         let is_current = freshness::is_current();
-        Ok(Self { swept, is_current, now, silences: presence.silences(), presence })
+        Ok(Self { swept, later_notices, is_current, now, silences: presence.silences(), presence })
     }
 
     pub fn state(&self, id: AgentId, agent: &AgentEntry) -> HostState {
@@ -55,10 +66,25 @@ impl Snapshot {
         if notice.is_some_and(|notice| notice.is_off_at(self.now.as_second())) {
             return HostState::SwitchedOff;
         }
+        let is_on = match (self.swept(id, agent), &self.later_notices) {
+            (Some(swept), Some(later)) if later.binary_search(&id).is_err() => swept.heard,
+            (Some(_), Some(_)) => notice.is_some_and(|notice| notice.lease_s == 0),
+            (swept, _) => self.is_on_by_the_dates(id, swept),
+        };
+        match self.silences.get(id).map(|it| it.state) {
+            _ if is_on => HostState::On,
+            Some(State::Away) => HostState::Away,
+            Some(State::CutOff) => HostState::CutOff,
+            Some(State::Unheard) | None => HostState::Unheard,
+        }
+    }
+
+    fn is_on_by_the_dates(&self, id: AgentId, swept: Option<Swept>) -> bool {
+        let notice = self.presence.leases.latest(id);
         let dated = notice.filter(|notice| notice.at_s <= self.now.as_second() + MAX_SKEW_S);
         let noticed_at = dated.and_then(|notice| timestamp(notice.at_s));
         let started_at = noticed_at.filter(|_| notice.is_some_and(|notice| notice.lease_s == 0));
-        let (silent_since, heard_at) = match self.swept(id, agent) {
+        let (silent_since, heard_at) = match swept {
             Some(Swept { heard: true, asked_at, .. }) => (None, Some(asked_at)),
             Some(Swept { asked_at, .. }) => (Some(asked_at), None),
             None => (self.silent_since(id), self.checked_in_at(id)),
@@ -66,12 +92,7 @@ impl Snapshot {
         // A receipt or check-in from before the host's last notice does not show that it is on now.
         // A notice's time is rounded down to the second, so one from the same second may be earlier.
         let heard_at = heard_at.filter(|at| timestamp(at.as_second()) > noticed_at);
-        match self.silences.get(id).map(|it| it.state) {
-            _ if started_at.max(heard_at) > silent_since => HostState::On,
-            Some(State::Away) => HostState::Away,
-            Some(State::CutOff) => HostState::CutOff,
-            Some(State::Unheard) | None => HostState::Unheard,
-        }
+        started_at.max(heard_at) > silent_since
     }
 
     pub fn presence(&self, id: AgentId, agent: &AgentEntry) -> HostPresence {

@@ -9,12 +9,14 @@ use tallyproof_api::enrolment::{
     AgentApplication, Certificate, Member, RelayApplication, RelayIdentity,
 };
 use tallyproof_api::signed_request::ENCRYPTED;
+use tallyproof_api::token::{Reimage, Role, Token};
 use tallyproof_ledger::Ledger;
 use tallyproof_registry::{AgentId, Edit, PublicKey, RelayId};
 
 use super::extract::{Body, Claimed, NewAgent, NewRelay, check_name};
 use super::replies::{json_bytes, pending};
 use super::signed::{Signed, encrypted_json};
+use crate::access::tokens::TokenStore;
 use crate::asking::sweeper::Sweeper;
 use crate::blocking::run_queued;
 use crate::callers::{self, Limits};
@@ -23,7 +25,7 @@ use crate::fleet::edits::{Edits, Pending};
 use crate::fleet::enroller::Enroller;
 use crate::fleet::enrolment_request::{EnrolmentRequest, REVOKED};
 use crate::fleet::registry::Fleet;
-use crate::fleet::relay_addresses;
+use crate::fleet::{relay_addresses, turned_away};
 use crate::http::connections::Connection;
 use crate::http::downloads::Downloads;
 use crate::refusal::Refusal;
@@ -39,7 +41,9 @@ const READMIT_RELAY: &str = "relay.readmit";
     request_body = AgentApplication,
     responses((status = 200, description = "The agent's credentials.", content_type = ENCRYPTED),
         (status = 202, description = "Saved, and waiting for the next registry version.", body = Object)))]
+#[expect(clippy::too_many_arguments, reason = "a handler names each part that it calls")]
 pub async fn agent(
+    State(tokens): State<Arc<TokenStore>>,
     State(fleet): State<Arc<Fleet>>,
     State(enroller): State<Arc<Enroller>>,
     State(sweeper): State<Arc<Sweeper>>,
@@ -50,7 +54,8 @@ pub async fn agent(
 ) -> Result<Response, Refusal> {
     let key = applicant(&signed, application.key).await?;
     check_names(&application)?;
-    let id = enroller.apply(token, application, connection.source, sweeper.last_heard()).await?;
+    tokens.learn_voucher_key(&signed.token).await?;
+    let id = enroller.apply(token, application, connection.source, sweeper.last_sweep()).await?;
     let Some(id) = id else { return Ok(pending()) };
     Ok(encrypted_json(key, &fleet.newest().identity(id)?))
 }
@@ -58,12 +63,18 @@ pub async fn agent(
 /// Take back a host that a restore has forgotten
 ///
 /// Agents call this by themselves, with the certificate that they were given as their token.
+/// If the key that signed that is gone, a `voucher` enrols the host as its token would.
 /// It also tells an agent that was moved or renamed who it now is.
 #[utoipa::path(post, path = "/v1/readmissions/hosts", tag = "enrolment",
     request_body = AgentApplication,
     responses((status = 200, description = "The same reply as a check-in gives.", content_type = ENCRYPTED),
         (status = 202, description = "Saved, and waiting for the next registry version.", body = Object)))]
+#[expect(clippy::too_many_arguments, reason = "a handler names each part that it calls")]
 pub async fn readmit_agent(
+    State(tokens): State<Arc<TokenStore>>,
+    State(enroller): State<Arc<Enroller>>,
+    State(sweeper): State<Arc<Sweeper>>,
+    Extension(connection): Extension<Arc<Connection>>,
     State(ledger): State<Ledger>,
     State(fleet): State<Arc<Fleet>>,
     State(edits): State<Arc<Edits>>,
@@ -88,13 +99,32 @@ pub async fn readmit_agent(
 
     // If the key's current entry is at least as new as the certificate, keep the entry, so that a
     // stale certificate cannot undo a move.
+    let was_signed = signer.is_ok();
     let id = match (own, signer.and_then(|signer| check_accepted(&fleet, signer))) {
         (Some(id), _) if entry(id).since >= certificate.version => Some(id),
         // The certificate proves nothing, but the registry knows the key.
         (Some(id), Err(_)) => Some(id),
+        (None, Err(refusal)) if bars::last_restore(&ledger)?.is_none() => return Err(refusal),
         (None, Err(refusal)) => {
-            tracing::warn!(application.host, refusal.reason, "a host asked in vain to come back");
-            return Err(refusal);
+            let host = application.host.clone();
+            let outcome = match vouching(&ledger, &tokens, &application)? {
+                Some(token) => {
+                    let application =
+                        AgentApplication { moves: false, hardware: None, ..application };
+                    enroller
+                        .apply(token, application, connection.source, sweeper.last_sweep())
+                        .await
+                }
+                None => Err(refusal),
+            };
+            if let Some(refusal) = outcome.as_ref().err().filter(|it| !it.is_temporary()) {
+                tracing::warn!(host, refusal.reason, "a host asked in vain to come back");
+                // Anybody can sign with a key that the fleet never had.
+                if was_signed {
+                    turned_away::record(&ledger, &fleet, host, key).await?;
+                }
+            }
+            outcome?
         }
         (_, Ok(())) if Barred::Host(&application.host).refuses(&ledger, certificate.version)? => {
             Barred::Key(key).impose(&ledger, &edits.own_name, 0).await?;
@@ -123,7 +153,9 @@ pub async fn readmit_agent(
     request_body = RelayApplication,
     responses((status = 200, description = "The relay's view, which holds no secret, and its certificate.", body = Object),
         (status = 202, description = "Saved, and waiting for the next registry version.", body = Object)))]
+#[expect(clippy::too_many_arguments, reason = "a handler names each part that it calls")]
 pub async fn relay(
+    State(tokens): State<Arc<TokenStore>>,
     State(ledger): State<Ledger>,
     State(fleet): State<Arc<Fleet>>,
     State(edits): State<Arc<Edits>>,
@@ -133,6 +165,7 @@ pub async fn relay(
     Body(application): Body<RelayApplication>,
 ) -> Result<Response, Refusal> {
     applicant(&signed, application.key).await?;
+    tokens.learn_voucher_key(&signed.token).await?;
     admit_relay(&ledger, &fleet, &edits, &downloads, application, token.name, "relay.enrol").await
 }
 
@@ -164,6 +197,24 @@ pub async fn readmit_relay(
         READMIT_RELAY,
     )
     .await
+}
+
+/// The token that vouches for this very enrolment, if it could still make it. It takes no other
+/// host's name, since that host may be the applicant's successor.
+fn vouching(
+    ledger: &Ledger,
+    tokens: &TokenStore,
+    application: &AgentApplication,
+) -> Result<Option<Token>, Refusal> {
+    let Some(voucher) = application.voucher.filter(|it| it.covers(&application.terms())) else {
+        return Ok(None);
+    };
+    if Barred::Host(&application.host).refuses(ledger, 0)? {
+        return Ok(None);
+    }
+    let mut token = tokens.vouching(&voucher)?.filter(|it| it.role.may_act_as(Role::Agent));
+    token.iter_mut().for_each(|it| it.limits.reimage = Reimage::Never);
+    Ok(token)
 }
 
 fn check_names(application: &AgentApplication) -> Result<(), Refusal> {

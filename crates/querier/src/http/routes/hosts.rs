@@ -19,7 +19,7 @@ use super::replies::pending;
 use super::signed::Enrolled;
 use crate::asking::sweeper::{Running, Sweeper};
 use crate::blocking::run_queued;
-use crate::fleet::clones::{Finding, Newcomer};
+use crate::fleet::clones::{Clones, Finding, Newcomer};
 use crate::fleet::leases::{Entry, Leases, Outcome};
 use crate::fleet::presence::Presence;
 use crate::fleet::presence::hosts::Snapshot;
@@ -45,6 +45,14 @@ pub struct Filter {
     limit: Option<usize>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Sender {
+    /// Whether the agent has been answering while another may have its key.
+    #[serde(default)]
+    unchecked: bool,
+}
+
 #[derive(Serialize, ToSchema)]
 pub struct WrongSerial {
     #[serde(flatten)]
@@ -65,7 +73,7 @@ pub async fn list(
 ) -> Result<Json<HostPage>, Refusal> {
     leases.refresh().await?;
     let (snapshot, registry) =
-        (Snapshot::take(presence.clone(), sweeper.last_heard()).await?, fleet.registry());
+        (Snapshot::take(presence.clone(), sweeper.last_sweep()).await?, fleet.registry());
     let find = |name: &String| {
         let store = registry.stores.iter().position(|store| store.name == *name);
         store.ok_or_else(|| Refusal::not_found(format!("no store is named {name:?}")))
@@ -99,23 +107,28 @@ pub async fn list(
 /// Give notice that the caller is switching off, or is on again
 ///
 /// For agents, which sign the request.
-#[utoipa::path(post, path = "/v1/notices", tag = "enrolment", request_body = Notice,
+#[utoipa::path(post, path = "/v1/notices", tag = "enrolment", params(Sender), request_body = Notice,
     responses((status = 200, description = "The notice is saved.", body = NextSerial),
-        (status = 202, description = "A sweep has yet to show whether another agent has this key.", body = Object),
+        (status = 202, description = "A sweep has yet to show whether another agent has this key. The caller must be silent, and say `starting`.", body = Object),
         (status = 423, description = "Another agent is answering with this key, or has been given its name.", body = Refusal),
         (status = 409, description = "The notice has the wrong serial.", body = WrongSerial)))]
+#[expect(clippy::too_many_arguments, reason = "a handler names each part that it calls")]
 pub async fn notice(
+    State(clones): State<Arc<Clones>>,
     State(leases): State<Arc<Leases>>,
     State(sweeper): State<Arc<Sweeper>>,
     State(presence): State<Arc<Presence>>,
     Extension(connection): Extension<Arc<Connection>>,
     Enrolled(member, _): Enrolled,
+    Query(Sender { unchecked }): Query<Sender>,
     Body(notice): Body<Notice>,
 ) -> Result<Response, Refusal> {
     let Member::Agent(agent) = member else {
         return Err(Refusal::new(StatusCode::FORBIDDEN, "only agents give notice"));
     };
-    if notice.power == Power::Starting {
+    let newcomer = Newcomer { agent, run: notice.run };
+    if notice.power == Power::Starting || (notice.power == Power::On && unchecked) {
+        clones.note_unjudged(newcomer);
         let other_run = |it: &Entry| it.lease_s == 0 && it.run != notice.run;
         if leases.latest(agent).filter(other_run).is_some() {
             // It may just have given notice of switching off, at another querier. Then it must not be
@@ -129,9 +142,14 @@ pub async fn notice(
         if notice.serial != next_serial {
             return Ok(wrong_serial(next_serial));
         }
-        if latest.filter(other_run).is_some() {
-            let newcomer = Newcomer { agent, run: notice.run };
-            match sweeper.listen(newcomer).await? {
+        if notice.power == Power::On {
+            if clones.has_a_rival(&newcomer) {
+                return Ok(pending());
+            }
+        } else if latest.filter(other_run).is_some() {
+            let finding = sweeper.listen(newcomer, unchecked).await?;
+            clones.forget_unjudged(newcomer);
+            match finding {
                 Finding::Alone => {}
                 Finding::NotYetKnown => return Ok(pending()),
                 Finding::HeardElsewhere => {
@@ -139,9 +157,14 @@ pub async fn notice(
                 }
             }
         }
+    } else {
+        clones.forget_unjudged(newcomer);
     }
     let is_on = notice.power != Power::Off;
     let Outcome { taken, next_serial } = leases.submit(agent, notice).await?;
+    if taken {
+        clones.forget_unjudged(newcomer);
+    }
     if taken && is_on && presence.is_a_return(agent, connection.source) {
         sweeper.expect(Running { agent, displaced_run: None }).await;
     }

@@ -18,6 +18,7 @@ use crate::blocking::run_queued;
 use crate::fleet::edits::{self, pending_key};
 use crate::fleet::registry::Fleet;
 use crate::fleet::rotation::{Rotator, SUBJECT};
+use crate::fleet::turned_away;
 use crate::refusal::Refusal;
 use crate::tables::{self, PENDING};
 
@@ -63,6 +64,7 @@ pub async fn show(
         staged_key,
         progress: rotator.progress(&registry)?.filter(|it| Some(it.fleet_key) == staged_key),
         revoked_with_secret: run_queued(move || revoked_with_secret(&shared)).await,
+        turned_away: run_queued(move || turned_away::list(&ledger, &fleet)).await?,
     }))
 }
 

@@ -102,7 +102,7 @@ pub async fn host(
     let agent = &known.registry.agents[id.index()];
     leases.refresh().await?;
     let presence =
-        Snapshot::take(presence.clone(), sweeper.last_heard()).await?.presence(id, agent);
+        Snapshot::take(presence.clone(), sweeper.last_sweep()).await?.presence(id, agent);
     Ok(Json(Host {
         host,
         store: known.registry.stores[agent.store.index()].name.clone(),

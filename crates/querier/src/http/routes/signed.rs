@@ -31,7 +31,7 @@ pub struct Signed {
     signature: RequestSignature,
     method: Method,
     uri: Uri,
-    token: String,
+    pub token: String,
 }
 
 /// An agent or relay that is in the registry, and has just signed this request with this key.
