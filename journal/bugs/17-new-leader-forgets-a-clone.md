@@ -2,16 +2,22 @@
 
 **State:** partly fixed
 
-**How it showed.** One answer warned of a clone, the leader was killed, and the next answers called its host clean. By reading, a clone was also forgotten after ten minutes without queriers, and so was a host's 21st.
+**How it showed.** One answer warned of a clone, the leader was killed, and the next answers called its host clean. A copy that started while there was no majority answered beside its original, and either one's "no" hid the other's match. By reading, a clone was also forgotten after ten minutes without queriers, and so was a host's 21st.
 
-**Cause.** Agents that were waiting to start were only in the leader's memory. A new leader also judged them by saved answers, in which a doubted host is listed as unheard. Leases of clones ran by the wall clock.
+**Cause.** Agents that were waiting to start were only in the leader's memory, and leases of clones ran by the wall clock. Without a leader nobody noted a waiting agent at all. After 10 s it answered as if it had leave, and its later notice was taken with no check.
 
-**Fix.** The leader saves the waiting agents in the ledger before it replies to one, and the next takes them over before it sweeps. It lets one in only by a sweep of its own. A clone's lease ends when one leader has watched it go unrenewed for ten minutes. Clones that find no room share one more lease.
+**Fix.** The leader saves the waiting agents in the ledger, and the next takes them over before it sweeps. A clone's lease ends when one leader has watched it go unrenewed for ten minutes, and clones that find no room share one more. That did not outlast an outage, so three rules follow.
 
-**Test.** `a_new_leader_doubts_a_host_whose_copy_was_waiting_to_start` and `a_clone_that_found_no_room_in_the_list_outlasts_those_that_did` in `crates/tallyproof/tests/fleet/clones.rs`, and the unit tests in `crates/querier/src/fleet/clones/`.
+1. An agent without leave is *unchecked*: it matches or fails, and never says no. That ends when its notice is saved, or when its relays have seen its key at one address for two keepalives. So an ordinary host is counted in full even if the outage lasts.
+2. An agent tries every querier in turn. Each remembers it, doubts its host if another run is on, and tells the next leader (`clones/unjudged.rs`).
+3. An unchecked agent with a rival must fall silent and be listened for. It has taken the other's links, so only a sweep from after the other's next hello can show that it is alone.
 
-**Cost.** A new table, `newcomers`, with a shared write when an agent restarts after a crash. An unplugged clone stays listed for longer if the lead moves. The queriers' call about a waiting agent has lost a field, so an upgraded querier cannot put it to an older leader.
+Keeping such an agent silent was rejected, since a host whose HTTPS is blocked would never be counted.
 
-**Checked.** The fix did not outlast an outage. With two of three queriers killed, the third gave a `verified` 0 for a host whose copy had been waiting, and such answers were saved for 2 s after the others were back. Now every querier doubts the agents that its copy of the ledger lists as waiting, even one that has started without leave, and they lapse only while there is a leader to ask. So a host that restarts after a crash, just before an outage, may be doubted until 7 s after it. `a_host_whose_copy_was_waiting_to_start_stays_in_doubt_while_there_is_no_majority` failed before that. What is left is shown by `a_host_whose_copy_starts_while_there_is_no_majority_is_in_doubt`, which is expected to fail: without a majority a querier can neither record a waiting agent nor tell the others of it.
+**Why no fix is possible.** What is left is a copy from which nothing has reached any querier: its calls fail, and the original holds the links. The queriers then receive exactly what they would if there were no copy, and there the right answer is "no". After an outage of all the queriers, that lasts until the copy's next call. A copy cannot know that it is one, so every agent that started in the outage would have to call as often. That may be all 400,000, which is already 6,700 signed calls a second when spread over a minute.
 
-**Still open.** An exact copy of a disk that starts while the queriers have no majority is not doubted until they have one again and it has reached them. If they have none for 10 s, it answers beside its original, and the match of either can be missed. In a large fleet that can last for 75 s after the outage, even for a copy that was already waiting.
+**Test.** `a_new_leader_doubts_a_host_whose_copy_was_waiting_to_start`, `a_host_whose_copy_starts_while_there_is_no_majority_is_in_doubt`, `the_next_leader_doubts_a_host_whose_copy_asked_only_during_an_outage`, `a_copy_that_reaches_no_querier_never_says_no_for_its_original` and `a_copy_that_started_in_an_outage_is_found_after_it_and_hosts_that_restarted_are_counted` in `crates/tallyproof/tests/fleet/clones.rs`, and the unit tests in `crates/querier/src/fleet/clones/`. `the_match_of_a_copy_that_reaches_no_querier_is_not_missed` is expected to fail. No test has a fleet so large that agents pause for over a second.
+
+**Cost.** A host that starts during an outage fails the questions that it does not match, for up to 75 s after it in a large fleet, and for at most 223 s at the default keepalive. If most of a question's scope does, the answer is `incomplete`. One that had crashed is in doubt meanwhile, and then silent for about 40 s. A new table, `newcomers`, and `?unchecked=true` on a notice. Until the leader is upgraded, other queriers cannot put a waiting agent to it.
+
+**Still open.** The match of an exact copy of a disk can be missed until the copy has reached a querier, and that querier a leader. If all the queriers were down when it started, that can be 75 s after they are back in a large fleet. Its original's match is not ruled out.

@@ -1,18 +1,13 @@
 # 41. A clock that was briefly ahead turns restarted hosts into clones
 
-**State:** partly fixed
+**State:** fixed
 
-**How it showed.** After the leader's clock had been an hour ahead for one sweep, a dead host was listed as on, and every agent that restarted after a crash was told that it was a clone. Restarting the queriers did not help.
+**How it showed.** After the leader's clock had been an hour ahead for one sweep, a dead host was listed as on, and every agent that restarted after a crash was told that it was a clone. While the clocks were behind, a dead host was listed as on too. By reading, it would also have passed for cut off.
 
-**Cause.** The record of who was last heard moved only forward by the wall clock, so it stuck at the sweep that was dated in the future. Other queriers copied that date from the saved answer.
+**Cause.** Sweeps, notices and check-ins were put in order by their dates.
 
-**Fix.** A querier orders its own sweeps by the monotonic clock, and any of them replaces what it read in saved answers. Waiting agents and silent hosts are judged only by its own sweeps. Dates in the future, in saved answers and in the hosts' states, count as now.
+**Fix.** A querier orders its own sweeps by the monotonic clock, and judges waiting agents and silent hosts only by those. The leader tells the others which notices reached it after its latest sweep began, so no date decides whether a host is on. Dates are used only until the leader has swept, and the list then says that it is not current. A querier whose clock is set back moves its check-ins back with it. Ignoring dates in the future was tried first, and did not help within a minute of the present.
 
-**Test.** Both tests in `crates/protocol/tests/fleet/clocks.rs`.
+**Test.** Both tests in `crates/protocol/tests/fleet/clocks.rs`, `a_dead_host_is_not_listed_as_on_while_the_clocks_are_behind` and `a_host_that_started_while_the_clocks_were_ahead_is_not_listed_as_on_once_it_is_dead` in `crates/tallyproof/tests/fleet/restore.rs`, and `a_host_that_dies_after_the_clock_is_set_back_is_not_taken_to_be_cut_off` in `crates/presence/tests/states.rs`.
 
-**Cost.** None.
-
-**Checked.** All three clocks went an hour ahead and came back during a change of leader, and the leader's went an hour behind. Every crashed host came back, and none was called a clone. But a host that had started while the clocks were ahead was still listed as on after it died, because its notice was later than every sweep. Such a date is now ignored, and `a_host_that_started_while_the_clocks_were_ahead_is_not_listed_as_on_once_it_is_dead` in `crates/tallyproof/tests/fleet/restore.rs` failed before that.
-`a_dead_host_is_not_listed_as_on_while_the_clocks_are_behind` there is expected to fail.
-
-**Still open.** While the leader's clock is behind the time at which a host last started, the list of hosts can show that host as on after it has died. Answers still list it as unheard.
+**Cost.** The leader goes through its notices once for each request about hosts' states.

@@ -2,16 +2,20 @@
 
 **State:** partly fixed
 
-**How it showed.** After a restore, hosts stayed unheard if a leader's clock had once been ahead, if relays had moved since the backup, or if they had themselves moved and were off during a repeated rotation.
+**How it showed.** After a restore, hosts stayed unheard if a leader's clock had once been ahead, or if relays had moved since the backup. A host that had moved or enrolled since, and was off during a repeated rotation, was refused. It was neither counted nor listed.
 
-**Cause.** Versions were numbered by one clock. A relay that the registry knew never showed its newer certificate. A certificate under a retired key was refused even for a key that was enrolled.
+**Cause.** Versions were numbered by one clock. A relay that the registry knew never showed its newer certificate. A forgotten host had nothing to show but a signature by the retired key, and only a log said that it had been turned away.
 
-**Fix.** Versions of the registry and of the indicators are numbered by the middle one of the queriers' clocks. A relay sends its certificate when it asks for its view, and a restored ledger takes the address if it is newer than the last move. A host whose key is enrolled gets that identity, whoever signed its certificate. A host that the backup lacks, and that sleeps through the repeated rotation, must still enrol again. No fix is possible for that: it has only a signature by the retired key, which that key's thief can make too. The guide now says when to rotate, and queriers log each such host.
+**Fix.** Versions are numbered by the middle one of the queriers' clocks. A relay sends its certificate when it asks for its view, and a restored ledger takes a newer address. A host whose key is enrolled gets that identity, whoever signed its certificate.
 
-**Test.** `one_clock_that_is_ahead_gives_the_registry_no_version_from_the_future`, `a_relay_that_moved_since_the_backup_is_found_at_its_new_address` and `a_host_that_moved_since_the_backup_outlasts_a_rotation_that_it_sleeps_through` in `crates/tallyproof/tests/fleet/restore.rs`. What is left is shown by `a_host_that_enrolled_since_the_backup_outlasts_a_rotation_that_it_sleeps_through`, which is expected to fail.
+We first held that a forgotten host cannot be told from the retired key's thief. That overlooked the token that enrolled it, of which queriers keep only a hash. So a host now signs its enrolment with a key that is made from the token, and keeps that *voucher*, but not the token. The ledger has the public half. After a restore a voucher does what its token could still do, for that one key, name and store.
 
-**Cost.** A new table, `relay-moves`.
+A host that is turned away with a certificate by a retired key is saved in the ledger. Every answer has a warning, and `tallyproof keys` names it, until it is enrolled or revoked, or has not called for a week. The status stays as it is, or a thief could make every answer `suspect`.
 
-**Checked.** A relay moved twice after the backup. The restored fleet took its latest address, and a second process with the earlier certificate did not move it back.
+**Why no fix is possible.** If the token was made after the backup, the restored ledger can check only what a querier of that time could sign. The thief has those keys, so he can enrol a host in a copy of the fleet, and hold the very same bytes. If the token has expired or been revoked, nothing shows that the voucher is from before then. If the fleet key is newer than the backup too, any stranger can make the same request, so naming such hosts would let anybody write into every answer.
 
-**Still open.** A host that enrolled after the backup, and is off while you restore it and then rotate the keys, must enrol again. Until then it is neither counted nor listed, and only the queriers' logs name it.
+**Test.** `one_clock_that_is_ahead_gives_the_registry_no_version_from_the_future`, `a_relay_that_moved_since_the_backup_is_found_at_its_new_address`, `a_host_that_moved_since_the_backup_outlasts_a_rotation_that_it_sleeps_through`, `a_host_that_enrolled_since_the_backup_outlasts_a_rotation_that_it_sleeps_through` and `a_forgotten_host_comes_back_while_its_token_is_valid_and_is_otherwise_named_in_answers` in `crates/tallyproof/tests/fleet/restore.rs`. `a_host_that_enrolled_with_a_token_from_after_the_backup_outlasts_a_rotation_too` is expected to fail.
+
+**Cost.** New tables: `relay-moves`, `voucher-keys` and `turned-away`. A `voucher` in `credentials.json`, which hosts that enrolled with an earlier release lack.
+
+**Still open.** A host that enrolled after the backup, and is off while you restore it and then rotate the keys, must enrol again unless its token is in the backup and still valid. Answers name it in a warning once it calls. If it enrolled after a rotation that the backup lacks, only the queriers' logs do.
