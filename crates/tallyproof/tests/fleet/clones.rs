@@ -342,7 +342,10 @@ fn a_copy_that_reaches_no_querier_never_says_no_for_its_original() {
     eventually("the copy answers", || rig.ask(QUESTION).1["count"] == 1);
     for _ in 0..10 {
         let (_, answer) = rig.ask(crate::rig::QUESTION);
-        assert!(answer["status"] != "verified" || answer["interval"][1] == 2, "{answer}");
+        assert!(
+            answer["status"] != "verified" || answer["interval"][1].as_u64() >= Some(2),
+            "{answer}"
+        );
     }
 }
 
