@@ -10,6 +10,8 @@ use crate::PeerTls;
 /// The directories inside `data_dir`.
 pub const STORE: &str = "ledger";
 pub const DAMAGED: &str = "damaged";
+/// Followed by a dash and a number, like a damaged store that is kept.
+pub const KEPT: &str = "kept";
 
 /// A querier's number. A machine that replaces another takes over its number.
 pub type NodeId = u64;

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use openraft::alias::{EntryOf, LogIdOf, StoredMembershipOf, VoteOf};
+use openraft::alias::{EntryOf, LeaderIdOf, LogIdOf, StoredMembershipOf, VoteOf};
 use openraft::{EmptyNode, SnapshotPolicy};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,7 @@ pub const LEASE: Duration = Duration::from_millis(600);
 openraft::declare_raft_types!(pub Types: D = Command, R = Outcome, Node = EmptyNode);
 
 pub type Entry = EntryOf<Types>;
+pub type LeaderId = LeaderIdOf<Types>;
 pub type LogId = LogIdOf<Types>;
 pub type Vote = VoteOf<Types>;
 pub type Membership = StoredMembershipOf<Types>;

@@ -6,10 +6,11 @@ use std::{fs, io};
 
 use futures_util::StreamExt;
 
-use crate::config::{DAMAGED, STORE};
-use crate::consensus::{LEASE, Vote};
+use crate::config::{DAMAGED, KEPT, STORE};
+use crate::consensus::{Entry, LEASE, Vote};
 use crate::node::Node;
 use crate::recovery::ask_everyone;
+use crate::store::Store;
 
 /// Long enough for the others to replace this querier, if it led.
 const ELECTION: Duration = LEASE.saturating_mul(5);
@@ -39,7 +40,7 @@ pub fn set_aside(dir: &Path, may_have_entries: bool) -> io::Result<()> {
     let (store, damaged) = (dir.join(STORE), dir.join(DAMAGED));
     match (damaged.exists(), may_have_entries) {
         (false, _) => fs::rename(store, damaged)?,
-        (true, true) => keep(&store)?,
+        (true, true) => keep(&store, DAMAGED)?,
         (true, false) => fs::remove_dir_all(store)?,
     }
     fs::File::open(dir)?.sync_all()
@@ -50,12 +51,29 @@ pub fn put_away(dir: &Path, is_spare: bool) -> io::Result<()> {
     match dir.join(DAMAGED) {
         damaged if !damaged.exists() => Ok(()),
         damaged if is_spare => fs::remove_dir_all(damaged),
-        damaged => keep(&damaged),
+        damaged => keep(&damaged, DAMAGED),
     }
 }
 
-fn keep(store: &Path) -> io::Result<()> {
-    let mut names = (1..).map(|number| store.with_file_name(format!("{DAMAGED}-{number}")));
+/// Keeps these entries in a store of their own.
+pub fn keep_entries(dir: &Path, entries: &[Entry]) -> io::Result<()> {
+    let partial = dir.join("keeping");
+    _ = fs::remove_dir_all(&partial);
+    Store::open(&partial, Default::default())?.hold(entries)?;
+    keep(&partial, KEPT)?;
+    fs::File::open(dir)?.sync_all()
+}
+
+/// The stores that were kept, by this querier or by an operator.
+pub fn kept_in(dir: &Path) -> Vec<PathBuf> {
+    let is_kept =
+        |name: &str| name.split_once('-').is_some_and(|it| [DAMAGED, KEPT].contains(&it.0));
+    let files = fs::read_dir(dir).into_iter().flatten().flatten();
+    files.filter(|it| it.file_name().to_str().is_some_and(is_kept)).map(|it| it.path()).collect()
+}
+
+fn keep(store: &Path, kind: &str) -> io::Result<()> {
+    let mut names = (1..).map(|number| store.with_file_name(format!("{kind}-{number}")));
     let name: PathBuf = names.find(|name| !name.exists()).expect("the names never end");
     tracing::warn!("keeping {}, since it may hold the last copy of something", name.display());
     fs::rename(store, name)

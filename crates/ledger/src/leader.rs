@@ -1,14 +1,16 @@
 //! Work that only the leader can do, and how any querier gets that work done despite elections and
 //! partitions.
 
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use openraft::ReadPolicy;
+use openraft::impls::ProgressResponder;
 use openraft::rt::{Instant as _, WatchReceiver};
 use serde::{Deserialize, Serialize};
 use tokio::time::{timeout, timeout_at};
 
-use crate::consensus::{Command, LEASE, Outcome};
+use crate::consensus::{Command, LEASE, LeaderId, Outcome};
 use crate::node::{Node, Raft};
 use crate::peers::{ADDRESSES, Replacement, Reply, Request, timeout_for};
 use crate::store::{Found, Lookup, Serial};
@@ -147,7 +149,7 @@ impl Node {
     ) -> Result<Done, Failure> {
         let work = async {
             if target == self.config.id {
-                return timeout(limit, self.lead(task))
+                return timeout(limit, Box::pin(self.lead(task)))
                     .await
                     .unwrap_or_else(|_| Err(self.no_leader()))
                     .map_err(Failure::refused);
@@ -177,6 +179,7 @@ impl Node {
 
     async fn lead(&self, task: Task) -> Result<Done, Unavailable> {
         let raft = self.raft()?;
+        let term = self.open_term(&raft).await?;
         match task {
             Task::Write(command) => {
                 let is_save = matches!(command, Command::Save(_));
@@ -185,11 +188,12 @@ impl Node {
                     // The first mark must come before the first answer that it is to hide.
                     self.mark_saved(&raft, 0).await?;
                 }
-                let written = raft.client_write(command).await.map_err(|_| self.no_leader())?;
+                let outcome =
+                    propose(&raft, term, command).await.ok_or_else(|| self.no_leader())?;
                 if is_save && !self.commit_is_saved() {
                     self.mark_saved(&raft, self.peek(|view| Ok(view.head.serials.end))?).await?;
                 }
-                Ok(Done::Written(written.data))
+                Ok(Done::Written(outcome))
             }
             Task::Read(lookup) => {
                 self.barrier(&raft).await?;
@@ -216,6 +220,28 @@ impl Node {
             }
             Task::Barrier => Ok(Done::Barrier(self.barrier(&raft).await?)),
         }
+    }
+
+    /// Returns this querier's term as the leader, once that term's mark is committed.
+    async fn open_term(&self, raft: &Raft) -> Result<LeaderId, Unavailable> {
+        let term = *raft.as_leader().map_err(|_| self.no_leader())?.leader_id();
+        let mut marked = self.marked_term.clone().lock_owned().await;
+        if *marked == Some(term) {
+            return Ok(term);
+        }
+        self.barrier(raft).await?;
+        let is_fresh = !self.has_served.load(Ordering::SeqCst);
+        let mark = Command::change(self.peek(move |view| Ok(view.next_mark(term, is_fresh)))?)?;
+        // It outlives a caller that gives up, so that no term gets two marks.
+        let raft = raft.clone();
+        let commit = tokio::spawn(async move {
+            let wait = raft.wait(None);
+            tokio::select! {
+                outcome = propose(&raft, term, mark) => outcome.map(|_| *marked.insert(term)),
+                _ = wait.metrics(|now| now.vote.leader_id > term, "a later term") => None,
+            }
+        });
+        commit.await.ok().flatten().ok_or_else(|| self.no_leader())
     }
 
     /// Confirms leadership with a quorum on every read (Raft's ReadIndex). No lease is trusted, so
@@ -278,7 +304,8 @@ impl Node {
             let (change, applied) =
                 self.peek(|view| Ok((view.mark_all_saved()?, view.head.applied)))?;
             self.await_copies(raft, applied.map_or(0, |it| it.index)).await?;
-            raft.client_write(Command::change(change)?).await.map_err(|_| self.no_leader())?;
+            let term = self.open_term(raft).await?;
+            propose(raft, term, Command::change(change)?).await.ok_or_else(|| self.no_leader())?;
         }
         Ok(())
     }
@@ -315,6 +342,13 @@ impl Node {
             self.config.majority()
         ))
     }
+}
+
+/// Commits a command, but only in `term`.
+async fn propose(raft: &Raft, term: LeaderId, command: Command) -> Option<Outcome> {
+    let (responder, written) = ProgressResponder::complete_only();
+    raft.write(command).with_leader(term).responder(responder).await.ok()?;
+    Some(written.await.ok()?.ok()?.data)
 }
 
 pub fn too_few_disks() -> Unavailable {

@@ -14,7 +14,7 @@ use crate::node::Node;
 use crate::peers::{ADDRESSES, AddressBook};
 use crate::retention::retention_ms;
 use crate::store::{Fault, Store, Sweeper, View};
-use crate::{Scan, Unavailable, recovery};
+use crate::{Scan, Unavailable, recovery, salvage};
 
 const ROUND: Duration = Duration::from_secs(1);
 /// A pause after each answer keeps the scrub to about 1 MB/s: a year's answers in two weeks.
@@ -26,6 +26,7 @@ pub async fn run(node: &Node, store: &Arc<Store>) -> Fault {
         Err(fault) = tidy(node, store) => fault,
         never = keep_in_touch(node) => match never {},
         never = finish_as_leader(node) => match never {},
+        never = salvage::save_strays(node) => match never {},
         never = scrub_answers(node) => match never {},
         Err(fault) = scrub_indexes(store) => fault,
     }

@@ -14,11 +14,11 @@ use tokio::sync::{Semaphore, watch};
 
 use crate::appended::Appended;
 use crate::clocks::Clocks;
-use crate::consensus::{LogId, Types, Vote};
+use crate::consensus::{LeaderId, LogId, Types, Vote};
 use crate::peer_status::PeerStatus;
 use crate::peers::{Peers, Reply, Request};
 use crate::retention::retention_ms;
-use crate::store::{Fault, Machine, Remains, Serial, Store, View};
+use crate::store::{Fault, Line, Machine, Remains, Serial, Store, View};
 use crate::tables::Watches;
 use crate::{Config, NodeId, Status, Unavailable};
 
@@ -59,6 +59,8 @@ pub struct Node {
     pub leader_lacks_copies: AtomicBool,
     /// Held while the leader marks answers as saved.
     pub marking: tokio::sync::Mutex<()>,
+    /// The last term in which this querier has committed its mark. See `store/line.rs`.
+    pub marked_term: Arc<tokio::sync::Mutex<Option<LeaderId>>>,
 }
 
 /// This querier's progress since it opened its store. A disk fault resets it.
@@ -70,6 +72,8 @@ pub struct Lifecycle {
     /// The log position that this querier must reach to have recovered. `None` once it has.
     pub log_watermark: Option<LogId>,
     pub caught_up: bool,
+    /// Whether the last survey heard from all, and found one history.
+    pub all_are_kin: bool,
     /// A damaged store was set aside, and the new store has not caught up yet.
     pub rebuilding: bool,
     pub answers_to_copy: u64,
@@ -109,6 +113,7 @@ impl Node {
             has_served: AtomicBool::new(false),
             leader_lacks_copies: AtomicBool::new(false),
             marking: Default::default(),
+            marked_term: Arc::default(),
         }
     }
 
@@ -209,7 +214,24 @@ impl Node {
             lineage: Appended(Some(lineage)),
             lacks_copies,
             remains: Appended(*self.remains.borrow()),
+            has_line: Appended(Some(true)),
+            line: Line::default(),
         })
+    }
+
+    pub async fn line(&self) -> Result<Line, Unavailable> {
+        let running = self.raft_and_watermark();
+        let line = self.store()?.run(|store| store.view()?.line()).await?;
+        Ok(match running {
+            Ok((_, log_watermark)) => line.running(log_watermark),
+            Err(_) => line,
+        })
+    }
+
+    /// Whether this disk is known to be of the same history as the others.
+    pub fn is_among_kin(&self) -> bool {
+        let lifecycle = self.lifecycle.borrow();
+        lifecycle.raft.is_some() || lifecycle.all_are_kin
     }
 
     pub fn status(&self) -> Status {

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::NodeId;
 use crate::appended::Appended;
 use crate::consensus::{LogId, Vote};
-use crate::store::{Lineage, Remains};
+use crate::store::{Line, Lineage, Remains};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PeerStatus {
@@ -29,6 +29,10 @@ pub struct PeerStatus {
     pub lacks_copies: Appended<bool>,
     /// If it is `damaged`, what the store that it set aside still shows.
     pub remains: Appended<Remains>,
+    /// Whether it can be asked for its `line`, which is too long to be sent every second.
+    pub has_line: Appended<bool>,
+    #[serde(skip)]
+    pub line: Line,
 }
 
 impl PeerStatus {

@@ -110,7 +110,21 @@ pub(crate) struct Label {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Compressed(pub Bytes);
 
+impl Summary {
+    /// Whether this only holds the place of an answer whose last copy was damaged.
+    pub(crate) fn is_lost(&self) -> bool {
+        self.id.is_empty()
+    }
+}
+
 impl Packed {
+    pub fn lost() -> Packed {
+        let [id, expression, asker, status] = Default::default();
+        let summary = Summary { id, expression, asker, status, count: None, asked_at_ms: 0 };
+        let nothing = || Compressed(Bytes::new());
+        Packed { label: Label { key: None, summary }, answer: nothing(), evidence: nothing() }
+    }
+
     pub fn new(record: Record) -> io::Result<Packed> {
         Ok(Packed {
             answer: Compressed::new(&record.answer)?,

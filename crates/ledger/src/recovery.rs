@@ -15,7 +15,7 @@ use crate::consensus::{LogId, Vote};
 use crate::node::Node;
 use crate::peer_status::PeerStatus;
 use crate::peers::{Reply, Request, VOTE_WINDOW};
-use crate::{Unavailable, history};
+use crate::{NodeId, Unavailable, history};
 
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -30,8 +30,9 @@ pub struct Watermarks {
 pub async fn survey(node: &Node, started: Instant) -> Result<Watermarks, Unavailable> {
     // Allow 10% extra for clocks that run at different rates.
     let old_votes_expired = started.elapsed() > VOTE_WINDOW + VOTE_WINDOW / 10;
-    let own = node.peer_status()?;
-    let mut replies = ask_everyone(node);
+    let own = PeerStatus { line: node.line().await?, ..node.peer_status()? };
+    let mut replies: FuturesUnordered<_> =
+        node.config.others().map(|id| ask_with_line(node, id)).collect();
     let mut others = Vec::new();
     let verdict = loop {
         let verdict = judge(&own, &others, old_votes_expired);
@@ -43,12 +44,16 @@ pub async fn survey(node: &Node, started: Instant) -> Result<Watermarks, Unavail
             None => break verdict,
         }
     };
+    let all_are_kin = others.len() + 1 == own.members.len()
+        && others.iter().all(|other| history::is_kin(other, &own, &others));
+    node.lifecycle.send_modify(|lifecycle| lifecycle.all_are_kin = all_are_kin);
     match (node.raft(), &verdict) {
         (Ok(_), Ok(_)) => history::keep_up(node, &own, &others)?,
         (Ok(_), Err(_)) => {}
         (Err(_), Ok(_)) => {
             node.peers.join(history::origin(&own, &others)).await?;
             history::enter(node, &own, &others).await?;
+            history::keep_dropped_answers(node, &own, &others).await?;
         }
         (Err(_), Err(_)) => history::follow(node, &own, &others).await?,
     }
@@ -56,16 +61,25 @@ pub async fn survey(node: &Node, started: Instant) -> Result<Watermarks, Unavail
 }
 
 pub fn ask_everyone(node: &Node) -> FuturesUnordered<impl Future<Output = Option<PeerStatus>>> {
-    let ask = move |id| async move {
-        match node.peers.call(id, &Request::PeerStatus, SURVEY_TIMEOUT).await {
-            Ok(Reply::PeerStatus(peer_status)) => {
-                node.clocks.note(id, peer_status.unix_ms, node.config.unix_ms());
-                Some(peer_status)
-            }
-            _ => None,
-        }
-    };
-    node.config.others().map(ask).collect()
+    node.config.others().map(|id| ask(node, id)).collect()
+}
+
+async fn ask(node: &Node, id: NodeId) -> Option<PeerStatus> {
+    let reply = node.peers.call(id, &Request::PeerStatus, SURVEY_TIMEOUT).await;
+    let Ok(Reply::PeerStatus(peer_status)) = reply else { return None };
+    node.clocks.note(id, peer_status.unix_ms, node.config.unix_ms());
+    Some(peer_status)
+}
+
+async fn ask_with_line(node: &Node, id: NodeId) -> Option<PeerStatus> {
+    let peer_status = ask(node, id).await?;
+    if peer_status.has_line.0 != Some(true) {
+        return Some(peer_status);
+    }
+    match node.peers.call(id, &Request::Line, SURVEY_TIMEOUT).await {
+        Ok(Reply::Line(line)) => Some(PeerStatus { line, ..peer_status }),
+        _ => None,
+    }
 }
 
 fn judge(
@@ -74,9 +88,8 @@ fn judge(
     old_votes_expired: bool,
 ) -> Result<Watermarks, Unavailable> {
     others.iter().try_for_each(|other| check_same_cluster(own, other))?;
-    let origin = history::origin(own, others);
     let (others, strangers): (Vec<_>, Vec<_>) =
-        others.iter().cloned().partition(|other| other.origin.is_none() || other.origin == origin);
+        others.iter().cloned().partition(|other| history::is_kin(other, own, others));
     let heard = || others.iter().chain([own]);
     let highest =
         heard().filter_map(|peer_status| peer_status.vote).map(|vote| vote.leader_id).max();
@@ -86,6 +99,13 @@ fn judge(
         log: heard().filter_map(|peer_status| peer_status.last_log_id).max(),
     };
     let majority = own.members.len() / 2 + 1;
+
+    // They have begun another history, though they may not have committed its first mark yet.
+    if let Some(other) =
+        others.iter().filter(|it| it.line.does_without(&own.line)).nth(majority - 1)
+    {
+        return Err(different_histories(own, other));
+    }
 
     // A majority that excludes this querier overlaps every majority that included it. That majority
     // must contain the leader, which may still commit an entry on an acknowledgement that this
@@ -101,12 +121,10 @@ fn judge(
     }
 
     if let Some(stranger) = strangers.first() {
-        let other = heard().rfind(|it| it.origin.is_some()).unwrap_or(own);
-        return Err(Unavailable::new(format!(
-            "the disks of queriers {} and {} hold different histories: one is from before a restore, \
-             or from another fleet; empty the data_dir of those whose history is not wanted",
-            other.id, stranger.id
-        )));
+        let has_parted = |it: &&PeerStatus| it.line.has_parted_from(&stranger.line);
+        let other = heard().chain(&strangers).find(has_parted);
+        let other = other.or_else(|| heard().rfind(|it| it.origin.is_some()));
+        return Err(different_histories(other.unwrap_or(own), stranger));
     }
 
     // Without such a majority, any one disk may hold the last copy of an entry, so every querier
@@ -132,10 +150,19 @@ fn judge(
         let damaged: Vec<_> = damaged.iter().map(|it| it.id).collect();
         return Err(Unavailable::new(format!(
             "the disks of queriers {damaged:?} are damaged, so saved answers may be lost; restore a backup, \
-             or move the `damaged` directory out of each data_dir to carry on with what the others hold"
+             or rename the `damaged` directory in each data_dir to `kept-1` to carry on with what can be read"
         )));
     }
     Ok(watermarks)
+}
+
+fn different_histories(one: &PeerStatus, other: &PeerStatus) -> Unavailable {
+    Unavailable::new(format!(
+        "the disks of queriers {} and {} hold different histories: one is from before a restore or a \
+         rollback, or from another fleet; where the history is not wanted, empty the data_dir, or \
+         rename its `ledger` directory to `kept-1` to keep the answers",
+        one.id, other.id
+    ))
 }
 
 fn check_same_cluster(own: &PeerStatus, other: &PeerStatus) -> Result<(), Unavailable> {
@@ -151,7 +178,6 @@ fn check_same_cluster(own: &PeerStatus, other: &PeerStatus) -> Result<(), Unavai
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::NodeId;
     use crate::appended::Appended;
     use crate::store::Remains;
 

@@ -1,59 +1,141 @@
-//! Bringing back the log entries whose last copy is in a damaged store.
+//! Bringing back what has its last copy in a damaged store.
 //!
 //! The querier copies the state of a peer, and appends the rest of its old log from the damaged
-//! store's journal. It then has the log that it had before, and recovery goes on as after a restart.
+//! store's journal. If the log does not reach that far, it puts its old state together from whatever
+//! is unharmed. Either way it has a disk that it had before, and recovery goes on as after a restart.
+//! Where a change may be missing, an operator must accept that, and only the answers come back.
 
-use std::io;
+use std::convert::Infallible;
+use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use futures_util::StreamExt;
+use tokio::task::spawn_blocking;
 
-use crate::NodeId;
 use crate::config::DAMAGED;
-use crate::consensus::LogId;
+use crate::consensus::{Command, LogId, Outcome};
 use crate::node::Node;
 use crate::peers::fetch_copy;
 use crate::recovery::ask_everyone;
-use crate::store::{Head, OldLog, Store};
+use crate::retention::retention_ms;
+use crate::store::{Head, OldLog, Remains, Ruins, Store, strays};
+use crate::{NodeId, Summary, damaged};
 
-/// Only while Raft is not running. Does nothing unless every other disk is known to be behind.
-pub async fn salvage(node: &Node) -> io::Result<()> {
-    let (Some(remains), Ok(store)) = (*node.remains.borrow(), node.store()) else { return Ok(()) };
-    let mut disks = vec![(store.position().1, node.config.id)];
-    let mut replies = ask_everyone(node);
+/// In a kept store, once its answers are in the ledger.
+const SAVED: &str = "answers-are-saved";
+const RETRY: Duration = Duration::from_secs(5);
+const SAVE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Where each querier's log ends, best first.
+pub type Disks = Vec<(Option<LogId>, NodeId)>;
+
+/// Only while Raft is not running. Does nothing unless every other disk may be behind. `searched`
+/// has the peers' disks as they were when the whole store was last read, which takes long.
+pub async fn salvage(node: &Node, searched: &mut Option<Disks>) -> io::Result<()> {
+    let (remains, Ok(store)) = (*node.remains.borrow(), node.store()) else { return Ok(()) };
+    let (mut replies, mut peers) = (ask_everyone(node), Disks::new());
     while let Some(reply) = replies.next().await {
         let Some(other) = reply else { return Ok(()) };
-        disks.push((other.last_log_id, other.id));
+        peers.push((other.last_log_id, other.id));
     }
-    disks.sort_by(|a, b| b.cmp(a));
-    if disks[0].0 >= Some(remains.last) {
+    peers.sort_by(|a, b| b.cmp(a));
+    let best = peers.first().and_then(|it| it.0).max(store.position().1);
+    if remains.is_some_and(|it| best >= Some(it.last)) || !node.is_among_kin() {
         return Ok(());
     }
     let dir = node.config.data_dir.join(DAMAGED);
-    let log = tokio::task::spawn_blocking(move || OldLog::of(&dir)).await?;
-    let Some(log) = log.filter(|log| log.last() > disks[0].0) else { return Ok(()) };
+    let path = dir.clone();
+    let log = spawn_blocking(move || OldLog::of(&path)).await?.unwrap_or_default();
     let head = store.run(|store| store.view()).await?.head;
-    if log.follows(&head) || copy_a_state_for(&log, node, &store, &disks).await? {
+    let follows = |head: &Head| log.follows(head);
+    if log.last() > best && (follows(&head) || copy_a_state(node, &store, &peers, follows).await?) {
         tracing::warn!("taking back the newest entries from the damaged store, their last copy");
         store.run(move |store| store.resume(log)).await?;
+    } else if searched.as_ref() != Some(&peers) {
+        let ruins = spawn_blocking(move || Ruins::of(&dir)).await?;
+        if ruins.newest().is_some_and(|head| head.applied.max(log.last()) > best) {
+            // A peer may have what the damage took.
+            if copy_a_state(node, &store, &peers, |head| ruins.come_after(head)).await? {
+                store.run(|store| store.resume(OldLog::default())).await?;
+            }
+            let remains = node.remains.clone();
+            let on_loss = move || _ = remains.send_replace(Some(Remains::beyond_all()));
+            store.run(move |store| ruins.rebuild(store, log, best, on_loss)).await?;
+        }
+        *searched = Some(peers);
     }
     Ok(())
 }
 
-/// False if no peer has a state that `log` follows.
-async fn copy_a_state_for(
-    log: &OldLog,
+/// False if no peer has a state that `fits`.
+async fn copy_a_state(
     node: &Node,
     store: &Arc<Store>,
-    disks: &[(Option<LogId>, NodeId)],
+    peers: &Disks,
+    fits: impl Fn(&Head) -> bool,
 ) -> io::Result<bool> {
-    let fits = |head: &Head| log.follows(head) && head.applied >= store.position().1;
+    let fits = |head: &Head| fits(head) && head.applied >= store.position().1;
     let mut copied = Ok(false);
-    for &(_, peer) in disks.iter().filter(|(last, id)| last.is_some() && *id != node.config.id) {
+    for &(_, peer) in peers.iter().filter(|(last, _)| last.is_some()) {
         copied = fetch_copy(node, store, peer, fits).await;
         if let Ok(true) = copied {
             break;
         }
     }
     copied
+}
+
+/// Saves the answers that only a kept store has.
+pub async fn save_strays(node: &Node) -> Infallible {
+    loop {
+        let dir = node.config.data_dir.clone();
+        let unread = move || {
+            damaged::kept_in(&dir).into_iter().filter(|it| !it.join(SAVED).exists()).collect()
+        };
+        let unread: Vec<_> = spawn_blocking(unread).await.unwrap_or_default();
+        for kept in unread {
+            if let Err(error) = save_strays_in(node, &kept).await {
+                tracing::warn!(%error, "cannot save the answers in {} yet", kept.display());
+            }
+        }
+        tokio::time::sleep(RETRY).await;
+    }
+}
+
+async fn save_strays_in(node: &Node, kept: &Path) -> io::Result<()> {
+    let store = node.store().map_err(io::Error::other)?;
+    let retention_ms = store.run(|store| retention_ms(&store.view()?)).await?;
+    let now_ms = node.clocks.median_ms(node.config.unix_ms());
+    let oldest_ms = retention_ms.map_or(0, |it| now_ms.saturating_sub(it));
+    // The search must not keep the store from closing.
+    let (path, live) = (kept.to_path_buf(), Arc::downgrade(&store));
+    drop(store);
+    let (sender, mut found) = tokio::sync::mpsc::channel(1);
+    let search = spawn_blocking(move || {
+        let is_missing = |summary: &Summary| {
+            let store = live.upgrade().ok_or_else(|| io::Error::other("the store has closed"))?;
+            Ok(summary.asked_at_ms >= oldest_ms && !store.view()?.has_answer(&summary.id)?)
+        };
+        strays(&path, is_missing, |stray| sender.blocking_send(stray).map_err(io::Error::other))?;
+        io::Result::Ok(())
+    });
+    let save = async |packed| {
+        let command = Command::Save(Arc::new(packed));
+        node.write(command, Instant::now() + SAVE_TIMEOUT).await.map_err(io::Error::other)
+    };
+    let mut answers = 0;
+    while let Some((mut packed, was_applied)) = found.recv().await {
+        // Its key may have been used again since.
+        if save(packed.clone()).await? != Outcome::Done && was_applied {
+            packed.label.key = None;
+            save(packed).await?;
+        }
+        answers += 1;
+    }
+    search.await??;
+    tracing::info!(answers, "saved the answers that only {} had", kept.display());
+    let done = kept.join(SAVED);
+    spawn_blocking(move || fs::write(done, "")).await?
 }

@@ -204,6 +204,7 @@ async fn take_part(
 
 async fn find_watermarks(node: &Node, started: Instant) -> Watermarks {
     let (mut warned, mut next_salvage, mut is_alone) = (started, started, false);
+    let mut searched = None;
     loop {
         let attempt = async {
             if !is_alone {
@@ -228,7 +229,7 @@ async fn find_watermarks(node: &Node, started: Instant) -> Watermarks {
                 node.lifecycle.send_modify(|lifecycle| lifecycle.obstacle = Some(reason));
                 if Instant::now() >= next_salvage && node.lifecycle.borrow().rebuilding {
                     let began = Instant::now();
-                    if let Err(error) = salvage(node).await {
+                    if let Err(error) = salvage(node, &mut searched).await {
                         tracing::warn!(%error, "cannot take entries back from the damaged store");
                     }
                     next_salvage = Instant::now() + (10 * began.elapsed()).min(SALVAGE_REST);
@@ -377,6 +378,7 @@ async fn withdraw(node: &Node, reason: String) -> Option<PeerStatus> {
             last_log_id,
             recovered: false,
             leading: false,
+            has_line: Default::default(),
             ..was
         });
         _ = tokio::task::spawn_blocking(|| Store::close(store)).await;

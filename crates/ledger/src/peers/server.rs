@@ -51,7 +51,7 @@ async fn serve_connection(node: Arc<Node>, socket: TcpStream) -> io::Result<()> 
         // Not in the handshake, which is all that a call back consists of.
         node.peers.call_back(&connection).await;
         node.peers.check(&connection)?;
-        if !matches!(request, Request::PeerStatus) {
+        if !matches!(request, Request::PeerStatus | Request::Line) {
             node.peers.check_history(&connection)?;
         }
         if let Request::Call(request) = request {
@@ -126,6 +126,10 @@ async fn respond(
         Request::PeerStatus => Reply::PeerStatus(node.peer_status()?),
         Request::Status => Reply::Status(node.status()),
         Request::Lead { task, pass_on } => Reply::Done(node.lead_for_peer(task, pass_on).await?),
+        Request::Line => Reply::Line(node.line().await?),
+        Request::Fetch(_) if !node.is_among_kin() => {
+            return Err(Unavailable::new("this querier's serials may be those of another history"));
+        }
         Request::Fetch(serial) => {
             Reply::Fetched(node.store()?.run(move |store| store.view()?.packed(serial)).await?)
         }

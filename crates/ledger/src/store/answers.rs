@@ -40,6 +40,10 @@ impl View {
         Ok(Some(Found { summary: self.label(serial)?.summary, body: self.part(part, serial)? }))
     }
 
+    pub fn has_answer(&self, id: &str) -> Result<bool, Fault> {
+        Ok(self.indexed(BY_ID, id)?.is_some())
+    }
+
     pub fn packed(&self, serial: Serial) -> Result<Packed, Fault> {
         let label = self.label(serial)?;
         Ok(Packed {
@@ -57,7 +61,7 @@ impl View {
         for serial in (oldest..next).rev().take(MAX_SCANNED) {
             next = serial;
             let summary = self.label(serial)?.summary;
-            if filter.admits(&summary) {
+            if !summary.is_lost() && filter.admits(&summary) {
                 items.push(Keyed { summary, answer: self.answer(serial)? });
                 if items.len() == limit {
                     break;
@@ -69,7 +73,8 @@ impl View {
 
     pub fn answers_from(&self, first: Serial, limit: usize) -> Result<AnswerPage, Fault> {
         let kept = self.head.serials.clone();
-        let serials = (first.max(kept.start)..kept.end).take(limit);
+        let is_lost = |serial| self.label(serial).is_ok_and(|label| label.summary.is_lost());
+        let serials = (first.max(kept.start)..kept.end).filter(|it| !is_lost(*it)).take(limit);
         let answers = serials.map(|serial| Ok((serial, self.answer(serial)?)));
         Ok(AnswerPage {
             answers: answers.collect::<Result<_, Fault>>()?,
@@ -188,7 +193,8 @@ impl Store {
 
 pub(super) fn index_keys(label: &Label, serial: Serial) -> impl Iterator<Item = Vec<u8>> + use<> {
     let by_key = label.key.as_ref().map(|key| keys::index(BY_KEY, key, serial));
-    by_key.into_iter().chain([keys::index(BY_ID, &label.summary.id, serial)])
+    let by_id = (!label.summary.is_lost()).then(|| keys::index(BY_ID, &label.summary.id, serial));
+    by_key.into_iter().chain(by_id)
 }
 
 fn damaged(serial: Serial, detail: impl ToString) -> Fault {

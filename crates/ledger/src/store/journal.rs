@@ -12,20 +12,21 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Fault, Head, Store, keys};
-use crate::consensus::{Entry, LogId};
+use crate::consensus::{Entry, LogId, Vote};
 
+const LOSS: &str = "answers-are-lost";
 const START_BYTES: usize = 13;
 const ITEM_BYTES: usize = 21;
 const END_BYTES: usize = 13;
 const MARK_BYTES: usize = START_BYTES + ITEM_BYTES + keys::SYNCED.len() + 8 + END_BYTES;
 /// No database writes this many batches.
-const MAX_NUMBER: u64 = 1 << 48;
+pub(super) const MAX_NUMBER: u64 = 1 << 48;
 
 /// Writes that take effect together.
-struct Batch<'a> {
-    number: u64,
+pub(super) struct Batch<'a> {
+    pub number: u64,
     /// Keys and values.
-    items: Vec<(&'a [u8], &'a [u8])>,
+    pub items: Vec<(&'a [u8], &'a [u8])>,
     length: usize,
 }
 
@@ -38,6 +39,7 @@ pub struct Remains {
 }
 
 /// The newest unbroken part of a damaged store's log.
+#[derive(Default)]
 pub struct OldLog {
     pub(super) entries: Vec<Entry>,
     origin: Option<u128>,
@@ -88,7 +90,22 @@ pub fn is_unused(store: &Path) -> bool {
 }
 
 impl Remains {
+    /// More than any disk has, so that the queriers wait for an operator.
+    pub fn beyond_all() -> Remains {
+        let last = LogId::new(Vote::new(u64::MAX, 0).leader_id, 0);
+        Remains { last, applied: Some(last) }
+    }
+
+    /// Records that an answer is lost, so that this store is [`Remains::beyond_all`] from now on.
+    pub fn note_loss(store: &Path) -> std::io::Result<()> {
+        File::create(store.join(LOSS))?;
+        File::open(store)?.sync_all()
+    }
+
     pub fn of(store: &Path) -> Option<Remains> {
+        if store.join(LOSS).exists() {
+            return Some(Remains::beyond_all());
+        }
         let (mut last, mut applied) = (None::<LogId>, None);
         let (mut gaps_before, mut may_lack_one) = (0, false);
         // An entry and a head each start with their position.
@@ -136,6 +153,13 @@ impl OldLog {
         self.entries.last().map(|entry| entry.log_id)
     }
 
+    /// How far these entries carry the log of the same store on from `applied`.
+    pub(super) fn reach(&self, applied: LogId) -> LogId {
+        let next = LogId::new(applied.leader_id, applied.index + 1);
+        let joins = self.entries.iter().any(|entry| [applied, next].contains(&entry.log_id));
+        self.last().filter(|_| joins).unwrap_or(applied)
+    }
+
     /// Whether these entries carry on from that state, and add to it.
     pub fn follows(&self, head: &Head) -> bool {
         let mut earlier = self.entries.iter().rev().skip(1).map(|entry| entry.log_id);
@@ -154,20 +178,29 @@ impl OldLog {
 fn each_whole_item(store: &Path, mut visit: impl FnMut(&[u8], &[u8], usize)) -> Option<()> {
     let mut passed_over = 0;
     for path in oldest_first(store) {
-        let journal = fs::read(path).ok()?;
-        let mut rest = &journal[..written_bytes(&journal)];
-        while !rest.is_empty() {
-            let batch = Batch::read(rest);
-            for (key, value) in batch.iter().flat_map(|batch| &batch.items) {
-                visit(key, value, passed_over);
-            }
-            passed_over += usize::from(batch.is_none());
-            rest = &rest[batch.map_or(1, |batch| batch.length)..];
+        for (skipped, batch) in whole_batches(&fs::read(path).ok()?) {
+            passed_over += skipped;
+            batch.items.iter().for_each(|(key, value)| visit(key, value, passed_over));
         }
         // The end of any journal may be missing.
         passed_over += 1;
     }
     Some(())
+}
+
+/// Each with a count of the bytes before it that had to be passed over.
+pub(super) fn whole_batches(journal: &[u8]) -> Vec<(usize, Batch<'_>)> {
+    let (mut rest, mut batches, mut skipped) = (&journal[..written_bytes(journal)], Vec::new(), 0);
+    while !rest.is_empty() {
+        match Batch::read(rest) {
+            Some(batch) => {
+                rest = &rest[batch.length..];
+                batches.push((std::mem::take(&mut skipped), batch));
+            }
+            None => (rest, skipped) = (&rest[1..], skipped + 1),
+        }
+    }
+    batches
 }
 
 /// Leaves out the zeros that fill a new journal.
@@ -178,7 +211,7 @@ fn written_bytes(journal: &[u8]) -> usize {
     rest.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1)
 }
 
-fn oldest_first(store: &Path) -> Vec<PathBuf> {
+pub(super) fn oldest_first(store: &Path) -> Vec<PathBuf> {
     let number =
         |path: &Path| path.file_name()?.to_str()?.strip_suffix(".jnl")?.parse::<u64>().ok();
     let files = fs::read_dir(store).into_iter().flatten().flatten().map(|file| file.path());
@@ -216,6 +249,6 @@ impl<'a> Batch<'a> {
     }
 }
 
-fn number(bytes: &[u8]) -> u64 {
+pub(super) fn number(bytes: &[u8]) -> u64 {
     bytes.iter().rev().fold(0, |number, byte| number << 8 | u64::from(*byte))
 }

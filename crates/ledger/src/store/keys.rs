@@ -27,6 +27,8 @@ pub const BY_ID: u8 = b'i';
 pub const BY_KEY: u8 = b'k';
 /// Followed by the generation, a hash of the table's name, and the row's key.
 pub const ROW: u8 = b't';
+/// The kind and the generation.
+pub const ROW_PREFIX_BYTES: usize = 9;
 
 pub fn numbered(kind: u8, number: u64) -> Vec<u8> {
     [&[kind][..], &number.to_be_bytes()].concat()

@@ -197,14 +197,20 @@ impl Store {
     pub fn resume(&self, mut old: OldLog) -> Result<(), Fault> {
         let applied = self.view()?.head.applied;
         old.entries.retain(|entry| Some(entry.log_id) > applied);
-        let Some(last) = old.entries.last() else { return Ok(()) };
-        self.prepare(Some(Vote { leader_id: last.log_id.leader_id, committed: false }), None)?;
+        let Some(last) = old.last().or(applied) else { return Ok(()) };
+        self.prepare(Some(Vote { leader_id: last.leader_id, committed: false }), None)?;
         self.load_tail()?;
         if self.position().1 == applied {
             self.put_entries(&old.entries)?;
             self.sync()?;
         }
         self.load_tail()
+    }
+
+    /// Only writes these down. They need not make a log.
+    pub fn hold(&self, entries: &[Entry]) -> Result<(), Fault> {
+        self.put_entries(entries)?;
+        self.sync()
     }
 
     fn sync_log(&self) -> Result<(), Fault> {

@@ -141,6 +141,9 @@ impl Store {
                 Outcome::Done
             }
         };
+        if let EntryPayload::Normal(_) = entry.payload {
+            head.last_command.0 = head.applied;
+        }
         batch.insert(&self.state, keys::HEAD, encode(&head));
         batch.commit()?;
         if let Outcome::Changed(Changed::Done(_)) = outcome {
@@ -150,7 +153,7 @@ impl Store {
     }
 
     /// Copies from another store in this process.
-    fn take_in(&self, view: Arc<View>) -> Result<CopyReceiver, Fault> {
+    pub(super) fn take_in(&self, view: Arc<View>) -> Result<CopyReceiver, Fault> {
         let mut copy_receiver =
             CopyReceiver::begin(self, view.head.clone())?.ok_or(Fault::Locked)?;
         let mut pieces = Pieces::new(view, copy_receiver.next_serial());

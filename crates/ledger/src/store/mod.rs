@@ -7,13 +7,16 @@ mod copy;
 mod fault;
 mod journal;
 mod keys;
+mod line;
 mod lineage;
 mod log;
 mod machine;
 mod manifests;
 mod readers;
 mod rows;
+mod ruins;
 mod saved;
+mod scraps;
 mod sweeper;
 #[cfg(test)]
 mod tests;
@@ -37,11 +40,14 @@ pub use answers::{Found, Lookup};
 pub use copy::{CopyReceiver, Piece, Pieces};
 pub use fault::Fault;
 pub use journal::{OldLog, Remains};
+pub use line::Line;
 pub use lineage::Lineage;
 pub use log::Log;
 pub use machine::{Machine, SnapshotData};
+pub use ruins::{Ruins, strays};
 pub use sweeper::Sweeper;
 
+use crate::appended::Appended;
 use crate::consensus::{LogId, Membership};
 pub use crate::record::Serial;
 use crate::tables::Watches;
@@ -80,6 +86,10 @@ pub struct Head {
     changes: u64,
     /// Which set of table rows is live. It is local: a copy fills the next one and then switches.
     generation: u64,
+    /// The last entry that was not blank. An earlier release drops this and the next.
+    last_command: Appended<LogId>,
+    /// A checksum of all the rows, by which they can be known whole after damage.
+    rows_sum: Appended<u128>,
 }
 
 /// The state at one moment.
@@ -197,7 +207,16 @@ impl Store {
     /// Returns once nothing in this process uses the store's files any more.
     pub fn close(mut store: Arc<Store>) {
         // Requests that were under way still hold it, or a view of it.
-        while Arc::get_mut(&mut store).is_none_or(|store| Arc::strong_count(&store.views) > 1) {
+        loop {
+            match Arc::try_unwrap(store) {
+                Ok(last) => {
+                    while Arc::strong_count(&last.views) > 1 {
+                        std::thread::sleep(POLL);
+                    }
+                    return;
+                }
+                Err(shared) => store = shared,
+            }
             std::thread::sleep(POLL);
         }
     }

@@ -1,6 +1,7 @@
 //! The tables on the disk.
 
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
@@ -61,12 +62,47 @@ impl View {
         }
         Ok(true)
     }
+
+    /// Visits each row as it is stored, with its key after the generation.
+    pub(super) fn each_row(&self, mut visit: impl FnMut(&[u8], &[u8])) -> Result<(), Fault> {
+        let rows = keys::numbered(keys::ROW, self.head.generation);
+        for row in self.snapshot.prefix(&self.state, rows) {
+            let (key, value) = row.into_inner()?;
+            visit(&key[keys::ROW_PREFIX_BYTES..], &value);
+        }
+        Ok(())
+    }
+
+    fn sum_rows(&self) -> Result<u128, Fault> {
+        let mut sum = 0;
+        self.each_row(|name, value| sum ^= row_sum(name, value))?;
+        Ok(sum)
+    }
+}
+
+/// A row's share of the head's checksum. `name` is its key after the generation.
+pub(super) fn row_sum(name: &[u8], stored: &[u8]) -> u128 {
+    if !is_summed(name) {
+        return 0;
+    }
+    let mut hasher = blake3::Hasher::new();
+    let hash = hasher.update(&(name.len() as u64).to_le_bytes()).update(name).update(stored);
+    u128::from_le_bytes(*hash.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+/// Receipts matter for seconds, so rows are whole without them.
+fn is_summed(name: &[u8]) -> bool {
+    static LEFT_OUT: LazyLock<[[u8; 16]; 2]> =
+        LazyLock::new(|| [RECEIPTS, RECEIPT_RING].map(keys::hash));
+    !LEFT_OUT.iter().any(|table| name.starts_with(table))
 }
 
 impl Store {
     /// Deletes a row without going through Raft, so it is only for a store that is being restored.
     pub fn forget_row(&self, table: &str, key: &str) -> Result<(), Fault> {
-        self.state.remove(keys::row(self.view()?.head.generation, table, key))?;
+        let head = Head { rows_sum: Default::default(), ..self.view()?.head };
+        self.state.insert(keys::HEAD, encode(&head))?;
+        self.state.remove(keys::row(head.generation, table, key))?;
         self.sync()
     }
 
@@ -108,12 +144,20 @@ impl Store {
         set(RECEIPT_RING, &slot, Some(receipt.into()));
         head.changes += 1;
 
+        let mut sum = head.rows_sum.0.map_or_else(|| view.sum_rows(), Ok)?;
         for (key, value) in writes {
+            let name = &key[keys::ROW_PREFIX_BYTES..];
+            if is_summed(name) {
+                sum ^= view.snapshot.get(&self.state, &key)?.map_or(0, |old| row_sum(name, &old));
+            }
+            let value = value.map(|value| encode(&(revision, value)));
+            sum ^= value.as_ref().map_or(0, |new| row_sum(name, new));
             match value {
-                Some(value) => batch.insert(&self.state, key, encode(&(revision, value))),
+                Some(value) => batch.insert(&self.state, key, value),
                 None => batch.remove(&self.state, key),
             }
         }
+        head.rows_sum.0 = Some(sum);
         Ok(result)
     }
 

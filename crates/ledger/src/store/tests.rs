@@ -1,9 +1,10 @@
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use openraft::StorageError;
 use openraft::testing::log::{StoreBuilder, Suite};
+use openraft::{EntryPayload, StorageError};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
@@ -58,7 +59,7 @@ fn evidence(number: u64) -> Vec<u8> {
 fn apply(store: &Store, command: &Command) -> Outcome {
     let index = store.view().unwrap().head.applied.map_or(1, |applied| applied.index + 1);
     let log_id = LogId::new(Vote::new(1, 1).leader_id, index);
-    let entry = Entry { log_id, payload: openraft::EntryPayload::Normal(command.clone()) };
+    let entry = Entry { log_id, payload: EntryPayload::Normal(command.clone()) };
     store.prepare(None, Some(entry.clone())).unwrap();
     store.apply(&entry).unwrap()
 }
@@ -341,7 +342,7 @@ fn a_damaged_store_is_not_said_to_end_before_a_last_entry_that_cannot_be_read() 
     let (dir, store) = fresh();
     apply(&store, &save(0, "0"));
     let log_id = LogId::new(Vote::new(1, 1).leader_id, 2);
-    let payload = openraft::EntryPayload::Normal(save(1, "1"));
+    let payload = EntryPayload::Normal(save(1, "1"));
     store.prepare(None, Some(Entry { log_id, payload })).unwrap();
     drop(store);
     edit(&dir.path().join("0.jnl"), |journal| {
@@ -369,6 +370,127 @@ fn an_entry_that_was_never_written_is_not_said_to_be_on_the_disk() {
     let (_dir, store) = fresh();
     apply(&store, &save(0, "0"));
     let log_id = LogId::new(Vote::new(1, 1).leader_id, 2);
-    store.enqueue(&[Entry { log_id, payload: openraft::EntryPayload::Blank }]);
+    store.enqueue(&[Entry { log_id, payload: EntryPayload::Blank }]);
     assert_eq!([store.position().1, store.last_synced()].map(|it| it.unwrap().index), [2, 1]);
+}
+
+fn rows_of(store: &Store) -> Vec<crate::Row> {
+    store.view().unwrap().scan("t", &Default::default()).unwrap()
+}
+
+#[test]
+fn a_store_comes_back_exactly_or_not_at_all_whatever_the_damage() {
+    let ((dir, store), (_peer_dir, peer)) = (fresh(), fresh());
+    let mut random = StdRng::seed_from_u64(1);
+    for number in 0..120 {
+        let (key, gone) = (random.random_range(0..40), random.random_range(0..40));
+        let value = &evidence(number)[..random.random_range(0..2000)];
+        let change = Change::new().put("t", &key.to_string(), value.to_vec());
+        let change = Command::change(change.delete("t", &gone.to_string())).unwrap();
+        for command in [save(number, &number.to_string()), change] {
+            apply(&store, &command);
+            (number < 60).then(|| apply(&peer, &command));
+        }
+        if [30, 70, 100].contains(&number) {
+            store.rewrite_journal().unwrap();
+        }
+        if number == 70 {
+            store.state.major_compact().unwrap();
+        }
+    }
+    let (rows, last) = (rows_of(&store), store.position().1);
+    Store::close(store);
+    // As after a rotation, the journal starts long after the peer's state.
+    let journal = dir.path().join("0.jnl");
+    let bytes = fs::read(&journal).unwrap();
+    let used = bytes.iter().rposition(|byte| *byte != 0).unwrap() + 1;
+    fs::write(&journal, &bytes[used * 3 / 4..used]).unwrap();
+
+    let mut files = files_in(dir.path());
+    files.retain(|file| file.metadata().unwrap().len() > 4096);
+    files.sort();
+    let mut exact = 0;
+    const ROUNDS: usize = 40;
+    for file in files.iter().cycle().take(ROUNDS) {
+        let mut bytes = fs::read(file).unwrap();
+        let place = random.random_range(0..bytes.len());
+        bytes[place] ^= 1;
+        fs::write(file, &bytes).unwrap();
+
+        let (_new_dir, new) = fresh();
+        let copy = new.take_in(Arc::new(peer.view().unwrap())).unwrap();
+        copy.finish(&new).unwrap();
+        let log = OldLog::of(dir.path()).unwrap();
+        Ruins::of(dir.path()).rebuild(&new, log, peer.view().unwrap().head.applied, || ()).unwrap();
+        new.view().unwrap().unapplied().unwrap().iter().for_each(|it| _ = new.apply(it).unwrap());
+        let is_lost = fs::remove_file(dir.path().join("answers-are-lost")).is_ok();
+        if new.position().1 == last {
+            assert!(rows_of(&new) == rows, "wrong rows after damage to {file:?}");
+            let view = new.view().unwrap();
+            let evidence_of = |number: u64| {
+                let found = view.look_up(&Lookup::Evidence { id: number.to_string() }).unwrap();
+                found.map(|it| assert!(it.body.expand().unwrap() == evidence(number)))
+            };
+            assert_eq!((0..120).filter_map(evidence_of).count() < 120, is_lost);
+            exact += usize::from(!is_lost);
+        } else {
+            let remains = Remains::of(dir.path()).unwrap();
+            assert!(Some(remains.last) > new.position().1, "a loss in {file:?} went unnoticed");
+        }
+        bytes[place] ^= 1;
+        fs::write(file, &bytes).unwrap();
+    }
+    println!("{exact} of {ROUNDS} came back exactly, from {} files", files.len());
+    assert!(exact > ROUNDS / 2, "only {exact} came back");
+}
+
+/// A log in which each term has a blank entry, a mark and that many answers. The last `unapplied`
+/// entries are only logged. Marks are taken from `marks` where it has them.
+fn line_of(terms: &[(u64, u64)], unapplied: usize, marks: &mut BTreeMap<LogId, Command>) -> Line {
+    let ((_dir, store), (_other_dir, leader)) = (fresh(), fresh());
+    let mut entries = Vec::new();
+    for &(term, answers) in terms {
+        let leader_id = Vote::new(term, 1).leader_id;
+        for step in 0..2 + answers {
+            let log_id = LogId::new(leader_id, entries.len() as u64);
+            let mark = || Command::change(leader.view().unwrap().next_mark(leader_id, true));
+            let payload = match step {
+                0 => EntryPayload::Blank,
+                1 => EntryPayload::Normal(marks.entry(log_id).or_insert(mark().unwrap()).clone()),
+                _ => EntryPayload::Normal(save(log_id.index, &log_id.to_string())),
+            };
+            entries.push(Entry { log_id, payload });
+            leader.apply(entries.last().unwrap()).unwrap();
+        }
+    }
+    store.hold(&entries).unwrap();
+    entries[..entries.len() - unapplied].iter().for_each(|entry| _ = store.apply(entry).unwrap());
+    store.view().unwrap().line().unwrap()
+}
+
+#[test]
+fn only_what_was_committed_makes_another_history() {
+    let marks = &mut BTreeMap::new();
+    let ours = line_of(&[(1, 2), (3, 2)], 0, marks);
+    let mut has_parted =
+        |terms: &[_], unapplied| line_of(terms, unapplied, marks).has_parted_from(&ours);
+    assert!(!has_parted(&[], 0) && !has_parted(&[(1, 1)], 0), "it only lags");
+    assert!(!has_parted(&[(1, 2), (3, 5), (4, 1)], 0), "it is only ahead");
+    assert!(!has_parted(&[(1, 9)], 7), "its leader committed no more");
+    assert!(!has_parted(&[(1, 2), (2, 0)], 2), "its leader committed nothing");
+    assert!(has_parted(&[(1, 3)], 0), "it applied one more answer");
+    assert!(has_parted(&[(1, 2), (2, 1)], 3), "its leader had committed its mark");
+    assert!(has_parted(&[(1, 2), (9, 0)], 2), "it would win an election");
+    marks.retain(|at, _| at.leader_id.term == 1);
+    assert!(line_of(&[(1, 2), (3, 0)], 2, marks).has_parted_from(&ours), "a term was used twice");
+}
+
+#[test]
+fn a_history_that_has_yet_to_commit_its_mark_is_seen_to_lack_an_answer() {
+    let marks = &mut BTreeMap::new();
+    let newer = line_of(&[(1, 3)], 0, marks);
+    let running = |line| Line::running(line, None);
+    assert!(running(line_of(&[(1, 2), (2, 0)], 1, marks)).does_without(&newer));
+    assert!(!running(line_of(&[(1, 3), (2, 0)], 3, marks)).does_without(&newer));
+    assert!(!line_of(&[(1, 2)], 0, marks).does_without(&newer));
 }

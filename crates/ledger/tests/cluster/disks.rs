@@ -119,8 +119,19 @@ fn damage_the_journal(cluster: &Cluster, id: &str) {
     scribble(&path, first as u64);
 }
 
-/// Only querier 3 has a change, and the answers after the first two. Its log has lost `id`.
+/// Spoils each write in the journal of querier 3 that has this text: in the log, and in the state.
+fn damage_every_copy(cluster: &Cluster, text: &str) {
+    while some_file_holds(&cluster.data_dir(3), text) {
+        damage_the_journal(cluster, text);
+    }
+}
+
 async fn cluster_with_last_copies_in_a_damaged_log(id: &str) -> Cluster {
+    cluster_with_last_copies(|cluster| damage_the_journal(cluster, id)).await
+}
+
+/// Only querier 3 has a change, and the answers after the first two, and it suffers `damage`.
+async fn cluster_with_last_copies(damage: impl Fn(&Cluster)) -> Cluster {
     let mut cluster = Cluster::new(5).await;
     // One at a time, so that no disk writes the two together.
     for number in 0..2 {
@@ -132,7 +143,7 @@ async fn cluster_with_last_copies_in_a_damaged_log(id: &str) -> Cluster {
     cluster.at(1).change(Change::new().put("t", "k", "v"), long_deadline()).await.unwrap();
     cluster.stop(&[1, 2, 3]).await;
     cluster.wipe(&[1, 2]);
-    damage_the_journal(&cluster, id);
+    damage(&cluster);
     cluster.start(&cluster.ids()).await;
     cluster
 }
@@ -145,7 +156,6 @@ async fn the_last_copies_of_an_answer_and_a_change_come_back_from_a_damaged_stor
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a whole copy cannot be read")]
 async fn a_last_copy_comes_back_although_an_entry_before_it_is_lost() {
     let cluster = cluster_with_last_copies_in_a_damaged_log("id-5").await;
     tokio::time::sleep_until(briefly().into()).await;
@@ -153,11 +163,51 @@ async fn a_last_copy_comes_back_although_an_entry_before_it_is_lost() {
     assert!(matches!(read, Ok(Some(_))), "a whole copy cannot be read");
 }
 
+/// The queriers wait until an operator has accepted the loss.
+async fn accept_the_loss(cluster: &Cluster) {
+    assert!(cluster.at(4).answer("id-29", briefly()).await.is_err());
+    eventually("it says why", || cluster.at(4).status().reason.filter(|it| it.contains("kept-1")))
+        .await;
+    fs::rename(cluster.data_dir(3).join("damaged"), cluster.data_dir(3).join("kept-1")).unwrap();
+    cluster.ready().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_answer_that_is_lost_for_good_takes_no_other_answer_and_no_change_with_it() {
+    let cluster = cluster_with_last_copies(|cluster| damage_every_copy(cluster, "id-5")).await;
+    accept_the_loss(&cluster).await;
+    let ledger = cluster.at(4);
+    for Record { summary, evidence, .. } in (0..30).map(record) {
+        let found = ledger.evidence(&summary.id, long_deadline()).await.unwrap();
+        assert!(found == Some(evidence).filter(|_| summary.id != "id-5"), "{}", summary.id);
+    }
+    assert!(ledger.get("t", "k").unwrap().is_some());
+    assert_eq!(ledger.history(HistoryFilter::default()).await.unwrap().items.len(), 29);
+    assert_eq!(ledger.answers_from(5, 1).await.unwrap().answers[0].0, 6);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_change_needs_an_operator_and_the_answers_after_it_come_back() {
+    let mut cluster = Cluster::new(5).await;
+    cluster.save(1, 0..1).await;
+    cluster.assert_all_hold(0..1).await;
+    cluster.stop(&[4, 5]).await;
+    cluster.at(3).change(Change::new().put("t", "revoked", ""), long_deadline()).await.unwrap();
+    cluster.save(1, 1..30).await;
+    cluster.stop(&[1, 2, 3]).await;
+    cluster.wipe(&[1, 2]);
+    damage_every_copy(&cluster, "revoked");
+    cluster.start(&cluster.ids()).await;
+    accept_the_loss(&cluster).await;
+    eventually("all are back", || (cluster.at(3).status().answers == 30).then_some(())).await;
+    cluster.assert_all_hold(0..30).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_damaged_disk_and_two_empty_ones_wait_for_an_operator() {
     let mut cluster = cluster_with_last_copy_on_3().await;
     damage_the_last_holder(&mut cluster).await;
-    damage_the_journal(&cluster, "id-1");
+    damage_every_copy(&cluster, "id-1");
     cluster.wipe(&[2]);
     cluster.start(&cluster.ids()).await;
     assert_nothing_is_claimed(&cluster, &cluster.ids()).await;
@@ -179,7 +229,7 @@ async fn old_disks_do_not_carry_on_without_an_answer_that_a_damaged_one_had_appl
     cluster.stop(&cluster.ids()).await;
     [1, 2].into_iter().for_each(|id| cluster.put_back_kept_disk(id));
     scribble(&cluster.data_dir(3).join("ledger/keyspaces/1/current"), 12);
-    damage_the_journal(&cluster, "id-1");
+    damage_every_copy(&cluster, "id-1");
     cluster.start(&cluster.ids()).await;
     assert_nothing_is_claimed(&cluster, &cluster.ids()).await;
 }

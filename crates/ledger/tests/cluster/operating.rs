@@ -379,7 +379,6 @@ async fn a_running_machine_is_shut_out_once_its_name_leads_to_another() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a disk of the abandoned history is not recognised")]
 async fn a_ledger_that_is_rolled_back_on_several_disks_is_a_new_history_too() {
     let mut cluster = Cluster::new(3).await;
     cluster.save(1, 0..1).await;
@@ -401,4 +400,81 @@ async fn a_ledger_that_is_rolled_back_on_several_disks_is_a_new_history_too() {
     tokio::time::sleep_until(briefly().into()).await;
     let is_refused = cluster.at(3).status().reason.is_some_and(|why| why.contains("histories"));
     assert!(is_refused, "a disk of the abandoned history is not recognised");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_from_before_a_rollback_overwrites_nothing_and_its_answers_can_be_kept() {
+    let mut cluster = Cluster::new(5).await;
+    cluster.save(1, 0..1).await;
+    cluster.assert_all_hold(0..1).await;
+    cluster.stop(&cluster.ids()).await;
+    [1, 2, 3].into_iter().for_each(|id| cluster.keep_disk(id));
+    // Its terms end up higher than those of the new history.
+    for number in 3..6 {
+        cluster.start(&cluster.ids()).await;
+        cluster.save(5, [number]).await;
+        cluster.at(5).sync(long_deadline()).await.unwrap();
+        cluster.stop(&cluster.ids()).await;
+    }
+    cluster.keep_disk(5);
+    cluster.wipe(&[4, 5]);
+    [1, 2, 3].into_iter().for_each(|id| cluster.put_back_kept_disk(id));
+    cluster.start(&cluster.ids()).await;
+    cluster.save(1, 1..3).await;
+    cluster.assert_all_hold(0..3).await;
+
+    // It hinders no empty disk while the others run, and wins nothing when all restart.
+    cluster.stop(&[4, 5]).await;
+    cluster.put_back_kept_disk(5);
+    cluster.wipe(&[4]);
+    cluster.start(&[5, 4]).await;
+    await_reason(cluster.at(5), "different histories").await;
+    eventually("the empty disk refills", || cluster.at(4).status().ready.then_some(())).await;
+    cluster.stop(&cluster.ids()).await;
+    cluster.start(&cluster.ids()).await;
+    for id in cluster.ids() {
+        await_reason(cluster.at(id), "different histories").await;
+    }
+
+    cluster.stop(&[5]).await;
+    fs::rename(cluster.data_dir(5).join("ledger"), cluster.data_dir(5).join("kept-1")).unwrap();
+    cluster.start(&[5]).await;
+    eventually("all are back", || (cluster.at(5).status().answers == 6).then_some(())).await;
+    cluster.assert_all_hold(0..6).await;
+}
+
+/// This disk cannot know whether the others had the answer too, and confirmed it.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_end_of_a_log_that_a_restart_went_on_without_is_no_other_history_and_is_not_lost() {
+    let mut cluster = Cluster::new(5).await;
+    cluster.save(1, 0..1).await;
+    cluster.assert_all_hold(0..1).await;
+    let mut number = 1;
+    // Until a leader has logged an answer that nobody else has.
+    let (leader, logged) = loop {
+        let leader = cluster.leader().await;
+        cluster.cuts.separate(&[leader], &cluster.ids());
+        let soon = std::time::Instant::now() + Duration::from_millis(300);
+        assert!(cluster.at(leader).save(record(number), soon).await.is_err());
+        cluster.stop(&cluster.ids()).await;
+        cluster.cuts.heal();
+        let id = record(number).summary.id;
+        let holds = |bytes: Vec<u8>| bytes.windows(id.len()).any(|it| it == id.as_bytes());
+        if files_in(&cluster.data_dir(leader)).into_iter().flat_map(fs::read).any(holds) {
+            break (leader, id);
+        }
+        number += 1;
+        cluster.start(&cluster.ids()).await;
+        cluster.ready().await;
+    };
+    cluster.keep_disk(leader);
+    cluster.wipe(&[leader]);
+    cluster.start(&cluster.ids()).await;
+    cluster.assert_all_hold(0..1).await;
+
+    cluster.stop(&[leader]).await;
+    cluster.put_back_kept_disk(leader);
+    cluster.start(&[leader]).await;
+    eventually("it is saved", || (cluster.at(leader).status().answers == 2).then_some(())).await;
+    assert!(cluster.at(leader).answer(&logged, long_deadline()).await.unwrap().is_some());
 }

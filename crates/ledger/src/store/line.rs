@@ -1,0 +1,151 @@
+//! The line of leaders that a disk's log descends from.
+//!
+//! If most disks are rolled back together, terms and log positions are used again for other things,
+//! and Raft cannot tell. So each leader commits a random *mark* before it proposes anything else.
+//! Two disks have *parted* if their marks show what no single history could have left on them.
+
+use fjall::Readable;
+use openraft::{EntryPayload, LogIdOptionExt};
+use serde::{Deserialize, Serialize};
+
+use super::keys::{self, ENTRY};
+use super::{Fault, View, decode, encode};
+use crate::consensus::{Command, Entry, LeaderId, LogId};
+use crate::{Change, Scan};
+
+const TABLE: &str = "ledger.line";
+/// How many of the newest marks are compared.
+const COMPARED: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Mark {
+    random: u128,
+    leader: LeaderId,
+    /// There is no command between this entry and the mark.
+    after: Option<LogId>,
+    /// Whether its leader had only just started, as after an outage or a rollback.
+    is_fresh: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Line {
+    /// Oldest first, each with its place in the log.
+    marks: Vec<(LogId, Mark)>,
+    /// Marks before this index are left out.
+    from: u64,
+    /// The newest mark that its own leader is known to have committed.
+    settled: Option<(LogId, Mark)>,
+    applied: Option<LogId>,
+    /// The last command that was applied, if that is known.
+    last_command: Option<LogId>,
+    last: Option<LogId>,
+    /// The log has no command after this, except for marks.
+    last_logged: Option<LogId>,
+    /// If its Raft is running, the log position that it must reach before it has recovered.
+    awaits: Option<Option<LogId>>,
+}
+
+impl View {
+    /// For a leader that has applied all of its log, and has proposed nothing yet.
+    pub fn next_mark(&self, leader: LeaderId, is_fresh: bool) -> Change {
+        let after = self.head.last_command.0.or(self.head.applied);
+        Change::new()
+            .append(TABLE, encode(&Mark { random: rand::random(), leader, after, is_fresh }))
+    }
+
+    pub fn line(&self) -> Result<Line, Fault> {
+        let rows = self.scan(TABLE, &Scan { reverse: true, limit: COMPARED, ..Scan::default() })?;
+        let from = rows.get(COMPARED - 1).map_or(0, |row| row.revision);
+        let (applied, last_command) = (self.head.applied, self.head.last_command.0);
+        let (mut marks, mut last) = (Vec::new(), applied);
+        let mut last_logged = last_command.or(applied);
+        for row in rows.iter().rev() {
+            let mark: Mark = decode(&row.value)?;
+            marks.push((LogId::new(mark.leader, row.revision), mark));
+        }
+        let mut seen: Vec<_> = applied.into_iter().chain(last_command).collect();
+        for entry in self.unapplied()? {
+            match (mark_in(&entry), &entry.payload) {
+                (Some(mark), _) => marks.push((entry.log_id, mark)),
+                (None, EntryPayload::Normal(_)) => last_logged = Some(entry.log_id),
+                _ => {}
+            }
+            seen.push(entry.log_id);
+            last = Some(entry.log_id);
+        }
+        seen.extend(marks.iter().filter_map(|(_, mark)| mark.after));
+        // A leader goes on only once it has committed its mark.
+        let went_on = |at: &LogId| seen.iter().any(|it| it.leader_id == at.leader_id && it > at);
+        let settled = marks.iter().rfind(|(at, _)| went_on(at)).copied();
+        Ok(Line { marks, from, settled, applied, last_command, last, last_logged, awaits: None })
+    }
+
+    /// The log past the state.
+    pub fn unapplied(&self) -> Result<Vec<Entry>, Fault> {
+        let (mut entries, mut last) = (Vec::new(), self.head.applied);
+        while let Some(bytes) =
+            self.snapshot.get(&self.log, keys::numbered(ENTRY, last.next_index()))?
+        {
+            let entry: Entry = decode(&bytes)?;
+            if last.replace(entry.log_id) > Some(entry.log_id) {
+                break;
+            }
+            entries.push(entry);
+        }
+        Ok(entries)
+    }
+}
+
+fn mark_in(entry: &Entry) -> Option<Mark> {
+    let EntryPayload::Normal(Command::Change { change, .. }) = &entry.payload else { return None };
+    decode(change.writes.first().filter(|write| write.table == TABLE)?.value.as_ref()?).ok()
+}
+
+impl Line {
+    pub fn running(self, log_watermark: Option<LogId>) -> Line {
+        Line { awaits: Some(log_watermark), ..self }
+    }
+
+    /// Whether this querier votes, though it neither has nor awaits a command that `other` applied.
+    pub fn does_without(&self, other: &Line) -> bool {
+        let command = other.last_command;
+        self.awaits.is_some_and(|awaits| awaits.max(self.last_logged) < command)
+            && self.marks.iter().all(|(at, _)| Some(*at) != command)
+    }
+
+    pub fn has_parted_from(&self, other: &Line) -> bool {
+        self.rules_out(other) || other.rules_out(self)
+    }
+
+    /// Whether this history went on without `entry` when it started again. Either the entry was
+    /// never committed, or the disks that knew better were rolled back.
+    pub fn restarted_without(&self, entry: LogId) -> bool {
+        self.applied_marks().any(|(at, mark)| {
+            mark.is_fresh && entry < *at && Some(entry.index) > mark.after.index()
+        })
+    }
+
+    fn rules_out(&self, other: &Line) -> bool {
+        let mut unknown = self.applied_marks().filter(|it| other.lacks(it));
+        let applied_in_its_place = unknown.next().is_some_and(|(at, mark)| {
+            other.applied.index() >= Some(at.index)
+                || other.last_command.index() > mark.after.index()
+        });
+        // Every later leader has what a leader has committed, and so has every log that it wrote to.
+        let passed_over =
+            self.settled.is_some_and(|it| other.last >= Some(it.0) && other.lacks(&it));
+        let written_twice = self.marks.last().is_some_and(|(at, mark)| {
+            other.marks.iter().any(|(place, theirs)| place == at && theirs != mark)
+        });
+        applied_in_its_place || passed_over || written_twice
+    }
+
+    fn applied_marks(&self) -> impl Iterator<Item = &(LogId, Mark)> {
+        self.marks.iter().filter(|(at, _)| Some(*at) <= self.applied)
+    }
+
+    fn lacks(&self, mark: &(LogId, Mark)) -> bool {
+        let found = self.marks.binary_search_by_key(&mark.0, |(at, _)| *at);
+        mark.0.index >= self.from && !found.is_ok_and(|place| self.marks[place] == *mark)
+    }
+}
