@@ -53,8 +53,11 @@ A full disk, a failed fsync and a damaged file all end in closing the store and 
 need no argument of their own. A store that was set aside as damaged says so in surveys: three such
 stores, or one that may hold the last copy of an entry, wait for an operator instead of passing for empty.
 Before that, a querier whose damaged log is ahead of every disk copies a peer's state, and appends what
-follows it in the damaged journal. That gives it a log that it once had, as an old disk would.
+follows it in the damaged journal, or [puts its old state together](bugs/05-damaged-store-deleted.md). That gives it a log that it once had, as an old disk would.
 A querier whose process outlives the fault remembers how far it had synced, and needs no higher log floor.
+
+If more disks are rolled back than the rule allows for, a new history begins without anyone knowing.
+[Each leader's random mark](bugs/04-disk-from-before-a-restore.md) lets a later survey tell a disk of the old one from a disk that lags.
 
 ## What it costs
 

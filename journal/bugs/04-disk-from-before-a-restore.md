@@ -1,17 +1,19 @@
 # 4. A disk from before a restore is accepted, and can replace the ledger
 
-**State:** partly fixed
+**State:** fixed
 
-**How it showed.** One querier came back on a snapshot from before a restore. It served a history of its own, or overwrote the other four's.
+**How it showed.** One querier came back on a snapshot from before a restore. It served a history of its own, or overwrote the other four's. The same happened after most disks had been rolled back together, with no restore.
 
-**Cause.** A restore kept the origin by which queriers tell histories apart, and only surveys checked it.
+**Cause.** A restore kept the origin by which queriers tell histories apart, and only surveys checked it. A rollback of several disks looks like a restart, so terms and log positions were used again for other things.
 
-**Fix.** A restored store is marked. If its first survey finds that no disk holds as much, it draws a new origin, and the others wait for that. Otherwise it is an old disk of a live cluster, as before. A disk that holds no more than the backup goes over to the new history, so one backup may be restored on several queriers. Hellos carry the origin, and a querier of another history is served nothing but a survey. Surveys leave it out, so it hinders nobody who can hear a majority. Its disk is not deleted, since it may hold answers that the restore lost.
+**Fix.** A restored store, or the one disk left among empty ones, draws a new origin if no disk holds as much. Hellos carry the origin, and a querier of another history is served nothing but a survey. An empty disk keeps what it hears apart by history, until it knows its own.
 
-**Test.** `a_disk_from_before_a_restore_stays_out_and_hinders_nobody` and `a_backup_may_be_restored_on_several_queriers` in `crates/ledger/tests/cluster/operating.rs`. The second passed before, and guards the fix.
+For rollbacks, each leader commits a random mark before anything else, which also names the last command before it. Surveys compare the marks. Two disks have parted if one applied something where the other has a mark or a gap, if one's log has passed a mark that its own leader committed and lacks it, or if they have different marks at one position. None of that can happen in one history, so lagging and uncommitted entries never count. Until the first mark is committed, a disk also waits if a majority votes without a command that it applied. A disk that has parted stays out and is not changed. Renamed to `kept-1`, its answers are saved again in the new history.
 
-**Cost.** An operator must empty that disk. Until then, a restart of all the queriers waits. Disks from before a restore that the earlier release made are not recognised.
+A disk whose only newer entries were never applied cannot be told from one with an uncommitted tail. It joins, but those answers are kept first, and saved again.
 
-**Checked.** Two attacks worked, and are mended. An empty disk that met one from before the restore took over its replacements and spread them, which shut a good machine out and left no majority. It now keeps what it hears apart by history, until it knows its own: `a_replacement_from_before_a_restore_shuts_nobody_out_after_it`. And a ledger that started again from one snapshot and four empty disks kept its origin, so a newer disk that turned up was let in, and its Raft panicked. That start now draws a new origin too, and drops the applied log, from which an empty disk would work out the old one: `a_ledger_that_starts_again_from_one_old_disk_is_a_new_history_too`.
+**Test.** `a_disk_from_before_a_restore_stays_out_and_hinders_nobody`, `a_ledger_that_is_rolled_back_on_several_disks_is_a_new_history_too`, `a_disk_from_before_a_rollback_overwrites_nothing_and_its_answers_can_be_kept` and `the_end_of_a_log_that_a_restart_went_on_without_is_no_other_history_and_is_not_lost` in `crates/ledger/tests/cluster/operating.rs`. `only_what_was_committed_makes_another_history` in `crates/ledger/src/store/tests.rs`.
 
-**Still open.** If most queriers are rolled back to snapshots together, without `ledger restore`, that looks like an ordinary restart. A newer disk that turns up afterwards is let in, and can overwrite what was saved since. So roll back one disk, and empty the others. `a_ledger_that_is_rolled_back_on_several_disks_is_a_new_history_too` shows it.
+**Cost.** An operator must empty or rename that disk. Until then, a restart of all the queriers waits. A new leader commits one more entry before it serves. There is a new table, with a row for each term, and one more request between queriers. A querier that cannot tell whose history it holds repairs no peer's answers. Rollbacks under the earlier release left no marks, and are not recognised. Nor is a leader that is resumed from a snapshot of its memory, since it begins no term.
+
+**Checked.** Two attacks on the origin worked, and are mended: `a_replacement_from_before_a_restore_shuts_nobody_out_after_it` and `a_ledger_that_starts_again_from_one_old_disk_is_a_new_history_too`.

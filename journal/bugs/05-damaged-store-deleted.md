@@ -1,17 +1,20 @@
 # 5. A damaged store is deleted although it holds the last copy of an answer
 
-**State:** partly fixed
+**State:** fixed
 
 **How it showed.** An answer was saved on three queriers. Two lost their disks, and one bit flipped in an unrelated file of the third. The five carried on, gave 404, and deleted the only copy.
 
 **Cause.** A survey counted damaged disks but not empty ones, and a querier that had caught up assumed that its new store had all that the old one had.
 
-**Fix.** A damaged querier reports how far its old journal can still be read. The queriers wait if it had applied an entry that no disk has, or if it has any such entry and a majority of the disks are damaged or empty. Waiting whenever that many were lost, which we tried first, called an operator although good copies existed. A damaged store is deleted only if the querier caught up from a leader that already led before the store was set aside, and is otherwise kept as `damaged-N`. Deciding by the kind of survey would not do: the others may have recovered a moment earlier by doing without this store. Before anyone waits, a querier whose damaged log is ahead of every disk copies a peer's state and appends the rest from the damaged journal, so the answers and changes come back.
+**Fix.** A damaged querier reports how far its old journal goes, and the others wait if that may be a last copy. A damaged store is deleted only if a leader from before has refilled the querier. Keeping it was not enough, since nothing could read it, and nor was taking back its log, which is short. So now:
 
-**Test.** `the_last_copies_of_an_answer_and_a_change_come_back_from_a_damaged_store`, `a_damaged_disk_and_two_empty_ones_wait_for_an_operator`, `old_disks_do_not_carry_on_without_an_answer_that_a_damaged_one_had_applied` and `a_damaged_store_is_kept_if_the_others_may_all_have_forgotten_something` in `crates/ledger/tests/cluster/disks.rs`. `a_last_copy_comes_back_although_an_entry_before_it_is_lost` shows what is left.
+1. If its log follows a peer's state, the querier copies that state and appends the log.
+2. Otherwise it reads every batch of the journal, block of a table and large value whose own checksum holds, and fills in from a peer. The state's head now has a checksum of all rows. Rows are used only if they match it, so no revocation can go missing unseen. It tries the newest head, and the last before each gap in the journal, from which the log can take over.
+3. If an answer is destroyed and the rows are whole, all else comes back, and the queriers wait until an operator accepts the loss. An empty record keeps the answer's serial.
+4. If a change is destroyed, they wait too. Once an operator accepts that, the tables are those of the best other disk, and every whole answer is saved again from the kept store. Applying the changes that survive was rejected: a token would come back without its revocation.
 
-**Cost.** The queriers wait for an operator if the entries cannot be taken back. A kept store takes room until someone deletes it. A querier's status has one more field, which earlier releases ignore. Queriers have one more request, `State`, which earlier releases refuse.
+**Test.** `a_last_copy_comes_back_although_an_entry_before_it_is_lost`, `an_answer_that_is_lost_for_good_takes_no_other_answer_and_no_change_with_it`, `a_lost_change_needs_an_operator_and_the_answers_after_it_come_back` and the five around them in `crates/ledger/tests/cluster/disks.rs`. `a_store_comes_back_exactly_or_not_at_all_whatever_the_damage` in `crates/ledger/src/store/tests.rs` flips a bit in each kind of file of a store whose log is too short. 36 of 40 came back exactly, and the other losses were noticed.
 
-**Checked.** The first fix kept the copy, but nothing could read it, so taking entries back was added. In 18 runs with a random bit flipped on the last disk, five answers and a revocation came back 17 times. The other run waited, and none gave 404. Also, a store whose last entry was the damaged one claimed to end before it, so the others carried on. `a_damaged_store_is_not_said_to_end_before_a_last_entry_that_cannot_be_read` shows that.
+**Cost.** The queriers wait for an operator if a last copy is destroyed. A kept store takes room, and is read through once. An answer that was reported as not saved may turn up from it. A change reads each row that it replaces. The head and a querier's status have more fields, which earlier releases ignore, and there is one more request. A store that only the earlier release wrote has no checksum of its rows, so it needs its log or an operator. `scraps.rs` depends on the formats of `fjall` 3.1.
 
-**Still open.** If the last copies of some answers are in a damaged database, they come back only if its log, of up to 64 MB, holds everything since the best other disk, unharmed. Otherwise the queriers wait for an operator and keep the files, but no command reads the answers out of them.
+**Checked.** A store whose last entry was the damaged one claimed to end before it, so the others carried on. `a_damaged_store_is_not_said_to_end_before_a_last_entry_that_cannot_be_read` shows that.

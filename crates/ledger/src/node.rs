@@ -242,6 +242,8 @@ impl Node {
         });
         let (head, mark, retention_ms, disk_bytes) = read.unwrap_or_default();
         let saved_end = mark.filter(|_| !self.commit_is_saved()).map_or(Serial::MAX, |it| it.end);
+        let shown = head.serials.start..head.serials.end.min(saved_end);
+        let lost = head.lost.0.iter().flatten().filter(|it| shown.contains(it)).count();
         let (leader, is_replaced) = (*self.leader.borrow(), self.peers.replaced_by().is_some());
         let lifecycle = self.lifecycle.borrow();
         let reason = if lifecycle.raft.is_none() {
@@ -273,7 +275,7 @@ impl Node {
             leader,
             term: store.and_then(|store| store.position().0).map_or(0, |vote| vote.leader_id.term),
             applied: head.applied.index().unwrap_or(0),
-            answers: head.serials.end.min(saved_end).saturating_sub(head.serials.start),
+            answers: shown.end.saturating_sub(shown.start) - lost as u64,
             disk_bytes,
             retention_ms,
         }

@@ -86,10 +86,12 @@ pub struct Head {
     changes: u64,
     /// Which set of table rows is live. It is local: a copy fills the next one and then switches.
     generation: u64,
-    /// The last entry that was not blank. An earlier release drops this and the next.
+    /// The last entry that was not blank. An earlier release drops this and what follows.
     last_command: Appended<LogId>,
     /// A checksum of all the rows, by which they can be known whole after damage.
     rows_sum: Appended<u128>,
+    /// The serials whose answers were destroyed.
+    pub lost: Appended<Vec<Serial>>,
 }
 
 /// The state at one moment.

@@ -119,18 +119,23 @@ impl Ruins {
                 && let Some(rows) = self.whole_rows(number, head, &view)?
             {
                 let wanted = head.serials.start.max(held.end)..head.serials.end;
-                let lost = wanted.filter(|serial| answers.get(*serial).is_none()).count();
+                let lost = Vec::from_iter(wanted.filter(|serial| answers.get(*serial).is_none()));
                 states.push((reach, lost, head, rows));
             }
         }
         let Some((reach, lost, head, rows)) =
-            states.into_iter().max_by_key(|it| (it.0, std::cmp::Reverse(it.1)))
+            states.into_iter().max_by_key(|it| (it.0, std::cmp::Reverse(it.1.len())))
         else {
             tracing::error!("a change is missing from the damaged store, and no other disk has it");
             return Ok(());
         };
-        tracing::warn!(lost, "taking back the answers and tables of the damaged store");
-        if lost > 0 {
+        tracing::warn!(
+            lost = lost.len(),
+            "taking back the answers and tables of the damaged store"
+        );
+        let mut head = head.clone();
+        if !lost.is_empty() {
+            head.lost.0.get_or_insert_default().extend(lost);
             Remains::note_loss(&self.dir).map_err(fjall::Error::Io)?;
             on_loss();
         }

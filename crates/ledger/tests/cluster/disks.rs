@@ -163,6 +163,15 @@ async fn a_last_copy_comes_back_although_an_entry_before_it_is_lost() {
     assert!(matches!(read, Ok(Some(_))), "a whole copy cannot be read");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_to_another_file_of_the_last_holder_costs_nothing() {
+    let mut cluster = cluster_with_last_copy_on_3().await;
+    damage_the_last_holder(&mut cluster).await;
+    cluster.wipe(&[2]);
+    cluster.start(&cluster.ids()).await;
+    cluster.assert_all_hold(0..2).await;
+}
+
 /// The queriers wait until an operator has accepted the loss.
 async fn accept_the_loss(cluster: &Cluster) {
     assert!(cluster.at(4).answer("id-29", briefly()).await.is_err());
@@ -182,6 +191,7 @@ async fn an_answer_that_is_lost_for_good_takes_no_other_answer_and_no_change_wit
         assert!(found == Some(evidence).filter(|_| summary.id != "id-5"), "{}", summary.id);
     }
     assert!(ledger.get("t", "k").unwrap().is_some());
+    assert_eq!(ledger.status().answers, 29);
     assert_eq!(ledger.history(HistoryFilter::default()).await.unwrap().items.len(), 29);
     assert_eq!(ledger.answers_from(5, 1).await.unwrap().answers[0].0, 6);
 }

@@ -61,3 +61,28 @@ fn enrolling_again_mends_the_files_that_a_power_cut_emptied() {
     }
     rig.await_hosts(0, 1);
 }
+
+#[test]
+fn enrolment_syncs_each_config_and_certificate() {
+    let rig = Rig::start(3, 1, 1);
+    let address = rig.relay("r0")["address"].take();
+    let relay = ["enrol", "relay", "r0", address.as_str().unwrap(), "--dir", "r0"];
+    let agent = ["enrol", "agent", "--host", "h0", "--store", "s0", "--dir", "h0"];
+    for (enrol, files) in
+        [(&relay[..], ["r0/relay.toml", "r0/ca.pem"]), (&agent, ["h0/agent.toml", "h0/ca.pem"])]
+    {
+        for file in files {
+            fs::remove_file(rig.path(file)).unwrap();
+            // It takes a write and can be renamed, and only a sync of it fails.
+            let partial = rig.path(&format!("{file}.partial"));
+            std::os::unix::fs::symlink("/dev/null", &partial).unwrap();
+            let said = String::from_utf8(rig.command(enrol).output().unwrap().stderr).unwrap();
+            assert!(
+                said.contains(file) && said.contains("os error 22"),
+                "{file} was not synced: {said}"
+            );
+            fs::remove_file(partial).unwrap();
+            rig.run(enrol);
+        }
+    }
+}
