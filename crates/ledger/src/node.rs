@@ -215,7 +215,7 @@ impl Node {
             lacks_copies,
             remains: Appended(*self.remains.borrow()),
             has_line: Appended(Some(true)),
-            line: Line::default(),
+            line: Box::default(),
         })
     }
 

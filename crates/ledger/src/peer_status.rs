@@ -32,7 +32,7 @@ pub struct PeerStatus {
     /// Whether it can be asked for its `line`, which is too long to be sent every second.
     pub has_line: Appended<bool>,
     #[serde(skip)]
-    pub line: Line,
+    pub line: Box<Line>,
 }
 
 impl PeerStatus {

@@ -30,7 +30,7 @@ pub struct Watermarks {
 pub async fn survey(node: &Node, started: Instant) -> Result<Watermarks, Unavailable> {
     // Allow 10% extra for clocks that run at different rates.
     let old_votes_expired = started.elapsed() > VOTE_WINDOW + VOTE_WINDOW / 10;
-    let own = PeerStatus { line: node.line().await?, ..node.peer_status()? };
+    let own = PeerStatus { line: node.line().await?.into(), ..node.peer_status()? };
     let mut replies: FuturesUnordered<_> =
         node.config.others().map(|id| ask_with_line(node, id)).collect();
     let mut others = Vec::new();
@@ -77,7 +77,7 @@ async fn ask_with_line(node: &Node, id: NodeId) -> Option<PeerStatus> {
         return Some(peer_status);
     }
     match node.peers.call(id, &Request::Line, SURVEY_TIMEOUT).await {
-        Ok(Reply::Line(line)) => Some(PeerStatus { line, ..peer_status }),
+        Ok(Reply::Line(line)) => Some(PeerStatus { line: line.into(), ..peer_status }),
         _ => None,
     }
 }

@@ -51,7 +51,7 @@ pub async fn receive_copy(
     tracing::info!(answers = end.saturating_sub(from), "copying saved answers from the leader");
     connection.send(&Reply::CopyFrom(from)).await.map_err(Unavailable::new)?;
     let copy_receiver = receive_pieces(node, &store, connection, copy_receiver, end).await?;
-    let snapshot = Snapshot { meta, snapshot: SnapshotData::Incoming(copy_receiver) };
+    let snapshot = Snapshot { meta, snapshot: SnapshotData::Incoming(copy_receiver.into()) };
     raft.install_full_snapshot(vote, snapshot).await.map(Reply::Installed).map_err(Unavailable::new)
 }
 

@@ -24,7 +24,7 @@ pub enum SnapshotData {
     /// A store's state, to be read in pieces.
     Outgoing(Arc<View>),
     /// Every piece is on this disk, and only the head is left to write.
-    Incoming(CopyReceiver),
+    Incoming(Box<CopyReceiver>),
 }
 
 type Snapshot = SnapshotOf<Types, SnapshotData>;
