@@ -2,6 +2,7 @@
 //! cannot.
 
 use std::thread;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 
@@ -115,19 +116,44 @@ fn every_querier_answers_when_the_leader_reaches_only_one_top_relay() {
     }
 }
 
+fn leave_the_leader_one_top_relay_that_is_cut_from_a_store(rig: &Rig) {
+    let (manifest, (leader, _)) = (rig.manifest(), leader(rig));
+    let tops = list(&manifest["relays"]).iter().filter(|it| list(&it["parents"]).is_empty());
+    let tops = Vec::from_iter(tops.map(|it| text(&it["name"]).to_owned()));
+    let below = list(&manifest["stores"][0]["relays"]).iter().map(|it| text(it).to_owned());
+    cut(rig, &tops[0], &Vec::from_iter(below));
+    cut(rig, &leader, &tops[1..]);
+}
+
 /// Pings show a route to every store, so only another querier's sweep can show that it hears more.
 #[test]
 fn a_leader_gives_way_when_the_only_top_relay_that_it_reaches_is_cut_from_a_store() {
     let rig = Rig::with_inventory(&["--relays", "12", "--loss", "0"]);
     // The lead often moves once as the fleet starts.
     (0..4).for_each(|_| _ = rig.verified("true"));
-    let (manifest, (leader, _)) = (rig.manifest(), leader(&rig));
-    let tops = list(&manifest["relays"]).iter().filter(|it| list(&it["parents"]).is_empty());
-    let tops = Vec::from_iter(tops.map(|it| text(&it["name"]).to_owned()));
-    let below = list(&manifest["stores"][0]["relays"]).iter().map(|it| text(it).to_owned());
-    cut(&rig, &tops[0], &Vec::from_iter(below));
-    cut(&rig, &leader, &tops[1..]);
+    leave_the_leader_one_top_relay_that_is_cut_from_a_store(&rig);
     eventually("every host is counted", || rig.ask("true").1["count"] == 200);
+}
+
+/// A store that is really dark makes for trials that find nothing, and so for a pause.
+#[test]
+fn a_leader_whose_links_fail_just_after_a_trial_saves_no_suspect_answer() {
+    let rig = Rig::with_inventory(&["--relays", "12", "--loss", "0"]);
+    (0..4).for_each(|_| _ = rig.verified("true"));
+    rig.fault(&["offline", "s1", "s2"]);
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(8) {
+        assert_eq!(rig.ask("true").1["status"], "suspect");
+    }
+    rig.fault(&["heal"]);
+    eventually("every host is counted", || rig.ask("true").1["count"] == 200);
+    (0..4).for_each(|_| _ = rig.verified("true"));
+    leave_the_leader_one_top_relay_that_is_cut_from_a_store(&rig);
+    eventually("every host is counted", || {
+        let answer = rig.ask("true").1;
+        assert_ne!(answer["status"], "suspect", "{answer}");
+        answer["count"] == 200
+    });
 }
 
 #[test]

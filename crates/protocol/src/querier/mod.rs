@@ -318,6 +318,9 @@ impl Querier {
         self.fleet.forgers.update(now, std::mem::take(&mut sweep.reports.forgeries));
         sweep.tick(now, &self.fleet, (&mut self.rng, &self.cores), out);
         self.events.extend(sweep.reports.proofs[known..].iter().cloned().map(Event::Proven));
+        if sweep.shortfall.is_some() {
+            self.fleet.shortfalls.note_trouble(now);
+        }
         if sweep.awaited().is_empty() && !std::mem::replace(&mut sweep.is_accounted, true) {
             self.fleet.account(sweep);
         }
@@ -327,6 +330,7 @@ impl Querier {
                 self.answer(now, sweep, index);
             }
         }
+        sweep.shortfall.take_if(|_| sweep.queries.iter().all(|it| it.is_answered));
         self.schedule.follow(now, sweep, &mut self.fleet.pace);
         if !sweep.is_over(now) {
             return true;
@@ -341,7 +345,12 @@ impl Querier {
 
     fn answer(&mut self, now: Time, sweep: &mut OpenSweep, index: usize) {
         sweep.queries[index].is_answered = true;
+        let (topology, unheard) = (&sweep.receipts.topology, sweep.receipts.counts().unheard);
+        let is_calm = !self.fleet.pace.is_behind() && !sweep.queries[index].is_trial();
         if sweep.queries[index].request.callers.is_empty() {
+            if !pings::weigh(topology, unheard, 0).1 {
+                self.fleet.shortfalls.note_sound(now, sweep.started_at, is_calm);
+            }
             return;
         }
         // Relays could stall another query, and hide from this query the matches that the stalled
@@ -358,11 +367,19 @@ impl Querier {
         let mut collected =
             Collected::new(asked, sampled, Arc::clone(&sweep.receipts), self.earlier.clone());
         collected.complete = complete;
-        let unheard = sweep.receipts.counts().unheard;
-        collected.lacking = unheard + withheld.len() as u32;
-        collected.is_poor = self.fleet.shortfalls.note(topology, unheard, withheld.len());
+        let unsigned = if complete { withheld.len() } else { query.unsigned_matches() };
         collected.parts_not_awaited =
             sweep.awaited().iter().copied().filter(|&it| !query.waits_for(it)).collect();
+        let in_part = |&part: &usize| sweep.receipts.counts_in(part..part + 1).unheard;
+        let not_awaited: u32 = collected.parts_not_awaited.iter().map(in_part).sum();
+        (collected.lacking, collected.is_poor) =
+            pings::weigh(topology, unheard - not_awaited, unsigned);
+        match collected.is_poor {
+            true => self.fleet.shortfalls.note_poor(now, collected.lacking),
+            // The hosts that it did not wait for may never come.
+            false if pings::weigh(topology, unheard, 0).1 => {}
+            false => self.fleet.shortfalls.note_sound(now, sweep.started_at, is_calm),
+        }
         self.fleet.droppers.clear(now, sweep);
         (collected.proofs, collected.suspected_forgers, collected.suspected_relays) =
             Accusations::new(topology, &self.fleet, &sweep.reports.proofs)

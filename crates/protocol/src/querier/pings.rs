@@ -7,9 +7,9 @@ use std::{collections::HashMap, time::Duration};
 
 use tallyproof_registry::{Bytes, RelayId, StoreId};
 
-use super::{Querier, Topology};
+use super::{Querier, Topology, sweep::OpenSweep};
 use crate::{
-    Outbox,
+    Outbox, Time,
     wire::{Down, Frame, Kind, PartId},
 };
 
@@ -33,8 +33,10 @@ const YOUNG_SWEEP: Duration = Duration::from_millis(400);
 pub enum ReachDoubt {
     /// A store was not heard, and some of its routes start at relays that answer no pings.
     Routes,
-    /// Answers keep lacking many receipts or witnesses, or one did while a top relay is out of reach.
+    /// An answer has lately lacked many receipts or witnesses.
     Shortfall,
+    /// None has yet, but an open question is late and does.
+    Late,
 }
 
 /// What a querier asks to compare its links with another's. It brings as many witnesses as any
@@ -44,24 +46,48 @@ pub const TRIAL_QUESTION: &str = "true // on trial";
 /// Fewer withheld witnesses than this say nothing of the querier's link.
 const MANY_WITHHELD: usize = 5;
 
-/// How the latest answers have fared.
+/// A doubt lasts through this many sound sweeps.
+const SWEEPS_TO_CLEAR: u8 = 3;
+
+/// How much an answer lacks, in hosts, and whether that is more than usual. A witness counts for
+/// many, or the hosts that are always down in a large fleet would outweigh them all.
+pub fn weigh(topology: &Topology, unheard: u32, withheld: usize) -> (u32, bool) {
+    let tolerated = topology.registry.settings.tolerance() * topology.hosts.len() as f64;
+    let each = (tolerated as usize / MANY_WITHHELD).max(1);
+    let is_poor = f64::from(unheard) > tolerated || withheld >= MANY_WITHHELD;
+    (unheard + (withheld * each) as u32, is_poor)
+}
+
+/// How the latest sweeps have fared.
 #[derive(Default)]
 pub struct Shortfalls {
-    /// Rises by two with a poor answer, and falls by one with any other.
-    score: u32,
+    /// What the latest poor answer lacked, and how many more sound sweeps it takes to forget that.
     latest: u32,
+    sweeps_to_clear: u8,
+    /// Only a sweep that began after this can show that things are better.
+    noted_at: Time,
+    /// Counts the spells of trouble. A calm sweep, which is neither poor nor late, ends one.
+    spell: u32,
+    is_calm: bool,
 }
 
 impl Shortfalls {
-    /// Returns whether the answer lacks more than is usual.
-    pub fn note(&mut self, topology: &Topology, unheard: u32, withheld: usize) -> bool {
-        let tolerated = topology.registry.settings.tolerance() * topology.hosts.len() as f64;
-        if f64::from(unheard) <= tolerated && withheld < MANY_WITHHELD {
-            self.score = self.score.saturating_sub(1);
-            return false;
+    /// A sweep is late, or an answer is poor.
+    pub fn note_trouble(&mut self, now: Time) {
+        self.spell += u32::from(std::mem::take(&mut self.is_calm));
+        self.noted_at = now;
+    }
+
+    pub fn note_poor(&mut self, now: Time, lacking: u32) {
+        self.note_trouble(now);
+        (self.latest, self.sweeps_to_clear) = (lacking, SWEEPS_TO_CLEAR);
+    }
+
+    pub fn note_sound(&mut self, now: Time, started_at: Time, is_calm: bool) {
+        if self.noted_at <= started_at {
+            self.sweeps_to_clear = self.sweeps_to_clear.saturating_sub(1);
+            (self.noted_at, self.is_calm) = (now, self.is_calm || is_calm);
         }
-        (self.score, self.latest) = ((self.score + 2).min(6), unheard + withheld as u32);
-        true
     }
 }
 
@@ -209,12 +235,29 @@ impl Querier {
                 .flatten()
                 .any(|it| fleet.is_open(it) && !fleet.pings.is_in_reach(it[0]))
         };
-        let least_score = if self.lacks_a_top_relay() { 2 } else { 4 };
-        match fleet.unheard_stores.iter().any(lacks_a_route) {
-            true => Some((ReachDoubt::Routes, fleet.unheard_hosts)),
-            false => (fleet.shortfalls.score >= least_score)
-                .then_some((ReachDoubt::Shortfall, fleet.shortfalls.latest)),
+        let poor = (fleet.shortfalls.sweeps_to_clear > 0).then_some(fleet.shortfalls.latest);
+        let late = self.sweeps.iter().filter_map(|it| it.shortfall).max();
+        let is_cut_off = |sweep: &&OpenSweep| {
+            sweep.shortfall.is_some() && sweep.receipts.unheard_stores().iter().any(lacks_a_route)
+        };
+        if let Some(sweep) = self.sweeps.iter().find(is_cut_off) {
+            Some((ReachDoubt::Routes, sweep.receipts.counts().unheard))
+        } else if fleet.unheard_stores.iter().any(lacks_a_route) {
+            Some((ReachDoubt::Routes, fleet.unheard_hosts))
+        } else {
+            let doubt = if poor.is_some() { ReachDoubt::Shortfall } else { ReachDoubt::Late };
+            Some((doubt, poor.max(late)?))
         }
+    }
+
+    /// The number of the latest spell of trouble. What a trial showed in one says nothing of the next.
+    pub fn spell(&self) -> u32 {
+        self.fleet.shortfalls.spell
+    }
+
+    /// Takes over another querier's spell of trouble, which lasts until a sweep here is calm.
+    pub fn inherit_spell(&mut self, now: Time) {
+        self.fleet.shortfalls.note_trouble(now);
     }
 
     /// How many stores have a working route from this querier. Each store has several routes, so a

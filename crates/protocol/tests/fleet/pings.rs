@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyproof_protocol::{
-    Outbox, ReachDoubt,
+    Outbox, ReachDoubt, TRIAL_QUESTION,
     wire::{Kind, Work},
 };
 use tallyproof_registry::RelayId;
@@ -96,9 +96,52 @@ fn one_poor_answer_is_a_reason_for_a_trial_if_a_top_relay_is_out_of_reach() {
 }
 
 #[test]
-#[should_panic(expected = "goes out before any trial")]
 fn one_poor_answer_is_a_reason_for_a_trial_while_every_ping_is_answered() {
     assert!(doubts_after_one_poor_answer(0), "the first poor answer goes out before any trial");
+}
+
+#[test]
+fn a_querier_doubts_its_reach_well_before_it_gives_a_poor_answer() {
+    for loses_receipts in [true, false] {
+        let mut world = World::new(1200, 12, 3, 6);
+        world.warm_up();
+        let first = world.agent_port(0);
+        world.drop_if(move |sent| match loses_receipts {
+            true => sent.from >= first && sent.from % 2 == 0,
+            false => sent.orders().iter().any(|it| matches!(it.task.work, Work::Witnesses(_))),
+        });
+        let mut in_doubt = 0;
+        let answer = world.ask_while("true", |world| {
+            in_doubt += u32::from(world.querier.doubt_about_reach().is_some());
+        });
+        assert!(answer.status == Status::Suspect && in_doubt > 300, "{in_doubt} ms");
+    }
+}
+
+#[test]
+fn a_spell_of_trouble_ends_with_a_calm_sweep_that_is_no_trial() {
+    let mut world = World::new(1200, 12, 3, 6);
+    world.warm_up();
+    let mut spell_after = |sound: Option<&str>| {
+        world.heal();
+        sound.into_iter().cycle().take(4).for_each(|it| _ = world.ask(it));
+        world.unplug(|n| n % 24 < 12);
+        assert_eq!(world.ask("n < 0").status, Status::Suspect);
+        world.querier.spell()
+    };
+    assert_eq!(
+        [None, None, Some(TRIAL_QUESTION), Some("n < 0")].map(&mut spell_after),
+        [1, 1, 1, 2]
+    );
+}
+
+#[test]
+fn a_trial_waits_for_no_dead_host() {
+    let mut world = World::new(1200, 12, 3, 6);
+    world.unplug(|n| n == 0);
+    let asked_at = world.now;
+    assert_eq!(world.ask(TRIAL_QUESTION).status, Status::Verified);
+    assert!(world.now - asked_at < ms(800), "{:?}", world.now - asked_at);
 }
 
 #[test]

@@ -5,7 +5,8 @@
 //! queriers sweep at once.
 //!
 //! Pings miss a link that is too narrow, or a fault further down. So a leader that misses hosts
-//! now and then lets another querier sweep once, on *trial*, and gives way if that hears far more.
+//! lets another querier sweep once, on *trial*, and gives way if that hears far more. Its poor answers
+//! wait for that. A trial that finds the same vouches for later ones, until the trouble ends or grows.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant};
 
 use tallyproof_ledger::{Ledger, NodeId};
 use tallyproof_protocol::{Querier, ReachDoubt};
+use tallyproof_sketch::{Answer, Status};
 
 use crate::overlay::Overlay;
 
@@ -48,6 +50,11 @@ struct State {
     /// When this querier last knew of a leader.
     led_at: Option<Instant>,
     last_trial: Option<Trial>,
+    spell: u32,
+    /// When another querier last offered a trial.
+    offered_at: Option<Instant>,
+    /// When the latest answer that was poor for lack of receipts was ready, and how many it lacked.
+    last_poor: Option<(Instant, u32)>,
 }
 
 struct Trial {
@@ -55,6 +62,10 @@ struct Trial {
     at: Instant,
     pause: Duration,
     has_ended: bool,
+    /// Whether it has heard far more, so that only the leader's own sweep is still awaited.
+    is_ahead: bool,
+    /// The spell of trouble that it was for, and the most that either querier then lacked.
+    vouches_for: (u32, u32),
 }
 
 struct Report {
@@ -88,6 +99,14 @@ impl Handover {
         self.state().took_at = Some(Instant::now());
     }
 
+    /// The same after a trial. Both queriers may be hidden from in turn, so the pause carries on.
+    pub async fn won_trial(&self, pause: Duration) {
+        self.overlay.tell(|querier, now, _| querier.inherit_spell(now)).await;
+        if let Ok(spell) = self.overlay.read(Querier::spell).await {
+            self.state().won_trial(Instant::now(), self.ledger.id(), (spell, pause));
+        }
+    }
+
     pub async fn ping(self: Arc<Self>) {
         let leaders = self.ledger.watch_leader();
         loop {
@@ -97,6 +116,9 @@ impl Handover {
             let mut state = self.state();
             state.own_stores = stores;
             state.led_at = leaders.borrow().map(|_| Instant::now()).or(state.led_at);
+            if !self.ledger.is_leader() && state.took_at.is_none_or(|at| at.elapsed() > REST) {
+                state.last_trial = None;
+            }
         }
     }
 
@@ -117,51 +139,90 @@ impl Handover {
         gives_way
     }
 
-    /// Waits while this querier may be about to give way: another reaches more, or its own links
-    /// have a fault and a trial will show whether that matters.
-    pub async fn settle(&self, began: Instant, until: Instant) {
+    /// Holds a poor answer while this querier may be about to give way: another reaches more, or a
+    /// trial will show whose trouble it is. Returns false if time ran out with the trial ahead.
+    pub async fn settle(&self, answer: &Answer, began: Instant, until: Instant) -> bool {
         let since = Instant::now();
-        let has_fault = |it: &Querier| it.lacks_a_top_relay() && it.doubt_about_reach().is_some();
-        let has_fault = self.overlay.read(has_fault).await.unwrap_or(false);
-        while Instant::now() < until
-            && self.state().holds(Instant::now(), since, has_fault)
-            && !self.has_given_way_since(began)
-        {
+        let lacks_a_top_relay = self.overlay.read(Querier::lacks_a_top_relay).await;
+        let doubt = self.doubt().await;
+        let has_fault = doubt.is_some()
+            && (answer.status != Status::Verified || lacks_a_top_relay.unwrap_or(false));
+        let unheard = (answer.unheard_count - answer.away) as u32;
+        if doubt.is_some_and(|(_, lacking)| !beats(unheard, lacking)) {
+            self.state().last_poor = Some((since, unheard));
+        }
+        let is_offered = |state: &State| state.offered_at.is_some_and(|at| at.elapsed() < REST);
+        while Instant::now() < until && !self.has_given_way_since(began) {
+            // A trial that has just ended may have been for earlier trouble.
+            self.doubt().await;
+            let holds = {
+                let state = self.state();
+                state.holds(Instant::now(), since, has_fault && is_offered(&state))
+            };
+            if !holds {
+                break;
+            }
             tokio::time::sleep(PING_EVERY / 4).await;
         }
+        !(has_fault && self.state().last_trial.as_ref().is_some_and(|it| it.is_ahead))
     }
 
-    /// Lets go of the answers that were held back for a trial.
-    pub fn end_trial(&self) {
-        if let Some(trial) = &mut self.state().last_trial {
-            trial.has_ended = true;
-        }
+    /// Lets go of the answers that were held back for a trial, in which the other lacked this much.
+    pub async fn end_trial(&self, from: NodeId, lacking: u32) {
+        let own = self.doubt().await.map_or(0, surely_lacking);
+        self.state().end_trial(from, lacking.max(own));
     }
 
+    /// Also forgets the last trial, if that does not vouch for the present trouble.
     pub async fn doubt(&self) -> Option<(ReachDoubt, u32)> {
-        self.overlay.read(Querier::doubt_about_reach).await.ok().flatten()
+        let read = |it: &Querier| Some((it.doubt_about_reach()?, it.spell()));
+        let (doubt, spell) = self.overlay.read(read).await.ok()??;
+        self.state().note_trouble(spell, surely_lacking(doubt));
+        Some(doubt)
     }
 
     /// At the leader: whether the querier `from` is to sweep on trial now.
     pub async fn wants_trial(&self, from: NodeId) -> bool {
         let is_in_doubt = self.ledger.is_leader() && self.doubt().await.is_some();
-        self.state().wants_trial(Instant::now(), from, is_in_doubt)
+        let mut state = self.state();
+        state.offered_at = Some(Instant::now());
+        state.wants_trial(Instant::now(), from, is_in_doubt)
     }
 
-    /// Gives way if the trial at `from` lacked under half as much as this querier's sweep.
-    pub async fn take_trial(&self, from: NodeId, lacking: u32, own_lacking: u32) -> bool {
-        let gives_way = self.ledger.is_leader() && lacking < own_lacking.div_ceil(2);
-        if gives_way {
-            tracing::warn!(
-                to = from,
-                lacking,
-                own_lacking,
-                "another querier hears more, and will lead"
-            );
-            self.state().give_way(Instant::now());
-            self.give_way(from).await;
+    /// Resolves once an answer has lacked over twice as many receipts as a trial that has just ended,
+    /// and so near to it in time that the hosts cannot merely have come back.
+    pub async fn is_outdone(&self, lacking: u32) -> u32 {
+        let reported = Instant::now();
+        self.state().last_trial.iter_mut().for_each(|it| it.is_ahead = !it.has_ended);
+        loop {
+            match self.state().last_poor {
+                Some((at, own)) if reported < at + REPORT_LASTS && beats(lacking, own) => {
+                    return own;
+                }
+                _ => {}
+            }
+            tokio::time::sleep(PING_EVERY / 4).await;
         }
-        gives_way
+    }
+
+    /// Gives way if the trial at `from` beat this querier's sweep, and returns the pause that was due.
+    pub async fn take_trial(
+        &self,
+        from: NodeId,
+        lacking: u32,
+        own_lacking: u32,
+    ) -> Option<Duration> {
+        (self.ledger.is_leader() && beats(lacking, own_lacking)).then_some(())?;
+        tracing::warn!(
+            to = from,
+            lacking,
+            own_lacking,
+            "another querier hears more, and will lead"
+        );
+        let pause = self.state().last_trial.as_ref().map_or(*TRIAL_PAUSES.start(), |it| it.pause);
+        self.state().give_way(Instant::now());
+        self.give_way(from).await;
+        Some(pause)
     }
 
     async fn give_way(&self, to: NodeId) {
@@ -174,7 +235,36 @@ impl Handover {
     }
 }
 
+/// Whether one sweep lacked under half as much as another.
+pub fn beats(lacking: u32, other: u32) -> bool {
+    lacking < other.div_ceil(2)
+}
+
+/// A sweep that is late may yet bring everything.
+fn surely_lacking((doubt, lacking): (ReachDoubt, u32)) -> u32 {
+    if doubt == ReachDoubt::Late { 0 } else { lacking }
+}
+
 impl State {
+    fn note_trouble(&mut self, spell: u32, lacking: u32) {
+        self.spell = spell;
+        self.last_trial.take_if(|it| {
+            it.has_ended && (it.vouches_for.0 != spell || beats(it.vouches_for.1, lacking))
+        });
+    }
+
+    fn end_trial(&mut self, from: NodeId, lacking: u32) {
+        if let Some(trial) = self.last_trial.as_mut().filter(|it| it.querier == from) {
+            (trial.has_ended, trial.is_ahead, trial.vouches_for.1) = (true, false, lacking);
+        }
+    }
+
+    fn won_trial(&mut self, now: Instant, querier: NodeId, (spell, pause): (u32, Duration)) {
+        let (has_ended, is_ahead, vouches_for) = (true, false, (spell, u32::MAX));
+        self.last_trial = Some(Trial { querier, at: now, pause, has_ended, is_ahead, vouches_for });
+        self.took_at = Some(now);
+    }
+
     /// Should the lead come back, its trials start afresh.
     fn give_way(&mut self, now: Instant) {
         (self.gave_at, self.last_trial) = (Some(now), None);
@@ -197,7 +287,8 @@ impl State {
         if is_due {
             let pause = self.last_trial.take().map_or(*TRIAL_PAUSES.start(), |last| 2 * last.pause);
             let pause = pause.min(*TRIAL_PAUSES.end());
-            let trial = Trial { querier: from, at: now, pause, has_ended: false };
+            let (has_ended, is_ahead, vouches_for) = (false, false, (self.spell, 0));
+            let trial = Trial { querier: from, at: now, pause, has_ended, is_ahead, vouches_for };
             self.last_trial = is_in_doubt.then_some(trial);
         }
         is_due && is_in_doubt
@@ -279,6 +370,40 @@ mod tests {
         for second in [30, 35] {
             assert!(state.wants_trial(start + Duration::from_secs(second), second % 4, true));
         }
+    }
+
+    /// Whether a poor answer waits for a new trial, a second after one in spell 1 lacked 100 hosts.
+    fn is_tried_again(spell: u32, lacking: u32) -> bool {
+        let (mut state, start) = (State::default(), Instant::now());
+        state.note_trouble(1, 100);
+        assert!(state.wants_trial(start, 2, true));
+        state.end_trial(2, 100);
+        let now = start + Duration::from_secs(1);
+        state.note_trouble(spell, lacking);
+        state.holds(now, now, true) && state.wants_trial(now, 3, true)
+    }
+
+    #[test]
+    fn trouble_that_is_new_or_far_worse_ends_the_pause_after_a_trial() {
+        let cases = [(1, 100), (1, 190), (1, 10), (1, 210), (2, 100)];
+        let found = cases.map(|(spell, lacking)| is_tried_again(spell, lacking));
+        assert_eq!(found, [false, false, false, true, true]);
+    }
+
+    #[test]
+    fn relays_that_hide_from_each_leader_in_turn_move_the_lead_ever_more_rarely() {
+        let (mut state, start) = (State::default(), Instant::now());
+        let moves = |&second: &u64| {
+            let now = start + Duration::from_secs(second);
+            state.note_trouble(1, 100);
+            let moves = state.wants_trial(now, 2, true);
+            if let Some(Trial { pause, .. }) = state.last_trial.take_if(|_| moves) {
+                state.won_trial(now, 1, (1, pause));
+                assert!(!state.holds(now, now, true), "two leaders in a row have seen it");
+            }
+            moves
+        };
+        assert_eq!(Vec::from_iter((0..100).filter(moves)), [0, 5, 15, 35, 75]);
     }
 
     #[test]

@@ -16,7 +16,7 @@ use tallyproof_protocol::{Collected, Health, LastHeard, ReachDoubt, TRIAL_QUESTI
 use tallyproof_registry::{AgentId, Registry};
 use tallyproof_sketch::{Answer, AskOptions, Evidence, Status};
 
-use super::handover::{Handover, PING_EVERY};
+use super::handover::{Handover, PING_EVERY, beats};
 use super::spelling;
 use super::standing::{OUT_OF_TOUCH, Standing};
 use crate::blocking::run_blocking;
@@ -215,12 +215,11 @@ impl Sweeper {
                 && self.handover.own_stores() > 0
                 && self.forward(&Call::WantsTrial { from }, ledger_deadline()).await == Some(true)
                 && let Some(lacking) = self.sweep_on_trial().await.map(|it| it.lacking)
-                && self
+                && let Some(pause) = self
                     .forward(&Call::Trial { from, lacking }, ledger_deadline() + TRIAL_TIME)
                     .await
-                    == Some(true)
             {
-                self.handover.took_over();
+                self.handover.won_trial(pause).await;
             }
         }
     }
@@ -233,16 +232,20 @@ impl Sweeper {
         self.overlay.ask(TRIAL_QUESTION.into(), AskOptions::default(), asker, until).await.ok()
     }
 
-    /// The hosts may simply have come back since the leader's last answer, so unless its pings show
-    /// a fault it asks the same question before it gives way.
-    async fn take_trial(&self, from: NodeId, lacking: u32) -> Option<bool> {
+    /// The hosts may simply have come back, or the witnesses of one question may be withheld. So
+    /// unless its pings or its receipts show the fault, the leader asks the same before it gives way.
+    async fn take_trial(&self, from: NodeId, lacking: u32) -> Option<Duration> {
         let own_lacking = match self.handover.doubt().await? {
-            (ReachDoubt::Shortfall, own) if lacking < own.div_ceil(2) => {
-                self.sweep_on_trial().await.filter(|it| it.is_poor)?.lacking
+            (ReachDoubt::Shortfall | ReachDoubt::Late, own) if beats(lacking, own) => {
+                tokio::select! {
+                    biased;
+                    own = self.handover.is_outdone(lacking) => own,
+                    own = self.sweep_on_trial() => own.filter(|it| it.is_poor)?.lacking,
+                }
             }
             (_, own) => own,
         };
-        Some(self.handover.take_trial(from, lacking, own_lacking).await)
+        self.handover.take_trial(from, lacking, own_lacking).await
     }
 
     pub async fn health(&self) -> Result<Health, Refusal> {
@@ -376,14 +379,15 @@ impl Sweeper {
         if self.handover.has_given_way_since(began) {
             return Some(Outcome::CutShort(None));
         }
-        let until = began + count_request.within.saturating_sub(TIME_TO_ASK_AGAIN);
+        let until = began + count_request.within.saturating_sub(2 * REPLY_TRAVEL);
         let counted = self.count_here(count_request).await;
         let is_poor = |it: &Answer| it.status != Status::Verified || !it.unheard_stores.is_empty();
-        if counted.as_ref().is_ok_and(|it| is_poor(&it.answer)) {
-            self.handover.settle(began, until).await;
-        }
+        let stands = match &counted {
+            Ok(it) if is_poor(&it.answer) => self.handover.settle(&it.answer, began, until).await,
+            _ => true,
+        };
         match counted {
-            counted if self.handover.has_given_way_since(began) => {
+            counted if !stands || self.handover.has_given_way_since(began) => {
                 Some(Outcome::CutShort(counted.ok()))
             }
             Ok(counted) if !counted.is_current() => Some(Outcome::CutShort(Some(counted))),
@@ -470,9 +474,9 @@ impl Sweeper {
             }
             Call::WantsTrial { from } => encode(Some(self.handover.wants_trial(from).await)),
             Call::Trial { from, lacking } => {
-                let gives_way = self.take_trial(from, lacking).await;
-                self.handover.end_trial();
-                encode(gives_way)
+                let pause = self.take_trial(from, lacking).await;
+                self.handover.end_trial(from, lacking).await;
+                encode(pause)
             }
             Call::VersionInForce => encode(self.fleet.in_force()),
         }

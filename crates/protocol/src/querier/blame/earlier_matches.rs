@@ -121,7 +121,7 @@ impl EarlierMatches {
         receipts: &Receipts,
     ) {
         query.has_shown_more = false;
-        if query.request.expression == crate::TRIAL_QUESTION {
+        if query.is_trial() {
             return;
         }
         let (matches, decoys) = (query.sketch.iter().collect(), query.complement.iter().collect());

@@ -47,7 +47,7 @@ pub struct Collected {
     pub(super) proofs: Vec<Proof>,
     pub(super) suspected_relays: Vec<String>,
     pub(super) suspected_forgers: Vec<String>,
-    /// How many receipts and witnesses never came, and whether that is more than usual.
+    /// The weight of the receipts and witnesses that never came, and whether that is more than usual.
     pub lacking: u32,
     pub is_poor: bool,
 }

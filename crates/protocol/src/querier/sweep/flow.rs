@@ -250,6 +250,11 @@ impl Flow {
         self.expected.len() > self.heard
     }
 
+    /// Whether nobody has been heard, and its resting hosts still have time to come back.
+    pub fn awaits_return(&self, now: Time) -> bool {
+        self.heard == 0 && now < self.resting_until()
+    }
+
     /// Whether all the store's relays are to share the next round. They do once the primary is
     /// late, unless it is still working through many hosts: more relays would only lengthen the
     /// store's queue. One that merely trickles gets that benefit of the doubt for a limited time.

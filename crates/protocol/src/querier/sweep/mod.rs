@@ -34,7 +34,7 @@ pub use self::{
     query::OpenQuery,
     receipts::{Absences, Presence, Presences, Receipts},
 };
-use super::{Cores, Topology, fleet_state::FleetState, queue::Request};
+use super::{Cores, Topology, fleet_state::FleetState, pings::weigh, queue::Request};
 use crate::{
     Outbox, Time,
     tuning::TUNING,
@@ -109,6 +109,8 @@ pub struct OpenSweep {
     pub is_accounted: bool,
     /// Whether the pace has been told if the fleet was behind.
     pub has_shown_queue: bool,
+    /// How many receipts and witnesses it lacks, while it is late and a poor answer is coming.
+    pub shortfall: Option<u32>,
 }
 
 impl OpenSweep {
@@ -164,6 +166,7 @@ impl OpenSweep {
             tick_at: now,
             is_accounted: false,
             has_shown_queue: false,
+            shortfall: None,
         }
     }
 
@@ -212,6 +215,12 @@ impl OpenSweep {
         self.short.clear();
         self.short.extend((0..self.flows.len()).filter(|&it| !self.flows[it].expected.is_empty()));
 
+        let is_late = self.usually_done_at + TUNING.longest_outage / 4 <= now;
+        let asked = self.queries.iter().filter(|it| !it.is_answered && is_late);
+        let asked = asked.filter(|it| !it.request.callers.is_empty());
+        let unsigned = asked.map(OpenQuery::unsigned_matches).max();
+        self.shortfall = unsigned.and_then(|it| self.shortfall_with(it));
+
         self.weigh_silence(now);
         let mut lacking = std::mem::take(&mut self.lacking);
         lacking.sort_unstable();
@@ -243,6 +252,13 @@ impl OpenSweep {
                 self.asked_ahead += 1;
             }
         }
+    }
+
+    /// What an answer that lacked this many witnesses would lack in all, if that is more than usual.
+    fn shortfall_with(&self, unsigned: usize) -> Option<u32> {
+        let (lacking, is_poor) =
+            weigh(&self.receipts.topology, self.receipts.counts().unheard, unsigned);
+        is_poor.then_some(lacking)
     }
 
     fn weigh_silence(&mut self, now: Time) {
@@ -294,6 +310,14 @@ impl OpenSweep {
             self.flows[part].witnesses_due_at(topology.routes(part).len(), query.last_moment) <= now
         };
         let is_excused = |part: usize| !query.waits_for(part) && self.usually_done_at <= now;
+        // Other answers wait for a trial, so it waits for no stragglers.
+        let has_passed = query.is_trial()
+            && !self.flows.iter().any(|it| it.lacks_most() || it.awaits_return(now))
+            && self.usually_done_at <= now
+            && self.shortfall_with(query.unsigned_matches()).is_none();
+        if has_passed {
+            return true;
+        }
         !lacks_receipts(now, query, &self.awaited, &self.flows)
             && query.has_enough_matches(|it| part(it).is_none_or(is_given_up))
             && query.has_enough_others(|it| {

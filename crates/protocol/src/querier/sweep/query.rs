@@ -140,6 +140,16 @@ impl OpenQuery {
         lacking.len() <= self.stragglers() || lacking.into_iter().all(is_given_up)
     }
 
+    /// How many of the matches' witnesses are still to come, unless they are too few to wait for.
+    pub fn unsigned_matches(&self) -> usize {
+        let lacking = self.sketch.iter().filter(|&it| !self.has_answered(it)).count();
+        if lacking > self.stragglers() { lacking } else { 0 }
+    }
+
+    pub fn is_trial(&self) -> bool {
+        self.request.expression == crate::TRIAL_QUESTION
+    }
+
     /// Whether few of the non-matches' witnesses are still worth waiting for.
     pub fn has_enough_others(&self, is_given_up: impl Fn(AgentId) -> bool) -> bool {
         let coming =
