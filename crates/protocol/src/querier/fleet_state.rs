@@ -186,6 +186,11 @@ impl FleetState {
         self.swept_at.is_none_or(|at| now - at > OUT_OF_TOUCH_AFTER)
     }
 
+    /// Whether this querier has only just begun to sweep.
+    pub fn is_new(&self, now: Time) -> bool {
+        self.is_out_of_touch(now) || self.sweeps < SWEEPS_TO_TRUST / 2
+    }
+
     /// Whether it is too soon to tell, or several stores have some. No one stolen agent can
     /// arrange that.
     pub fn may_have_slow_hosts(&self, now: Time) -> bool {

@@ -215,7 +215,7 @@ impl OpenSweep {
         self.short.clear();
         self.short.extend((0..self.flows.len()).filter(|&it| !self.flows[it].expected.is_empty()));
 
-        let is_late = self.usually_done_at + TUNING.longest_outage / 4 <= now;
+        let is_late = self.is_late(now, fleet);
         let asked = self.queries.iter().filter(|it| !it.is_answered && is_late);
         let asked = asked.filter(|it| !it.request.callers.is_empty());
         let unsigned = asked.map(OpenQuery::unsigned_matches).max();
@@ -252,6 +252,13 @@ impl OpenSweep {
                 self.asked_ahead += 1;
             }
         }
+    }
+
+    /// Whether nearly all receipts and witnesses should long have come. A new leader knows that less well.
+    fn is_late(&self, now: Time, fleet: &FleetState) -> bool {
+        let slack = TUNING.longest_outage / if fleet.is_new(now) { 1 } else { 3 };
+        self.usually_done_at + slack <= now
+            && self.started_at + self.spread + self.measured_trip() * 5 / 2 + slack <= now
     }
 
     /// What an answer that lacked this many witnesses would lack in all, if that is more than usual.
