@@ -7,7 +7,7 @@
 **Cause.** Reach was judged by pings alone, which pass a narrow link and see nothing below the top. Late replies to old orders counted as pongs. Nothing held an answer back for a handover that was under way.
 
 **Fix.** A poor answer goes out only after another querier has had its try. As soon as a question is late and lacks much, another querier sweeps once, on trial, and the leader gives way if that lacks under half as much. Poor answers wait for the outcome, and are then asked again, or refused with 503 if no time is left.
-A fleet that is really dark is as dark to both, so the answers stand and the lead stays. That trial vouches for later answers through a doubling pause, which ends at once if the shortfall doubles or comes back after a sound sweep. The winner of a trial takes the pause over, so relays that hide from each leader in turn move the lead ever more rarely. Only replies to a young sweep count as pongs.
+A fleet that is really dark is as dark to both, so the answers stand and the lead stays. That trial vouches for later answers through a doubling pause, which ends at once if the shortfall doubles or comes back after a sound sweep. The winner of a trial takes the pause over, so relays that hide from each leader in turn move the lead ever more rarely. A leader that hears nobody at all also needs a trial before it gives way: passing the lead round a dark fleet had cut every answer short for 8 s. Only replies to a young sweep count as pongs.
 
 Earlier attempts fell short. Trying `false` and comparing receipts missed a link that lost only witnesses. Waiting for the trial only while a top relay was out of reach missed the narrow link, and any fault in the pause, and let answers go with a second left. Adding witnesses to receipts one for one let the hosts that are always down in a large fleet outweigh every witness.
 

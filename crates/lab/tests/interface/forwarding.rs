@@ -157,6 +157,21 @@ fn a_leader_whose_links_fail_just_after_a_trial_saves_no_suspect_answer() {
 }
 
 #[test]
+fn every_answer_about_a_fleet_that_falls_silent_is_suspect_and_saved() {
+    let rig = Rig::with_inventory(&[]);
+    (0..6).for_each(|_| _ = rig.verified("true"));
+    rig.fault(&["offline", "s0", "s1", "s2", "s3", "s4", "s5", "s6", "s7", "s8", "s9"]);
+    for querier in 0..4 {
+        let answer: Value = rig.client().ask_at(querier, "true", None).unwrap().json().unwrap();
+        assert_eq!(
+            [&answer["status"], &answer["saved"]],
+            [&json!("suspect"), &json!(true)],
+            "{answer}"
+        );
+    }
+}
+
+#[test]
 fn every_querier_answers_when_the_leader_loses_the_relays_while_it_collects() {
     let rig = Rig::with_inventory(&[]);
     let (relays, (leader, others)) = (relays(&rig), leader(&rig));

@@ -31,7 +31,7 @@ const YOUNG_SWEEP: Duration = Duration::from_millis(400);
 /// Why a querier's own links may be what keeps hosts from being heard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReachDoubt {
-    /// A store was not heard, and some of its routes start at relays that answer no pings.
+    /// Nobody was heard, or not a store with a route that starts at a relay that answers no pings.
     Routes,
     /// An answer has lately lacked many receipts or witnesses.
     Shortfall,
@@ -74,8 +74,12 @@ pub struct Shortfalls {
 impl Shortfalls {
     /// A sweep is late, or an answer is poor.
     pub fn note_trouble(&mut self, now: Time) {
-        self.spell += u32::from(std::mem::take(&mut self.is_calm));
+        self.end_calm();
         self.noted_at = now;
+    }
+
+    fn end_calm(&mut self) {
+        self.spell += u32::from(std::mem::take(&mut self.is_calm));
     }
 
     pub fn note_poor(&mut self, now: Time, lacking: u32) {
@@ -186,6 +190,9 @@ impl Querier {
         if !pings.is_deaf() {
             pings.while_silent = if hears_nobody { pings.while_silent + 1 } else { 0 };
         }
+        if pings.is_deaf() {
+            self.fleet.shortfalls.end_calm();
+        }
         let is_due = |relay| self.idle_sweep.is_some() && pings.is_due(relay);
         let relays = self.topology.registry.serving();
         let due = relays.filter(|&(id, it)| it.parents.is_empty() || is_due(id));
@@ -240,7 +247,10 @@ impl Querier {
         let is_cut_off = |sweep: &&OpenSweep| {
             sweep.shortfall.is_some() && sweep.receipts.unheard_stores().iter().any(lacks_a_route)
         };
-        if let Some(sweep) = self.sweeps.iter().find(is_cut_off) {
+        if fleet.pings.is_deaf() {
+            let open = self.sweeps.last().map(|it| it.receipts.counts().unheard);
+            Some((ReachDoubt::Routes, open.unwrap_or(fleet.unheard_hosts)))
+        } else if let Some(sweep) = self.sweeps.iter().find(is_cut_off) {
             Some((ReachDoubt::Routes, sweep.receipts.counts().unheard))
         } else if fleet.unheard_stores.iter().any(lacks_a_route) {
             Some((ReachDoubt::Routes, fleet.unheard_hosts))
@@ -260,12 +270,14 @@ impl Querier {
         self.fleet.shortfalls.note_trouble(now);
     }
 
+    /// The same as [`Self::stores_with_a_route`], but none while sweeps hear nobody.
+    pub fn stores_in_reach(&self) -> usize {
+        if self.fleet.pings.is_deaf() { 0 } else { self.stores_with_a_route() }
+    }
+
     /// How many stores have a working route from this querier. Each store has several routes, so a
     /// relay that withholds pongs changes the count only if it could have cut a store off anyway.
-    pub fn stores_in_reach(&self) -> usize {
-        if self.fleet.pings.is_deaf() {
-            return 0;
-        }
+    pub fn stores_with_a_route(&self) -> usize {
         let (topology, fleet) = (&self.topology, &self.fleet);
         let has_route = |part| {
             let mut routes = topology.routes(part).iter();

@@ -31,6 +31,8 @@ const REST: Duration = Duration::from_secs(3);
 pub const ELECTION_WAIT: Duration = Duration::from_millis(600);
 /// The pause between trials doubles while the leader goes on missing hosts.
 const TRIAL_PAUSES: RangeInclusive<Duration> = Duration::from_secs(5)..=Duration::from_secs(120);
+/// After this long with no offer of a trial, the others have heard nobody or cannot take one.
+const OFFER_LASTS: Duration = Duration::from_secs(8);
 /// The longest that a poor answer is held back for a handover or a trial to begin.
 const HOLD: Duration = Duration::from_millis(800);
 
@@ -43,6 +45,8 @@ pub struct Handover {
 #[derive(Default)]
 struct State {
     own_stores: usize,
+    /// The same by its pings alone, even if its sweeps hear nobody.
+    routed_stores: usize,
     /// The queriers that reach more stores than this one.
     ahead: BTreeMap<NodeId, Report>,
     gave_at: Option<Instant>,
@@ -112,9 +116,13 @@ impl Handover {
         loop {
             self.overlay.tell(|querier, _, out| querier.ping(out)).await;
             tokio::time::sleep(PING_EVERY).await;
-            let Ok(stores) = self.overlay.read(Querier::stores_in_reach).await else { return };
+            let count = |it: &Querier| match it.stores_in_reach() {
+                0 => (0, it.stores_with_a_route()),
+                stores => (stores, stores),
+            };
+            let Ok(stores) = self.overlay.read(count).await else { return };
             let mut state = self.state();
-            state.own_stores = stores;
+            (state.own_stores, state.routed_stores) = stores;
             state.led_at = leaders.borrow().map(|_| Instant::now()).or(state.led_at);
             if !self.ledger.is_leader() && state.took_at.is_none_or(|at| at.elapsed() > REST) {
                 state.last_trial = None;
@@ -151,13 +159,12 @@ impl Handover {
         if doubt.is_some_and(|(_, lacking)| !beats(unheard, lacking)) {
             self.state().last_poor = Some((since, unheard));
         }
-        let is_offered = |state: &State| state.offered_at.is_some_and(|at| at.elapsed() < REST);
         while Instant::now() < until && !self.has_given_way_since(began) {
             // A trial that has just ended may have been for earlier trouble.
             self.doubt().await;
             let holds = {
                 let state = self.state();
-                state.holds(Instant::now(), since, has_fault && is_offered(&state))
+                state.holds(Instant::now(), since, has_fault && state.is_offered(Instant::now()))
             };
             if !holds {
                 break;
@@ -185,7 +192,7 @@ impl Handover {
     pub async fn wants_trial(&self, from: NodeId) -> bool {
         let is_in_doubt = self.ledger.is_leader() && self.doubt().await.is_some();
         let mut state = self.state();
-        state.offered_at = Some(Instant::now());
+        state.take_offer(Instant::now());
         state.wants_trial(Instant::now(), from, is_in_doubt)
     }
 
@@ -253,6 +260,18 @@ impl State {
         });
     }
 
+    fn is_offered(&self, now: Instant) -> bool {
+        self.offered_at.is_some_and(|at| now < at + OFFER_LASTS)
+    }
+
+    /// The first offer for a while comes from a querier that has begun to hear again.
+    fn take_offer(&mut self, now: Instant) {
+        if !self.is_offered(now) {
+            self.last_trial = None;
+        }
+        self.offered_at = Some(now);
+    }
+
     fn end_trial(&mut self, from: NodeId, lacking: u32) {
         if let Some(trial) = self.last_trial.as_mut().filter(|it| it.querier == from) {
             (trial.has_ended, trial.is_ahead, trial.vouches_for.1) = (true, false, lacking);
@@ -262,7 +281,7 @@ impl State {
     fn won_trial(&mut self, now: Instant, querier: NodeId, (spell, pause): (u32, Duration)) {
         let (has_ended, is_ahead, vouches_for) = (true, false, (spell, u32::MAX));
         self.last_trial = Some(Trial { querier, at: now, pause, has_ended, is_ahead, vouches_for });
-        self.took_at = Some(now);
+        (self.took_at, self.offered_at) = (Some(now), Some(now));
     }
 
     /// Should the lead come back, its trials start afresh.
@@ -296,9 +315,11 @@ impl State {
 
     /// Whether to give way to the querier that sent this report.
     fn take_report(&mut self, now: Instant, from: NodeId, stores: usize) -> bool {
-        self.ahead.retain(|_, it| it.stores > self.own_stores && now < it.at + REPORT_LASTS);
+        // A leader that hears nobody may have a dark fleet, which only a trial can rule out.
+        let own = self.own_stores.max(if self.is_offered(now) { self.routed_stores } else { 0 });
+        self.ahead.retain(|_, it| it.stores > own && now < it.at + REPORT_LASTS);
         let in_a_row = self.ahead.remove(&from).map_or(0, |it| it.in_a_row) + 1;
-        if stores <= self.own_stores {
+        if stores <= own {
             return false;
         }
         let is_best = self.ahead.values().all(|other| other.stores <= stores);
@@ -404,6 +425,15 @@ mod tests {
             moves
         };
         assert_eq!(Vec::from_iter((0..100).filter(moves)), [0, 5, 15, 35, 75]);
+    }
+
+    #[test]
+    fn a_leader_that_hears_nobody_gives_way_for_that_alone_only_if_no_trial_is_offered() {
+        for is_offered in [true, false] {
+            let (mut state, now) = (State { routed_stores: 5, ..State::default() }, Instant::now());
+            state.offered_at = is_offered.then_some(now);
+            assert_eq!((0..10).any(|_| state.take_report(now, 2, 5)), !is_offered);
+        }
     }
 
     #[test]
