@@ -7,6 +7,7 @@ BROKEN, with more failures than before.
 
 import json
 import multiprocessing
+from datetime import UTC, datetime
 
 from . import check
 from .answers import CORES, lines_of
@@ -54,6 +55,7 @@ class Doctor:
             and not self.a.world.was_replaying(ask.t)
             and ask.answer.status == "verified"
             and ask.answer.evidence
+            and not ask.answer.undone_by
             and is_wanted(ask)
         )
 
@@ -357,6 +359,90 @@ def an_event_never_reaches_the_webhook(d):
 def follow_repeats_a_line(d):
     files = d.a.world.events["followed"][0]["files"]
     files.insert(0, d.text(lines_of(d.texts[files[0]])[0]))
+
+
+def lose(d, answer):
+    """From every querier."""
+    for call in d.a.calls:
+        if call["purpose"] == "final" and call["path"].startswith(f"/v1/queries/{answer.id}"):
+            call.update(status=404, reply=d.text("{}"))
+
+
+@lie("R3", "D42")
+def a_backup_lacks_the_last_answer_before_it(d):
+    backup_at = d.a.world.events["restore"][0]["backup_at"]
+    lose(d, max((it for it in d.a.proven if it.saved_at < backup_at), key=lambda it: it.saved_at))
+
+
+@lie("R3", "D37")
+def the_first_answer_after_a_restore_is_lost(d):
+    lose(d, next(answer for answer in d.a.proven if answer.t > d.a.world.events["restore"][0]["t1"]))
+
+
+@lie("D66")
+def a_lost_cursor_is_accepted(d):
+    d.call(lambda call: call["purpose"] == "lost_cursor").update(status=200)
+
+
+@lie("R3", "D43")
+def a_wrong_clock_deletes_an_answer(d):
+    began = d.a.world.notes("retention")[0]["began"]
+    lose(d, next(answer for answer in d.a.proven if answer.t > began + 3))
+
+
+@lie("B2")
+def an_answer_is_dated_by_no_queriers_clock(d):
+    since = next(since for node, _, since, _ in d.a.world.wrong_clocks if node in d.a.world.queriers)
+    answer = d.good_ask(lambda ask: ask.t > since + 2).answer
+    d.change_answer(answer, asked_at=datetime.fromtimestamp(answer.t - 60, UTC).isoformat())
+
+
+@lie("D44")
+def a_hosts_wrong_clock_costs_an_answer(d):
+    since = next(since for node, _, since, _ in d.a.world.wrong_clocks if node not in d.a.world.queriers)
+    d.good_ask(lambda ask: since < ask.t < since + 15).event.update(status=503, reply=d.text('{"status": "refused"}'))
+
+
+@lie("D40")
+def a_freed_disk_stays_out_of_service(d):
+    querier, fault = [it for it in d.a.world.troubles if it[1].how == "full"][0]
+    for status in d.a.world.statuses[querier]:
+        if fault.possibly_from < status["t1"] < fault.ended + 15:
+            status["readyz"] = 503
+
+
+@lie("A1")
+def one_interval_lacks_a_match(d):
+    answer = d.good_ask(lambda ask: ask.body == {"where": "true"} and ask.answer.count == len(ask.answer.states)).answer
+    d.change_answer(answer, interval=[answer.count - 1] * 2)
+
+
+@lie("A2")
+def a_replaced_machine_saves_an_answer(d):
+    querier, fault = next(it for it in d.a.world.troubles if it[1].how == "replaced")
+    ask = next(it for it in d.a.asks if it.querier == querier and fault.surely_from + 3 < it.t and not it.key)
+    ask.event.update(status=200, reply=d.good_ask().event["reply"])
+
+
+@lie("A3")
+def a_costly_question_crowds_out_another(d):
+    since = [ask.t for ask in d.a.asks if ask.purpose == "costly"]
+    ask = d.good_ask(lambda ask: any(0 < ask.t - t < 5 for t in since))
+    ask.event.update(status=429, reply=d.text('{"status": "refused"}'))
+
+
+@lie("A4")
+def the_history_leaves_out_an_answer(d):
+    is_calm = lambda call: d.a.during(call["t"], call["t1"]).queriers_were_calm
+    call = d.call(lambda it: (it["purpose"] or "").startswith("shows") and "?limit" in it["path"] and is_calm(it))
+    call["reply"] = d.text('{"answers": []}')
+
+
+@lie("D10")
+def a_hostile_value_is_shown_as_another(d):
+    answer = next(answer for answer in d.a.proven if answer.group_by == "label" and answer.groups)
+    first, *rest = answer.groups
+    d.change_answer(answer, groups=[{**first, "value": "another"}, *rest])
 
 
 def rows(audit, numbers=None):
