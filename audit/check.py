@@ -1546,6 +1546,19 @@ def matching(a, where, hosts, since, until):
     }
 
 
+def silent_matches(a, answer):
+    """By D61 these count too: hosts that gave no verdict, and that truly matched when they last gave one."""
+    found = set()
+    for host in answer.states.keys() - answer.hosts_in("matched", "no_match"):
+        heard = (
+            it.t for it in reversed(a.proven) if it.t < answer.t and it.states.get(host) in ("matched", "no_match")
+        )
+        if last := next(heard, None):
+            facts = a.world.facts_of(host, last - MONITOR_NOTICES_S, last)
+            found |= {host for it in facts if questions.verdict(answer.where, it) == MATCH}
+    return found
+
+
 @promise("D60", "a monitor fires when too many hosts match, and only then, and once")
 def monitors_fire(a):
     for name, settings, events in a.monitors:
@@ -1561,7 +1574,7 @@ def monitors_fire(a):
                     answer
                     and answer.evidence
                     and answer.count == event["data"]["count"]
-                    and (kind == "spread" or answer.count > settings["above"])
+                    and (kind == "spread" or answer.count + len(silent_matches(a, answer)) > settings["above"])
                 )
                 yield unless(
                     is_backed and is_firing == (kind == "spread"),
@@ -1780,24 +1793,19 @@ def hosts_are_heard(a):
 # Added since
 
 
-@promise("A1", "every verified interval holds the truth, but for hosts that truly are away or switched off")
+@promise("A1", "every verified interval holds the truth")
 def every_interval_holds(a):
-    by_chance = 0
     for answer in (answer for answer in a.answers if answer.status == "verified"):
-        if answer.evidence:
-            hosts = answer.states.keys()
-            estimated = answer.hosts_in("away", "switched_off") & answer.period.possible.keys()
-        else:
-            hosts = {host for host, at in a.members[0].items() if at < answer.t - 60 and host not in a.members[1]}
-            estimated = answer.period.possible.keys()
-        least, most = answer.true_count(hosts - estimated)[0], answer.true_count(answer.truth)[1]
-        by_chance += least <= answer.interval[1] < answer.true_count(hosts)[0]
+        members = {host for host, at in a.members[0].items() if at < answer.t - 60 and host not in a.members[1]}
+        least, most = (
+            answer.true_count(answer.states if answer.evidence else members)[0],
+            answer.true_count(answer.truth)[1],
+        )
         yield unless(
             answer.interval[0] <= most and least <= answer.interval[1],
             answer.t,
             lambda: f"{answer} has the interval {answer.interval}, and {least} match",
         )
-    a.remarks["A1"].append(f"with those hosts, {by_chance} did not")
 
 
 @promise("A2", "a machine that was replaced, or that has a disk from before a restore, stays out")

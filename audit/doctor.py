@@ -340,6 +340,11 @@ def a_monitor_never_fires(d):
     d.edit_stream("events", lambda line: "" if "monitor.firing" in line or "monitor.spread" in line else line)
 
 
+@lie("D60")
+def a_monitor_fires_too_soon(d):
+    d.a.world.notes("monitors")[0]["monitors"]["worm"]["above"] = 6
+
+
 @lie("D61")
 def a_monitor_recovers_in_mid_outbreak(d):
     d.edit_stream(
