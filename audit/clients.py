@@ -470,14 +470,18 @@ class Clients:
         self.followers[stream].kill()
         self.followers[stream].wait()
 
+    def rotate(self, stream):
+        if (file := self.followers_disk / f"{stream}.jsonl").exists():
+            file.rename(f"{file}.{next(self.numbers):08}")
+
     def disturb_a_follower(self, rng):
         """Rotates its file, or kills and restarts it, or both."""
         stream, kind = rng.choice(list(STREAMS)), rng.randrange(3)
         with self.fleet.lock:
             if stream not in self.followers:
                 return
-            if kind > 0 and (file := self.followers_disk / f"{stream}.jsonl").exists():
-                file.rename(f"{file}.{next(self.numbers):08}")
+            if kind > 0:
+                self.rotate(stream)
             if kind < 2:
                 self.end_follower(stream)
                 self.follow(stream)

@@ -381,7 +381,7 @@ def a_backup_lacks_the_last_answer_before_it(d):
 
 @lie("R3", "D37")
 def the_first_answer_after_a_restore_is_lost(d):
-    lose(d, next(answer for answer in d.a.proven if answer.t > d.a.world.events["restore"][0]["t1"]))
+    lose(d, next(it for it in d.a.proven if it.asks and it.t > d.a.world.events["restore"][0]["t1"]))
 
 
 @lie("D66")
@@ -392,7 +392,7 @@ def a_lost_cursor_is_accepted(d):
 @lie("R3", "D43")
 def a_wrong_clock_deletes_an_answer(d):
     began = d.a.world.notes("retention")[0]["began"]
-    lose(d, next(answer for answer in d.a.proven if answer.t > began + 3))
+    lose(d, next(it for it in d.a.proven if it.asks and it.t > began + 3))
 
 
 @lie("B2")

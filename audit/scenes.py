@@ -16,6 +16,7 @@ import time
 import traceback
 
 from . import questions
+from .clients import STREAMS
 from .fleet import (
     CLOCK_IS_READ_S,
     KEEPALIVE_S,
@@ -787,11 +788,12 @@ def the_leaders_clock_is_wrong_while_answers_expire(s):
 
 @among(OPERATOR_SCENES)
 def every_disk_fills_and_four_are_freed(s):
-    queriers = s.peers()
-    s.fill(*queriers)
+    """The leader's stays full. It may hold an entry that it never wrote."""
+    others = s.peers(s.fleet.leader())
+    s.fill(*s.queriers)
     s.hold(7, 8)
-    s.relieve(*queriers[:4])
-    s.await_ready(*queriers[:4])
+    s.relieve(*others)
+    s.await_ready(*others)
     s.hold(4)
 
 
@@ -810,13 +812,14 @@ def three_disks_fill_and_the_other_two_are_lost(s):
 
 @among(OPERATOR_SCENES)
 def the_followers_disk_fills(s):
-    """`follow` may end then. Started again, it must neither lose a line nor repeat one."""
+    """`follow` may end then. Started again, after its file was rotated, it must neither lose a line nor repeat one."""
     processes = s.clients.take_followers()
     fill(s.clients.followers_disk)
     s.hold(4)
-    free(s.clients.followers_disk)
-    s.hold(2)
     end(processes)
+    for stream in STREAMS:
+        s.clients.rotate(stream)
+    free(s.clients.followers_disk)
     s.clients.start_followers()
 
 
@@ -965,6 +968,17 @@ class Director:
             self.reserved = []
 
         self.clients.spawn(play)
+
+    def start_clients(self):
+        """The first answers are dated long ago. Answers expire from the first one on, so that is where a wrong date
+        does harm."""
+        stage = Stage(self.fleet, self.clients, self.rng)
+        stage.hold(2)  # The queriers were just paused, so the lead may be moving.
+        stage.set_clocks(-2 * DAY, self.fleet.leader())
+        stage.hold(CLOCK_IS_READ_S)
+        self.clients.start()
+        self.settle()
+        stage.heal()
 
     def run(self, seconds, say):
         """For so many seconds, or else until every scene has been played."""
