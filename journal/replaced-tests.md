@@ -239,3 +239,10 @@ Somebody who had written none of them checked these, and ran the first two and t
 | `relays_do_not_swamp_...` | New, and loosened after it failed, to leave three sweeps unjudged. It still judges ten answers, and fails on both of its limits without the fix. What it leaves out is [still open](bugs/76-relays-swamp-a-narrow-store.md). |
 | `a_store_that_is_only_slow_...`, `a_fleet_that_is_asked_too_much_...` | New, and loosened after they failed: the first does not demand `exact`, and the second warms up. Both fail without the fix. The check of a new leader covers only its room, and nothing tests the call that copies the pace. |
 | `one_machine_that_stalls_...` | New, and deleted since it passed without the fix. It had no LANs. With them it fails, so it is back, and [expected to fail](bugs/80-spells-under-long-load.md). |
+
+## Two tests of damaged disks (`432cb5b`)
+
+Somebody who had written neither checked `a_damaged_disk_and_two_empty_ones_wait_for_an_operator` and `old_disks_do_not_carry_on_...`. Both had begun to spoil the answer's log entry too, since it would otherwise come back, which is better than waiting.
+They are as strict: no assertion changed. But no test had the first one's old set-up any more, so `damage_to_another_file_of_the_last_holder_costs_nothing` now has, and demands the answer.
+
+The answer now comes back from the state as well, so the same person made both spoil every copy of it, again with no assertion changed. Nobody else has checked that yet.

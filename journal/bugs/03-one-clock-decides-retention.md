@@ -12,4 +12,4 @@
 
 **Cost.** Each querier makes one small call a second to each other, where it made one in ten seconds. Events' rows have a new field. An answer that the earlier release dated too early keeps that date, since nothing shows that it is wrong.
 
-**Checked.** The reproduction was run again, and the dating and expiry were read for a way in which one clock could still decide. None was found. With the median undone, the test of dating fails. The pruning of sessions has no test.
+**Checked.** The reproduction was run again, and the dating and expiry were read for a way in which one clock could still decide. None was found. Each of the three tests fails with its part of the fix undone. The pruning of sessions has no test.

@@ -12,4 +12,4 @@
 
 **Cost.** One more thread in each service. A process that is killed may lose its last lines. Each look-up in a table takes two thread switches, which was not measured at full size.
 
-**Checked.** With every `pread` of a querier held up by `strace`, `/healthz` got no reply under the first fix, which covered only the log. Now it replies in 10 ms, reads get 503 within 3 s, and the others save answers, whether the querier led or not.
+**Checked.** With every `pread` of a querier held up by `strace`, `/healthz` got no reply under the first fix, which covered only the log. Now it replies in 10 ms, reads get 503 within 3 s, and the others save answers, whether the querier led or not. Each of the three tests fails with its part of the fix undone.

@@ -11,3 +11,5 @@
 **Test.** `a_store_that_a_crash_left_half_made_is_not_damaged` in `crates/ledger/src/store/tests.rs`.
 
 **Cost.** None.
+
+**Checked.** A querier was killed 150 times in its first boot, at a `mkdir`, `openat`, `write`, `rename`, `unlink` or `ftruncate`, which left 55 different sets of files. None was taken for damage. Two of the restarts could not be judged, since their port was taken.

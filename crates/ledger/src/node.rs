@@ -76,6 +76,8 @@ pub struct Lifecycle {
     pub all_are_kin: bool,
     /// A damaged store was set aside, and the new store has not caught up yet.
     pub rebuilding: bool,
+    /// All that can be taken back from that store has been.
+    pub has_searched: bool,
     pub answers_to_copy: u64,
     /// This querier's status when its disk failed. Surveys get this status, so that other queriers
     /// can restart while the disk is out of service.
@@ -215,6 +217,7 @@ impl Node {
             lacks_copies,
             remains: Appended(*self.remains.borrow()),
             has_line: Appended(Some(true)),
+            is_searching: Appended(Some(!lifecycle.has_searched)),
             line: Box::default(),
         })
     }

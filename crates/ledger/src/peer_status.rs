@@ -31,6 +31,8 @@ pub struct PeerStatus {
     pub remains: Appended<Remains>,
     /// Whether it can be asked for its `line`, which is too long to be sent every second.
     pub has_line: Appended<bool>,
+    /// If it is `damaged`, whether it has yet to take back what it can.
+    pub is_searching: Appended<bool>,
     #[serde(skip)]
     pub line: Box<Line>,
 }

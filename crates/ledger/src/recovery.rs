@@ -147,6 +147,13 @@ fn judge(
     };
     let damaged: Vec<_> = heard().filter(|it| it.damaged).collect();
     if damaged.len() >= majority || damaged.iter().any(|it| may_hold_more(it)) {
+        if let Some(PeerStatus { id, .. }) =
+            damaged.iter().find(|it| it.is_searching.0 == Some(true))
+        {
+            return Err(Unavailable::new(format!(
+                "querier {id} is searching its damaged store for last copies; leave its files alone"
+            )));
+        }
         let damaged: Vec<_> = damaged.iter().map(|it| it.id).collect();
         return Err(Unavailable::new(format!(
             "the disks of queriers {damaged:?} are damaged, so saved answers may be lost; restore a backup, \

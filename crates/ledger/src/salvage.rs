@@ -42,7 +42,11 @@ pub async fn salvage(node: &Node, searched: &mut Option<Disks>) -> io::Result<()
     }
     peers.sort_by(|a, b| b.cmp(a));
     let best = peers.first().and_then(|it| it.0).max(store.position().1);
-    if remains.is_some_and(|it| best >= Some(it.last)) || !node.is_among_kin() {
+    let done = || node.lifecycle.send_modify(|lifecycle| lifecycle.has_searched = true);
+    if !node.is_among_kin() {
+        return Ok(());
+    } else if remains.is_some_and(|it| best >= Some(it.last)) {
+        done();
         return Ok(());
     }
     let dir = node.config.data_dir.join(DAMAGED);
@@ -66,6 +70,7 @@ pub async fn salvage(node: &Node, searched: &mut Option<Disks>) -> io::Result<()
         }
         *searched = Some(peers);
     }
+    done();
     Ok(())
 }
 

@@ -379,6 +379,7 @@ async fn withdraw(node: &Node, reason: String) -> Option<PeerStatus> {
             recovered: false,
             leading: false,
             has_line: Default::default(),
+            is_searching: Default::default(),
             ..was
         });
         _ = tokio::task::spawn_blocking(|| Store::close(store)).await;

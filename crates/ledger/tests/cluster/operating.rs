@@ -453,7 +453,7 @@ async fn the_end_of_a_log_that_a_restart_went_on_without_is_no_other_history_and
     // Until a leader has logged an answer that nobody else has.
     let (leader, logged) = loop {
         let leader = cluster.leader().await;
-        cluster.cuts.separate(&[leader], &cluster.ids());
+        cluster.cuts.separate(&cluster.ids(), &cluster.ids());
         let soon = std::time::Instant::now() + Duration::from_millis(300);
         assert!(cluster.at(leader).save(record(number), soon).await.is_err());
         cluster.stop(&cluster.ids()).await;
