@@ -5,7 +5,7 @@ use std::io;
 use anyhow::{Result, anyhow, bail};
 use netlink_packet_core::{NLM_F_DUMP, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
 use netlink_packet_sock_diag::SockDiagMessage;
-use netlink_packet_sock_diag::constants::{AF_INET, AF_INET6};
+use netlink_packet_sock_diag::constants::{AF_INET, AF_INET6, IPPROTO_UDP};
 use netlink_packet_sock_diag::inet::{ExtensionFlags, InetRequest, SocketId, StateFlags};
 use netlink_sys::protocols::NETLINK_SOCK_DIAG;
 use netlink_sys::{Socket as Netlink, SocketAddr};
@@ -15,35 +15,82 @@ use crate::sources::sockets::Socket;
 /// The kernel puts no more than this in one reply.
 const REPLY_BYTES: usize = 32 << 10;
 
-/// Over IPv4 and IPv6.
-pub fn sockets(protocol: u8, state: u8) -> Result<Vec<Socket>> {
-    let socket = Netlink::new(NETLINK_SOCK_DIAG)?;
-    // A socket that is connected to the kernel accepts no message from any other sender.
-    socket.connect(&SocketAddr::new(0, 0))?;
-    let mut found = Vec::new();
-    for (family, socket_id) in [(AF_INET, SocketId::new_v4()), (AF_INET6, SocketId::new_v6())] {
-        let (states, extensions) =
-            (StateFlags::from_bits_retain(1 << state), ExtensionFlags::empty());
-        send(&socket, InetRequest { family, protocol, extensions, states, socket_id })?;
-        receive(&socket, &mut found)?;
+pub struct SockDiag(Netlink);
+
+#[derive(PartialEq)]
+pub struct Found {
+    family: u8,
+    pub state: u8,
+    /// It has a number that no other socket ever gets.
+    id: SocketId,
+}
+
+impl Found {
+    pub fn ends(&self) -> Socket {
+        let id = &self.id;
+        Socket {
+            local: (id.source_address, id.source_port),
+            remote: (id.destination_address, id.destination_port),
+        }
     }
-    Ok(found)
 }
 
-fn send(socket: &Netlink, request: InetRequest) -> io::Result<usize> {
-    let mut message = NetlinkMessage::from(SockDiagMessage::InetRequest(request));
-    message.header.flags = NLM_F_REQUEST | NLM_F_DUMP;
-    message.finalize();
-    let mut bytes = vec![0; message.buffer_len()];
-    message.serialize(&mut bytes);
-    socket.send(&bytes, 0)
-}
+impl SockDiag {
+    /// Do not use it again after an error, which may have left a reply unread.
+    pub fn open() -> io::Result<Self> {
+        let socket = Netlink::new(NETLINK_SOCK_DIAG)?;
+        // A socket that is connected to the kernel accepts no message from any other sender.
+        socket.connect(&SocketAddr::new(0, 0))?;
+        Ok(Self(socket))
+    }
 
-fn receive(socket: &Netlink, found: &mut Vec<Socket>) -> Result<()> {
-    let mut reply = Vec::with_capacity(REPLY_BYTES);
-    loop {
-        reply.clear();
-        socket.recv(&mut reply, 0)?;
+    /// Over IPv4 and IPv6, in one state or in all.
+    pub fn sockets(&self, protocol: u8, state: Option<u8>) -> Result<Vec<Found>> {
+        let mut found = Vec::new();
+        for (family, socket_id) in [(AF_INET, SocketId::new_v4()), (AF_INET6, SocketId::new_v6())] {
+            let states = StateFlags::from_bits_retain(state.map_or(u32::MAX, |it| 1 << it));
+            let extensions = ExtensionFlags::empty();
+            self.send(NLM_F_DUMP, InetRequest { family, protocol, extensions, states, socket_id })?;
+            while !self.receive(&mut found)? {}
+        }
+        // A list that takes several replies can repeat a socket.
+        found.sort_by_key(|it| it.id.cookie);
+        found.dedup();
+        Ok(found)
+    }
+
+    /// Whether this UDP socket is still as it was. The kernel looks it up as it would for a datagram.
+    pub fn is_unchanged(&self, socket: &Found) -> bool {
+        let Found { family, id, .. } = socket;
+        let socket_id = SocketId {
+            source_address: id.destination_address,
+            source_port: id.destination_port,
+            destination_address: id.source_address,
+            destination_port: id.source_port,
+            ..id.clone()
+        };
+        let (states, extensions, mut found) =
+            (StateFlags::all(), ExtensionFlags::empty(), Vec::new());
+        let request =
+            InetRequest { family: *family, protocol: IPPROTO_UDP, extensions, states, socket_id };
+        self.send(0, request).is_ok()
+            && self.receive(&mut found).is_ok()
+            && found.first() == Some(socket)
+    }
+
+    fn send(&self, flags: u16, request: InetRequest) -> io::Result<usize> {
+        let mut message = NetlinkMessage::from(SockDiagMessage::InetRequest(request));
+        message.header.flags = NLM_F_REQUEST | flags;
+        message.finalize();
+        let mut bytes = vec![0; message.buffer_len()];
+        message.serialize(&mut bytes);
+        self.0.send(&bytes, 0)
+    }
+
+    /// Reads one reply, and says whether it ends a list.
+    fn receive(&self, found: &mut Vec<Found>) -> Result<bool> {
+        let mut reply = Vec::with_capacity(REPLY_BYTES);
+        self.0.recv(&mut reply, 0)?;
         let mut rest = reply.as_slice();
         while !rest.is_empty() {
             let message = NetlinkMessage::deserialize(rest).map_err(|error| anyhow!("{error}"))?;
@@ -51,18 +98,16 @@ fn receive(socket: &Netlink, found: &mut Vec<Socket>) -> Result<()> {
             rest = rest.get(length..).unwrap_or_default();
             match message.payload {
                 NetlinkPayload::InnerMessage(SockDiagMessage::InetResponse(response)) => {
-                    let id = response.header.socket_id;
-                    found.push(Socket {
-                        local: (id.source_address, id.source_port),
-                        remote: (id.destination_address, id.destination_port),
-                    });
+                    let it = response.header;
+                    found.push(Found { family: it.family, state: it.state, id: it.socket_id });
                 }
-                NetlinkPayload::Done(done) if done.code == 0 => return Ok(()),
+                NetlinkPayload::Done(done) if done.code == 0 => return Ok(true),
                 // A kernel that lacks the protocol's module reports the error only in this message.
                 NetlinkPayload::Done(done) => bail!(io::Error::from_raw_os_error(-done.code)),
                 NetlinkPayload::Error(error) => bail!(error.to_io()),
                 other => bail!("unexpected reply: {other:?}"),
             }
         }
+        Ok(false)
     }
 }

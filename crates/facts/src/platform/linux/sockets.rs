@@ -1,7 +1,9 @@
 //! The sockets in one state, from `sock_diag` or else from `/proc/net`.
 
+use std::fs::{self, File};
+use std::mem;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::{fs, mem};
 
 use anyhow::{Context, Result};
 use netlink_packet_sock_diag::constants::{
@@ -10,18 +12,29 @@ use netlink_packet_sock_diag::constants::{
 use procfs::FromReadSI;
 use procfs::net::TcpNetEntries;
 
-use super::sock_diag;
+use super::sock_diag::{Found, SockDiag};
 use crate::sources::cannot_read;
 use crate::sources::sockets::{Kind, Socket};
 
+/// With more UDP sockets than this, a new list costs less than a look at each.
+const MAX_LOOKED_UP: usize = 64;
+
 pub struct Sockets {
     tables: PathBuf,
+    kernel: Option<SockDiag>,
+    /// Every UDP socket, as last listed.
+    udp: Vec<Found>,
+    /// The files that count the sockets of IPv4 and IPv6.
+    counts: Vec<File>,
     has_warned: bool,
 }
 
 impl Sockets {
     pub fn new(root: PathBuf) -> Self {
-        Self { tables: root.join("proc/net"), has_warned: false }
+        let tables = root.join("proc/net");
+        let counts =
+            ["sockstat", "sockstat6"].iter().flat_map(|it| File::open(tables.join(it))).collect();
+        Self { tables, kernel: None, udp: Vec::new(), counts, has_warned: false }
     }
 
     pub fn list(&mut self, kind: Kind) -> Result<Vec<Socket>> {
@@ -35,12 +48,45 @@ impl Sockets {
         // container's sockets as if they were the host's.
         fs::metadata(&self.tables).with_context(cannot_read(&self.tables))?;
         // A sandbox may forbid netlink, and a kernel may lack the protocol's module.
-        sock_diag::sockets(number, state).or_else(|error| {
+        self.ask_kernel(number, state).or_else(|error| {
             if !mem::replace(&mut self.has_warned, true) {
                 tracing::info!("reading /proc/net, which costs more than sock_diag: {error}");
             }
             self.read_tables(protocol, state)
         })
+    }
+
+    fn ask_kernel(&mut self, protocol: u8, state: u8) -> Result<Vec<Socket>> {
+        let kernel = self.kernel.take().map_or_else(SockDiag::open, Ok)?;
+        let found = if protocol == IPPROTO_UDP {
+            if !self.has_same_udp(&kernel) {
+                self.udp = kernel.sockets(protocol, None)?;
+            }
+            self.udp.iter().filter(|it| it.state == state).map(Found::ends).collect()
+        } else {
+            kernel.sockets(protocol, Some(state))?.iter().map(Found::ends).collect()
+        };
+        self.kernel = Some(kernel);
+        Ok(found)
+    }
+
+    /// To list UDP sockets, the kernel walks a table whose size goes by the machine's memory. But if
+    /// those that we know are still there, and were all that it counted just before, none is new.
+    fn has_same_udp(&self, kernel: &SockDiag) -> bool {
+        let count = |file: &File| {
+            let mut bytes = [0; 512];
+            let length = file.read_at(&mut bytes, 0).ok()?;
+            let line =
+                str::from_utf8(&bytes[..length]).ok()?.lines().find(|it| it.starts_with("UDP"))?;
+            line.split(' ').nth(2)?.parse::<usize>().ok()
+        };
+        // A count is added up over the processors, so one that is taken during a change can be off.
+        let is_all =
+            || self.counts.iter().map(count).sum::<Option<usize>>() == Some(self.udp.len());
+        self.counts.len() == 2
+            && (1..=MAX_LOOKED_UP).contains(&self.udp.len())
+            && (0..2).all(|_| is_all())
+            && self.udp.iter().all(|it| kernel.is_unchanged(it))
     }
 
     /// Costs about 50 times as much as asking `sock_diag`, and more with every open connection.
@@ -84,8 +130,29 @@ mod tests {
     }
 
     #[test]
+    fn a_udp_socket_is_seen_at_once_when_it_opens_takes_anothers_place_or_connects() {
+        let mut sockets = Sockets::new("/".into());
+        let mut lists = |at: SocketAddr| {
+            let listed = sockets.list(Kind::UdpListener).unwrap();
+            listed.iter().any(|it| it.local == (at.ip(), at.port()))
+        };
+        // Nothing else uses these addresses.
+        let bind = |last| UdpSocket::bind(format!("127.81.0.{last}:0")).unwrap();
+        let (first, added) = (bind(1), || bind(2));
+        let first_at = first.local_addr().unwrap();
+        assert!(lists(first_at));
+        let added = added();
+        assert!(lists(added.local_addr().unwrap()));
+        drop(added);
+        let other = bind(3);
+        assert!(lists(other.local_addr().unwrap()));
+        first.connect(other.local_addr().unwrap()).unwrap();
+        assert!(!lists(first_at));
+    }
+
+    #[test]
     fn a_protocol_that_sock_diag_lacks_is_an_error_and_not_an_empty_list() {
         const UNASSIGNED: u8 = 200;
-        assert!(sock_diag::sockets(UNASSIGNED, TCP_LISTEN).is_err());
+        assert!(Sockets::new("/".into()).ask_kernel(UNASSIGNED, TCP_LISTEN).is_err());
     }
 }
