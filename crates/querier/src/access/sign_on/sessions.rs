@@ -32,11 +32,7 @@ pub(super) async fn begin(
     };
     // By all the queriers' clocks, lest one that is ahead end everybody's sessions.
     let agreed_ms = ledger.agreed_time_ms() as i64;
-    let has_expired = |it: &Token| it.expires_at.is_some_and(|at| at.as_millisecond() <= agreed_ms);
-    let (expired, live): (Vec<_>, _) =
-        newest_first(ledger)?.into_iter().partition(|(_, other)| has_expired(other));
-    let own = live.into_iter().filter(|(_, other)| other.name == session.name);
-    let stale = expired.into_iter().chain(own.skip(MAX_PER_PERSON - 1));
+    let stale = stale(newest_first(ledger)?, &session.name, agreed_ms);
 
     let secret = token::generate_session();
     let subject = format!("{} ({})", session.name, session.rights());
@@ -44,6 +40,14 @@ pub(super) async fn begin(
     let change = change.put(SESSIONS, &token::hash(&secret), tables::encode(&session));
     tables::commit(ledger, without(change, stale), "try again").await?;
     Ok((session, secret))
+}
+
+/// Those that have expired, and those of `name` that leave no room for a new one.
+fn stale(newest_first: Vec<(String, Token)>, name: &str, now_ms: i64) -> Vec<(String, Token)> {
+    let has_expired = |it: &Token| it.expires_at.is_some_and(|at| at.as_millisecond() <= now_ms);
+    let (expired, live): (Vec<_>, _) = newest_first.into_iter().partition(|it| has_expired(&it.1));
+    let own = live.into_iter().filter(|(_, other)| other.name == name);
+    expired.into_iter().chain(own.skip(MAX_PER_PERSON - 1)).collect()
 }
 
 pub async fn end(ledger: &Ledger, name: &str, secret: &str) -> Result<(), Refusal> {
@@ -85,4 +89,33 @@ fn newest_first(ledger: &Ledger) -> Result<Vec<(String, Token)>, Refusal> {
 
 fn without(change: Change, sessions: impl IntoIterator<Item = (String, Token)>) -> Change {
     sessions.into_iter().fold(change, |change, (hash, _)| change.delete(SESSIONS, &hash))
+}
+
+#[cfg(test)]
+mod tests {
+    use jiff::Timestamp;
+    use tallyproof_api::token::Role;
+
+    use super::*;
+
+    #[test]
+    fn a_new_session_ends_only_expired_ones_and_that_persons_oldest() {
+        let session = |name: &str, expires_ms| {
+            let expires_at = Timestamp::from_millisecond(expires_ms).ok();
+            (
+                format!("{name} {expires_ms}"),
+                Token { expires_at, ..Token::new(name.into(), Role::Reader) },
+            )
+        };
+        let ended = |name, now_ms| {
+            let each = |expires_ms| [session("ann", expires_ms), session("bob", expires_ms)];
+            let all = (1..=MAX_PER_PERSON as i64).rev().flat_map(each).collect();
+            Vec::from_iter(stale(all, name, now_ms).into_iter().map(|it| it.0))
+        };
+        assert!(ended("cy", 0).is_empty());
+        assert_eq!(ended("ann", 0), ["ann 1"]);
+        // One that has expired has made room already.
+        assert_eq!(ended("ann", 1), ["ann 1", "bob 1"]);
+        assert_eq!(ended("cy", 2), ["ann 2", "bob 2", "ann 1", "bob 1"]);
+    }
 }
