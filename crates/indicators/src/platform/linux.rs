@@ -17,7 +17,7 @@ use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::scanner::moves::{Change, Event};
+use crate::scanner::moves::{Change, Place};
 use crate::scanner::walk::{FileId, Listed};
 
 pub const NAMES_HAVE_CASE: bool = true;
@@ -36,6 +36,8 @@ const TMPFS: u32 = 0x0102_1994;
 const WRITTEN_BACK_S: i64 = 3600;
 /// More than one name takes in a listing.
 const LISTED_BYTES: usize = 512;
+/// At one reading, which might otherwise never end.
+const MAX_EVENTS: usize = 100_000;
 
 pub fn default_paths() -> Vec<PathBuf> {
     ["/tmp", "/var/tmp", "/dev/shm", "/usr/local/bin", "/usr/local/sbin", "/opt"]
@@ -163,7 +165,7 @@ pub fn list(path: &Path, expected: Option<FileId>) -> io::Result<Vec<Listed>> {
     }
 }
 
-/// Hears of the moves in some directories, and of the directories that are made there.
+/// Hears of the moves in some directories, of deletions, and of new directories.
 pub struct Watches(OwnedFd);
 
 impl Watches {
@@ -173,15 +175,16 @@ impl Watches {
 
     /// Gives the number by which events name the directory, wherever it is moved.
     pub fn add(&self, directory: &Path) -> Option<i32> {
-        let flags = WatchFlags::MOVE | WatchFlags::CREATE | WatchFlags::ONLYDIR;
+        let flags =
+            WatchFlags::MOVE | WatchFlags::CREATE | WatchFlags::DELETE | WatchFlags::ONLYDIR;
         inotify::add_watch(&self.0, directory, flags).ok()
     }
 
-    /// Takes what has happened since the last call. False if some of that was lost.
-    pub fn read(&self, events: &mut Vec<Event>, most: usize) -> bool {
+    /// Gives what has happened since the last call. False if some of that was lost, or is left.
+    pub fn read(&self, mut take: impl FnMut(Place, Change)) -> bool {
         let mut buffer = [MaybeUninit::uninit(); 16 << 10];
         let mut reader = inotify::Reader::new(&self.0, &mut buffer);
-        while events.len() < most {
+        for _ in 0..MAX_EVENTS {
             let event = match reader.next() {
                 Ok(event) => event,
                 Err(error) => return error == Errno::AGAIN,
@@ -193,11 +196,12 @@ impl Watches {
                 is_directory if has(ReadFlags::MOVED_TO) => {
                     Change::Came { cookie: event.cookie(), is_directory }
                 }
+                _ if has(ReadFlags::DELETE) => Change::Deleted,
                 true if has(ReadFlags::CREATE) => Change::MadeDirectory,
                 _ => continue,
             };
             let name = OsStr::from_bytes(event.file_name().unwrap_or_default().to_bytes());
-            events.push(((event.wd(), name.into()), change));
+            take((event.wd(), name.into()), change);
         }
         false
     }

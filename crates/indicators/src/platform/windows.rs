@@ -11,7 +11,7 @@ use anyhow::{Result, anyhow};
 use cap::Cap;
 use winsafe::{HPROCESS, co};
 
-use crate::scanner::moves::Event;
+use crate::scanner::moves::{Change, Place};
 use crate::scanner::walk::{FileId, Listed};
 
 pub const NAMES_HAVE_CASE: bool = false;
@@ -111,7 +111,7 @@ impl Watches {
         match *self {}
     }
 
-    pub fn read(&self, _events: &mut Vec<Event>, _most: usize) -> bool {
+    pub fn read(&self, _take: impl FnMut(Place, Change)) -> bool {
         match *self {}
     }
 }

@@ -10,34 +10,43 @@ use std::{fs, mem};
 
 use crate::platform::Watches;
 
-/// In one round. Beyond this they count as lost.
-const MAX_EVENTS: usize = 200_000;
-
 /// A watched directory's number, and a name in it.
-type Place = (i32, OsString);
-pub type Event = (Place, Change);
+pub type Place = (i32, OsString);
 
 /// The two halves of a move have the same cookie.
-#[cfg_attr(windows, expect(dead_code))]
+#[cfg_attr(windows, allow(dead_code))]
 pub enum Change {
     Left(u32),
     Came { cookie: u32, is_directory: bool },
+    Deleted,
     MadeDirectory,
 }
 
 pub struct Moves {
     watches: Watches,
     paths: HashMap<i32, PathBuf>,
-    events: Vec<Event>,
+    trails: Trails,
     has_lost_events: bool,
-    /// Where the walk was last sent.
-    suspects: HashSet<Place>,
-    /// The suspects that were not seen to come anywhere, and the directory that each left.
-    cookies: HashMap<u32, i32>,
-    /// New directories, which are entered only once a suspect may have gone there.
-    made: HashSet<Place>,
     /// Whether this round has listed a directory, which anything may have left just before.
     has_listed: bool,
+}
+
+#[derive(Default)]
+struct Trails {
+    /// Where the walk was sent in this round.
+    suspects: HashSet<Place>,
+    /// What has come since then, by where it is now.
+    came: HashMap<Place, Move>,
+    /// What has left and not yet come anywhere, by its cookie: in this round, and in the one before.
+    left: [HashMap<u32, Move>; 2],
+    /// New directories, which are entered only once a suspect may have gone there.
+    made: HashSet<Place>,
+}
+
+#[derive(Default)]
+struct Move {
+    from: Option<Place>,
+    is_suspect: bool,
 }
 
 /// What the next round must do.
@@ -49,9 +58,8 @@ pub struct Round {
 
 impl Moves {
     pub fn new() -> Option<Self> {
-        let (paths, events, suspects, cookies, made) = Default::default();
-        let (watches, has_lost_events, has_listed) = (Watches::new()?, false, false);
-        Some(Self { watches, paths, events, has_lost_events, suspects, cookies, made, has_listed })
+        let (paths, trails, has_lost_events, has_listed) = Default::default();
+        Some(Self { watches: Watches::new()?, paths, trails, has_lost_events, has_listed })
     }
 
     /// Call it before the directory is listed.
@@ -62,46 +70,80 @@ impl Moves {
 
     /// Call it often, since the kernel keeps only so many events.
     pub fn hear(&mut self) {
-        self.has_lost_events |= !self.watches.read(&mut self.events, MAX_EVENTS);
+        self.has_lost_events |= !self.watches.read(|place, change| self.trails.note(place, change));
     }
 
     /// `None` once nothing that is unread can have been moved.
     pub fn next_round(&mut self) -> Option<Round> {
         // A move holds its directory until it has been reported, and a listing waits for that.
-        let directories = self.suspects.iter().map(|it| &it.0).chain(self.cookies.values());
-        for number in BTreeSet::from_iter(directories) {
-            self.paths.get(number).and_then(|it| fs::read_dir(it).ok()?.next());
+        let Trails { suspects, left, .. } = &self.trails;
+        let places = suspects.iter().chain(left[1].values().flat_map(|it| &it.from));
+        for number in BTreeSet::from_iter(places.map(|it| it.0)) {
+            self.paths.get(&number).and_then(|it| fs::read_dir(it).ok()?.next());
         }
         self.hear();
-        let (has_listed, mut next) = (mem::take(&mut self.has_listed), HashSet::new());
-        let mut earlier = mem::take(&mut self.cookies);
-        for (place, change) in self.events.drain(..) {
-            match change {
-                // The name stays a suspect, since two files may have been exchanged.
-                Change::Left(cookie) => {
-                    if has_listed || self.suspects.contains(&place) || next.contains(&place) {
-                        self.cookies.insert(cookie, place.0);
-                    }
+        let (Trails { suspects, came, left, made }, has_listed) =
+            (&mut self.trails, mem::take(&mut self.has_listed));
+        *suspects =
+            came.drain().filter(|it| has_listed || it.1.is_suspect).map(|it| it.0).collect();
+        // The second half of a move comes by the next round, unless it went where nothing watches.
+        if !left[1].is_empty() {
+            suspects.extend(made.drain());
+        }
+        left[1] = mem::take(&mut left[0]);
+        left[1].retain(|_, it| has_listed || it.is_suspect);
+        let path = |(number, name): &Place| Some(self.paths.get(number)?.join(name));
+        let paths = BTreeSet::from_iter(suspects.iter().filter_map(path));
+        let lists_changed = mem::take(&mut self.has_lost_events);
+        (lists_changed || !paths.is_empty() || !left[1].is_empty())
+            .then_some(Round { paths, lists_changed })
+    }
+}
+
+impl Trails {
+    fn note(&mut self, place: Place, change: Change) {
+        let is_suspect = self.came.get(&place).is_some_and(|it| it.is_suspect);
+        match change {
+            Change::Left(cookie) => {
+                let is_suspect = is_suspect || self.suspects.contains(&place);
+                self.left[0].insert(cookie, Move { from: Some(place), is_suspect });
+            }
+            Change::Came { cookie, is_directory } => {
+                let late = self.left[1].remove(&cookie).map(|it| Move { is_suspect: true, ..it });
+                let mut moved = late.or(self.left[0].remove(&cookie)).unwrap_or_default();
+                // An exchange of two files looks like a move there and back, and both names stay.
+                if let Some(from) = &moved.from
+                    && self.came.get(from).is_some_and(|it| it.from.as_ref() != Some(&place))
+                {
+                    self.came.remove(from);
                 }
                 // A directory takes its suspects along.
-                Change::Came { cookie, is_directory } => {
-                    let left = self.cookies.remove(&cookie).or(earlier.remove(&cookie));
-                    if left.is_some() || is_directory || has_listed {
-                        next.insert(place);
-                    }
-                }
-                Change::MadeDirectory => _ = self.made.insert(place),
+                moved.is_suspect |= is_suspect || is_directory;
+                self.came.insert(place, moved);
             }
+            Change::Deleted => _ = (self.came.remove(&place), self.made.remove(&place)),
+            Change::MadeDirectory => _ = self.made.insert(place),
         }
-        // The second half of a move comes by the next round, unless it went where nothing watches.
-        if !earlier.is_empty() {
-            next.extend(self.made.drain());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A walk that looked at each of those names could fall ever further behind a mail queue.
+    #[test]
+    fn the_walk_is_sent_only_to_where_things_are_now() {
+        let (dir, mut moves) = (tempfile::tempdir().unwrap(), Moves::new().unwrap());
+        moves.watch(dir.path());
+        for job in 0..100 {
+            let [new, ready, done] =
+                ["new", "ready", "done"].map(|it| dir.path().join(format!("{it}-{job}")));
+            fs::write(&new, "").unwrap();
+            fs::rename(new, &ready).and_then(|()| fs::rename(ready, &done)).unwrap();
+            (job > 0).then(|| fs::remove_file(done).unwrap());
         }
-        self.suspects = next;
-        let path = |(number, name): &Place| Some(self.paths.get(number)?.join(name));
-        let paths = BTreeSet::from_iter(self.suspects.iter().filter_map(path));
-        let lists_changed = mem::take(&mut self.has_lost_events);
-        (lists_changed || !paths.is_empty() || !self.cookies.is_empty())
-            .then_some(Round { paths, lists_changed })
+        assert_eq!(moves.next_round().unwrap().paths, [dir.path().join("done-0")].into());
+        assert!(moves.next_round().is_none());
     }
 }
