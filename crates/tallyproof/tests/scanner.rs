@@ -331,6 +331,9 @@ fn a_file_is_undecided_only_if_the_verdict_depends_on_how_far_yara_looks() {
         ("/SKIM.*TRACK/ wide", &wide, "filesize > 9 and not $b", "version"),
         // YARA may look both ways from the middle.
         ("/SKIM.*MIDDLE.*K/", &apart(6000).replacen("..", "MIDDLE", 1), "$b", "version"),
+        // YARA 4.2 takes a word to end where it stops looking.
+        (r"/SKIM\w*\b/", &format!("SKIM{}", "z".repeat(9000)), "$b", "version"),
+        (r"/SKIM\b/", &near.replace('.', "z"), "$b", "clean"),
         // It takes just one length of the part before a long jump.
         ("{ 53 4B 49 4D [0-9] 2E [895] 54 52 }", &near, "$a and not $b", "version"),
     ] {

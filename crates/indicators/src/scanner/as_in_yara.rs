@@ -207,7 +207,10 @@ fn unsteady(string: &VariableDeclaration) -> Option<Unsteady> {
     let whole = Pattern::all(pieces.into_iter().map(|it| it.1));
     let all_find = if parts.iter().rev().skip(1).any(varies) {
         0
-    } else if parts.iter().any(is_long) || (modifiers.fullword && varies(&whole)) {
+    } else if parts.iter().any(is_long)
+        || whole.minds_words
+        || (modifiers.fullword && varies(&whole))
+    {
         LEAST_REACH_BYTES
     } else if regex.is_some() && whole.max_bytes == u64::MAX {
         MOST_REPEATS

@@ -22,6 +22,8 @@ pub const THERE: i64 = 4;
 pub const MISSING: i64 = 8;
 /// Some version may take a match to end elsewhere.
 pub const LENGTHS: i64 = 16;
+/// YARA 4.2 looks no further, and takes that point for the edge of a word.
+const OLD_REACH_BYTES: usize = 4096;
 
 #[derive(Clone, Default)]
 pub struct Unsteady {
@@ -49,6 +51,8 @@ pub struct Unsteady {
 #[derive(Clone)]
 pub struct Compiled {
     is_wide: bool,
+    /// Whether `\b` is left out, so that a match here may be none at all.
+    is_loose: bool,
     /// It takes the first end that will do, so that it stops soon.
     lazy: Regex,
     longest: Option<Regex>,
@@ -74,12 +78,17 @@ impl Seen {
 impl Unsteady {
     /// The doubts that any file could raise.
     pub fn possible(&self) -> i64 {
-        let may_miss = self.fullword || self.some_find > self.we_find;
+        let may_miss = self.fullword || self.minds_words || self.some_find > self.we_find;
         FEWER | MISSING | LENGTHS | if may_miss { MORE | THERE } else { 0 }
     }
 
     pub fn look_in(&self, bytes: &[u8], seen: &mut Seen, due: Option<Instant>) -> Result<(), Gap> {
-        let compile = || self.encodings.iter().map(|is_wide| self.compile(*is_wide)).collect();
+        // `\b` cannot be widened.
+        let forms = self.encodings.iter().flat_map(|&is_wide| {
+            let exact = (!is_wide || !self.minds_words).then_some((is_wide, false));
+            exact.into_iter().chain(self.minds_words.then_some((is_wide, true)))
+        });
+        let compile = || forms.map(|(is_wide, is_loose)| self.compile(is_wide, is_loose)).collect();
         let compiled = self.compiled.get_or_init(compile).as_ref().ok_or(Gap::Undecided)?;
         // Two bytes more show whether a word ends there.
         let some_find = self.some_find.saturating_add(2);
@@ -88,7 +97,7 @@ impl Unsteady {
         let span = |start: usize, length: usize| {
             Input::new(bytes).span(start..bytes.len().min(start.saturating_add(length)))
         };
-        for Compiled { is_wide, lazy, longest, within_word } in compiled {
+        for Compiled { is_wide, is_loose, lazy, longest, within_word } in compiled {
             let mut from = 0;
             while from < bytes.len()
                 && !(seen.found_by_all && self.minded & !(THERE | MISSING) == 0)
@@ -108,9 +117,20 @@ impl Unsteady {
                 }
                 let end = longest.as_ref().and_then(|it| it.search_half(&at(most)));
                 let is_long = end.is_some_and(|it| it.offset() - start > self.all_find);
-                // A wide pattern is run here without its `\b`, so this may be no match at all.
-                let is_loose = *is_wide && self.minds_words;
-                let is_open = (is_loose && is_long)
+                // YARA 4.2 also takes each end of the file for the edge of a word.
+                let is_no_word = |byte: u8| !byte.is_ascii_alphanumeric() && byte != b'_';
+                let is_at_false_edge = |end: usize| {
+                    end - start >= OLD_REACH_BYTES
+                        || (start == 0 && is_no_word(bytes[0]))
+                        || (end == bytes.len()
+                            && is_no_word(bytes[end.saturating_sub(1 + usize::from(*is_wide))]))
+                };
+                let is_false = *is_loose && end.is_some_and(|it| is_at_false_edge(it.offset()));
+                if *is_loose && !is_false && !is_wide {
+                    continue;
+                }
+                let is_open = is_false
+                    || (*is_loose && is_long)
                     || within_word.as_ref().is_some_and(|it| it.is_match(at(some_find)));
                 let by_all = !is_open && fits(self.all_find);
                 let by_us = by_all || (!is_open && fits(self.we_find));
@@ -124,13 +144,13 @@ impl Unsteady {
         Ok(())
     }
 
-    fn compile(&self, is_wide: bool) -> Option<Compiled> {
+    fn compile(&self, is_wide: bool, is_loose: bool) -> Option<Compiled> {
         let parse = |pattern: &str| {
             let mut parser = ParserBuilder::new();
             parser.unicode(false).utf8(false).case_insensitive(self.ignores_case);
             parser.dot_matches_new_line(self.dot_all).build().parse(pattern).ok()
         };
-        let pattern = lazy(&parse(&self.pattern)?, is_wide);
+        let pattern = lazy(&parse(&self.pattern)?, is_wide, is_loose);
         let build = |is_wanted: bool, next: &str, kind| {
             let hir = Hir::concat(vec![pattern.clone(), parse(next)?]);
             let config = Regex::config().utf8_empty(false).match_kind(kind);
@@ -142,9 +162,10 @@ impl Unsteady {
             false => ("[[:alnum:]]", "[[:^alnum:]]|$"),
             true => (r"[[:alnum:]]\x00", r"[[:^alnum:]]|[[:alnum:]]([^\x00]|$)|$"),
         };
-        let minds_ends = self.minded & LENGTHS != 0 || (is_wide && self.minds_words);
+        let minds_ends = self.minded & LENGTHS != 0 || is_loose;
         Some(Compiled {
             is_wide,
+            is_loose,
             lazy: build(true, if self.fullword { no_word } else { "" }, MatchKind::LeftmostFirst)??,
             longest: build(minds_ends, "", MatchKind::All)?,
             within_word: build(self.fullword, word, MatchKind::LeftmostFirst)?,
@@ -159,18 +180,19 @@ fn follows_word(before: &[u8], is_wide: bool) -> bool {
     }
 }
 
-fn lazy(pattern: &Hir, is_wide: bool) -> Hir {
-    let all = |parts: &[Hir]| parts.iter().map(|it| lazy(it, is_wide)).collect();
+fn lazy(pattern: &Hir, is_wide: bool, is_loose: bool) -> Hir {
+    let all = |parts: &[Hir]| parts.iter().map(|it| lazy(it, is_wide, is_loose)).collect();
     match pattern.kind() {
         HirKind::Literal(it) if is_wide => {
             Hir::literal(Vec::from_iter(it.0.iter().flat_map(|byte| [*byte, 0])))
         }
         HirKind::Class(_) if is_wide => Hir::concat(vec![pattern.clone(), Hir::literal([0])]),
-        HirKind::Look(Look::WordAscii | Look::WordAsciiNegate) if is_wide => Hir::empty(),
-        HirKind::Repetition(it) => {
-            Hir::repetition(Repetition { greedy: false, ..it.with(lazy(&it.sub, is_wide)) })
-        }
-        HirKind::Capture(it) => lazy(&it.sub, is_wide),
+        HirKind::Look(Look::WordAscii | Look::WordAsciiNegate) if is_loose => Hir::empty(),
+        HirKind::Repetition(it) => Hir::repetition(Repetition {
+            greedy: false,
+            ..it.with(lazy(&it.sub, is_wide, is_loose))
+        }),
+        HirKind::Capture(it) => lazy(&it.sub, is_wide, is_loose),
         HirKind::Concat(parts) => Hir::concat(all(parts)),
         HirKind::Alternation(parts) => Hir::alternation(all(parts)),
         _ => pattern.clone(),
