@@ -6,12 +6,16 @@
 
 **Cause.** A name that had gone between the listing and the opening was taken for a deleted file.
 
-**Fix.** The scanner lists a directory in one system call, and knows each file by its inode. If a name has gone, or leads to another file, it lists the directory again. An inode that escapes 100 listings in a row, or from six directories in turn, makes the host `unreadable`, and one that is simply deleted does not. After the walk, directories that changed are listed again, up to 32 times, for files that were moved into them. Path patterns and the host's own rules use the same code. Waiting until nothing changes would close the rest, but a busy `/tmp` would then never be clean.
+**Fix.** The scanner lists a directory in one system call, and knows each file by its inode. If a name has gone, or leads to another file, it lists the directory again. An inode that escapes 100 listings in a row, or from six directories in turn, makes the host `unreadable`, and one that is simply deleted does not. After the walk, directories that changed are listed again, up to 32 times. Path patterns and the host's own rules use the same code.
 
-**Test.** `a_file_that_is_renamed_all_the_time_is_never_clean` in `crates/tallyproof/tests/scanner.rs`, and `a_file_that_is_moved_just_before_it_is_opened_is_still_read` and `a_file_that_always_escapes_is_a_gap_and_one_that_is_deleted_is_not` in `crates/indicators/src/scanner/walk.rs`. What is left: `a_file_that_is_always_moved_out_of_the_way_of_a_listing_is_not_passed_over`, which is expected to fail.
+That alone let a program move a file away just before each listing, and waiting until nothing changes would never clear a busy `/tmp`. So if directories still change, the scanner watches all of them with inotify, lists those once more, and follows whatever moved meanwhile from name to name. It stops when none of that has moved again. Something that is still ahead after 100 rounds makes the host `unreadable`.
 
-**Cost.** One more look at each directory in a scan, and up to eight on a busy host, where those that keep changing are also listed 32 times.
+A real program that watched the scanner was `clean` in 2 scans of 8 before, and found in all 8 after. Atomic writes, mail queues, rotations and temporary directories at full speed stay `clean`. The first version also went to names that a file had since left, and never caught up with a mail queue.
 
-**Checked.** With a quarter of a core, scans stayed `clean` among temporary directories, lock files and queues that came and went, on ext4 and on an overlay. A busy directory of 100,000 files took 4.5 s of CPU, and a quiet one 1 s. A file that fled among 50 directories was found in 8 scans of 8. No test showed any more that a scan passes over `/proc`, so `the_files_that_the_kernel_makes_up_are_not_searched` does.
+**Test.** `a_file_that_is_renamed_all_the_time_is_never_clean` and `the_files_that_the_kernel_makes_up_are_not_searched` in `crates/tallyproof/tests/scanner.rs`. In `crates/indicators/src/scanner/walk.rs`: `a_file_that_is_always_moved_out_of_the_way_of_a_listing_is_not_passed_over`, `a_file_that_always_keeps_ahead_of_the_walk_is_a_gap` and the three about files that escape or are renamed. What is left: `a_file_that_is_always_deleted_and_written_again_elsewhere_is_not_passed_over`, which is expected to fail.
 
-**Still open.** A running program that watches the scanner can hide a file from it, by moving the file to another directory just before each listing. On Windows and on network file systems, files are followed by name alone.
+**Cost.** One more look at each directory in a scan. On a busy host there are up to ten, and an inotify watch on each for a moment. A busy directory of 100,000 files took 4.5 s of CPU before the watches, and a quiet one 1 s.
+
+**Why no fix is possible.** Take a program that deletes its file whenever the scanner comes near, and writes it again elsewhere. Take another that does just the same with a harmless temporary file. The scanner can open neither, and the kernel reports the same for both, so it must clear both hosts or neither. The second is any busy `/tmp`. A new hard link is reported just as a new file is. A file that goes from one new directory to the next before either can be watched leaves only the events of temporary directories. Watching a whole file system, or holding back a deletion, needs privileges that the agent does not have.
+
+**Still open.** A running program that watches the scanner can hide a file by deleting it and putting it back elsewhere, or by moving it through directories that it makes during the scan. Any move will do on Windows, from another client of a network file system, against a path pattern with `*` in a directory's name, and beyond the kernel's limit on inotify watches. The last four have had no attempt.

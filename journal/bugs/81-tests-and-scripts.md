@@ -4,14 +4,16 @@
 
 **How it showed.** Two of the lab's tests each failed once, at idle priority under a load of over 100. The `relay` fuzz target stopped in its own harness. The idle agent used 0.117% of a core, against the script's limit of 0.1%. A paused querier ended, and logged nothing.
 
-**Cause.** The harness took any port for an agent's. A stopped process gets SIGHUP when its shell ends, and a querier had no handler. No cause has been shown for the two tests, though both need hosts to answer on time.
+**Cause.** The harness took any port for an agent's. A stopped process gets SIGHUP when its shell ends, and a querier had no handler.
 
-**Fix.** The harness checks the port. A querier logs SIGHUP and goes on.
+An idle agent wakes every 3 s for processes and sockets, which may be at most 5 s old. Nearly half of its time went on processes. A fifth went on listing UDP sockets, for which the kernel walks a table that grows with the machine's memory.
 
-**Test.** `only_an_agents_port_has_an_agent` in `fuzz/src/forgery.rs`, and `a_querier_says_that_it_ignores_sighup_and_goes_on` in `crates/tallyproof/tests/fleet/failover.rs`. The rest depends on the machine, so no test can show it dependably. `scripts/idle-agent` does.
+`the_first_answer_after_stores_go_offline_...` failed again at the lowest priority beside four busy loops on two cores, and passed 3 of 3 with ten times that share. The lab's own nodes got no processor in time, so 62 hosts that were on went unheard. The answer was `suspect` and its interval held the truth, but the test demands that every such host is heard. `watch_shows_a_rise_...` passed those four runs, and did not end in 170 s when starved further. By reading, it needs the facts to change within the watch's 9 s.
+
+**Fix.** The harness checks the port. A querier logs SIGHUP and goes on. The agent keeps its netlink socket, and lists UDP sockets again only if the kernel's count differs, or one that it knows has changed. It now measures 0.095% over 240 s, in a debug build on a busy machine. Reading less often would have broken the 5 s. The two tests are unchanged, since no program can answer without a processor.
+
+**Test.** `only_an_agents_port_has_an_agent` in `fuzz/src/forgery.rs`, `a_querier_says_that_it_ignores_sighup_and_goes_on` in `crates/tallyproof/tests/fleet/failover.rs`, and `scripts/idle-agent`. `a_udp_socket_is_seen_at_once_when_it_opens_takes_anothers_place_or_connects` in `crates/facts/src/platform/linux/sockets.rs` guards the saving. What is left depends on the machine, so no test can show it dependably.
 
 **Cost.** None.
 
-**Checked.** Somebody else sent SIGHUP to a real querier. That of 0.2.0 ended with no word, and the new one logged it and went on. The fuzzer's saved input now passes even without the fix, probably because the datagrams that it edits have changed, so a direct test took its place.
-
-**Still open.** The idle agent last measured 0.117% of a core, so `scripts/idle-agent` fails its limit of 0.1%. Two tests of the lab have each failed once on a starved machine, for no known cause.
+**Still open.** Two tests of the lab run in real time, and can fail on a machine that gives them almost no processor. One was seen to give a right answer then. The other's failure has not been seen again.
