@@ -9,10 +9,10 @@
 **Fix.** The leader saves the waiting agents in the ledger, and the next takes them over before it sweeps. A clone's lease ends when one leader has watched it go unrenewed for ten minutes, and clones that find no room share one more. That did not outlast an outage, so three rules follow.
 
 1. An agent without leave is *unchecked*: it matches or fails, and never says no. That ends when its notice is saved, or when its relays have seen its key at one address for two keepalives. So an ordinary host is counted in full even if the outage lasts.
-2. An agent tries every querier in turn. Each remembers it, doubts its host if another run is on, and tells the next leader (`clones/unjudged.rs`).
+2. An agent tries every querier in turn. Each remembers it, doubts its host if another run is on, and tells the next leader (`clones/unjudged.rs`), which holds its first answers after an outage for 0.5 s to hear that.
 3. An unchecked agent with a rival must fall silent and be listened for. It has taken the other's links, so only a sweep from after the other's next hello can show that it is alone.
 
-Keeping such an agent silent was rejected, since a host whose HTTPS is blocked would never be counted.
+At first the doubt lapsed for the one question in progress as the leader began to listen, which a run at the default keepalive found. Keeping such an agent silent was rejected, since a host whose HTTPS is blocked would never be counted.
 
 **Why no fix is possible.** What is left is a copy from which nothing has reached any querier: its calls fail, and the original holds the links. The queriers then receive exactly what they would if there were no copy, and there the right answer is "no". After an outage of all the queriers, that lasts until the copy's next call. A copy cannot know that it is one, so every agent that started in the outage would have to call as often. That may be all 400,000, which is already 6,700 signed calls a second when spread over a minute.
 

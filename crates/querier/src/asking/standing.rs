@@ -13,7 +13,7 @@ use tallyproof_presence::State;
 use tallyproof_protocol::Collected;
 use tallyproof_registry::AgentId;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout, timeout_at};
+use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
 use crate::deadlines::ledger_deadline;
 use crate::fleet::clones::Clones;
@@ -36,6 +36,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// How long a querier that has lost the lead tries to catch up. Its disk may be the reason.
 const ONCE_DEPOSED: Duration = Duration::from_millis(300);
 
+/// After an outage, the others get this long to tell the leader who asked them for leave to start.
+const NEWCOMERS_PASSED_ON: Duration = Duration::from_millis(500);
+
 pub struct Standing {
     pub ledger: Ledger,
     pub fleet: Arc<Fleet>,
@@ -57,6 +60,8 @@ pub struct Reign {
     worked_at: Option<Instant>,
     /// When the last outage ended, and by when every agent has repeated its notice.
     settling: Option<(Instant, Instant)>,
+    /// When the last outage ended, even if there was no lease to doubt.
+    back_at: Option<Instant>,
 }
 
 /// What a sweep is held against.
@@ -148,6 +153,10 @@ impl Standing {
         };
         tokio::select! {
             outcome = timeout_at(by.into(), confirm) => if let Ok(Ok(known)) = outcome {
+                let back_at = self.reign().back_at;
+                if let Some(back_at) = back_at {
+                    sleep_until(by.min(back_at + NEWCOMERS_PASSED_ON).into()).await;
+                }
                 return known;
             },
             () = deposed => {}
@@ -221,6 +230,9 @@ impl Reign {
     fn note_working(&mut self, leads: bool, now: Instant, longest_retry: Option<Duration>) {
         let unknown = if leads { Duration::MAX } else { Duration::ZERO };
         let outage = self.worked_at.replace(now).map_or(unknown, |at| now - at);
+        if outage >= START_ANYWAY_AFTER {
+            self.back_at = Some(now);
+        }
         if let Some(longest_retry) = longest_retry.filter(|_| outage >= START_ANYWAY_AFTER) {
             self.settle(now, retried_within(outage.min(longest_retry)));
         }

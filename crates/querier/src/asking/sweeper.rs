@@ -296,13 +296,18 @@ impl Sweeper {
 
     /// Tells each leader of the agents that asked this querier while there was none.
     pub async fn pass_on_newcomers(self: Arc<Self>) {
-        let mut leaders = self.ledger.watch_leader();
+        let (mut leaders, mut has_failed) = (self.ledger.watch_leader(), false);
         loop {
-            tokio::time::timeout(PASS_ON_NEWCOMERS_EVERY, leaders.changed()).await.ok();
+            let pause = if has_failed { PING_EVERY } else { PASS_ON_NEWCOMERS_EVERY };
+            tokio::time::timeout(pause, leaders.changed()).await.ok();
             let newcomers = self.clones.tidy_unjudged();
-            if !newcomers.is_empty() && leaders.borrow().is_some() && !self.ledger.is_leader() {
-                self.forward::<()>(&Call::Unjudged(newcomers), ledger_deadline()).await;
-            }
+            has_failed = !newcomers.is_empty()
+                && leaders.borrow().is_some()
+                && !self.ledger.is_leader()
+                && self
+                    .forward::<()>(&Call::Unjudged(newcomers), ledger_deadline())
+                    .await
+                    .is_none();
         }
     }
 

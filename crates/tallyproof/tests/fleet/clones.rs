@@ -331,6 +331,17 @@ fn the_next_leader_doubts_a_host_whose_copy_asked_only_during_an_outage() {
             it["saved"] == true && it["warnings"].to_string().contains("clones of h0")
         })
     });
+
+    // It asks again during a question, which a frozen host keeps open.
+    rig.signal("h1", Signal::STOP);
+    let answer = thread::scope(|scope| {
+        let asking = scope.spawn(|| rig.client.ask_at(0, QUESTION, None).unwrap());
+        thread::sleep(Duration::from_millis(50));
+        copy.send(&rig.client, 2).ok();
+        asking.join().unwrap().json::<Value>().unwrap()
+    });
+    let unheard = answer["unheard_hosts"].as_array();
+    assert!(unheard.is_none_or(|it| it.contains(&json!("h0"))), "{answer}");
 }
 
 #[test]

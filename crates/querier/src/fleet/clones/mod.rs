@@ -37,6 +37,8 @@ const MAX_PER_HOST: usize = 20;
 const NAMED_IN_A_WARNING: usize = 5;
 /// The time that an agent may need to try every querier, while some are frozen or have no leader.
 const TRIES_ALL_WITHIN: Duration = Duration::from_secs(30);
+/// Ample for a request to get from its route to the leader's judgement.
+const ONE_REQUEST: Duration = Duration::from_secs(1);
 const ROW: &str = "silent";
 
 pub struct Clones {
@@ -138,6 +140,10 @@ impl Clones {
         self.notices.read_new().await?;
         let swept = self.overlay.own_sweep(heard).await?.and_then(|(at, it)| Some((at, it?)));
         let now = Instant::now();
+        // Questions that are in progress must stay in doubt, if it was there before this request.
+        if has_answered || self.unjudged().has_asked_before(newcomer, now - ONE_REQUEST) {
+            self.listening().displaced(newcomer, now);
+        }
         let relinked =
             has_answered.then(|| self.listening().first_asked(newcomer, now) + relinks_within);
         let other_started = self.notices.seen(agent).max(relinked).unwrap_or(now);

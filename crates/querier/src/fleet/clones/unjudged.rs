@@ -41,6 +41,10 @@ impl Unjudged {
         callers.truncate(RUNS_PER_HOST);
     }
 
+    pub fn has_asked_before(&self, Newcomer { agent, run }: Newcomer, then: Instant) -> bool {
+        self.0.get(&agent).into_iter().flatten().any(|it| it.run == run && it.since < Some(then))
+    }
+
     pub fn forget(&mut self, newcomer: Newcomer) {
         self.0.entry(newcomer.agent).and_modify(|it| it.retain(|it| it.run != newcomer.run));
     }
