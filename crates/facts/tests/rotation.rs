@@ -98,6 +98,24 @@ fn files_that_an_earlier_kind_of_rotation_left_behind_hide_no_later_ones() {
 }
 
 #[test]
+fn a_short_date_in_a_files_name_is_not_taken_for_its_number() {
+    for dates in [
+        [".0101", ".0102", ".0103"],
+        ["-7", "-8", "-9"],
+        [".12", ".13", ".14"],
+        [".1229", ".1230", ".1231"],
+    ] {
+        let host = Host::new();
+        for (date, (name, age)) in dates.iter().zip([("older", 90), ("old", 80), ("a", 3)]) {
+            host.alert(name, age);
+            host.run(&format!("mv eve.json eve.json{date}"));
+        }
+        host.alert("b", 0);
+        assert_eq!(host.signatures(), Some(json!(["a", "b", "sid:1"])), "{dates:?}");
+    }
+}
+
+#[test]
 fn an_alert_that_was_read_outlasts_its_file() {
     let host = Host::new();
     host.alert("a", 1);

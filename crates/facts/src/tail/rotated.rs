@@ -36,6 +36,10 @@ pub fn list(log: &Path) -> io::Result<Vec<Rotated>> {
     // A file that is still being compressed lies beside its original.
     let paths = Vec::from_iter(found.iter().map(|it| it.path.clone()));
     found.retain(|it| it.suffix.is_empty() || !paths.contains(&it.path.with_extension("")));
+    // Numbers begin at 1, so without a small one these are days or hours.
+    if !found.iter().any(|it| (1..10).contains(&it.number)) {
+        found.iter_mut().for_each(|it| it.number = 0);
+    }
     found.sort_by_key(|it| (it.number, Reverse((it.written, it.path.clone()))));
     // Numbers outrank times, which a clock may upset. Only times can place dated files among them.
     let mut numbered = found.split_off(found.partition_point(|it| it.number == 0));
@@ -55,5 +59,8 @@ fn parts(log: &Path, other: &Path) -> Option<(u16, String)> {
     let is_separator = |letter| matches!(letter, '.' | '-' | '_');
     let suffix = rest.trim_start_matches(|it: char| it.is_ascii_digit() || is_separator(it));
     let label = rest.strip_suffix(suffix)?.strip_prefix(is_separator)?.trim_matches(is_separator);
-    (!label.is_empty()).then(|| (label.parse().unwrap_or(0), suffix.into()))
+    // A date can be short too, as in `-31`, `.0131` or `.1231`.
+    let is_number = rest.starts_with('.') && !label.starts_with('0') && label.len() < 4;
+    let number = label.parse().ok().filter(|_| is_number).unwrap_or(0);
+    (!label.is_empty()).then(|| (number, suffix.into()))
 }
