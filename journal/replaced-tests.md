@@ -246,3 +246,15 @@ Somebody who had written neither checked `a_damaged_disk_and_two_empty_ones_wait
 They are as strict: no assertion changed. But no test had the first one's old set-up any more, so `damage_to_another_file_of_the_last_holder_costs_nothing` now has, and demands the answer.
 
 The answer now comes back from the state as well, so the same person made both spoil every copy of it, again with no assertion changed. Nobody else has checked that yet.
+
+## Three that checks of the fixes changed
+
+Somebody who had written none of them checked these, and ran the last two with their fixes undone.
+
+| Test | Verdict |
+|---|---|
+| `the_tables_in_proc_list_sockets_...` (`1288f4f`) | As strict. The old form was wrong to take the first connection with its local port, which another program may share. It still needs the listeners, and both ends of its own connection. |
+| `staleness.rs` (`d5ef4e9`, `19fdf2f`) | Stricter: it waits for exactly 40 unheard hosts, and the shared set-up is unchanged. The test of a new leader's list of hosts also came to excuse a host that has checked in, which is then rightly `on`. It still fails without the rule for an old sweep, on hosts that have not, and without the rule for confirming an outage. |
+| `costly_scopes_hold_up_...` (`defe8d7`) | As strict. The old question had become cheap, and the new one does the same work on `host`. The test fails if the costly questions ever come first, and it fails if askers do not take turns. |
+
+The tests of bugs 18, 39, 42, 43 and 45 that had not been seen to fail now have been, each with its fix switched off. Without its deadline, `ask` took 14.2 s.

@@ -10,7 +10,7 @@
 
 A string that versions may find in different places is also looked for by itself, to see whether this file holds such a match. If so, the rules run again, with each test that the match could change going the way that favours the rule. If another rule then matches, the host is `undecided`. Tests that versions evaluate differently are treated alike. No more rules are refused.
 
-Against YARA 4.2.3 and 4.5.4 together, on random rules and files that are made to disagree, no file that either matched was called clean. Earlier rounds of that comparison found the undefined offsets, and that 4.2.3 takes a word to end where it stops looking.
+Against YARA 4.2.3 and 4.5.4 together, on over 30,000 random pairs of rule and file that are made to provoke them, no file that either matched was called clean, and under 2% were undecided. Modules and the operator `matches` were hardly compared. Earlier rounds of that comparison found the undefined offsets, and that 4.2.3 takes a word to end where it stops looking.
 
 **Test.** In `crates/tallyproof/tests/scanner.rs`: `a_range_may_start_before_the_file`, `a_long_jump_is_followed_as_far_as_the_rule_says`, `a_long_jump_leaves_no_doubt_about_a_large_file_that_lacks_part_of_the_string`, `a_rule_that_needs_a_programs_signature_verified_is_refused`, `the_edge_of_a_piece_is_not_the_edge_of_a_word`, `a_rule_that_forbids_a_string_matches_where_yara_gives_up_on_that_string`, and the two that begin `a_file_is_undecided_`.
 
