@@ -32,8 +32,8 @@ pub struct RelayedSweep {
     pub seen: HashSet<Mac>,
     /// The reports whose signatures were valid. A child sends one again for each order that lacks it.
     verified: HashSet<blake3::Hash>,
-    /// For each rejected report that has gone up: the parent, the child and the route's last relay.
-    rejected: HashSet<(Option<Above>, RelayId, RelayId)>,
+    /// The rejected reports that have gone up. Only a querier can tell which of them name anybody.
+    rejected: HashSet<(Route, blake3::Hash)>,
     /// By child, and by the parent or querier whose orders they were.
     quotas: BTreeMap<(RelayId, Above), Quota>,
     /// Replies that are waiting to go up, by the parent or querier that they are for.
@@ -153,11 +153,8 @@ impl RelayedSweep {
                 while reply.route.pop().is_some_and(|last| last != child) {}
                 reply.route.push(child);
             }
-            // One rejected report is enough to name its sender.
-            let (above, last) =
-                (self.above(view.relay, &reply.route), reply.route[reply.route.len() - 1]);
-            !matches!(reply.content, Content::Rejected { .. })
-                || (view.relay_key(last).is_some() && self.rejected.insert((above, child, last)))
+            let Content::Rejected { query, report } = &reply.content else { return true };
+            self.rejected.insert((reply.route.clone(), fingerprint(*query, report)))
         });
 
         let has_any = !replies.is_empty();
@@ -176,10 +173,13 @@ impl RelayedSweep {
         if !matches!(reply.content, Content::Receipts { .. }) {
             quota.reports = quota.reports.checked_sub(1)?;
         }
-        if let Content::Witnesses { report, .. } = &reply.content {
-            (reply.route.last() == Some(&report.relay)).then_some(())?;
+        match &reply.content {
+            Content::Receipts { .. } => true,
+            Content::Witnesses { report, .. } => reply.route.last() == Some(&report.relay),
+            // No relay rejects a report of its own.
+            Content::Rejected { .. } => reply.route.last() != Some(&child),
         }
-        Some(())
+        .then_some(())
     }
 
     /// Queues the replies of this relay's own jobs.

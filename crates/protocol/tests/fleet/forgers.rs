@@ -93,9 +93,7 @@ fn one_relay_cannot_get_its_children_named_as_forgers() {
     }
 }
 
-/// A parent passes up one rejected report of each child in a sweep.
 #[test]
-#[should_panic(expected = "it was never named")]
 fn a_relay_that_invents_witnesses_is_named_even_if_it_first_sends_a_harmless_rejected_report() {
     let mut world = World::new(1200, 150, 3, 72);
     let forger = world.store_relays(0)[0];
@@ -119,4 +117,52 @@ fn a_relay_that_invents_witnesses_is_named_even_if_it_first_sends_a_harmless_rej
     });
     let is_named = (0..10).any(|_| !world.ask("n < 300").named_relays.is_empty());
     assert!(is_named, "it was never named");
+}
+
+/// Ahead of each forgery go reports that its parents reject, and that prove nothing.
+#[test]
+fn no_other_decoy_saves_a_forger_of_either_lower_layer() {
+    for layers_up in 0..2 {
+        let mut world = World::new(1200, 150, 3, 72);
+        let registry = world.registry.clone();
+        let parent = |relay: RelayId, _| world.registry.relays[relay.index()].parents[0];
+        let forger = (0..layers_up).fold(world.store_relays(0)[0], parent);
+        world.loss = 0.0;
+        world.corrupt(&[forger], move |_, reply| {
+            let Content::Witnesses { query, report } = reply.content.clone() else {
+                return vec![reply];
+            };
+            let report = Report { signature: Bytes([1; 64]), ..report };
+            let stranger = Witness { agent: AgentId(1200), ..report.witnesses[0] };
+            let decoy = Report { witnesses: vec![stranger], ..report.clone() };
+            // A middle relay also accuses a child, which nobody will confirm.
+            let children = (0..150).map(RelayId).filter(|it| {
+                reply.route.len() == 3 && registry.relays[it.index()].parents.contains(&forger)
+            });
+            let accuse = |child| Reply {
+                route: [reply.route[0], forger, child].into(),
+                content: Content::Rejected { query, report: report.clone() },
+                ..reply.clone()
+            };
+            let own = [decoy, report.clone()].map(|report| Reply {
+                content: Content::Witnesses { query, report },
+                ..reply.clone()
+            });
+            children.map(accuse).take(1).chain(own).collect()
+        });
+        // The decoys arrive first.
+        world.queue = Box::new(move |sent| {
+            let up = sent.message::<Up<'_>>(Kind::FromChild).filter(|_| sent.from == port(forger));
+            let is_late = up.is_some_and(|it| {
+                matches!(&it.replies[0].content, Content::Witnesses { report, .. }
+                    if report.witnesses[0].agent != AgentId(1200))
+            });
+            Some(ms(if is_late { 15 } else { 0 }))
+        });
+        let is_forger = |it: &NamedRelay| {
+            (&it.relay, it.offence) == (&format!("r{}", forger.0), Offence::ForgedWitness)
+        };
+        let is_named = (0..10).any(|_| world.ask("n < 300").named_relays.iter().any(is_forger));
+        assert!(is_named, "it was never named, {layers_up} layers up");
+    }
 }

@@ -43,7 +43,7 @@ impl OpenSweep {
                 }
                 Content::Rejected { query, report } => {
                     if let Some(query) = self.queries.get(usize::from(query)) {
-                        self.reports.examine(route, query, report, &topology.registry);
+                        self.reports.examine(route, query, report, topology);
                     }
                 }
             }

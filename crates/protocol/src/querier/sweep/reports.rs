@@ -16,7 +16,8 @@ use crate::{
 /// larger ones would be hardly cheaper.
 const BATCH: usize = 4 * WITNESSES_PER_REPORT;
 
-/// The most rejected reports from one top relay that are examined in a sweep.
+/// The most rejected reports from one top relay and one layer that are examined in a sweep. Each
+/// layer has its own, or a relay could use them up by accusing its children.
 const MAX_EXAMINED: usize = 8;
 
 pub struct Reports {
@@ -27,8 +28,8 @@ pub struct Reports {
     pub proofs: Vec<Proof>,
     /// The routes down to relays that have sent a report with a false signature.
     pub forgeries: Vec<Route>,
-    /// By top relay, the routes of the rejected reports that have been examined.
-    examined: BTreeMap<RelayId, BTreeSet<Route>>,
+    /// By top relay and length, the routes of the rejected reports that have been examined.
+    examined: BTreeMap<(RelayId, usize), BTreeSet<Route>>,
     /// By relay, whether it has brought a valid witness.
     crossed: Vec<bool>,
 }
@@ -59,15 +60,17 @@ impl Reports {
         }
     }
 
-    /// Looks at a report that a relay has rejected. It convicts its signer, or if it is not signed
-    /// it counts against the route's last relay, on the word of those above.
+    /// Looks at a report that a relay has rejected. It convicts its signer, or else it counts against
+    /// the route's last relay, on the word of those above. Only a parent whose registry is behind
+    /// excuses it, so a forger cannot use up its turn with a harmless one.
     pub fn examine(
         &mut self,
         route: Route,
         query: &OpenQuery,
         report: Report,
-        registry: &Registry,
+        topology: &Topology,
     ) -> Option<()> {
+        let registry = &topology.registry;
         let is_link = |hop: &[RelayId]| {
             registry.relays.get(hop[1].index()).is_some_and(|it| it.parents.contains(&hop[0]))
         };
@@ -76,16 +79,20 @@ impl Reports {
         let is_sound = is_known
             && report.witnesses.len() <= WITNESSES_PER_REPORT
             && route.windows(2).all(is_link);
-        let examined = self.examined.entry(route[0]).or_default();
+        let examined = self.examined.entry((route[0], route.len())).or_default();
         (is_sound && examined.len() < MAX_EXAMINED && examined.insert(route.clone()))
             .then_some(())?;
-        if !report.is_signed_by(&signer.key, &query.digest, |it| registry.agent_key(it)) {
-            self.forgeries.push(route);
-            return None;
-        }
+        let is_signed =
+            report.is_signed_by(&signer.key, &query.digest, |it| registry.agent_key(it));
+        let is_elsewhere =
+            |it: Place| !topology.routes(it.part as usize).iter().any(|it| it.starts_with(&route));
+        let is_stray =
+            report.witnesses.iter().filter_map(|it| topology.place(it.agent)).any(is_elsewhere);
         let proof = Proof { query_digest: query.digest, report };
-        (proof.holds(registry) && self.ignored.insert(proof.relay()))
-            .then(|| self.proofs.push(proof))
+        if is_signed && proof.holds(registry) {
+            return self.ignored.insert(proof.relay()).then(|| self.proofs.push(proof));
+        }
+        (!is_signed || is_stray).then(|| self.forgeries.push(route))
     }
 
     pub fn has_crossed(&self, relay: RelayId) -> bool {
