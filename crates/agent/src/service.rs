@@ -17,7 +17,7 @@ use tallyproof_registry::SecretKey;
 
 use crate::config::AgentConfig;
 use crate::findings::FindingsReporter;
-use crate::guard::Guarded;
+use crate::guard::{Gate, Guarded};
 use crate::indicators::IndicatorUpdater;
 use crate::lan::LanLink;
 use crate::machine::Machine;
@@ -108,7 +108,8 @@ fn answer_as(
         }
     };
 
-    let mut window = WindowFile::open(&config.data_dir)?;
+    let on_synced = waker.clone();
+    let window = WindowFile::open(&config.data_dir, move || on_synced.wake())?;
     if !notices.switch_on(stop) {
         return Ok(Ended::IsClone(Sign::HeardElsewhere, updater.caller().clone().into()));
     }
@@ -124,6 +125,7 @@ fn answer_as(
         driver.now(),
     );
     agent.restore_replay_window(window.saved());
+    let mut gate = Gate::new(window);
     driver.link().reset();
     while !stop.requested() {
         if notices.take_must_listen() && !notices.switch_on(stop) {
@@ -134,7 +136,7 @@ fn answer_as(
         updater.save_if_retired(agent.retire_keys(now));
         driver.link().update(&mut agent, updater.credentials(), now);
         agent.set_definitions(indicators.definitions());
-        let mut node = Guarded { agent: &mut agent, refresh, window: &mut window };
+        let mut node = Guarded { agent: &mut agent, refresh, gate: &mut gate };
         let due =
             [Some(updater.due()), indicators.due(), findings.due()].into_iter().flatten().min();
         driver.run_once_until(&mut node, due).context("the agent's socket failed")?;

@@ -2,11 +2,14 @@ use std::time::Duration;
 
 use crate::Time;
 
-/// Allows 100 operations a second, which is several times what the busiest honest fleet needs.
+/// Allows 100 failures a second.
 const REFILL: Duration = Duration::from_millis(10);
 const BURST: u32 = 200;
 
-/// Bounds the signatures that one link, or one segment, can make a node check.
+/// Bounds the false signatures that one link, or one segment, can make a node check.
+///
+/// What a querier has really signed is checked only once, and is free. Otherwise anyone could use
+/// up the limit by replaying all that the node has missed.
 #[derive(Clone, Copy, Default)]
 pub struct SweepChecks {
     current: RateLimiter,
@@ -15,12 +18,16 @@ pub struct SweepChecks {
 }
 
 impl SweepChecks {
-    pub fn allows(&mut self, now: Time, is_current: bool) -> bool {
+    pub fn allows(&self, now: Time, is_current: bool) -> bool {
         if is_current { self.current.allows(now) } else { self.outdated.allows(now) }
+    }
+
+    pub fn note_failure(&mut self, now: Time, is_current: bool) {
+        if is_current { self.current.charge(now) } else { self.outdated.charge(now) }
     }
 }
 
-/// A token bucket that bounds the signature checks and replies that one neighbour can cause.
+/// A token bucket.
 #[derive(Clone, Copy, Default)]
 struct RateLimiter {
     /// When the bucket will be full again.
@@ -28,12 +35,12 @@ struct RateLimiter {
 }
 
 impl RateLimiter {
-    fn allows(&mut self, now: Time) -> bool {
-        let allowed = self.repaid_at - now < REFILL * BURST;
-        if allowed {
-            self.repaid_at = self.repaid_at.max(now) + REFILL;
-        }
-        allowed
+    fn allows(self, now: Time) -> bool {
+        self.repaid_at - now < REFILL * BURST
+    }
+
+    fn charge(&mut self, now: Time) {
+        self.repaid_at = self.repaid_at.max(now) + REFILL;
     }
 }
 
@@ -44,7 +51,9 @@ mod tests {
     #[test]
     fn a_flood_gets_the_burst_and_then_only_the_refill() {
         let mut limiter = RateLimiter::default();
-        let mut granted = |now| (0..10_000).filter(|_| limiter.allows(now)).count();
+        let mut granted = |now| {
+            (0..10_000).filter_map(|_| limiter.allows(now).then(|| limiter.charge(now))).count()
+        };
         assert_eq!(granted(Time::default()), 200);
         assert_eq!(granted(Duration::from_secs(1).into()), 100);
     }

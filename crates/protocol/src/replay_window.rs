@@ -1,27 +1,63 @@
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use smallvec::SmallVec;
+use tallyproof_registry::{Bytes, QuerierId};
 use tallyproof_sketch::Serial;
 
 /// Exceeds the number of sweeps that one querier can have open at once.
 const MAX_OPEN_IN_RUN: usize = 16;
 
+/// A saved run takes this many bytes, so that none lies across two sectors of a disk.
+const SLOT_BYTES: usize = 32;
+
+/// Takes the first slot. Release 0.2.0 reads it as an empty list.
+const HEADER: &[u8; SLOT_BYTES] = b"\0tallyproof replay window 2\0\0\0\0\0";
+
 /// Records which sweeps have been seen, without trusting any clock. There is one sliding window, as
-/// in IPsec (RFC 4303, section 3.4.3), for each of the last `BOOTS` querier runs. A run lasts from
-/// a querier's start to its exit.
-#[derive(Default, Serialize, Deserialize)]
-pub struct ReplayWindow<const BOOTS: usize> {
+/// in IPsec (RFC 4303, section 3.4.3), for each querier run. A run lasts from a querier's start to
+/// its exit.
+///
+/// No run is ever forgotten, which costs little since only a querier can start one. To refuse runs
+/// by their age instead would take an order that a restore or a wrong clock could upset.
+#[derive(Clone, Default)]
+pub struct ReplayWindow {
     /// In the order in which the runs were first seen.
     windows: SmallVec<[Window; 1]>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Deserialize)]
 struct Window {
     newest: Serial,
     /// Bit `n` stands for the sweep `n` before the newest.
     seen: u128,
 }
 
-impl<const BOOTS: usize> ReplayWindow<BOOTS> {
+impl ReplayWindow {
+    /// Each run keeps its place, so a write that is torn leaves every run as it was, or as it is.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = HEADER.to_vec();
+        for Window { newest: Serial { querier, boot, number }, seen } in &self.windows {
+            bytes.extend([querier.0].into_iter().chain(boot.0).chain(number.to_be_bytes()));
+            bytes.extend(seen.to_be_bytes());
+            bytes.resize(bytes.len().next_multiple_of(SLOT_BYTES), 0);
+        }
+        bytes
+    }
+
+    /// Also reads what 0.2.0 saved. Zeros may follow.
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        let Some(slots) = bytes.strip_prefix(HEADER) else {
+            return Self { windows: postcard::from_bytes(bytes).unwrap_or_default() };
+        };
+        let window = |slot: &[u8; SLOT_BYTES]| {
+            let [querier, a, b, c, d, e, f, g, h, rest @ ..] = *slot;
+            let (boot, number) = (Bytes([a, b, c, d]), u32::from_be_bytes([e, f, g, h]));
+            let newest = Serial { querier: QuerierId(querier), boot, number };
+            Some(Window { newest, seen: u128::from_be_bytes(*rest.first_chunk()?) })
+        };
+        let windows = slots.as_chunks().0.iter().filter_map(window);
+        Self { windows: windows.filter(|it| it.seen != 0).collect() }
+    }
+
     pub fn is_new(&self, serial: Serial) -> bool {
         let Some(window) = self.windows.iter().rfind(|window| window.is_for(serial)) else {
             return true;
@@ -35,15 +71,19 @@ impl<const BOOTS: usize> ReplayWindow<BOOTS> {
     /// Marks a sweep as seen. Call it only after the sweep has been authenticated.
     pub fn mark(&mut self, serial: Serial) {
         let Some(window) = self.windows.iter_mut().rfind(|window| window.is_for(serial)) else {
-            if self.windows.len() == BOOTS {
-                self.windows.remove(0);
-            }
             return self.windows.push(Window { newest: serial, seen: 1 });
         };
         if let Some(ahead) = serial.number.checked_sub(window.newest.number) {
             *window = Window { newest: serial, seen: window.seen.unbounded_shl(ahead) };
         }
         window.seen |= 1_u128.unbounded_shl(window.newest.number - serial.number);
+    }
+
+    /// Undoes [`Self::mark`].
+    pub fn unmark(&mut self, serial: Serial) {
+        if let Some(window) = self.windows.iter_mut().rfind(|window| window.is_for(serial)) {
+            window.seen &= !1_u128.unbounded_shl(window.newest.number.wrapping_sub(serial.number));
+        }
     }
 }
 
@@ -71,8 +111,6 @@ fn is_same_run(a: Serial, b: Serial) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use tallyproof_registry::{Bytes, QuerierId};
-
     use super::*;
 
     fn serial(boot: u8, number: u32) -> Serial {
@@ -81,7 +119,7 @@ mod tests {
 
     #[test]
     fn each_sweep_is_accepted_once_in_any_order_unless_it_is_older_than_the_window() {
-        let mut window = ReplayWindow::<4>::default();
+        let mut window = ReplayWindow::default();
         for number in [500, 503, 501, 400] {
             assert!(window.is_new(serial(1, number)));
             window.mark(serial(1, number));
@@ -94,10 +132,23 @@ mod tests {
 
     #[test]
     fn a_restarted_querier_starts_afresh_and_its_old_sweeps_stay_old() {
-        let mut window = ReplayWindow::<4>::default();
+        let mut window = ReplayWindow::default();
         window.mark(serial(1, 500));
         assert!(window.is_new(serial(2, 0)));
         window.mark(serial(2, 0));
         assert!(!window.is_new(serial(1, 500)));
+    }
+
+    #[test]
+    fn every_run_is_saved_and_what_an_earlier_release_saved_is_read() {
+        let old = postcard::to_stdvec(&vec![(serial(0, 500), 0b101_u128)]).unwrap();
+        let mut window = ReplayWindow::from_bytes(&[old, vec![0; 99]].concat());
+        (1..=255).for_each(|boot| window.mark(serial(boot, 500)));
+        let window = ReplayWindow::from_bytes(&[window.to_bytes(), vec![0; 99]].concat());
+        assert_eq!(window.windows.len(), 256);
+        assert!(!window.is_new(serial(0, 498)));
+        for boot in 0..=255 {
+            assert!(!window.is_new(serial(boot, 500)) && window.is_new(serial(boot, 499)));
+        }
     }
 }

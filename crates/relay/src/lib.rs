@@ -4,6 +4,7 @@ mod config;
 mod enrol;
 mod relay_view;
 mod service;
+mod window;
 
 pub use self::config::RelayConfig;
 pub use self::enrol::enrol;

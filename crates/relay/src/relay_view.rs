@@ -138,9 +138,10 @@ impl RelayViewUpdater {
         if view.contradicts(relay.view()) {
             tracing::warn!("the registry was restored, so this relay is starting afresh");
             self.fetcher.caller.member = Member::Relay(view.relay);
-            let contacts = relay.contacts();
+            let (contacts, window) = (relay.contacts(), relay.replay_window());
             *relay = Relay::new(self.fetcher.caller.key.clone(), view, rand::random());
             relay.restore(contacts);
+            relay.restore_replay_window(&window);
             self.save_after = Instant::now();
         } else {
             if view.rotations != relay.view().rotations {

@@ -12,6 +12,7 @@ use tallyproof_registry::{RelayView, SecretKey};
 
 use crate::config::RelayConfig;
 use crate::relay_view::{self, RelayViewUpdater};
+use crate::window::WindowFile;
 
 /// Agents' addresses are saved to disk when they have changed. The pause between checks is short
 /// while agents are arriving, and doubles once they stop.
@@ -51,6 +52,8 @@ pub fn run<L: Link, N: RelayNode>(
     if let Some(known) = files::read(&addresses).ok().and_then(|b| postcard::from_bytes(&b).ok()) {
         relay.restore(known);
     }
+    let mut window =
+        WindowFile::restore(&config.data_dir, &mut relay).context("cannot start a thread")?;
     let mut node = wrap_node(relay, &key, &view);
     tracing::info!(listen = %config.listen_udp, version = view.version, "relaying");
     drop(view);
@@ -62,6 +65,7 @@ pub fn run<L: Link, N: RelayNode>(
         let until = updater.due().map_or(save_at, |due| due.min(save_at));
         driver.run_once_until(&mut node, Some(until)).context("the relay's socket failed")?;
         updater.update(node.relay());
+        window.update(node.relay());
         if Instant::now() >= save_at {
             let changed = save_addresses(node.relay(), &addresses, &mut saved);
             pause = if changed { SHORTEST_PAUSE } else { LONGEST_PAUSE.min(pause * 2) };
@@ -69,6 +73,7 @@ pub fn run<L: Link, N: RelayNode>(
         }
     }
     save_addresses(node.relay(), &addresses, &mut saved);
+    window.close(node.relay());
     updater.save(node.relay().view());
     Ok(())
 }

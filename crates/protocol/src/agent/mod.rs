@@ -60,7 +60,7 @@ pub struct Agent {
     recent: [Mac; 4],
     /// Oldest first.
     open: SmallVec<[OpenSweep; USUAL_OPEN_SWEEPS]>,
-    evaluated: ReplayWindow<32>,
+    evaluated: ReplayWindow,
     hint: IndicatorHint,
     /// Whether a sweep has meant other indicators than `definitions`.
     has_other_list: bool,
@@ -245,11 +245,11 @@ impl Agent {
     /// The record of which sweeps have been evaluated. Save it across restarts. Otherwise a relay
     /// could replay a sweep and get a second verdict encrypted with the same keystream.
     pub fn replay_window(&self) -> Vec<u8> {
-        postcard::to_stdvec(&self.evaluated).expect("a window always encodes")
+        self.evaluated.to_bytes()
     }
 
     pub fn restore_replay_window(&mut self, saved: &[u8]) {
-        self.evaluated = postcard::from_bytes(saved).unwrap_or_default();
+        self.evaluated = ReplayWindow::from_bytes(saved);
     }
 
     /// Matches the uplinks to the relays in the store config. Links to unchanged relays are kept.
@@ -374,8 +374,8 @@ impl Agent {
         Some(())
     }
 
-    /// The sweep's index in `open`. A new sweep is first verified and evaluated, which counts
-    /// against the `uplink` that brought it, or else the segment. A replay counts against neither.
+    /// The sweep's index in `open`. A new sweep is first verified and evaluated. A false one counts
+    /// against the `uplink` that brought it, or else the segment.
     fn evaluate(
         &mut self,
         now: Time,
@@ -391,10 +391,13 @@ impl Agent {
             Some(uplink) => &mut self.uplinks[uplink].checks,
             None => &mut self.segment.as_mut()?.checks,
         };
-        let known_version = self.swept_version.max(self.credentials.store_config.version);
-        (self.evaluated.is_new(serial) && checks.allows(now, registry_version >= known_version))
-            .then_some(())?;
-        let opened = self.cache.open(id, bytes, &self.keyring)?;
+        let is_current =
+            registry_version >= self.swept_version.max(self.credentials.store_config.version);
+        (self.evaluated.is_new(serial) && checks.allows(now, is_current)).then_some(())?;
+        let Some(opened) = self.cache.open(id, bytes, &self.keyring) else {
+            checks.note_failure(now, is_current);
+            return None;
+        };
         self.keyring.note_use(now, &opened.signed_by);
         self.evaluated.mark(serial);
         self.swept_version = registry_version;
@@ -417,7 +420,7 @@ impl Agent {
                 true => Some(0),
                 false => least_needed(self.open.iter().map(|it| it.opened.signed.sweep.serial)),
             };
-            // The limits on signature checks then bound how many stay open.
+            // Only queriers can start runs, so few stay open even then.
             let Some(at) = at else { break };
             let expired = self.open.remove(at).id;
             self.collections.retain(|collection| collection.sweep != expired);

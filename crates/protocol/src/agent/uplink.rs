@@ -26,6 +26,8 @@ pub struct Uplink {
     pub hello_at: Time,
     welcomed: bool,
     unanswered: u8,
+    /// The hellos since the last welcome that was surely no recording.
+    tries: u8,
     freshness: Freshness,
     /// Whether the relay is of a release whose welcomes say which hello they answer.
     echoes_nonces: bool,
@@ -42,6 +44,7 @@ impl Uplink {
             hello_at: now + HELLO_SPREAD.mul_f64(draw),
             welcomed: false,
             unanswered: 0,
+            tries: 0,
             freshness: Freshness { nonce, cookie: None },
             echoes_nonces: false,
         })
@@ -76,9 +79,10 @@ impl Uplink {
     ) {
         let hello = FromAgent::Hello { keepalive_s, segment, freshness: Some(self.freshness) };
         self.send(agent, &hello, TUNING.copies, out);
-        let pause = FIRST_RETRY.mul_f64(1.5_f64.powi(self.unanswered.min(16).into()));
+        let pause = FIRST_RETRY.mul_f64(1.5_f64.powi(self.tries.min(16).into()));
         self.hello_at = now + pause.min(SLOWEST_RETRY).mul_f64(rng.random_range(0.75..1.25));
-        self.unanswered = self.unanswered.saturating_add(1);
+        (self.unanswered, self.tries) =
+            (self.unanswered.saturating_add(1), self.tries.saturating_add(1));
     }
 
     /// Repeats the open hello with the relay's cookie. A relay that goes on challenging gets only
@@ -103,7 +107,8 @@ impl Uplink {
 
     /// Returns whether the welcome answers the open hello. If so, the next hello is due when the
     /// relay asks, but within 10% to 110% of the keepalive interval, so that a hostile relay can
-    /// neither flood itself with hellos nor stop them.
+    /// neither flood itself with hellos nor stop them. A welcome with no nonce may be a recording,
+    /// so it puts off no retry.
     pub fn take_welcome(
         &mut self,
         now: Time,
@@ -119,7 +124,9 @@ impl Uplink {
         if is_answer {
             let keepalive = Duration::from_secs(keepalive_s.max(1).into());
             let asked = Duration::from_millis(next_hello_ms.into());
-            self.hello_at = now + asked.clamp(keepalive / 10, keepalive + keepalive / 10);
+            let due = now + asked.clamp(keepalive / 10, keepalive + keepalive / 10);
+            (self.hello_at, self.tries) =
+                if nonce.is_some() { (due, 0) } else { (due.min(self.hello_at), self.tries) };
             (self.welcomed, self.unanswered, self.echoes_nonces) = (true, 0, nonce.is_some());
             let next = nonce.map_or(self.freshness.nonce, |it| it.wrapping_add(1));
             self.freshness = Freshness { nonce: next, cookie: None };

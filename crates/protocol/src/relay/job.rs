@@ -358,7 +358,7 @@ impl Job {
             Goods::Witnesses(goods) => (goods.request(seat)?, false),
         };
         let link = cx.part.link(seat)?;
-        let (address, key) = (link.contact?.address, link.key?);
+        let key = link.contact.and(link.key)?;
         let reply_bytes = match request {
             Request::Receipt => OVERHEAD_BYTES,
             Request::Collect { expected, .. } => {
@@ -382,9 +382,11 @@ impl Job {
             cx.budget.stamp(cx.now, if is_counted && self.passes == 1 { copies } else { 0 });
         let message =
             ToAgent::Ask { relay: cx.view.relay, sweep: cx.sweep.id(), stamp, copies, request };
-        out.write(address, copies, |buffer| {
-            key.write(buffer, Kind::ToAgent, link.agent.0, &message, sweep)
-        });
+        for address in link.addresses(cx.now) {
+            out.write(address, copies, |buffer| {
+                key.write(buffer, Kind::ToAgent, link.agent.0, &message, sweep)
+            });
+        }
         Some(())
     }
 }

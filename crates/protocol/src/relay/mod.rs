@@ -47,7 +47,7 @@ pub struct Relay {
     stores: Stores,
     /// Oldest first.
     sweeps: VecDeque<RelayedSweep>,
-    seen: ReplayWindow<1024>,
+    seen: ReplayWindow,
     /// The newest versions of the registry that a querier has announced, and has used in a sweep.
     announced_version: u32,
     used_version: u32,
@@ -130,45 +130,50 @@ impl Relay {
         for (agent, contact) in contacts {
             if let Some((_, link)) = self.stores.link(agent) {
                 link.derive_key(&self.key, &self.view);
-                link.contact.get_or_insert(contact);
+                link.restore(contact);
             }
         }
+    }
+
+    /// The record of which sweeps are over, to be saved. Without it, anyone could have a restarted
+    /// relay spend its stores' budgets on old orders. Open sweeps are left out, so that they go on.
+    pub fn replay_window(&self) -> Vec<u8> {
+        let mut over = self.seen.clone();
+        self.sweeps.iter().for_each(|open| over.unmark(open.signed.sweep.serial));
+        over.to_bytes()
+    }
+
+    pub fn restore_replay_window(&mut self, saved: &[u8]) {
+        self.seen = ReplayWindow::from_bytes(saved);
     }
 
     fn take_down(&mut self, now: Time, frame: Frame<'_>, out: &mut Outbox) -> Option<()> {
         self.neighbours.sender(frame)?;
         let message = self.neighbours.open_down(frame);
         self.saw_unknown_key |= message.is_none() && frame.kind == Kind::FromQuerier;
-        let (link, keys) = (self.neighbours.sender(frame)?, self.view.keys());
-        let mut may_check = |version| {
-            let key = keys.in_version(version).key;
-            link.checks.allows(now, keys.accepted().any(|it| it.key == key))
-        };
         match message? {
             Down::Orders { sweep, orders } => {
                 let at = match find(&self.sweeps, sweep) {
                     Some(at) => at,
                     None => {
-                        // Anyone can replay an old datagram, so only a new sweep counts against the
-                        // rate limit.
                         let signed = SignedSweep::parse(sweep, frame.sweep)?;
-                        (self.seen.is_new(signed.sweep.serial)
-                            && may_check(signed.sweep.registry_version))
-                        .then_some(())?;
-                        self.open(now, signed, orders.first()?)?
+                        self.seen.is_new(signed.sweep.serial).then_some(())?;
+                        let (version, order) = (signed.sweep.registry_version, orders.first()?);
+                        self.within_limit(now, frame, version, |it| it.open(now, signed, order))?
                     }
                 };
                 self.take_orders(now, at, Above::of(frame), orders.into_owned(), out);
             }
             Down::Announcement(announcement) => {
-                let is_news = announcement.registry_version > self.announced_version;
-                (is_news && may_check(announcement.registry_version)).then_some(())?;
-                self.pass_on(announcement, out)?;
+                let version = announcement.registry_version;
+                (version > self.announced_version).then_some(())?;
+                self.within_limit(now, frame, version, |it| it.pass_on(announcement, out))?;
             }
             // Answer every copy of a ping with one pong. A replay then gains no amplification, and
             // the relay needs no state.
             Down::Ping(number) => {
                 (frame.kind == Kind::FromQuerier).then_some(())?;
+                let link = self.neighbours.sender(frame)?;
                 out.write(link.address, 1, |buffer| {
                     link.key.write(buffer, Kind::Pong, self.view.relay.0, &number, &[]);
                 });
@@ -177,6 +182,24 @@ impl Relay {
         }
         self.neighbours.sender(frame)?.last_mac = frame.mac;
         Some(())
+    }
+
+    /// Checks something that was signed in this version of the registry, unless too much that the
+    /// sender has brought was false.
+    fn within_limit<T>(
+        &mut self,
+        now: Time,
+        frame: Frame<'_>,
+        version: u32,
+        check: impl FnOnce(&mut Self) -> Option<T>,
+    ) -> Option<T> {
+        let keys = self.view.keys();
+        let is_current = keys.accepted().any(|it| it.key == keys.in_version(version).key);
+        self.neighbours.sender(frame)?.checks.allows(now, is_current).then_some(())?;
+        check(self).or_else(|| {
+            self.neighbours.sender(frame)?.checks.note_failure(now, is_current);
+            None
+        })
     }
 
     /// Below the top, a relay takes nothing from a querier but a ping.

@@ -18,6 +18,9 @@ const WELCOME_GAP: Duration = Duration::from_millis(100);
 /// A cookie is good for between one and two of these.
 const COOKIE_PERIOD: Duration = Duration::from_secs(10);
 
+/// A hello with no nonce changes a link that has had nonces only if it comes again this much later.
+const DOUBT: Duration = Duration::from_secs(1);
+
 /// A host is asked directly once its segment's collectors have missed it this many times in a row.
 const MISSES_WHEN_ISOLATED: u8 = 2;
 
@@ -62,9 +65,14 @@ pub struct AgentLink {
     keepalive_s: u16,
     /// The nonce that the last welcome answered.
     nonce: Option<u64>,
-    /// Until then a hello with no nonce is taken for a recording of an earlier release's.
-    needs_nonce_until: Time,
-    /// How often the link has changed. Each change spoils all earlier cookies.
+    /// What the last hello with a nonce said, or else the disk. A hello with no nonce may be a
+    /// recording of an earlier release's, so the agent is asked here too until `proven_until`.
+    proven: Option<Contact>,
+    /// Is `Time::NEVER` from a restart until the first hello.
+    proven_until: Time,
+    /// When a hello with no nonce first tried to change the link.
+    doubted_at: Option<Time>,
+    /// How many cookies have been used. Each spoils all earlier ones.
     changes: u32,
 }
 
@@ -113,9 +121,13 @@ impl Stores {
         }
     }
 
+    /// An agent with two addresses is listed twice.
     pub fn contacts(&self) -> Vec<(AgentId, Contact)> {
-        let links = self.parts.values().flat_map(|part| &part.links);
-        links.filter_map(|link| Some((link.agent, link.contact?))).collect()
+        let contacts = |link: &AgentLink| {
+            let (agent, proven) = (link.agent, link.proven.filter(|&it| Some(it) != link.contact));
+            link.contact.into_iter().chain(proven).map(move |it| (agent, it))
+        };
+        self.parts.values().flat_map(|part| &part.links).flat_map(contacts).collect()
     }
 }
 
@@ -164,9 +176,23 @@ impl AgentLink {
             next_welcome_at,
             keepalive_s,
             nonce: None,
-            needs_nonce_until: Time::default(),
+            proven: None,
+            proven_until: Time::default(),
+            doubted_at: None,
             changes: 0,
         }
+    }
+
+    /// Takes each of the agent's entries in [`Stores::contacts`].
+    pub fn restore(&mut self, contact: Contact) {
+        self.contact.get_or_insert(contact);
+        (self.proven, self.proven_until) = (Some(contact), Time::NEVER);
+    }
+
+    /// Where to send requests.
+    pub fn addresses(&self, now: Time) -> impl Iterator<Item = SocketAddr> + use<> {
+        let [latest, proven] = [self.contact, self.proven].map(|it| it.map(|it| it.address));
+        latest.into_iter().chain(proven.filter(|_| proven != latest && now < self.proven_until))
     }
 
     /// Anyone can replay a hello, so one that would change a known link must first come again with
@@ -178,11 +204,14 @@ impl AgentLink {
         (view, seed): (&RelayView, u64),
         out: &mut Outbox,
     ) -> Option<()> {
-        let is_change =
-            self.contact.is_some_and(|known| (known, self.keepalive_s) != (contact, keepalive_s));
+        self.proven.take_if(|_| self.proven_until <= now);
+        let is_other = |known: Contact| (known, self.keepalive_s) != (contact, keepalive_s);
+        let is_change = self.contact.is_some_and(is_other)
+            || (freshness.is_some() && self.proven.is_some_and(is_other));
         match freshness {
             _ if !is_change => {}
-            None => (self.needs_nonce_until <= now).then_some(())?,
+            None if self.proven.is_none() || self.proven_until == Time::NEVER => {}
+            None => (now - *self.doubted_at.get_or_insert(now) >= DOUBT).then_some(())?,
             Some(Freshness { nonce, cookie: echoed }) => {
                 let (key, period) = (self.key?, now.micros / COOKIE_PERIOD.as_micros() as u64);
                 let [cookie, earlier] = [period, period.wrapping_sub(1)]
@@ -194,16 +223,18 @@ impl AgentLink {
                     });
                     return None;
                 }
-                self.next_welcome_at = now;
+                (self.next_welcome_at, self.changes) = (now, self.changes.wrapping_add(1));
             }
         }
         let before = self.contact.replace(contact).map(|it| it.address);
         self.moved_from = before.filter(|&it| it != contact.address).or(self.moved_from);
-        self.changes = self.changes.wrapping_add(is_change.into());
+        self.doubted_at.take_if(|_| is_change);
         self.keepalive_s = keepalive_s;
         self.hello_due_at = now + 2 * Duration::from_secs(keepalive_s.max(1).into());
         if freshness.is_some() {
-            self.needs_nonce_until = self.hello_due_at;
+            (self.proven, self.proven_until) = (Some(contact), self.hello_due_at);
+        } else if self.proven_until == Time::NEVER {
+            self.proven_until = self.hello_due_at;
         }
 
         let nonce = freshness.map(|it| it.nonce);

@@ -138,7 +138,6 @@ fn old_sweeps_of_many_runs_do_not_make_an_agent_forget_one_that_is_open() {
 }
 
 #[test]
-#[should_panic(expected = "it answered the old sweep again")]
 fn an_agent_never_answers_an_old_sweep_again_however_many_runs_have_followed() {
     let (mut world, first) = (World::new(12, 3, 3, 69), sweeps_of_run(200, 1));
     assert!(replies(&mut world, &first[0]));
@@ -149,7 +148,6 @@ fn an_agent_never_answers_an_old_sweep_again_however_many_runs_have_followed() {
 
 /// The requests were recorded while the host was off, and nobody needs a key to send them again.
 #[test]
-#[should_panic(expected = "the host was not counted")]
 fn requests_that_a_host_has_missed_do_not_keep_out_new_sweeps_however_many_are_replayed() {
     let (mut world, old) = (World::new(120, 3, 3, 69), old_sweeps(2400));
     let (own, relays) = (world.agent_port(0), world.store_relays(0));
