@@ -9,7 +9,7 @@ use arbitrary::{Arbitrary, Unstructured};
 use serde::{Serialize, de::DeserializeOwned};
 use tallyproof_protocol::{
     Event, addressee,
-    wire::{Aggregate, Down, Frame, FromAgent, Kind, Poll, Sweep, ToAgent, ToCollector, Up},
+    wire::{Aggregate, Down, Frame, FromAgent, Kind, Poll, Pong, Sweep, ToAgent, ToCollector, Up},
 };
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{Answer, Evidence};
@@ -43,7 +43,7 @@ pub const FRAME: Target = Target {
             Kind::ToAgent => _ = decoded::<ToAgent>(frame),
             Kind::FromParent | Kind::FromQuerier => _ = decoded::<Down<'_>>(frame),
             Kind::FromChild => _ = decoded::<Up<'_>>(frame),
-            Kind::Pong => _ = decoded::<u64>(frame),
+            Kind::Pong => _ = decoded::<Pong>(frame),
             Kind::Poll => _ = decoded::<Poll>(frame),
             Kind::ToCollector => _ = decoded::<ToCollector>(frame),
             Kind::FromAgent => {

@@ -109,7 +109,17 @@ impl Forger<'_> {
                     let sweep = find(sweep)?;
                     let reauthenticate = |Order { route, task, .. }: Order| {
                         let last = route.last().map_or(0, |it| it.index() % RELAYS.len());
-                        Order::new(&link_key(0, RELAYS.start + last), &sweep.digest, route, task)
+                        let mut order = Order::new(
+                            &link_key(0, RELAYS.start + last),
+                            &sweep.digest,
+                            route,
+                            task,
+                        );
+                        let middle = order
+                            .middle()
+                            .map(|it| link_key(0, RELAYS.start + it.index() % RELAYS.len()));
+                        order.pass = middle.map(|key| order.pass_under(&key, &sweep.digest));
+                        order
                     };
                     let orders = orders.into_owned().into_iter().map(reauthenticate).collect();
                     encode(Down::Orders { sweep: sweep.id(), orders })

@@ -108,7 +108,7 @@ impl Template {
         Some(parent.address)
     }
 
-    /// False orders, which a middle relay cannot check and so passes down, or false signatures.
+    /// False orders, or false signatures.
     fn to_child(&self, me: &mut CompromisedRelay, buffer: &mut Vec<u8>) -> Option<SocketAddr> {
         let (own, order) = (me.view.relay, self.orders.choose(&mut me.rng)?);
         let next = order.route.iter().skip_while(|&&relay| relay != own).nth(1)?;
@@ -119,8 +119,12 @@ impl Template {
             method: Method::Singly,
         };
         let task = Task { copies: MAX_COPIES, last_copies: MAX_COPIES, work, ..order.task };
-        let invent =
-            |_| Order { route: order.route.clone(), task: task.clone(), mac: me.rng.random() };
+        let invent = |_| Order {
+            route: order.route.clone(),
+            task: task.clone(),
+            mac: me.rng.random(),
+            pass: order.pass,
+        };
         let orders: Vec<_> = (0..50).map(invent).collect();
         let sweep = if me.rng.random() { &self.sweep } else { &self.false_sweep };
         let message = match me.rng.random_range(0..8) {

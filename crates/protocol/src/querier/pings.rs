@@ -10,7 +10,7 @@ use tallyproof_registry::{Bytes, RelayId, StoreId};
 use super::{Querier, Topology, sweep::OpenSweep};
 use crate::{
     Outbox, Time,
-    wire::{Down, Frame, Kind, PartId},
+    wire::{Down, Frame, Kind, PartId, Pong},
 };
 
 /// A relay is out of reach once it has been silent through this many pings. Counting pings, and not
@@ -113,6 +113,7 @@ struct Link {
     has_answered: bool,
     /// How many pings the relay has been sent since it was last heard.
     missed: u64,
+    carries_passes: bool,
 }
 
 impl Pings {
@@ -132,6 +133,10 @@ impl Pings {
 
     pub fn end_silence(&mut self) {
         self.while_silent = 0;
+    }
+
+    pub fn drops_passes(&self, top: RelayId) -> bool {
+        self.links.get(&top).is_some_and(|link| !link.carries_passes)
     }
 
     pub fn is_down(&self, relay: RelayId) -> bool {
@@ -158,11 +163,17 @@ impl Pings {
     }
 
     pub fn take_pong(&mut self, topology: &Topology, frame: Frame<'_>) -> Option<()> {
-        let (top, number) = (RelayId(frame.id), frame.peek()?);
+        let (top, Pong { number, carries_passes }) = (RelayId(frame.id), frame.peek()?);
         let link = self.links.get_mut(&top)?;
         let is_new = link.answered < number && number <= self.sent;
         (is_new && topology.relay_key(top)?.verifies(frame)).then_some(())?;
-        *link = Link { answered: number, heard_after: self.sent, has_answered: true, missed: 0 };
+        *link = Link {
+            answered: number,
+            heard_after: self.sent,
+            has_answered: true,
+            missed: 0,
+            carries_passes,
+        };
         Some(())
     }
 }
@@ -212,6 +223,7 @@ impl Querier {
                 heard_after: before,
                 has_answered: false,
                 missed: 0,
+                carries_passes: true,
             });
             link.missed += 1;
             out.write(relay.address, COPIES, |buffer| {

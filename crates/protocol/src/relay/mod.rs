@@ -4,6 +4,7 @@
 mod budget;
 mod job;
 mod neighbours;
+mod passes;
 mod receipts;
 mod stores;
 mod sweep;
@@ -24,7 +25,9 @@ use crate::{
     Node, Outbox, Time,
     replay_window::{ReplayWindow, least_needed},
     tuning::TUNING,
-    wire::{Announcement, Down, Frame, FromAgent, Kind, Order, SignedSweep, SweepId, Up, fits},
+    wire::{
+        Announcement, Down, Frame, FromAgent, Kind, Order, Pong, SignedSweep, SweepId, Up, fits,
+    },
 };
 
 /// Exceeds the number of sweeps that five queriers can have open at once.
@@ -175,7 +178,7 @@ impl Relay {
                 (frame.kind == Kind::FromQuerier).then_some(())?;
                 let link = self.neighbours.sender(frame)?;
                 out.write(link.address, 1, |buffer| {
-                    link.key.write(buffer, Kind::Pong, self.view.relay.0, &number, &[]);
+                    link.key.write(buffer, Kind::Pong, self.view.relay.0, &pong(number), &[]);
                 });
                 return Some(());
             }
@@ -207,7 +210,7 @@ impl Relay {
         let (_, key) = self.neighbours.order_keys.first()?;
         let Down::Ping(number) = key.open(frame)? else { return None };
         out.write(*self.view.queriers.get(frame.id as usize)?, 1, |buffer| {
-            key.write(buffer, Kind::Pong, self.view.relay.0, &number, &[]);
+            key.write(buffer, Kind::Pong, self.view.relay.0, &pong(number), &[]);
         });
         Some(())
     }
@@ -244,6 +247,13 @@ impl Relay {
         let (own, sweep) = (self.view.relay, &mut self.sweeps[at]);
         let ends_here = |order: &Order| order.route.last() == Some(&own);
         orders.retain(|order| sweep.above(own, &order.route) == Some(sender));
+        if matches!(sender, Above::Parent(_))
+            && !self.neighbours.children().is_empty()
+            && sweep.signed.has_passes()
+        {
+            let passes = sweep.passes.entry(sender).or_default();
+            orders = passes.admit(orders, own, &sweep.order_key, &sweep.signed);
+        }
         let seen = sweep.orders.entry(sender).or_default();
         orders.retain(|order| {
             !seen.contains(&order.mac)
@@ -334,6 +344,10 @@ impl Relay {
         self.sweeps[at].set_timer();
         Some(())
     }
+}
+
+fn pong(number: u64) -> Pong {
+    Pong { number, carries_passes: true }
 }
 
 fn find(sweeps: &VecDeque<RelayedSweep>, id: SweepId) -> Option<usize> {

@@ -8,6 +8,7 @@ use tallyproof_sketch::Report;
 use super::{
     job::Job,
     neighbours::{Above, Neighbours},
+    passes::Passes,
 };
 use crate::{
     Outbox, Time,
@@ -30,6 +31,7 @@ pub struct RelayedSweep {
     /// datagrams. Both serve to drop duplicates.
     pub orders: BTreeMap<Above, HashSet<Mac>>,
     pub seen: HashSet<Mac>,
+    pub passes: BTreeMap<Above, Passes>,
     /// The reports whose signatures were valid. A child sends one again for each order that lacks it.
     verified: HashSet<blake3::Hash>,
     /// The rejected reports that have gone up. Only a querier can tell which of them name anybody.
@@ -62,6 +64,7 @@ impl RelayedSweep {
             jobs,
             orders,
             seen,
+            passes: BTreeMap::new(),
             verified,
             rejected,
             quotas,

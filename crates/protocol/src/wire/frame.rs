@@ -38,7 +38,7 @@ pub enum Kind {
     Poll,
     /// [`ToCollector`](super::ToCollector), from a host on a segment to the collector with this ID.
     ToCollector,
-    /// The number of a [`Ping`](super::Down::Ping), from the top relay with this ID.
+    /// [`Pong`](super::Pong), from the relay with this ID.
     Pong,
 }
 

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use arrayvec::ArrayVec;
 use constant_time_eq::constant_time_eq;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tallyproof_registry::{FleetKeys, PublicKey, RelayId, SecretKey, Signature};
 use tallyproof_sketch::{Digest, QueryMask, Receipt, Report, Seal, Token, Witness};
 
@@ -29,6 +29,7 @@ pub type Route = ArrayVec<RelayId, 3>;
 pub enum Down<'a> {
     Orders {
         sweep: SweepId,
+        #[serde(serialize_with = "write_orders", deserialize_with = "read_orders")]
         orders: Cow<'a, [Order]>,
     },
     Announcement(Announcement),
@@ -36,8 +37,26 @@ pub enum Down<'a> {
     Ping(u64),
 }
 
+/// The passes follow the list of orders, where release 0.2.0 ignores them.
+fn write_orders<S: Serializer>(orders: &[Order], to: S) -> Result<S::Ok, S::Error> {
+    let bare = Vec::from_iter(orders.iter().map(|it| (&it.route, &it.task, it.mac)));
+    let passes = orders.iter().filter(|it| it.middle().is_some()).map_while(|it| it.pass);
+    (bare, Vec::from_iter(passes)).serialize(to)
+}
+
+fn read_orders<'a, 'b, D: Deserializer<'a>>(from: D) -> Result<Cow<'b, [Order]>, D::Error> {
+    #[derive(Deserialize)]
+    struct Lists(Vec<Order>, #[serde(deserialize_with = "appended")] Vec<Mac>);
+
+    let Lists(mut orders, passes) = Lists::deserialize(from)?;
+    for (order, pass) in orders.iter_mut().filter(|it| it.middle().is_some()).zip(passes) {
+        order.pass = Some(pass);
+    }
+    Ok(orders.into())
+}
+
 /// The most that an order takes besides its witness requests.
-const ORDER_BYTES: usize = 41;
+const ORDER_BYTES: usize = 50;
 
 const REQUESTS_PER_ORDER: usize = 16;
 
@@ -58,6 +77,10 @@ pub struct Order {
     /// A MAC under the key that the queriers share with the last relay, so that the relays above it
     /// cannot invent work.
     pub mac: Mac,
+    /// The same for the middle relay of three, which would otherwise amplify whatever its parent
+    /// invented. It counts towards the order's size, but travels after the list.
+    #[serde(skip_serializing_if = "Option::is_none", skip_deserializing)]
+    pub pass: Option<Mac>,
 }
 
 /// All that a part still lacks of one kind. It replaces the tasks of earlier rounds.
@@ -158,8 +181,18 @@ pub struct Freshness {
 }
 
 /// Reads a last field, which earlier releases do not send.
-fn appended<'a, D: Deserializer<'a>, T: Deserialize<'a>>(from: D) -> Result<Option<T>, D::Error> {
-    Ok(Option::deserialize(from).unwrap_or_default())
+fn appended<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(from: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
+}
+
+/// From a relay to a querier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pong {
+    /// That of the ping.
+    pub number: u64,
+    /// False for release 0.2.0, which drops the passes that follow a list of orders.
+    #[serde(deserialize_with = "appended")]
+    pub carries_passes: bool,
 }
 
 /// An agent echoes this to the relay that asked, which so measures the store's uplink.
@@ -305,7 +338,25 @@ impl KeyVersions {
 
 impl Order {
     pub fn new(key: &LinkKey, sweep: &Digest, route: Route, task: Task) -> Self {
-        Self { mac: order_mac(key, sweep, &route, &task), route, task }
+        Self { mac: order_mac(key, sweep, &route, &task), route, task, pass: None }
+    }
+
+    /// The relay that needs a pass. The top one has the order straight from the querier.
+    pub fn middle(&self) -> Option<RelayId> {
+        self.route.is_full().then(|| self.route[1])
+    }
+
+    /// `key` is the one that the queriers share with the middle relay.
+    pub fn pass_under(&self, key: &LinkKey, sweep: &Digest) -> Mac {
+        let text = postcard::to_stdvec(&(b'p', sweep, &self.route, &self.task, self.mac));
+        key.mac(&text.expect("messages always encode"))
+    }
+
+    /// Moves the pass into an empty order for the middle relay, which any release passes on.
+    pub fn detach_pass(&mut self) -> Option<Self> {
+        let (mac, route) = (self.pass.take()?, self.route.iter().copied().take(2).collect());
+        let task = Task { work: Work::Witnesses(Vec::new()), ..self.task };
+        Some(Self { route, task, mac, pass: None })
     }
 
     pub fn is_authentic(&self, key: &LinkKey, sweep: &Digest) -> bool {

@@ -14,7 +14,7 @@ pub use definitions::Definitions;
 pub use frame::{Frame, Kind, LinkKey, Mac, VERSION, addressee, fits, split_to_fit};
 pub use messages::{
     Announcement, Content, Down, Freshness, FromAgent, KeyVersions, MAX_COPIES, Method, Order,
-    Poll, Readings, Reply, Request, Route, Stamp, Task, ToAgent, ToCollector, Turn, Up,
+    Poll, Pong, Readings, Reply, Request, Route, Stamp, Task, ToAgent, ToCollector, Turn, Up,
     WITNESSES_PER_REPORT, WitnessRequest, Work, split_requests, witnesses_per_report,
 };
 pub use moved::MovedStore;

@@ -87,16 +87,24 @@ impl Sweep {
     }
 
     pub fn sign(self, fleet: &SecretKey) -> SignedSweep {
-        self.sign_with(fleet, &[])
+        self.sign_with(fleet, &[], false)
     }
 
-    /// `moved` follows the sweep, unless the questions leave no room for it.
-    pub fn sign_with(self, fleet: &SecretKey, moved: &[MovedStore]) -> SignedSweep {
+    /// `moved` follows the sweep, unless the questions leave no room for it. `has_passes` is signed,
+    /// so that no top relay can claim that the querier is of a release without them.
+    pub fn sign_with(
+        self,
+        fleet: &SecretKey,
+        moved: &[MovedStore],
+        has_passes: bool,
+    ) -> SignedSweep {
         let mut bytes = postcard::to_stdvec(&self).expect("a sweep always encodes");
         let has_room = self.questions.len() + MovedStore::MAX_BYTES <= questions::MAX_PACKED_BYTES;
-        if has_room && !moved.is_empty() {
+        let moved = if has_room { moved } else { &[] };
+        if has_passes || !moved.is_empty() {
             bytes = postcard::to_extend(moved, bytes).expect("numbers always encode");
         }
+        bytes.extend(has_passes.then_some(1));
         bytes.extend(fleet.sign(&[DOMAIN, &bytes].concat()).0);
         SignedSweep { sweep: self, digest: Bytes(blake3::hash(&bytes).into()), bytes }
     }
@@ -112,9 +120,17 @@ impl SignedSweep {
     }
 
     pub fn moved(&self) -> Vec<MovedStore> {
+        postcard::from_bytes(self.appended()).unwrap_or_default()
+    }
+
+    /// Whether each order over three relays has a [pass](super::Order::pass).
+    pub fn has_passes(&self) -> bool {
+        postcard::from_bytes::<(Vec<MovedStore>, bool)>(self.appended()).is_ok_and(|it| it.1)
+    }
+
+    fn appended(&self) -> &[u8] {
         let unsigned = self.bytes.split_last_chunk::<64>().map_or(&[][..], |it| it.0);
-        let rest = postcard::take_from_bytes::<Sweep>(unsigned).map_or(&[][..], |it| it.1);
-        postcard::from_bytes(rest).unwrap_or_default()
+        postcard::take_from_bytes::<Sweep>(unsigned).map_or(&[][..], |it| it.1)
     }
 
     pub fn is_by(&self, fleet: &PublicKey) -> bool {
@@ -189,7 +205,7 @@ mod tests {
         let mut sweep = sweep(&["true"]);
         sweep.questions = vec![0; questions::MAX_PACKED_BYTES];
         (sweep.serial.number, sweep.registry_version) = (u32::MAX, u32::MAX);
-        let sweep = sweep.sign(&SecretKey::from_seed([3; 32]));
+        let sweep = sweep.sign_with(&SecretKey::from_seed([3; 32]), &[], true);
         let seats = (0..=255).step_by(2).collect();
         let requests = [(0, WitnessRequest { queries: !0, token: Bytes([0; 8]) }); 256];
         let witnesses = split_requests(&requests, &sweep).map(|it| Work::Witnesses(it.into()));
@@ -197,7 +213,12 @@ mod tests {
         for work in witnesses.chain([receipts]) {
             let part = PartId { store: StoreId(u32::MAX), number: u32::MAX };
             let task = Task { round: 0, part, turn: Turn::ALONE, copies: 1, last_copies: 1, work };
-            let order = Order { route: [RelayId(u32::MAX); 3].into(), task, mac: [0; 8] };
+            let order = Order {
+                route: [RelayId(u32::MAX); 3].into(),
+                task,
+                mac: [0; 8],
+                pass: Some([0; 8]),
+            };
             assert!(fits(&order, sweep.bytes.len()));
         }
     }

@@ -56,7 +56,12 @@ fn ask_with(world: &mut World, attack: impl FnOnce(&mut World, &SignedSweep)) ->
 fn invent(world: &mut World, route: &[RelayId], sweep: &SignedSweep, work: &Work, count: u64) {
     let (link, task) = ((port(route[0]), port(route[1])), task(work.clone()));
     let route = Route::try_from(route).unwrap();
-    let order = |n: u64| Order { route: route.clone(), task: task.clone(), mac: n.to_be_bytes() };
+    let order = |n: u64| Order {
+        route: route.clone(),
+        task: task.clone(),
+        mac: n.to_be_bytes(),
+        pass: None,
+    };
     for orders in Vec::from_iter((0..count).map(order)).chunks(32) {
         let down = Down::Orders { sweep: sweep.id(), orders: orders.into() };
         let id = (Kind::FromParent, route[0].0);
@@ -175,7 +180,6 @@ fn requests_that_a_host_has_missed_do_not_keep_out_new_sweeps_however_many_are_r
 }
 
 #[test]
-#[should_panic(expected = "invented orders were passed on")]
 fn a_relay_passes_on_no_order_that_its_parent_invented() {
     let (mut world, [_, middle, last], hostile) = one_route_left(69);
     let passed = world.tap(move |sent| match sent.message(Kind::FromParent) {
@@ -187,6 +191,29 @@ fn a_relay_passes_on_no_order_that_its_parent_invented() {
     });
     let invented = passed.try_iter().filter(|it| u64::from_be_bytes(it.mac) < 100).count();
     assert_eq!(invented, 0, "invented orders were passed on");
+}
+
+/// The top relays keep each order's pass, and change its task or its MAC.
+#[test]
+fn a_pass_is_good_for_no_other_order() {
+    for changes_mac in [false, true] {
+        let mut world = World::new(240, 150, 3, 69);
+        world.meddle(move |sent, out| match sent.message(Kind::FromParent) {
+            Some(Down::Orders { sweep, mut orders }) if sent.from == port(orders[0].route[0]) => {
+                for order in orders.to_mut() {
+                    assert!(order.pass.is_some());
+                    *if changes_mac { &mut order.mac[0] } else { &mut order.task.round } ^= 1;
+                }
+                sent.rewrite(&Down::Orders { sweep, orders }, out);
+            }
+            _ => sent.pass(out),
+        });
+        let passed = world.tap(|sent| match sent.message(Kind::FromParent)? {
+            Down::Orders { orders, .. } => (sent.from == port(orders[0].route[1])).then_some(()),
+            _ => None,
+        });
+        assert_eq!((world.ask("true").count, passed.try_iter().count()), (None, 0));
+    }
 }
 
 /// An agent that went back to the older hint would cancel its fetch of the list.
@@ -256,7 +283,7 @@ fn a_parent_cannot_make_a_relay_send_a_datagram_that_is_too_long() {
         invent(world, &route, sweep, &whole_part(), 1);
         let request = WitnessRequest { queries: 1, token: Bytes([0; 8]) };
         let task = task(Work::Witnesses(vec![(0, request); 110]));
-        let orders = vec![Order { route: route.into(), task, mac: [9; 8] }].into();
+        let orders = vec![Order { route: route.into(), task, mac: [9; 8], pass: None }].into();
         let down = Down::Orders { sweep: sweep.id(), orders };
         world.inject(link.0, link.1, datagram(link, (Kind::FromParent, hostile.0), &down, &[]));
     });

@@ -1,7 +1,10 @@
 //! A fleet is upgraded a node at a time.
 
 use serde::{Serialize, Serializer, ser::SerializeTuple};
-use tallyproof_protocol::wire::{Frame, Kind, LinkKey, VERSION};
+use tallyproof_protocol::{
+    Outbox,
+    wire::{Down, Frame, Kind, LinkKey, Pong, VERSION},
+};
 use tallyproof_sketch::Status;
 
 use crate::{
@@ -83,4 +86,32 @@ fn fields_that_a_later_release_appends_to_any_message_are_ignored() {
     let answer = world.ask("n % 2 == 0");
     assert_exactly(&answer, 30);
     assert!(answer.complement == Some(30) && collected.try_iter().count() >= 39);
+}
+
+/// They send what 0.2.0 sends, and each order in a datagram of its own, as beside a long sweep.
+#[test]
+fn orders_get_through_top_relays_of_a_release_that_knows_no_passes() {
+    let mut world = World::new(1200, 150, 3, 4);
+    world.meddle(|sent, out| match (sent.message(Kind::Pong), sent.message(Kind::FromParent)) {
+        (Some(Pong { number, .. }), _) => sent.rewrite(&number, out),
+        (_, Some(Down::Orders { sweep, orders })) if sent.from == port(orders[0].route[0]) => {
+            for it in orders.iter() {
+                sent.rewrite(&(0_u8, sweep, vec![(&it.route, &it.task, it.mac)]), out);
+            }
+        }
+        _ => sent.pass(out),
+    });
+    // The querier does not know of them until its first pongs come.
+    let ping = |world: &mut World| {
+        if world.now.micros.is_multiple_of(100_000) {
+            let mut out = Outbox::default();
+            world.querier.ping(&mut out);
+            world.send(0, &mut out);
+        }
+    };
+    for _ in 0..5 {
+        let answer = world.ask_while("n < 300", ping);
+        assert_exactly(&answer, 300);
+        assert_eq!(answer.named_relays, []);
+    }
 }

@@ -131,7 +131,11 @@ impl OpenSweep {
             contents,
             &key.question_secret(),
         )
-        .sign_with(key, &fleet.moved_stores(&topology.registry, serial.number));
+        .sign_with(
+            key,
+            &fleet.moved_stores(&topology.registry, serial.number),
+            topology.has_middle_layer(),
+        );
         let last_moment = requests.iter().map(Request::last_moment).max().unwrap_or(now);
         let unix_ms = requests.first().map_or(0, |it| it.unix_ms_at(now));
         let open = |(index, request)| OpenQuery::new(request, index, &signed, &topology, rng);
@@ -231,6 +235,7 @@ impl OpenSweep {
         self.lacking = lacking;
         let share = self.lacking.len() as f64 / self.flows.len().max(1) as f64;
         self.repeat_turn = fleet.pace.turn((topology.hosts.len(), self.queries.len()), share);
+        self.orders.detach_passes(|top| fleet.pings.drops_passes(top));
         self.orders.send(&self.signed, now - self.started_at < 2 * TICK, &topology, out);
         self.tick_at = now + TICK;
     }

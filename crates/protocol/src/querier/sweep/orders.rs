@@ -252,8 +252,18 @@ fn fewer(copies: u8, sweep: &SignedSweep) -> u8 {
 impl Orders {
     fn push(&mut self, sweep: &SignedSweep, topology: &Topology, route: &Route, task: Task) {
         if let Some(key) = route.last().and_then(|&last| topology.relay_key(last)) {
-            let order = Order::new(key, &sweep.digest, route.clone(), task);
+            let mut order = Order::new(key, &sweep.digest, route.clone(), task);
+            let key = order.middle().and_then(|middle| topology.relay_key(middle));
+            order.pass = key.map(|key| order.pass_under(key, &sweep.digest));
             self.queued.entry(route[0]).or_default().push(order);
+        }
+    }
+
+    /// Sends each pass ahead of its order, through the top relays that would drop it otherwise.
+    pub fn detach_passes(&mut self, drops_passes: impl Fn(RelayId) -> bool) {
+        for (_, orders) in self.queued.iter_mut().filter(|it| drops_passes(*it.0)) {
+            let both = |mut order: Order| order.detach_pass().into_iter().chain([order]);
+            *orders = orders.drain(..).flat_map(both).collect();
         }
     }
 
