@@ -1,22 +1,19 @@
 # 13. Replayed hellos or requests take a host out of the count
 
-**State:** partly fixed
+**State:** fixed
 
 **How it showed.** Three old hellos, sent again from another address or after the agent had restarted, gave a `verified` 2 where 3 hosts matched. So did a flood of one old request on each link. Neither needs a key.
 
 **Cause.** A hello was always the same bytes, and a relay took any copy's address. An agent charged a link's rate limit as soon as the MAC was right, so replays used it up.
-The same mistake was in two more places. An old welcome passed for the reply to a hello that had been lost, and a request that was replayed during its sweep used up the agent's allowance of replies.
+The same mistake was in more places. An old welcome passed for the reply to a hello that had been lost. A request that was replayed during its sweep used up the agent's allowance of replies. Old orders used up a restarted relay's limit, and its stores' budgets.
 
-**Fix.** The four rules of [Links to agents](../../docs/protocol.md#links-to-agents). A relay keeps nothing for a challenge, since the cookie is a MAC, so no flood can push a real one out. A counter in the hello would have failed for a restored disk.
-A sweep under a retired key can never be marked as seen, so sweeps of an older registry have a limit of their own.
+**Fix.** The rules of [Links to agents](../../docs/protocol.md#links-to-agents). A hello changes a link only with a fresh cookie. Only false signatures count against a limit, so no replay does, on any link and from any release. Relays save which sweeps are over, and one that has lost that record serves last the sweeps of a run that no host answers. What 0.2.0 sends can add an address to a link, or count it as up, but never takes an address away or puts off a hello.
+A counter in the hello would have failed for a restored disk. Charging for each new sweep let those that a host had missed use up its limit. Ignoring hellos of 0.2.0 for two keepalives left an agent that went back to it unheard for 199 s. Having the agent take back a diverted link failed if one datagram was lost. Serving a crowd of sweeps last, alone, made no difference, since repeats got none of the budget.
 
-**Test.** The five in `crates/protocol/tests/fleet/replays.rs`, all of which failed before. `a_hello_replayed_from_elsewhere_diverts_no_path_even_if_it_is_of_an_earlier_release` in `attacks.rs` replaces the test that pinned the old limit.
+**Test.** `crates/protocol/tests/fleet/replays.rs`, `requests_that_a_host_has_missed_...` in `path_attacks.rs`, and the two `..._under_a_retired_key_...` in `rotation.rs`. `a_hello_replayed_from_elsewhere_diverts_no_path_even_if_it_is_of_an_earlier_release` in `attacks.rs` replaces the test that pinned the old limit.
 
-**Cost.** An agent that restarts or moves needs one more round trip to each relay. A hello grows by up to 20 bytes and a welcome by 11, at their ends, so they still work with 0.2.0. Links to nodes of that release are as open to replays as before.
-Somebody who can overhear a host and send to it during a hello can still pose as its router, which no relay can tell from a real one.
+**Cost.** An agent that restarts or moves needs one more round trip to each relay, and one that goes back to 0.2.0 about two seconds. A hello grows by up to 20 bytes and a welcome by 11, at their ends, so they still work with 0.2.0. An agent says hello to a relay of 0.2.0 every 10 s. A relay writes a small file, at most once a second. A node works through the sweeps that it has missed as fast as they are replayed, once each.
 
-**Checked.** Somebody else replayed every kind of datagram at every node, across a restart of the relays, and restarted and upgraded real agents and relays of 0.2.0 beside new ones. Those gave right answers, but three other replays got through, and are now fixed.
-A welcome from before an upgrade hid a restarted host, so a challenge now overrides it. A hello from before an upgrade diverted a restarted relay, so the agent now takes its link back. And orders under a retired key used up a restarted relay's limit and silenced the fleet, so they now have a limit of their own there too.
-The tests are the two `..._from_before_an_upgrade_...` in `replays.rs` and `orders_under_a_retired_key_...` in `rotation.rs`, which all failed before. `requests_that_a_host_has_missed_...` in `path_attacks.rs` and `a_host_that_has_gone_back_...` in `replays.rs` are expected to fail.
+**Why no fix is possible.** That holds for two cases. An agent of 0.2.0 that has moved sends the same bytes as a recording of it, and a relay of 0.2.0 checks nothing, so links to those stay open to replays until they are upgraded. And somebody who can overhear a host and send to it during a hello does all that its router does.
 
-**Still open.** Somebody who recorded requests that a host missed, from an earlier run of a querier, can replay them once to keep it out of the count for about a second per 100 sweeps. Hellos or welcomes recorded from 0.2.0 can still cut a link just after a restart, until its next hello, if the datagram that would mend it is lost. An agent that is taken back to 0.2.0 is unheard for up to two keepalives, which is 200 s by default.
+**Checked.** Somebody else replayed every kind of datagram at every node, and found three more ways in. A check of those three fixes found two more: hellos of 0.2.0 from changing addresses spoiled every cookie of a host that had been off, and requests under a retired key silenced a host whose store config was ahead of the sweeps. All are fixed, and have tests. Real agents and relays of 0.2.0 beside new ones gave right answers through twelve steps of restarting, upgrading and going back.

@@ -1,18 +1,18 @@
 # 68. A parent amplifies a flood, and an agent answers an old sweep or forgets an open one
 
-**State:** partly fixed
+**State:** fixed
 
-**How it showed.** It was found by reading, and the tests below now show all three.
+**How it showed.** It was found by reading, and the tests below then showed all three.
 
-**Cause.** Only a route's last relay can check an order. Runs of the queriers have no order, so a node cannot tell an old run from a new one: it remembers the last 32, and made room for a sweep by dropping one from the run that had most open, which could be the present run.
+**Cause.** Only a route's last relay could check an order. An agent remembered only the last 32 runs of the queriers, in a file that it never synced. It made room for a sweep by dropping one from the run that had most open, which could be the present run.
 
-**Fix.** A sweep is dropped early only once 16 later ones of its own run are open. The limits on signature checks bound the rest.
-The other two have had no attempt yet. The first needs a MAC for each relay on a route, which changes the datagrams' version. The second needs runs to be numbered, across restores too.
+**Fix.** An order over three relays has a pass, a MAC for the middle one. The signed sweep says so, so a top relay cannot claim that there are none. One of 0.2.0 is sent each pass as an order of its own, so it gains nothing by claiming to be old either.
+An agent remembers every run, and a reply waits until that record is synced. Numbering the runs was rejected: a restored querier, or one whose clock had been ahead, would have had its honest sweeps refused. So was reserving numbers ahead on the disk, which refuses a querier's next sweeps after a power cut.
+A sweep is dropped early only once 16 later ones of its own run are open.
 
-**Test.** `old_sweeps_of_many_runs_do_not_make_an_agent_forget_one_that_is_open` in `crates/protocol/tests/fleet/path_attacks.rs`. Beside it, `a_relay_passes_on_no_order_that_its_parent_invented` and `an_agent_never_answers_an_old_sweep_again_however_many_runs_have_followed` are expected to fail.
+**Test.** `a_relay_passes_on_no_order_that_its_parent_invented`, `a_pass_is_good_for_no_other_order`, `an_agent_never_answers_an_old_sweep_again_however_many_runs_have_followed` and `old_sweeps_of_many_runs_do_not_make_an_agent_forget_one_that_is_open` in `crates/protocol/tests/fleet/path_attacks.rs`. `orders_get_through_top_relays_of_a_release_that_knows_no_passes` in `releases.rs`. `a_reply_waits_until_its_sweep_would_outlast_a_power_cut_but_not_for_a_slow_disk` in `crates/agent/src/guard.rs`.
 
-**Cost.** A hostile relay that has kept sweeps of many runs can make an agent hold some hundreds for six seconds, and not 64.
+**Cost.** With three layers, 8 bytes for each order down to the middle relay, and 2 for each sweep. One byte for each datagram of orders, and each pong. The version stays 4. On each host, one sync for each sweep, which delays the reply by up to 25 ms, and 32 bytes for each start of a querier. Release 0.2.0 takes the new file for empty.
 
-**Checked.** Somebody else reviewed the eviction rule and ran its test. Since runs have no order, old sweeps also pass for new ones against a link's limit: see [13](13-replayed-datagrams.md).
-
-**Still open.** A hostile relay can amplify a flood about 20 times through an honest child. One that has kept sweeps from over 32 runs of the queriers, or that waits for a host's power cut, can have an old sweep answered again, and so learn whether the host's verdict has changed.
+**Why no fix is possible.** An agent whose disk has no record of a sweep is in the same state whether it answered it or never got it. It must answer in the second case, or a host with a new or slow disk would go uncounted. Only a querier could tell it more, and a host must be counted even while its HTTPS is blocked. So it answers again after losing its disk, or after a power cut during a sync that has taken over 25 ms.
+Likewise a sweep from before passes looks like one from a querier that has yet to be upgraded. A relay that has missed it passes on invented orders for its 6 s, once, until the fleet key is rotated.

@@ -52,7 +52,9 @@ mod tests {
     fn a_flood_gets_the_burst_and_then_only_the_refill() {
         let mut limiter = RateLimiter::default();
         let mut granted = |now| {
-            (0..10_000).filter_map(|_| limiter.allows(now).then(|| limiter.charge(now))).count()
+            std::iter::from_fn(|| limiter.allows(now).then(|| limiter.charge(now)))
+                .take(9999)
+                .count()
         };
         assert_eq!(granted(Time::default()), 200);
         assert_eq!(granted(Duration::from_secs(1).into()), 100);

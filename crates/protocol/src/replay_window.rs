@@ -105,7 +105,7 @@ pub fn least_needed(open: impl Iterator<Item = Serial>) -> Option<usize> {
     runs.max_by_key(|run| run.len()).filter(|run| run.len() > MAX_OPEN_IN_RUN).map(|run| run[0].1)
 }
 
-fn is_same_run(a: Serial, b: Serial) -> bool {
+pub fn is_same_run(a: Serial, b: Serial) -> bool {
     (a.querier, a.boot) == (b.querier, b.boot)
 }
 

@@ -13,7 +13,7 @@ use constant_time_eq::constant_time_eq;
 use rand::{SeedableRng, rngs::SmallRng};
 use smallvec::SmallVec;
 use tallyproof_question::Host;
-use tallyproof_registry::{Credentials, MAX_PATHS, SecretKey};
+use tallyproof_registry::{Credentials, MAX_PATHS, PublicKey, SecretKey};
 use tallyproof_sketch::{GroupValue, Opening, Receipt, Verdict, Verdicts, Witness};
 
 use self::{
@@ -80,6 +80,8 @@ pub struct Agent {
     may_move_at: Time,
     /// The version of the registry in the latest sweep.
     swept_version: u32,
+    /// The key that signed it.
+    swept_by: Option<PublicKey>,
     wake_at: Time,
     cache: SweepCache,
     host: Arc<Host>,
@@ -143,6 +145,7 @@ impl Agent {
             may_be_a_clone: false,
             may_move_at: now,
             swept_version: 0,
+            swept_by: None,
             wake_at: now,
             cache,
             host,
@@ -391,8 +394,10 @@ impl Agent {
             Some(uplink) => &mut self.uplinks[uplink].checks,
             None => &mut self.segment.as_mut()?.checks,
         };
-        let is_current =
-            registry_version >= self.swept_version.max(self.credentials.store_config.version);
+        // Whether the sweep is too late for a retired key. A store config may be ahead of the sweeps.
+        let has_same_key = self.keyring.iter().last().map(|it| it.keys.fleet_key) == self.swept_by;
+        let is_current = registry_version >= self.swept_version
+            && (has_same_key || registry_version >= self.credentials.store_config.version);
         (self.evaluated.is_new(serial) && checks.allows(now, is_current)).then_some(())?;
         let Some(opened) = self.cache.open(id, bytes, &self.keyring) else {
             checks.note_failure(now, is_current);
@@ -400,7 +405,7 @@ impl Agent {
         };
         self.keyring.note_use(now, &opened.signed_by);
         self.evaluated.mark(serial);
-        self.swept_version = registry_version;
+        (self.swept_version, self.swept_by) = (registry_version, Some(opened.signed_by));
         (self.idle_at, self.is_idle) = (next_idle(now), false);
         self.hint = std::cmp::max_by_key(self.hint, opened.hint, |hint| hint.version);
         // A querier that has only just started announces no list.

@@ -36,6 +36,8 @@ const LOST_BY_CHANCE: usize = 8;
 
 pub struct Job {
     pub part: PartId,
+    /// Whether its sweep may be a recording. It then asks only as repeats do, until a host replies.
+    pub is_doubted: bool,
     goods: Goods,
     round: u8,
     turn: Turn,
@@ -102,6 +104,7 @@ impl Job {
         let &Task { part, round, turn, copies, last_copies, .. } = task;
         Self {
             part,
+            is_doubted: false,
             goods,
             round,
             turn,
@@ -184,6 +187,7 @@ impl Job {
             }
             _ => return,
         };
+        self.is_doubted = false;
         if let Some(stamp) = echo {
             cx.budget.count(stamp);
             self.take_echo(cx.now, age(cx.now, stamp));
@@ -283,8 +287,8 @@ impl Job {
             // The other replies to a pass follow its first.
             (at + pause).max(self.answered_at + TUNING.shortest_pause / 2)
         });
-        self.ask_at =
-            (!wanted.is_empty()).then_some(due.max(cx.budget.ready_at(self.is_repeating())));
+        self.ask_at = (!wanted.is_empty())
+            .then_some(due.max(cx.budget.ready_at(self.is_doubted || self.is_repeating())));
         Wanted { collectors, in_turn }
     }
 
@@ -319,7 +323,9 @@ impl Job {
             self.unanswered = self.unanswered.saturating_add(u8::from(!self.queue.is_empty()));
         }
         for seat in (self.queue & collectors).iter().chain((self.queue & in_turn).iter()) {
-            if cx.budget.ready_at(self.is_repeating()) > cx.now + TUNING.queueing / 10 {
+            if cx.budget.ready_at(self.is_doubted || self.is_repeating())
+                > cx.now + TUNING.queueing / 10
+            {
                 break;
             }
             self.queue -= Seats::only(seat);

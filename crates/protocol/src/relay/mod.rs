@@ -10,7 +10,7 @@ mod stores;
 mod sweep;
 mod witnesses;
 
-use std::{collections::VecDeque, net::SocketAddr};
+use std::{cmp::Reverse, collections::VecDeque, net::SocketAddr};
 
 use tallyproof_registry::{AgentId, RelayId, RelayView, SecretKey};
 
@@ -23,7 +23,7 @@ use self::{
 };
 use crate::{
     Node, Outbox, Time,
-    replay_window::{ReplayWindow, least_needed},
+    replay_window::{ReplayWindow, is_same_run, least_needed},
     tuning::TUNING,
     wire::{
         Announcement, Down, Frame, FromAgent, Kind, Order, Pong, SignedSweep, SweepId, Up, fits,
@@ -38,6 +38,9 @@ const MAX_EARLIER_VIEWS: usize = 8;
 
 /// Bounds what each parent can make a relay keep for one sweep.
 const MAX_ORDERS: usize = 1 << 17;
+
+/// After this many open sweeps of one run that no host has answered, the next may be a recording.
+const UNANSWERED_WHEN_DOUBTED: usize = 4;
 
 pub struct Relay {
     key: SecretKey,
@@ -231,7 +234,13 @@ impl Relay {
         {
             self.sweeps.remove(at);
         }
-        self.sweeps.push_back(RelayedSweep::new(now, signed, order_key));
+        let run = self
+            .sweeps
+            .iter()
+            .filter(|it| is_same_run(it.signed.sweep.serial, signed.sweep.serial));
+        let unanswered = run.filter(|it| !it.is_answered && !it.jobs.is_empty()).count();
+        self.sweeps.push_back_mut(RelayedSweep::new(now, signed, order_key)).is_doubted =
+            unanswered >= UNANSWERED_WHEN_DOUBTED;
         self.forget_earlier();
         Some(self.sweeps.len() - 1)
     }
@@ -279,6 +288,7 @@ impl Relay {
             Some(known) => &mut sweep.jobs[known],
             None => sweep.jobs.push_mut(Job::new(&task, &cx)),
         };
+        job.is_doubted = sweep.is_doubted;
         let replies = job.take_order(route, task, &cx);
         sweep.report(now, self.view.relay, replies);
         sweep.set_timer();
@@ -336,7 +346,8 @@ impl Relay {
         };
 
         let at = find(&self.sweeps, id)?;
-        let RelayedSweep { signed, jobs, .. } = &mut self.sweeps[at];
+        let RelayedSweep { signed, jobs, is_answered, is_doubted, .. } = &mut self.sweeps[at];
+        (*is_answered, *is_doubted) = (true, false);
         let jobs = jobs.iter_mut().filter(|job| job.part == part);
         let (part, budget) = self.stores.part(part)?;
         let mut cx = Context { now, key: &self.key, view: &self.view, sweep: signed, part, budget };
@@ -372,7 +383,12 @@ impl Node for Relay {
         }
         let relay = self.view.relay;
         let is_due = |due: Option<Time>| due.is_some_and(|due| due <= now);
-        for sweep in self.sweeps.iter_mut().filter(|it| is_due(it.jobs_at) || is_due(it.send_at)) {
+        let mut due = Vec::from_iter(
+            self.sweeps.iter_mut().filter(|it| is_due(it.jobs_at) || is_due(it.send_at)),
+        );
+        // Those that may be recordings go last, and of them the run's present sweep goes first.
+        due.sort_by_key(|it| it.is_doubted.then_some(Reverse(it.signed.sweep.serial.number)));
+        for sweep in due {
             let mut replies = Vec::new();
             sweep.jobs.retain_mut(|job| {
                 if !is_due(job.wake_at()) {

@@ -27,6 +27,10 @@ pub struct RelayedSweep {
     pub order_key: LinkKey,
     pub arrived_at: Time,
     pub jobs: Vec<Job>,
+    /// Whether any host has replied. None does if the sweep is an old one that they have all seen.
+    pub is_answered: bool,
+    /// Whether it followed so many unanswered sweeps of its run that it may be a recording.
+    pub is_doubted: bool,
     /// The MACs of the orders accepted from each parent. `seen` has the MACs of the children's
     /// datagrams. Both serve to drop duplicates.
     pub orders: BTreeMap<Above, HashSet<Mac>>,
@@ -62,6 +66,8 @@ impl RelayedSweep {
             order_key,
             arrived_at: now,
             jobs,
+            is_answered: false,
+            is_doubted: false,
             orders,
             seen,
             passes: BTreeMap::new(),

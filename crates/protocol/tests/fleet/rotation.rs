@@ -153,3 +153,47 @@ fn orders_under_a_retired_key_that_are_replayed_at_a_relay_do_not_keep_out_new_s
     }
     assert_exactly(&world.ask_while("n < 5", replay), 5);
 }
+
+/// A check-in brings a version of the registry some seconds before sweeps use it.
+#[test]
+fn requests_under_a_retired_key_do_not_silence_a_host_that_has_just_checked_in() {
+    let mut world = staged(0);
+    let own = world.agent_port(0);
+    world.agents[0].set_subnet(world.now, None);
+    world.wait(3);
+    // The host misses these.
+    let overheard = world.tap(move |sent| {
+        (sent.request().is_some() && sent.to() == own)
+            .then(|| (sent.from, sent.datagram.bytes.to_vec()))
+    });
+    world.drop_if(move |sent| sent.to() == own);
+    world.ask("n == 0");
+    world.wait(7);
+    let old = BTreeMap::from_iter(overheard.try_iter());
+    assert_eq!(old.len(), 3);
+    world.heal();
+    world.restart_querier(2);
+    take(&mut world, RotationStep::Switch(new_key().public()));
+    world.time("n == 0", 1);
+    world.wait(11);
+    world.time("n == 0", 1);
+
+    let mut credentials = world.agents[0].credentials().clone();
+    credentials.store_config.version = world.registry.version + 1;
+    world.agents[0].update(credentials);
+    let replay = |world: &mut World| {
+        for bytes in old.values() {
+            world.agents[0].receive(
+                world.now + ms(1),
+                address(9999),
+                bytes,
+                &mut Outbox::default(),
+            );
+        }
+    };
+    for _ in 0..300 {
+        replay(&mut world);
+        world.tick();
+    }
+    assert_exactly(&world.ask_while("n == 0", replay), 1);
+}
