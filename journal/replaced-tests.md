@@ -258,3 +258,15 @@ Somebody who had written none of them checked these, and ran the last two with t
 | `costly_scopes_hold_up_...` (`defe8d7`) | As strict. The old question had become cheap, and the new one does the same work on `host`. The test fails if the costly questions ever come first, and it fails if askers do not take turns. |
 
 The tests of bugs 18, 39, 42, 43 and 45 that had not been seen to fail now have been, each with its fix switched off. Without its deadline, `ask` took 14.2 s.
+
+## The narrowed wait (`7ad624e`)
+
+Somebody who had written none of it checked [that change](bugs/10-late-host-never-counted.md), and compared its tests with those of `5bb9bfa`. All three are stricter than they were there. They were looser than at `6f3b8a4`, and two need not have been.
+
+| Test | Verdict |
+|---|---|
+| `one_that_does_so_in_a_slow_store_...`, `a_primary_that_also_fills_the_uplink_...` | They kept every seed, delay and demand of `5bb9bfa`, and added the interval and a second answer. But they went back to pinning a `verified` 0 for a running match, which no limit requires. They now demand the true count in both answers, as `nor_does_one_that_gathered_them_early_in_a_slow_store` and `a_primary_that_also_fills_the_uplink_hides_no_match`. |
+| `a_very_slow_host_in_a_fast_store_...` | Stricter than at `5bb9bfa` in the same way. Its one missed answer, 9 of 10, is what the limit on a dead host's cost demands. |
+| `a_host_that_has_just_died_...`, and the flow's unit tests | Their limits are those of `5bb9bfa` again. |
+
+The narrowed wait was sound, but took a first late host for dead even where it was the only match. The second relay made one hostile relay harmless, and not two. Both are since mended.

@@ -6,12 +6,18 @@
 
 **Cause.** A lone missing host got 160 ms, and nothing remembered that it had come late.
 
-**Fix.** A host that has needed more than the patience gets 1.5 s from then on, for its witness too. While two stores or more have such hosts, and in a leader's first ten sweeps, any other that should be running gets 660 ms, and neighbours that go missing together get nearly as long in any fleet. Being prompt does not clear that, since a relay could let it through for idle sweeps. A new leader knows of no slow hosts, so its first sweep gives everybody 1.5 s. None of this goes beyond a question's last moment. Remembering alone was tried first, but each host of the uneven fleet's slow 1% was then still missed once. A far store also gets three round trips for its witnesses, and not two. A second relay asks all the absent hosts of an open store in every sweep, since the primary alone could hide one that was back for 15 sweeps.
+**Fix.** A count of five or less is over 15% out if it lacks one match, so it gives every missing host that should be running 1.5 s. Larger counts go by what sweeps have learned, and a sweep now listens for 3.7 s, even once it is over. A host that has needed more than the patience gets 1.5 s from then on. One that was over 1.3 s behind its neighbours gets 70% of the question's time, or all of it in a small count, and is asked for its witness without waiting for its receipt. Being prompt clears neither, since a relay could let it through for idle sweeps. While two stores have slow hosts, and in a leader's first ten sweeps, every missing host gets 660 ms. All of an open store's relays ask its absent hosts in every sweep, so one honest relay is enough for a host that is back.
 
-**Test.** `late_hosts.rs` and `a_primary_that_also_fills_the_uplink_hides_a_lone_match_only_once_and_it_is_allowed_for` in `patience_attacks.rs`, and `a_primary_cannot_hide_a_host_that_is_back_in_an_open_store_from_one_answer` in `primary_attacks.rs`, in `crates/protocol/tests/fleet/`. `a_host_that_is_late_for_the_first_time_is_counted`, `a_host_that_is_two_seconds_late_is_counted_in_the_end` and `two_of_three_relays_cannot_hide_a_host_that_is_back_from_one_answer` show what is left.
+Remembering alone missed each slow host once. Giving every missing host 660 ms broke the limit on what a dead host may cost. So did waiting whenever all the missing hosts together could be 15% of the count. Keeping sweeps open for longer slowed the pace, so a sweep that is over only listens. A second relay for absent hosts left two hostile ones able to hide them.
 
-**Cost.** Half a second for each answer while some host has just crashed and two stores have slow hosts, which in a large, uneven fleet is always. With that wait for every missing host, the simulator's median at 40,000 agents with churn rose from 0.50 to 1.00 s on the uniform fleet. On the uneven it stayed at 1.5 s, and running hosts went unheard 5 times in place of 40. An open store's absent hosts are asked by two relays, and not one. Up to 1.3 s for a new leader's first answer, or while a stolen agent answers late.
+**Test.** `late_hosts.rs`, `a_primary_that_also_fills_the_uplink_hides_no_match` in `patience_attacks.rs`, and `two_of_three_relays_cannot_hide_a_host_that_is_back_from_one_answer` in `primary_attacks.rs`, in `crates/protocol/tests/fleet/`. `a_host_that_is_late_for_the_first_time_is_in_a_large_count_too` in `late_hosts.rs` shows what is left.
 
-**Checked.** The first fix gave every missing host 660 ms, and raised the limits of `a_host_that_has_just_died_is_listed_and_costs_little_time` and of a flow's unit test to match. Both limits are back, and the longer wait now needs a sign of slow hosts. A host that came back from a crash 1.4 s slow is never counted, since sweeps stop listening too soon (`so_is_one_that_has_been_very_late_ever_since_it_was_down`). Listening longer cured that, but failed the test that one silent store does not slow the pace, and was undone. The primary's hiding of absent hosts is fixed, with a test that failed first.
+**Cost.** A count of five or less takes about 2 s while some host in its scope has just crashed, which in a large fleet is nearly always. Other answers take half a second longer then, if two stores have slow hosts. A very slow host, or a stolen agent that plays one, holds every answer that covers it for up to 2.7 s, and a small count for up to 3.9 s. Up to 128 more hosts sign in a sweep. An open store's absent hosts are asked by three relays, and not one. Up to 1.3 s for a new leader's first answer.
 
-**Still open.** A host that is over 0.3 s slower than its store (0.7 s if the fleet has lately had other slow hosts) is left out of one answer before it is waited for. One that is over about 1.4 s slower (a little less if it has been down) is never counted, since its receipt and its witness would barely fit into 5 s. Both are listed as unheard, and the interval holds them. Two hostile relays of a store's three can hide a running host that is still recorded as off or away from every other answer, until it is heard or checks in, and the interval may not hold it.
+**Why no fix is possible.** For what is left:
+
+- Until its receipt comes, a host that is late for the first time has sent the querier the same bytes as a dead one. `a_host_that_is_late_for_the_first_time_looks_dead_until_a_large_count_is_given` compares them. `a_host_that_has_just_died_is_listed_and_costs_little_time` lets a dead host cost a count of 30 only 100 ms, and `a_top_relay_cannot_hold_a_query_open_...` gives a count of 10 only 1.2 s. So those answers leave before the late receipt. Without that one host they are still within 15%.
+- An unknown host needs one trip for its receipt and one for its witness, since 400,000 cannot all sign. A question has 3.9 s, of which the start of its flow may take 0.9, and that leaves 1.5 s for each trip.
+- A host that is later than those 3.9 s has said nothing when the answer is due.
+
+**Still open.** A host that is late for the first time is left out of one answer if it is over 1.4 s slower than its store, or over 0.3 s if six or more other hosts match, or it is back from a silence and has yet to check in. One that is always over 2.5 s slower is added only to a count of five or less, and one over about 3.4 s to none. It is listed as unheard, and the interval holds it.

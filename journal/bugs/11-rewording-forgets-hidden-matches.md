@@ -6,12 +6,14 @@
 
 **Cause.** Another wording's matches were tested against a threshold that was divided by the number of remembered questions. And only 1,024 questions were remembered.
 
-**Fix.** A question that is like the old one gets the old one's own threshold. It is like it if most of the old matches that were heard match it. It also is if it reads the same facts, and either has the same constants, or the old question has been asked again and heard none. Questions beyond the last 1,024 keep their matches, in 16 MiB, and count only against questions that are like them or read their facts. Matches now expire by the time that most queriers' clocks agree on, since one clock that jumped a day ahead also wiped them.
+**Fix.** A question that is like the old one gets the old one's own threshold. It is like it if most of the old matches that were heard match it, or if it has the same facts and constants, or the same facts once the old question has heard no match. It also is if it matches the old question's *examples*: hosts that the querier makes up, and checks against the old question. A rewording must match those, whatever its constants. If no example is found, every question about the same facts is like it, while none of its matches is heard. Doubting all those for every question would let any two crashes spoil every answer about that fact.
 
-**Test.** `rewording.rs` in `crates/protocol/tests/fleet/`. `an_outbreak_outlasts_any_number_of_rarer_questions` in `crates/protocol/src/querier/blame/older_matches.rs` and `with_every_match_hidden_a_question_is_known_even_by_other_constants` in `rewording.rs` show what is left.
+Questions beyond the last 1,024 keep their matches. Each host has 100 bytes of room, and a rare question that finds room on its own matches keeps it for the day, whatever is asked later. The others share 16 MiB, which alone let 90,000 rarer questions push an outbreak out. Dividing that room by the questions' sizes would only have made the flood cheaper. Matches expire by the time that most queriers' clocks agree on.
 
-**Cost.** Up to about 16 MiB more in each querier and in the ledger, and the time to look through it for each answer.
+**Test.** `rewording.rs` in `crates/protocol/tests/fleet/`, and `an_outbreak_outlasts_any_number_of_rarer_questions` in `crates/protocol/src/querier/blame/older_matches.rs`. `any_number_of_outbreaks_on_the_same_hosts_are_remembered`, beside it, shows what is left.
 
-**Checked.** The rewording with other constants was confirmed, and given its test. The querier never sees facts, so it cannot tell `n / 2 == 2500` from an unrelated question about `n`. Doubting them all would make any two crashes among thousands of remembered questions spoil every answer about that fact.
+**Cost.** Up to 16 MiB and 100 bytes a host in each querier and in the ledger, which is 57 MB at 400,000, and the time to look through it for each answer. If a question's only matches all crash, its rewordings are `suspect` as it is itself. So are the other questions about its facts, if it has no example.
 
-**Still open.** No finite memory holds every question: about 90,000 other questions in a day, each with fewer matches and with different ones, make the queriers forget an outbreak. And if its only two or three matches are all hidden, a wording with other constants passes for another question until the first wording is asked again. The answer is then `verified`, but its interval holds the hidden hosts.
+**Why no fix is possible.** For what is left: twelve silent hosts are a sign only to a querier that knows that those twelve matched one question, since any twelve of a flooded fleet have each matched something. Every question of the flood is such an outbreak too, and the relays choose which to hide after the flood. There are more ways to choose the sets than a bounded memory has states, so two histories that differ in some set leave the same memory. Hiding that set must be `suspect` after one of them, and is a few honest crashes after the other. Only the rate of questions bounds them: at 1,000 a minute a day has 1.4 million sets, or up to 3 GB to look through for every answer.
+
+**Still open.** No finite memory holds every question. About 90,000 rarer questions in a day can make the queriers forget an outbreak, but only if it has over 512 hosts, or nearly all its hosts had already matched other rare questions that day. The interval still holds any hidden hosts.

@@ -138,6 +138,14 @@ fn a_host_that_is_later_than_any_answer_is_allowed_for() {
     assert!(world.time("n == 1", 1) < ms(1000));
 }
 
+#[test]
+#[should_panic(expected = "taken for crashed")]
+fn a_host_that_is_late_for_the_first_time_is_in_a_large_count_too() {
+    let answer = with_a_late_match(1000).ask("n < 30");
+    assert_eq!(answer.interval.unwrap()[1], 30);
+    assert_eq!(answer.count, Some(30), "taken for crashed");
+}
+
 /// So no answer can both give up a dead host quickly, and wait for one that is late for the first time.
 #[test]
 fn a_host_that_is_late_for_the_first_time_looks_dead_until_a_large_count_is_given() {
