@@ -30,7 +30,7 @@ fn so_is_one_that_has_been_late_ever_since_it_was_down() {
 
 #[test]
 fn so_is_one_that_has_been_very_late_ever_since_it_was_down() {
-    assert_counted_after_a_crash(&[(1400, false)]);
+    assert_counted_after_a_crash(&[(1400, false), (2000, true), (3000, false)]);
 }
 
 fn assert_counted_after_a_crash(cases: &[(u64, bool)]) {
