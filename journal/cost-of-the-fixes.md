@@ -15,4 +15,4 @@ Each row is three runs on a 32-core machine that ran nothing else, with the two 
 
 The likely cause is the half second that [bug 10](bugs/10-late-host-never-counted.md) then added to the wait for a missing host. That now applies only while a fleet has slow hosts, or in a leader's first ten sweeps, and has not been measured again.
 
-In `attack grid` at 3,000 agents, the interval's median width was 16 on the uniform fleet and 36 on the uneven one. The figure that assumes chance gave 4 and 22.
+In `attack grid` at 3,000 agents, the interval's median width was 17 on the uniform fleet and 148 on the uneven one. The figure that assumes chance gave 4 and 22.

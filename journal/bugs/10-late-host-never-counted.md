@@ -12,7 +12,7 @@ Remembering alone missed each slow host once. Giving every missing host 660 ms b
 
 **Test.** `late_hosts.rs`, `a_primary_that_also_fills_the_uplink_hides_no_match` in `patience_attacks.rs`, and `two_of_three_relays_cannot_hide_a_host_that_is_back_from_one_answer` in `primary_attacks.rs`, in `crates/protocol/tests/fleet/`. `a_host_that_is_late_for_the_first_time_is_in_a_large_count_too` in `late_hosts.rs` shows what is left.
 
-**Cost.** A count of five or less takes about 2 s while some host in its scope has just crashed, which in a large fleet is nearly always. Other answers take half a second longer then, if two stores have slow hosts. A very slow host, or a stolen agent that plays one, holds every answer that covers it for up to 2.7 s, and a small count for up to 3.9 s. Up to 128 more hosts sign in a sweep. An open store's absent hosts are asked by three relays, and not one. Up to 1.3 s for a new leader's first answer.
+**Cost.** A count of five or less takes about 2 s while some host in its scope has just crashed, which in a large fleet is nearly always. Other answers take half a second longer then, if two stores have slow hosts. A very slow host, or a stolen agent that plays one, holds every answer that covers it for up to 2.7 s, and a small count for up to 3.9 s. Up to 128 more hosts sign in a sweep. An open store's absent hosts are asked by three relays, and not one. Up to 1.3 s for a new leader's first answer. In the simulator at 10,000 agents with churn, the waits for small counts and very slow hosts took the slowest of 24 answers from 1.0 to 1.8 s on the uniform fleet, and from 1.8 to 2.1 s on the uneven. Its uplinks carried 7% more.
 
 **Why no fix is possible.** For what is left:
 
