@@ -10,7 +10,7 @@
 
 That alone let a program move a file away just before each listing, and waiting until nothing changes would never clear a busy `/tmp`. So if directories still change, the scanner watches all of them with inotify, lists those once more, and follows whatever moved meanwhile from name to name. It stops when none of that has moved again. Something that is still ahead after 100 rounds makes the host `unreadable`.
 
-A real program that watched the scanner was `clean` in 2 scans of 8 before, and found in all 8 after. Atomic writes, mail queues, rotations and temporary directories at full speed stay `clean`. The first version also went to names that a file had since left, and never caught up with a mail queue.
+A real program that watched the scanner was `clean` in 2 scans of 8 before, and found in all 8 after. Atomic writes, mail queues, rotations and temporary directories at full speed stay `clean`. The first version also went to names that a file had since left, and never caught up with a mail queue. The second entered every new directory that was renamed, and gave up on a program that publishes them at full speed.
 
 **Test.** `a_file_that_is_renamed_all_the_time_is_never_clean` and `the_files_that_the_kernel_makes_up_are_not_searched` in `crates/tallyproof/tests/scanner.rs`. In `crates/indicators/src/scanner/walk.rs`: `a_file_that_is_always_moved_out_of_the_way_of_a_listing_is_not_passed_over`, `a_file_that_always_keeps_ahead_of_the_walk_is_a_gap` and the three about files that escape or are renamed. What is left: `a_file_that_is_always_deleted_and_written_again_elsewhere_is_not_passed_over`, which is expected to fail.
 

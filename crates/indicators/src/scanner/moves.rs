@@ -39,8 +39,9 @@ struct Trails {
     came: HashMap<Place, Move>,
     /// What has left and not yet come anywhere, by its cookie: in this round, and in the one before.
     left: [HashMap<u32, Move>; 2],
-    /// New directories, which are entered only once a suspect may have gone there.
-    made: HashSet<Place>,
+    /// New directories, which are entered only once a suspect may have gone there. Each has
+    /// the place that it was last moved from.
+    made: HashMap<Place, Option<Place>>,
 }
 
 #[derive(Default)]
@@ -88,7 +89,7 @@ impl Moves {
             came.drain().filter(|it| has_listed || it.1.is_suspect).map(|it| it.0).collect();
         // The second half of a move comes by the next round, unless it went where nothing watches.
         if !left[1].is_empty() {
-            suspects.extend(made.drain());
+            suspects.extend(made.drain().map(|it| it.0));
         }
         left[1] = mem::take(&mut left[0]);
         left[1].retain(|_, it| has_listed || it.is_suspect);
@@ -111,7 +112,15 @@ impl Trails {
             Change::Came { cookie, is_directory } => {
                 let late = self.left[1].remove(&cookie).map(|it| Move { is_suspect: true, ..it });
                 let mut moved = late.or(self.left[0].remove(&cookie)).unwrap_or_default();
-                // An exchange of two files looks like a move there and back, and both names stay.
+                // An exchange of two things looks like a move there and back, and both names stay.
+                self.made.remove(&place);
+                if let Some(from) = moved.from.as_ref().filter(|_| !moved.is_suspect)
+                    && self.made.get(from).is_some_and(|it| it.as_ref() != Some(&place))
+                {
+                    self.made.remove(from);
+                    self.made.insert(place, moved.from);
+                    return;
+                }
                 if let Some(from) = &moved.from
                     && self.came.get(from).is_some_and(|it| it.from.as_ref() != Some(&place))
                 {
@@ -122,7 +131,7 @@ impl Trails {
                 self.came.insert(place, moved);
             }
             Change::Deleted => _ = (self.came.remove(&place), self.made.remove(&place)),
-            Change::MadeDirectory => _ = self.made.insert(place),
+            Change::MadeDirectory => _ = self.made.insert(place, None),
         }
     }
 }
@@ -145,5 +154,16 @@ mod tests {
         }
         assert_eq!(moves.next_round().unwrap().paths, [dir.path().join("done-0")].into());
         assert!(moves.next_round().is_none());
+
+        // Nothing that was there before can be in a new directory, until something has gone there.
+        let at = |name| dir.path().join(name);
+        fs::create_dir(at("draft"))
+            .and_then(|()| fs::rename(at("draft"), at("published")))
+            .unwrap();
+        assert!(moves.next_round().is_none());
+        moves.watch(dir.path());
+        fs::rename(at("done-0"), at("published/done")).unwrap();
+        assert!(moves.next_round().unwrap().paths.is_empty());
+        assert_eq!(moves.next_round().unwrap().paths, [at("published")].into());
     }
 }
