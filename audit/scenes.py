@@ -239,6 +239,18 @@ def leader_is_cut_from_some_peers(s):
 
 
 @among(QUERIER_SCENES)
+def leader_keeps_only_the_peer_that_is_asked(s):
+    """That peer passes questions on to a leader that never learns of its successor."""
+    leader = s.fleet.leader()
+    kept, *others = s.peers(leader)
+    s.cut([leader], others)
+    for number in range(6):
+        s.clients.spawn(s.clients.ask, kept, {"where": f"ticket < {100 * number}"}, "cat")
+        s.hold(0.1)
+    s.hold(5)
+
+
+@among(QUERIER_SCENES)
 def leader_is_cut_from_every_top_relay(s):
     top, _ = s.fleet.layout()
     s.cut([s.leader(must_be_replaced=True)], top, udp_only=True)
