@@ -606,7 +606,8 @@ impl Node for Agent {
         let Credentials { agent, store_config, .. } = &self.credentials;
         let segment = self.segment.as_ref().map(|segment| segment.subnet.id);
         for uplink in self.uplinks.iter_mut().filter(|uplink| uplink.hello_at <= now) {
-            uplink.say_hello(now, *agent, (store_config.keepalive_s, segment), &mut self.rng, out);
+            let about = (store_config.keepalive_s, segment, store_config.seats);
+            uplink.say_hello(now, *agent, about, &mut self.rng, out);
         }
         self.set_timer();
     }

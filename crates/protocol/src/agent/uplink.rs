@@ -15,6 +15,11 @@ pub const HELLO_SPREAD: Duration = Duration::from_secs(1);
 const FIRST_RETRY: Duration = Duration::from_millis(300);
 const SLOWEST_RETRY: Duration = Duration::from_secs(10);
 
+/// In a store with more seats than this, the hellos of all its hosts can fill a narrow link. So the
+/// first few go in one copy, and the retries are spread over this long for each seat.
+const CROWD: u32 = 512;
+const RETRY_PER_SEAT: Duration = Duration::from_millis(2);
+
 /// At 20% loss, this many hellos go unanswered by chance about once in 100 million.
 const UNANSWERED_WHEN_DOWN: u8 = 5;
 
@@ -73,14 +78,19 @@ impl Uplink {
         &mut self,
         now: Time,
         agent: AgentId,
-        (keepalive_s, segment): (u16, Option<u32>),
+        (keepalive_s, segment, seats): (u16, Option<u32>, u32),
         rng: &mut impl Rng,
         out: &mut Outbox,
     ) {
         let hello = FromAgent::Hello { keepalive_s, segment, freshness: Some(self.freshness) };
-        self.send(agent, &hello, TUNING.copies, out);
+        let copies = if seats > CROWD && self.unanswered < 3 { 1 } else { TUNING.copies };
+        self.send(agent, &hello, copies, out);
         let pause = FIRST_RETRY.mul_f64(1.5_f64.powi(self.tries.min(16).into()));
         self.hello_at = now + pause.min(SLOWEST_RETRY).mul_f64(rng.random_range(0.75..1.25));
+        if seats > CROWD {
+            let spread = (RETRY_PER_SEAT * (seats - CROWD)).min(SLOWEST_RETRY);
+            self.hello_at = self.hello_at.max(now + spread.mul_f64(rng.random()));
+        }
         (self.unanswered, self.tries) =
             (self.unanswered.saturating_add(1), self.tries.saturating_add(1));
     }

@@ -15,7 +15,7 @@ use super::{
     blame::{CutOffStores, Droppers, Forgers},
     pace::Pace,
     pings::{Pings, Shortfalls},
-    sweep::{Absences, OpenSweep, Presence, next_round_trip},
+    sweep::{Absences, OpenSweep, Presence, Strain, next_round_trip},
 };
 use crate::{
     Time,
@@ -55,6 +55,10 @@ pub struct FleetState {
     pub unheard_stores: Vec<(StoreId, u32)>,
     /// How many hosts the latest sweep did not hear.
     pub unheard_hosts: u32,
+    /// Whether the whole fleet was late for it, which no lost route explains.
+    pub was_late: bool,
+    /// Whether it heard nobody. Primaries are then not to blame, and only scouts are probed.
+    pub was_dark: bool,
     /// Whether that sweep ended after this querier began to watch the fleet.
     pub is_current: bool,
     /// How many answers have waited longest for each store.
@@ -166,7 +170,7 @@ impl FleetState {
                 Some(next_round_trip(learned.round_trip.unwrap_or(sample), sample));
             learned.readings = readings;
         }
-        self.heard_at = now;
+        (self.heard_at, self.was_dark) = (now, false);
         self.pings.end_silence();
     }
 
@@ -253,6 +257,7 @@ impl FleetState {
         self.swept_at = self.swept_at.max(Some(sweep.started_at));
         self.unheard_stores = receipts.unheard_stores();
         self.unheard_hosts = receipts.counts().unheard;
+        (self.was_late, self.was_dark) = (sweep.strain >= Strain::Late, sweep.is_silent());
         self.is_current = true;
         self.back_on = sweep.back_on();
         if let Some(queue) = sweep.queue() {
@@ -264,10 +269,11 @@ impl FleetState {
             let has_moved = self.primary(part) != primary;
             self.parts.entry(part).or_default().moves += usize::from(!has_moved);
         }
-        self.miss(
-            topology,
-            (0..topology.parts.len()).map(|it| receipts.seats(it, Presence::Unheard)),
-        );
+        // Hosts that are only queued must be waited for next time, or sweeps would come faster still.
+        if sweep.strain < Strain::Overloaded {
+            let unheard = (0..topology.parts.len()).map(|it| receipts.seats(it, Presence::Unheard));
+            self.miss(topology, unheard);
+        }
         if self.own_sweep <= Some(sweep.started_at) {
             self.own_sweep = Some(sweep.started_at);
             let silent = [Presence::Unheard, Presence::Away, Presence::SwitchedOff];

@@ -29,7 +29,7 @@ use self::{
     pings::Pings,
     queue::{Queue, Request},
     schedule::Schedule,
-    sweep::OpenSweep,
+    sweep::{OpenSweep, Strain},
 };
 pub use self::{
     blame::EarlierMatches,
@@ -76,7 +76,8 @@ pub struct Querier {
 
 pub enum Event {
     Collected(Ticket, Box<Collected>),
-    /// The question was queued for so long that too little time was left to run it.
+    /// The question was queued for so long that too little time was left to run it, or the fleet had
+    /// been given too much to answer it in time.
     Refused(Ticket),
     /// Proof against a relay that is not yet in quarantine.
     Proven(Proof),
@@ -194,6 +195,7 @@ impl Querier {
     /// Answers the open questions with what has arrived so far, and refuses the queued questions.
     pub fn cut_short(&mut self, now: Time) {
         self.events.extend(self.queue.take_all().map(Event::Refused));
+        self.sweeps.iter_mut().for_each(|sweep| sweep.is_cut_short = true);
         for query in self.sweeps.iter_mut().flat_map(|sweep| &mut sweep.queries) {
             query.request.deadline = query.request.deadline.min(now);
         }
@@ -375,6 +377,7 @@ impl Querier {
         (collected.lacking, collected.is_poor) =
             pings::weigh(topology, unheard - not_awaited, unsigned);
         match collected.is_poor {
+            true if sweep.is_crowded() => {}
             true => self.fleet.shortfalls.note_poor(now, collected.lacking),
             // The hosts that it did not wait for may never come.
             false if pings::weigh(topology, unheard, 0).1 => {}
@@ -387,10 +390,16 @@ impl Querier {
         if let Some(store) = sweep.slowest_store(query) {
             *self.fleet.waited_for.entry(store).or_default() += 1;
         }
+        let is_refused =
+            sweep.strain >= Strain::Late && collected.is_spoiled() && sweep.spoil(now, index);
+        // No relay is then to blame for the witnesses that are missing.
+        let withheld = if is_refused { Vec::new() } else { withheld };
         self.earlier.remember_open(&mut sweep.queries[index], withheld, &sweep.receipts);
         for (caller, &(ticket, asked_ms)) in (0..).zip(&sweep.queries[index].request.callers) {
-            let own = collected.for_caller(caller, asked_ms);
-            self.events.push_back(Event::Collected(ticket, Box::new(own)));
+            self.events.push_back(match is_refused {
+                true => Event::Refused(ticket),
+                false => Event::Collected(ticket, Box::new(collected.for_caller(caller, asked_ms))),
+            });
         }
     }
 
@@ -428,6 +437,9 @@ impl Node for Querier {
 
     fn wake(&mut self, now: Time, out: &mut Outbox) {
         while self.wake_at().is_some_and(|due| due <= now) {
+            // The time that a sweep needs may have grown since these were queued.
+            let needed = self.time_needed().saturating_sub(2 * TUNING.queueing);
+            self.events.extend(self.queue.take_late(now, needed).map(Event::Refused));
             if self.next_start().is_some_and(|start| start <= now) {
                 self.start_sweep(now);
             }

@@ -36,11 +36,14 @@ pub struct Pace {
     /// The most queries in a sweep, whatever the pace.
     widest: usize,
     is_behind: bool,
+    /// The most work in all the sweeps that have yet to be answered, once there has been too much.
+    window: Option<f64>,
 }
 
 impl Default for Pace {
     fn default() -> Self {
-        Self { hosts_per_s: TUNING.hosts_per_s, widest: Verdicts::MAX_QUERIES, is_behind: false }
+        let (hosts_per_s, widest) = (TUNING.hosts_per_s, Verdicts::MAX_QUERIES);
+        Self { hosts_per_s, widest, is_behind: false, window: None }
     }
 }
 
@@ -54,6 +57,39 @@ impl Pace {
     pub fn width(&self, hosts: usize) -> usize {
         let fits = |it: &usize| work(hosts, *it) <= self.hosts_per_s * LONGEST_SPREAD.as_secs_f64();
         (LEAST_WIDTH..=Verdicts::MAX_QUERIES).rfind(fits).unwrap_or(LEAST_WIDTH).min(self.widest)
+    }
+
+    /// The same beside other sweeps that have this much work. A lone sweep may always have one.
+    pub fn width_beside(&self, hosts: usize, in_flight: f64) -> usize {
+        let fits = |it: &usize| self.window.is_none_or(|all| in_flight + work(hosts, *it) <= all);
+        (1..=self.width(hosts)).rfind(fits).unwrap_or(usize::from(in_flight == 0.0))
+    }
+
+    /// Whether it is behind, and has lately had too much work.
+    pub fn was_overloaded(&self) -> bool {
+        self.is_behind && self.window.is_some()
+    }
+
+    /// Learns that this much work in flight overloaded the fleet.
+    pub fn cut(&mut self, hosts: usize, load: f64) {
+        let window = self.window.map_or(load, |it| it.min(load)) * 0.6;
+        (self.window, self.is_behind) = (Some(window.max(work(hosts, 1))), true);
+    }
+
+    /// Learns that a sweep of this many queries was answered in time, with this `load` in flight.
+    ///
+    /// A modest limit rises quickly, and even if the sweep was late, since loss may be the cause. A
+    /// larger one rises gently or falls, and is lifted once it is far above any load.
+    pub fn adjust(&mut self, (hosts, queries): (usize, usize), load: f64, is_late: bool) {
+        let (modest, own) = (modest_load(hosts), work(hosts, queries));
+        let window = match self.window {
+            Some(it) if it < modest => Some(it + own / if is_late { 4.0 } else { 1.0 }),
+            it if is_late && load > modest => {
+                Some((it.unwrap_or(load).min(load) - own / 10.0).max(modest))
+            }
+            it => it.map(|it| it + own / 5.0),
+        };
+        self.window = window.filter(|&it| it < 3.0 * work(hosts, Verdicts::MAX_QUERIES));
     }
 
     /// Whether the fleet has room for a second sweep beside one of this size.
@@ -111,7 +147,12 @@ impl Pace {
     }
 }
 
+/// Work in flight that is enough for a few hundred questions a minute.
+fn modest_load(hosts: usize) -> f64 {
+    3.0 * work(hosts, 4)
+}
+
 /// In hosts that are asked one question.
-fn work(hosts: usize, queries: usize) -> f64 {
+pub fn work(hosts: usize, queries: usize) -> f64 {
     (hosts + queries.saturating_sub(1) * hosts.min(QUERY_COST)) as f64
 }

@@ -7,7 +7,10 @@ use std::{collections::HashMap, time::Duration};
 
 use tallyproof_registry::{Bytes, RelayId, StoreId};
 
-use super::{Querier, Topology, sweep::OpenSweep};
+use super::{
+    Querier, Topology,
+    sweep::{OpenSweep, Strain},
+};
 use crate::{
     Outbox, Time,
     wire::{Down, Frame, Kind, PartId, Pong},
@@ -257,14 +260,16 @@ impl Querier {
         let poor = (fleet.shortfalls.sweeps_to_clear > 0).then_some(fleet.shortfalls.latest);
         let late = self.sweeps.iter().filter_map(|it| it.shortfall).max();
         let is_cut_off = |sweep: &&OpenSweep| {
-            sweep.shortfall.is_some() && sweep.receipts.unheard_stores().iter().any(lacks_a_route)
+            sweep.shortfall.is_some()
+                && sweep.strain == Strain::None
+                && sweep.receipts.unheard_stores().iter().any(lacks_a_route)
         };
         if fleet.pings.is_deaf() {
             let open = self.sweeps.last().map(|it| it.receipts.counts().unheard);
             Some((ReachDoubt::Routes, open.unwrap_or(fleet.unheard_hosts)))
         } else if let Some(sweep) = self.sweeps.iter().find(is_cut_off) {
             Some((ReachDoubt::Routes, sweep.receipts.counts().unheard))
-        } else if fleet.unheard_stores.iter().any(lacks_a_route) {
+        } else if !fleet.was_late && fleet.unheard_stores.iter().any(lacks_a_route) {
             Some((ReachDoubt::Routes, fleet.unheard_hosts))
         } else {
             let doubt = if poor.is_some() { ReachDoubt::Shortfall } else { ReachDoubt::Late };

@@ -11,10 +11,10 @@ use tallyproof_sketch::{AskOptions, Wording};
 
 use super::{
     Querier,
-    pace::Pace,
+    pace::{Pace, work},
     queue::{Request, Ticket},
     scope::Scope,
-    sweep::OpenSweep,
+    sweep::{OpenSweep, Strain},
 };
 use crate::{Time, tuning::TUNING};
 
@@ -46,19 +46,27 @@ pub struct Schedule {
     busy: Vec<(u32, bool)>,
     /// Whether the last to finish was kept busy by late stores. They may share a machine that is behind.
     was_slow: bool,
+    /// The work of each sweep that has yet to be answered, by its serial number.
+    in_flight: Vec<(u32, f64)>,
+    /// When the work in flight was last cut. Sweeps that began earlier say nothing of the new limit.
+    cut_at: Option<Time>,
 }
 
 impl Default for Schedule {
     fn default() -> Self {
-        let (started_at, free_at, busy, was_slow) = Default::default();
+        let (started_at, free_at, busy, was_slow, in_flight, cut_at) = Default::default();
         let (sweep_time, median_trip) = (TUNING.initial_rtt, TUNING.initial_rtt);
-        Self { sweep_time, median_trip, started_at, free_at, busy, was_slow }
+        Self { sweep_time, median_trip, started_at, free_at, busy, was_slow, in_flight, cut_at }
     }
 }
 
 impl Schedule {
     pub fn sweep_time(&self) -> Duration {
         self.sweep_time
+    }
+
+    fn load(&self) -> f64 {
+        self.in_flight.iter().map(|it| it.1).sum()
     }
 
     /// On a quiet fleet, a question should not wait for the one before it.
@@ -69,17 +77,40 @@ impl Schedule {
     /// Call it after each tick of a sweep, and after its answers, which may end it.
     pub fn follow(&mut self, now: Time, sweep: &mut OpenSweep, pace: &mut Pace) {
         let elapsed = now - sweep.started_at;
+        let (number, hosts) =
+            (sweep.signed.sweep.serial.number, sweep.receipts.topology.hosts.len());
+        let is_current = self.cut_at.is_none_or(|at| at < sweep.started_at);
+        let is_overloaded = sweep.strain == Strain::Overloaded;
+        if is_current && is_overloaded {
+            self.cut_at = Some(now);
+            pace.cut(hosts, sweep.load);
+        }
+        sweep.has_shown_queue |= is_overloaded;
         if !sweep.has_shown_queue && elapsed >= sweep.spread + sweep.median_trip + TUNING.queueing {
-            // A fleet that never replies is not behind, but dark.
-            let verdict = sweep.is_behind().or(sweep.is_over(now).then_some(false));
+            // A fleet that never replies is not behind, but dark. And the first flows to be heard
+            // do not speak for the rest.
+            let verdict = sweep.is_behind().filter(|&it| it || !sweep.is_busy());
+            let verdict = verdict.or(sweep.is_answered().then_some(false));
             if let Some(is_behind) = verdict {
                 (sweep.has_shown_queue, self.median_trip) = (true, sweep.measured_trip());
-                pace.follow(sweep.queries.len(), is_behind);
+                sweep.was_behind = is_behind && sweep.knows_trips;
+                if is_current {
+                    pace.follow(sweep.queries.len(), is_behind);
+                }
             }
         }
         let longest = if pace.is_behind() { LONGEST_WHILE_BEHIND } else { MAX_QUEUE_WAIT };
         let is_done = || elapsed >= longest || !sweep.is_busy() || sweep.is_over(now);
-        let at = self.busy.iter().position(|it| it.0 == sweep.signed.sweep.serial.number);
+        // An overloaded fleet has to get through the sweep, even if that is too late for its answers.
+        let has_left = || sweep.is_answered() && (!is_overloaded || is_done());
+        if let Some(at) = self.in_flight.iter().position(|it| it.0 == number).filter(|_| has_left())
+        {
+            self.in_flight.remove(at);
+            if is_current && !is_overloaded && !sweep.is_silent() {
+                pace.adjust((hosts, sweep.queries.len()), sweep.load, sweep.strain == Strain::Late);
+            }
+        }
+        let at = self.busy.iter().position(|it| it.0 == number);
         if let Some(at) = at.filter(|_| is_done()) {
             self.busy.remove(at);
             // A sweep that needs hardly any spread is too small to hold a machine up.
@@ -98,7 +129,8 @@ impl Querier {
         let queries = self.queue.len().min(self.width());
         let spread = self.fleet.pace.spread(self.topology.hosts.len(), queries);
         let last_flow = spread + self.schedule.median_trip + TUNING.queueing;
-        last_flow.max(5 * TUNING.initial_rtt) + TUNING.longest_outage
+        let queue = TUNING.longest_outage / 2 * u32::from(self.fleet.pace.was_overloaded());
+        last_flow.max(5 * TUNING.initial_rtt) + TUNING.longest_outage + queue
     }
 
     pub fn pace(&self) -> Pace {
@@ -134,11 +166,25 @@ impl Querier {
     }
 
     fn width(&self) -> usize {
-        self.fleet.pace.width(self.topology.hosts.len())
+        self.fleet.pace.width_beside(self.topology.hosts.len(), 0.0)
+    }
+
+    /// The most queries in a sweep that starts now.
+    fn free_width(&self) -> usize {
+        self.fleet.pace.width_beside(self.topology.hosts.len(), self.schedule.load())
     }
 
     /// When the next sweep should start. `None` if there is nothing to ask, or the fleet is busy.
     pub(super) fn next_start(&self) -> Option<Time> {
+        // Sweeps that have been answered hold no lone question for so long that it would be refused.
+        let is_alone = self.queue.len() == 1 && self.sweeps.iter().all(OpenSweep::is_answered);
+        let at_last = self.queue.next_late(self.time_needed()).filter(|_| is_alone);
+        self.next_turn().or(at_last)
+    }
+
+    fn next_turn(&self) -> Option<Time> {
+        // Each sweep costs every host something, so one that would leave questions behind waits.
+        (self.free_width() >= self.queue.len().clamp(1, self.width().div_ceil(2))).then_some(())?;
         let idle_at = self.idle_sweep.or(self.recheck).map(|(due, _)| due);
         let wanted = if self.queue.len() > 0 { Some(Time::default()) } else { idle_at };
         // A fleet that is behind gets one sweep at a time, unless that is all that is being asked of it.
@@ -153,7 +199,7 @@ impl Querier {
     }
 
     pub(super) fn start_sweep(&mut self, now: Time) {
-        let mut requests = self.queue.take(self.width());
+        let mut requests = self.queue.take(self.free_width().max(1));
         let every = if self.idle_sweep.is_some() { TUNING.idle_sweep_every } else { RECHECK_EVERY };
         if let Some(timer) = self.idle_sweep.as_mut().or(self.recheck.as_mut()) {
             let (due, (asked_at, unix_ms)) = *timer;
@@ -181,7 +227,12 @@ impl Querier {
         self.schedule.free_at =
             now + self.schedule.sweep_time.max(sweep.spread + TUNING.initial_rtt);
         self.schedule.busy.push((serial.number, is_light));
+        let hosts = sweep.receipts.topology.hosts.len();
+        self.schedule.in_flight.push((serial.number, work(hosts, sweep.queries.len())));
         self.sweeps.push(sweep);
+        let open = Vec::from_iter(self.sweeps.iter_mut().filter(|it| !it.is_answered()));
+        let load = open.iter().map(|it| work(hosts, it.queries.len())).sum();
+        open.into_iter().for_each(|sweep| sweep.load = sweep.load.max(load));
     }
 }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 
+use super::backlog::Backlog;
 use crate::{
     Time,
     tuning::TUNING,
@@ -21,7 +22,11 @@ const SAMPLES: usize = 7;
 /// The measure of loss covers about this many copies.
 const LOSS_WINDOW: f32 = 256.0;
 
+/// A narrow link's full queue is as steady as a longer link, but seldom longer than this.
+const LONGEST_QUEUE: Duration = Duration::from_millis(500);
+
 pub struct Budget {
+    pub backlog: Backlog,
     bytes_per_s: f64,
     /// When all that has been spent will have been earned again.
     repaid_at: Time,
@@ -33,6 +38,8 @@ pub struct Budget {
     samples: ArrayVec<(Duration, (PartId, u8)), SAMPLES>,
     /// The latest median, and the least, which is the round trip with empty queues.
     round_trips: Option<(Duration, Duration)>,
+    /// A median that all since have been close to, and when it came.
+    steady: (Duration, Time),
     /// The latest sample, and when it came. One quick reply shows that a queue has gone.
     latest: (Duration, Time),
     asked: f32,
@@ -48,12 +55,14 @@ impl Default for Budget {
             Default::default();
         let bytes_per_s = TUNING.initial_budget;
         Self {
+            backlog: Backlog::default(),
             bytes_per_s,
             repaid_at,
             short_at,
             cut_at,
             samples,
             round_trips,
+            steady: Default::default(),
             latest: Default::default(),
             asked,
             answered,
@@ -90,12 +99,20 @@ impl Budget {
         Some(median.min(latest)).filter(|&it| is_recent && it > least + TUNING.queueing)
     }
 
+    /// How much longer than with empty queues a request now takes.
+    pub fn delay(&self, now: Time) -> Duration {
+        let least = self.round_trips.map_or(TUNING.longest_outage / 2, |(_, least)| least);
+        self.backlog.trip(now).saturating_sub(least)
+    }
+
     /// Whether late replies are coming. That needs no measure of the link at rest, which a relay that
     /// only helps in trouble does not have.
     pub fn is_replying_late(&self, now: Time) -> bool {
         let (latest, at) = self.latest;
         let is_far = self.round_trip().min(latest) > 2 * TUNING.longest_pause;
-        (is_far && now - at < TUNING.sweep_lifetime / 2) || self.queued_trip(now).is_some()
+        (is_far && now - at < TUNING.sweep_lifetime / 2)
+            || self.queued_trip(now).is_some()
+            || self.delay(now) > 2 * TUNING.longest_pause
     }
 
     /// Whether this relay has had to slow down for a queue that it helped to fill.
@@ -170,6 +187,13 @@ impl Budget {
         // The least round trip creeps up, so that a store that moves to a longer link is not taken
         // for congested for ever.
         let least = self.round_trips.map_or(median, |(_, it)| median.min(it + it / 256));
+        // A long queue does not stay the same for long, since the relay sends less into it.
+        if median.abs_diff(self.steady.0) > TUNING.queueing / 2 {
+            self.steady = (median, now);
+        }
+        let has_moved =
+            now - self.steady.1 > TUNING.longest_outage && median > least + LONGEST_QUEUE;
+        let least = if has_moved { median } else { least };
         self.round_trips = Some((median, least));
         let was_tried = self.short_at.is_some_and(|at| median <= now - at);
         let factor = if median > least + TUNING.queueing {

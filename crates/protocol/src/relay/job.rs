@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use tallyproof_registry::{RelayView, SecretKey};
+use tallyproof_registry::{MAX_PATHS, RelayView, SecretKey};
 
 use super::{
     budget::{Budget, age, has_left_since},
@@ -34,6 +34,12 @@ const MANY_HOSTS: f64 = 16.0;
 /// More hosts than this are seldom missing by chance.
 const LOST_BY_CHANCE: usize = 8;
 
+/// A reply that comes later than this after the order is too late for any answer.
+const USEFUL_FOR: Duration = Duration::from_secs(3);
+
+/// A part that stays silent is searched no more often than this.
+const SEARCH_EVERY: Duration = Duration::from_secs(3);
+
 pub struct Job {
     pub part: PartId,
     /// Whether its sweep may be a recording. It then asks only as repeats do, until a host replies.
@@ -58,11 +64,16 @@ pub struct Job {
     unanswered: u8,
     /// When such a reply last came.
     answered_at: Time,
+    /// No pass starts before this, since it would be of no use.
+    held_until: Time,
     /// When each pass of the last moments began, and whom it asked.
     recent: Vec<(Time, Seats)>,
+    /// The hosts that have been asked at least once, and at least twice.
+    asked: [Seats; 2],
     /// The hosts that probes have had, so that the next take others.
     probed: Seats,
     has_probed_all: bool,
+    is_searching: bool,
     /// The seats of the present pass that the budget has yet to allow.
     queue: Seats,
     /// Those that the latest round has yet to list, since a long list comes in several orders.
@@ -119,7 +130,10 @@ impl Job {
             full_pass_at: cx.now,
             unanswered: 0,
             answered_at: Time::default(),
+            held_until: Time::default(),
+            is_searching: false,
             recent: Vec::new(),
+            asked: Default::default(),
             probed: Seats::default(),
             has_probed_all: false,
             queue,
@@ -158,6 +172,7 @@ impl Job {
             (Goods::Witnesses(goods), Work::Witnesses(requests)) => {
                 let new = is_latest.then(|| goods.take_order(&requests, is_new_round));
                 if let Some(new) = new.filter(|it| !it.is_empty()) {
+                    self.asked = self.asked.map(|it| it - new);
                     self.queue |= new.iter().filter(|&seat| self.turn.has(seat, 0)).collect();
                     (self.started_at, self.full_pass_at) = (cx.now, cx.now);
                     (self.passes, self.unanswered) = (1, u8::from(!self.queue.is_empty()));
@@ -277,15 +292,19 @@ impl Job {
         // Witnesses are large, and on a narrow link they are most of the queue.
         let is_own = matches!(self.goods, Goods::Witnesses(_)) && cx.budget.was_cut();
         let queued = cx.budget.queued_trip(cx.now).filter(|_| is_own);
-        let in_flight = queued.unwrap_or(in_flight);
+        // However long the store's queue, no more than two repeats are in it.
+        let in_flight = queued.unwrap_or(in_flight).max(cx.budget.delay(cx.now) / 2);
         let backoff = TUNING.shortest_pause * (1 << self.unanswered.clamp(1, 3)) / 2;
         // The next pass would take another relay's share, which that relay is still asking.
         let is_shared = self.turn.of > 1 && self.turns > 0 && in_turn.len() > LOST_BY_CHANCE;
         let backoff = if is_shared { TUNING.longest_pause } else { backoff };
         let due = next_pass.map_or(cx.now, |at| {
+            // Witnesses that are long overdue are most likely queued.
+            let is_mute = matches!(self.goods, Goods::Witnesses(_)) && self.unanswered > 2;
+            let backoff = backoff.max((at - self.full_pass_at) / 3 * u32::from(is_mute));
             let pause = TUNING.pause(at - self.started_at).max(in_flight).max(backoff);
             // The other replies to a pass follow its first.
-            (at + pause).max(self.answered_at + TUNING.shortest_pause / 2)
+            (at + pause).max(self.answered_at + TUNING.shortest_pause / 2).max(self.held_until)
         });
         self.ask_at = (!wanted.is_empty())
             .then_some(due.max(cx.budget.ready_at(self.is_doubted || self.is_repeating())));
@@ -294,6 +313,10 @@ impl Job {
 
     /// Starts a pass or goes on with one, as far as the store's budget allows.
     fn pass(&mut self, cx: &mut Context<'_>, out: &mut Outbox) {
+        if self.queue.is_empty() && self.passes > 0 && !self.may_repeat(cx) {
+            self.held_until = cx.now + TUNING.shortest_pause;
+            return;
+        }
         if let Goods::Receipts(goods) = &mut self.goods
             && self.queue.is_empty()
         {
@@ -308,7 +331,9 @@ impl Job {
             if in_turn.len() > LOST_BY_CHANCE && !cx.budget.is_short(cx.now) {
                 self.recent.iter().for_each(|&(_, asked)| own -= asked);
             }
-            if self.unanswered == 0 {
+            if self.is_too_late(cx) {
+                own = self.probe(own, in_turn, cx);
+            } else if self.unanswered == 0 {
                 self.full_pass_at = cx.now;
             } else if cx.now - self.full_pass_at < cx.budget.least_trip() && !self.is_helping() {
                 // No reply is due yet, and a far store has no time to wait for each.
@@ -334,17 +359,48 @@ impl Job {
         self.passed_at = Some(cx.now);
     }
 
+    /// Whether the store is so far behind that the querier will have answered before a reply comes.
+    fn is_too_late(&self, cx: &Context<'_>) -> bool {
+        let trip = cx.budget.backlog.trip(cx.now);
+        trip > TUNING.longest_outage * 2 / 3 && cx.now - self.started_at + trip > USEFUL_FOR
+    }
+
+    /// Whether the store has sent nothing since the job began, in any sweep.
+    fn is_silent(&self, cx: &Context<'_>) -> bool {
+        matches!(self.goods, Goods::Receipts(_))
+            && !cx.budget.backlog.has_replied_since(self.started_at)
+    }
+
+    /// While a store is silent, one sweep's repeats are enough to find out when it is back.
+    fn may_repeat(&self, cx: &mut Context<'_>) -> bool {
+        if self.is_silent(cx) {
+            let is_other =
+                |&(sweep, at): &_| sweep != cx.sweep.id() && cx.now - at < 2 * TUNING.longest_pause;
+            if cx.part.prober.as_ref().is_some_and(is_other) {
+                return false;
+            }
+            cx.part.prober = Some((cx.sweep.id(), cx.now));
+        }
+        !self.is_too_late(cx)
+    }
+
     /// The next few of the relay's `own` share of these hosts. Each sweep and relay starts at another.
     ///
     /// One host may be running among many dead ones. So if the querier has asked again, and the store
     /// is not known to be behind, probes double until every host has had one.
-    fn probe(&mut self, own: Seats, all: Seats, cx: &Context<'_>) -> Seats {
+    fn probe(&mut self, own: Seats, all: Seats, cx: &mut Context<'_>) -> Seats {
         if (all - self.probed).is_empty() {
             (self.probed, self.has_probed_all) = (Seats::default(), true);
         }
         let left = Vec::from_iter((own - self.probed).iter());
-        let is_search =
-            self.round > 0 && !self.has_probed_all && !cx.budget.is_replying_late(cx.now);
+        let is_due = |at| cx.now - at > SEARCH_EVERY || cx.budget.backlog.has_replied_since(at);
+        let is_search = self.round > 0
+            && !self.has_probed_all
+            && !cx.budget.is_replying_late(cx.now)
+            && (self.is_searching || cx.part.searched_at.is_none_or(is_due));
+        if is_search && !std::mem::replace(&mut self.is_searching, true) {
+            cx.part.searched_at = Some(cx.now);
+        }
         let first = usize::from(cx.sweep.id().0[0]) + 85 * usize::from(self.turn.own);
         let size = if is_search { 2 << self.unanswered.min(7) } else { TUNING.few_hosts / 2 };
         let probe = left.iter().cycle().skip(first).take(left.len().min(size)).copied().collect();
@@ -380,9 +436,17 @@ impl Job {
         // The last few hosts have little time left, so only the budget thins their repeats.
         let is_last = self.passes > 1 && self.wanted(cx).in_turn.len() <= TUNING.few_hosts;
         let least = if is_last && !cx.budget.is_short(cx.now) { TUNING.copies } else { 1 };
-        let copies = cx.budget.copies(cx.now, is_bulk).max(least);
+        // Chance loses few hosts twice in every copy. Copies do not help with an outage, a queue or a
+        // dead host, and a queue they make worse.
+        let is_mute = matches!(self.goods, Goods::Witnesses(_)) || self.is_silent(cx);
+        let is_third = is_mute && self.asked[1].contains(seat) && self.unanswered > 2;
+        let copies = if is_third { 1 } else { cx.budget.copies(cx.now, is_bulk).max(least) };
+        self.asked = [
+            self.asked[0] | Seats::only(seat),
+            self.asked[1] | (self.asked[0] & Seats::only(seat)),
+        ];
         // Relays that take turns share the uplink.
-        let all = usize::from(copies) * usize::from(self.turn.of.max(1));
+        let all = usize::from(copies) * usize::from(self.turn.of).clamp(1, MAX_PATHS);
         cx.budget.spend(cx.now, all * (OVERHEAD_BYTES + sweep.len()), all * reply_bytes);
         let stamp =
             cx.budget.stamp(cx.now, if is_counted && self.passes == 1 { copies } else { 0 });

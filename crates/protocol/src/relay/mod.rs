@@ -1,6 +1,7 @@
 //! The relay: passes the querier's orders down their routes, carries out those that end here, and
 //! passes the replies back up. It holds no secret but its own key, and decides nothing.
 
+mod backlog;
 mod budget;
 mod job;
 mod neighbours;
@@ -333,17 +334,22 @@ impl Relay {
         let ((part, seat), link) = self.stores.link(agent)?;
         let key = link.derive_key(&self.key, &self.view)?;
         let message = key.open(frame)?;
-        let id = match message {
+        let (id, echo) = match message {
             FromAgent::Hello { .. } if self.is_removed => return None,
             FromAgent::Hello { keepalive_s, segment, freshness } => {
                 let contact = Contact { address: from, segment };
                 let hello = Hello { contact, keepalive_s, freshness };
                 return link.take_hello(now, hello, (&self.view, self.seed), out);
             }
-            FromAgent::Receipt { sweep, .. }
-            | FromAgent::Collected { sweep, .. }
-            | FromAgent::Witness { sweep, .. } => sweep,
+            FromAgent::Receipt { sweep, echo, .. } | FromAgent::Witness { sweep, echo, .. } => {
+                (sweep, Some(echo))
+            }
+            FromAgent::Collected { sweep, echo, .. } => (sweep, echo),
         };
+        // A store that is far behind answers only sweeps that have been forgotten.
+        if let Some(stamp) = echo {
+            self.stores.part(part)?.1.backlog.take_echo(now, (part, seat), budget::age(now, stamp));
+        }
 
         let at = find(&self.sweeps, id)?;
         let RelayedSweep { signed, jobs, is_answered, is_doubted, .. } = &mut self.sweeps[at];

@@ -124,7 +124,7 @@ impl Receipts {
         let (heard, is_first) = (receipts.seats(), !self.collectors.contains(collector));
         // Only a sweep's first collector shows whom polls do not reach. Later ones may find that
         // the hosts have answered all the polls that they will.
-        if self.is_primary && (members & self.collectors).is_empty() {
+        if (members & self.collectors).is_empty() {
             for seat in ((members & (self.expected | heard)) - Seats::only(collector)).iter() {
                 if let Some(link) = part.link_mut(seat) {
                     link.lan_misses =

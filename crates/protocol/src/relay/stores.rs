@@ -9,7 +9,7 @@ use super::budget::Budget;
 use crate::{
     Outbox, Time,
     tuning::TUNING,
-    wire::{Freshness, KeyVersions, Kind, LinkKey, PartId, Seats, ToAgent},
+    wire::{Freshness, KeyVersions, Kind, LinkKey, PartId, Seats, SweepId, ToAgent},
 };
 
 /// The copies of a hello that come within this time share one welcome.
@@ -23,6 +23,11 @@ const DOUBT: Duration = Duration::from_secs(1);
 
 /// A host is asked directly once its segment's collectors have missed it this many times in a row.
 const MISSES_WHEN_ISOLATED: u8 = 2;
+
+/// Beyond a store's first part, hosts say hello this many at a time, and this far apart. All at once
+/// they would fill a narrow link for seconds.
+const HELLOS_AT_ONCE: u32 = 16;
+const HELLOS_APART: Duration = Duration::from_millis(500);
 
 /// What a relay has learned from an agent's hello, and should keep across a restart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +51,10 @@ pub struct Part {
     seats: Seats,
     /// In order of seat.
     links: Vec<AgentLink>,
+    /// The sweep whose job last repeated a request while the store was silent, and when.
+    pub prober: Option<(SweepId, Time)>,
+    /// When a job last began to ask the silent part host by host.
+    pub searched_at: Option<Time>,
 }
 
 #[derive(Clone)]
@@ -58,6 +67,8 @@ pub struct AgentLink {
     moved_from: Option<SocketAddr>,
     /// How many collectors in a row have not heard it.
     pub lan_misses: u8,
+    /// How much earlier than most of the relay's agents it is to say hello.
+    hello_lead: Duration,
     /// A running agent will have said hello again by this time.
     pub hello_due_at: Time,
     next_welcome_at: Time,
@@ -90,9 +101,12 @@ impl Stores {
             self.budgets
                 .insert(served.store, old.budgets.remove(&served.store).unwrap_or_default());
             for &(agent, seat) in &served.agents {
+                let hello_lead =
+                    HELLOS_APART * seat.saturating_sub(u8::MAX.into()).div_ceil(HELLOS_AT_ONCE);
                 let (id, seat) = PartId::of(served.store, seat);
                 let link =
                     old.link(agent).map_or(AgentLink::new(agent), |(_, known)| known.clone());
+                let link = AgentLink { hello_lead, ..link };
                 let part = self.parts.entry(id).or_default();
                 part.links.insert(part.seats.position(seat), link);
                 part.seats.insert(seat);
@@ -172,6 +186,7 @@ impl AgentLink {
             contact,
             moved_from,
             lan_misses,
+            hello_lead: Duration::ZERO,
             hello_due_at,
             next_welcome_at,
             keepalive_s,
@@ -253,7 +268,7 @@ impl AgentLink {
         self.key
     }
 
-    /// Replies to a hello. All of a relay's agents are asked to send their next hello at the same
+    /// Replies to a hello. Most of a relay's agents are asked to send their next hello at the same
     /// instant, so that the relay wakes once. That instant is offset by the relay's ID, so that
     /// relays do not all wake together.
     fn welcome(
@@ -265,7 +280,9 @@ impl AgentLink {
     ) -> Option<()> {
         let (relay, key, address) = (view.relay, self.key?, self.contact?.address);
         let period_ms = u64::from(self.keepalive_s.max(1)) * 1000;
-        let now_ms = (now + Duration::from_millis(u64::from(relay.0) * 7919)).micros / 1000;
+        let now_ms = (now + self.hello_lead + Duration::from_millis(u64::from(relay.0) * 7919))
+            .micros
+            / 1000;
         let soonest_ms = period_ms / 10;
         let next_hello_ms = (soonest_ms + period_ms - (now_ms + soonest_ms) % period_ms) as u32;
         let (keys, before) = (KeyVersions::of(view.keys()), self.moved_from.take());

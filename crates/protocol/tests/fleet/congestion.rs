@@ -62,7 +62,7 @@ fn a_fleet_that_stays_silent_is_asked_far_less_and_in_no_more_sweeps() {
         asks.try_iter().count()
     });
     assert!(asked[0] < 12 * 1200, "{asked:?}");
-    assert!(asked[1..].iter().all(|&it| it < 4 * 1200 && it * 5 < asked[0] * 2), "{asked:?}");
+    assert!(asked[1..].iter().all(|&it| it < 4 * 1200 && it * 4 < asked[0]), "{asked:?}");
     assert!(world.querier.load().sweep_time >= before);
 }
 

@@ -4,7 +4,7 @@ use std::{cell::Cell, collections::BTreeSet, rc::Rc, time::Duration};
 
 use tallyproof_protocol::{
     Outbox, Time,
-    wire::{Down, Kind, Request, Work},
+    wire::{Down, FromAgent, Kind, Request, Work},
 };
 use tallyproof_sketch::{Answer, Status};
 
@@ -53,10 +53,9 @@ fn a_fleet_that_stalls_for_two_seconds_recovers_under_the_same_load() {
     assert!(letters.ends_with(&"v".repeat(14)), "{letters}");
 }
 
-/// It has two stores of 32, which is too few to move the pace, and is busy a third of the time. Once
-/// it is late its hosts are asked one by one, which is more than it can ever catch up with.
+/// It has two stores of 32, which is too few to move the pace, and is busy a third of the time. To be
+/// asked host by host would be more than it could ever catch up with.
 #[test]
-#[should_panic(expected = "the machine is still behind")]
 fn one_machine_that_stalls_recovers_while_the_rest_of_the_fleet_keeps_up() {
     let mut world = World::with_stores(3000, 32, 40, 3, 11);
     (0..3000).for_each(|n| world.plug(n, (n % 32) as u32));
@@ -68,9 +67,21 @@ fn one_machine_that_stalls_recovers_while_the_rest_of_the_fleet_keeps_up() {
     assert!(letters.ends_with("vvvvvvvvvv"), "the machine is still behind: {letters}");
 }
 
+/// The relays have forgotten the sweeps that it then answers.
+#[test]
+fn one_machine_that_stalls_for_longer_than_a_sweep_is_remembered_recovers_too() {
+    let mut world = World::with_stores(1500, 16, 24, 3, 12);
+    (0..1500).for_each(|n| world.plug(n, (n % 16) as u32));
+    world.wait(3);
+    let free_at = share_a_processor(&mut world, 8, 1500);
+    assert_eq!(ask_steadily(&mut world, 4, 500), "vvvv");
+    free_at.set(world.now + ms(8000));
+    let letters = ask_steadily(&mut world, 48, 500);
+    assert!(letters.ends_with("vvvvvvvvvv"), "{letters}");
+}
+
 /// Its replies come well within a sweep's time. The first few sweeps may be spent learning that.
 #[test]
-#[should_panic(expected = "the store was given up")]
 fn a_store_whose_link_grows_much_longer_is_still_heard() {
     let mut world = World::new(1200, 24, 3, 103);
     (0..1200).for_each(|n| world.plug(n, (n % 12) as u32));
@@ -105,9 +116,8 @@ fn a_store_that_is_only_slow_is_given_no_more_collectors_and_few_more_requests()
     }
 }
 
-/// Until a reply comes, the relays cannot tell it from a store in which most hosts have died.
+/// The relays cannot tell it from a store in which most hosts have died, but the querier sees them all.
 #[test]
-#[should_panic(expected = "requests for 1200 hosts")]
 fn a_store_that_stalls_for_a_second_is_not_asked_host_by_host() {
     let mut world = World::new(1200, 12, 3, 2);
     (0..1200).for_each(|n| world.plug(n, (n % 12) as u32));
@@ -276,6 +286,59 @@ fn a_fleet_that_is_asked_too_much_answers_some_and_refuses_the_rest() {
     let letters = ask_steadily(&mut world, 300, 50);
     assert!(letters[150..].matches('v').count() >= 15 && letters.contains('r'), "{letters}");
     assert_eq!(ask_steadily(&mut world, 4, 1500), "vvvv");
+}
+
+/// Each query's witnesses cost more than the receipts, so a sweep's first replies come in good time.
+#[test]
+fn questions_that_an_overloaded_fleet_cannot_finish_are_refused_and_never_suspect() {
+    let mut world = World::with_stores(1500, 30, 24, 3, 13);
+    (0..1500).for_each(|n| world.plug(n, (n % 30) as u32));
+    world.wait(3);
+    world.warm_up();
+    share_a_processor(&mut world, 1, 250);
+    let letters = ask_steadily(&mut world, 300, 60);
+    assert_eq!(world.querier.doubt_about_reach(), None, "a trial would add to the load");
+    assert!(!letters.contains('x') && letters[150..].matches('v').count() >= 8, "{letters}");
+    assert_eq!(ask_steadily(&mut world, 4, 2000), "vvvv");
+}
+
+/// Or relays that slowed every store could hide what they liked, and never be flagged.
+#[test]
+fn a_question_that_has_a_late_fleet_to_itself_is_not_refused() {
+    let mut world = World::new(600, 12, 3, 14);
+    world.warm_up();
+    world.slow_down(0..12, 900);
+    world.unplug(|n| n % 12 < 3);
+    (0..3).for_each(|_| assert_eq!(world.ask("n < 20").status, Status::Suspect));
+}
+
+#[test]
+fn witnesses_that_a_stall_holds_up_are_waited_for_while_the_question_has_time() {
+    let mut world = World::new(240, 12, 3, 15);
+    world.warm_up();
+    let back_at = world.now + ms(2200);
+    world.drop_if(move |sent| {
+        sent.now < back_at && matches!(sent.request(), Some(Request::Witness(_)))
+    });
+    let answer = world.ask("n < 14");
+    assert_eq!((answer.status, answer.count), (Status::Verified, Some(14)));
+}
+
+#[test]
+fn a_store_of_thousands_does_not_say_hello_all_at_once() {
+    let mut world = World::with_stores(1500, 1, 3, 3, 16);
+    world.loss = 0.0;
+    world.watch();
+    world.wait(3);
+    let hellos = world.tap(|sent| {
+        let is_hello = matches!(sent.message(Kind::FromAgent)?, FromAgent::Hello { .. });
+        is_hello.then_some(sent.datagram.copies)
+    });
+    let each_second = [(); 50].map(|()| {
+        world.wait(1);
+        hellos.try_iter().map(usize::from).sum::<usize>()
+    });
+    assert!(each_second.iter().all(|&it| it < 500) && each_second != [0; 50], "{each_second:?}");
 }
 
 #[test]

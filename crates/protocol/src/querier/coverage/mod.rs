@@ -125,6 +125,16 @@ impl Collected {
         own
     }
 
+    /// Whether so many receipts or witnesses are missing that the answer cannot be verified.
+    pub(super) fn is_spoiled(&self) -> bool {
+        let (fleet, topology) = (self.receipts.counts(), &self.receipts.topology);
+        let tolerated =
+            topology.registry.settings.tolerance() * f64::from(fleet.heard + fleet.unheard);
+        !self.complete
+            || f64::from(fleet.unheard) > tolerated
+            || self.sampled.withheld().len() * 10 > self.sampled.matches.iter().count()
+    }
+
     /// The counts of heard and unheard hosts, and the heard hosts on which the question failed.
     pub fn failures(&self) -> (HostCounts, Vec<AgentId>) {
         let verdict = |agent| self.receipts.verdict(agent, self.asked.index);

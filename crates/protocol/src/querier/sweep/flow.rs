@@ -67,7 +67,7 @@ pub struct Flow {
     /// part's own, but not this.
     pub fleet_trip: Duration,
     /// Whether the round trip is only a guess, which the first measure replaces outright.
-    is_guess: bool,
+    pub is_guess: bool,
     asked_at: Time,
     heard_at: Time,
     /// When the expected hosts should all have been heard, going by the news so far.
@@ -231,7 +231,25 @@ impl Flow {
         Some(self.sample.or(unheard)?.saturating_sub(self.usual_trip))
     }
 
-    /// The same, but only if that host has been heard.
+    /// The same, with the time so far if that host has yet to be heard.
+    pub fn delay_so_far(&self, now: Time) -> Option<Duration> {
+        let is_owed = !(self.expected | self.resting).is_empty();
+        self.measured_delay().or(is_owed.then(|| self.lateness(now)))
+    }
+
+    /// How much longer it has been running than its usual round trip.
+    pub fn lateness(&self, now: Time) -> Duration {
+        now - (self.asked_at + self.usual_trip)
+    }
+
+    /// Whether a witness that comes now is later than an outage explains. A long round trip is no
+    /// excuse, since it may have been measured in a queue.
+    pub fn is_witness_late(&self, now: Time) -> bool {
+        now - self.asked_at
+            > 2 * self.usual_trip.min(2 * TUNING.longest_pause) + TUNING.longest_outage
+    }
+
+    /// The same as `delay`, but only if that host has been heard.
     pub fn measured_delay(&self) -> Option<Duration> {
         Some(self.sample?.saturating_sub(self.usual_trip))
     }

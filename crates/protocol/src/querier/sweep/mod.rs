@@ -10,6 +10,7 @@ mod query;
 mod receipts;
 mod replies;
 mod reports;
+mod strain;
 
 use std::{
     cmp::Reverse,
@@ -28,11 +29,13 @@ use self::{
     orders::{Orders, ROUTES_TO_RELAY},
     replies::Arrival,
     reports::Reports,
+    strain::LateReplies,
 };
 pub use self::{
     flow::next_round_trip,
     query::OpenQuery,
     receipts::{Absences, Presence, Presences, Receipts},
+    strain::Strain,
 };
 use super::{Cores, Topology, fleet_state::FleetState, pings::weigh, queue::Request};
 use crate::{
@@ -107,10 +110,19 @@ pub struct OpenSweep {
     tick_at: Time,
     /// Whether the fleet's state has been told who was heard.
     pub is_accounted: bool,
-    /// Whether the pace has been told if the fleet was behind.
+    /// Whether the pace has been told if the fleet was behind, and whether it was.
     pub has_shown_queue: bool,
     /// How many receipts and witnesses it lacks, while it is late and a poor answer is coming.
     pub shortfall: Option<u32>,
+    pub was_behind: bool,
+    /// Whether an earlier sweep has measured the round trips, so that a long link is no queue.
+    pub knows_trips: bool,
+    late_replies: LateReplies,
+    pub strain: Strain,
+    /// The most work that has been in flight while it was, its own included.
+    pub load: f64,
+    /// Whether its queries were told to answer at once, or the querier was frozen. Neither is the fleet's doing.
+    pub is_cut_short: bool,
 }
 
 impl OpenSweep {
@@ -163,7 +175,6 @@ impl OpenSweep {
             are_few_silent: true,
             are_few_mute: true,
             heard: 0,
-            flows,
             usually_done_at: now + spread + median_trip * 5 / 2,
             last_moment,
             orders: Orders::default(),
@@ -171,6 +182,13 @@ impl OpenSweep {
             is_accounted: false,
             has_shown_queue: false,
             shortfall: None,
+            was_behind: false,
+            knows_trips: flows.iter().any(|it| !it.is_guess),
+            late_replies: LateReplies::default(),
+            strain: Strain::None,
+            load: 0.0,
+            is_cut_short: false,
+            flows,
         }
     }
 
@@ -219,13 +237,19 @@ impl OpenSweep {
         self.short.clear();
         self.short.extend((0..self.flows.len()).filter(|&it| !self.flows[it].expected.is_empty()));
 
-        let is_late = self.is_late(now, fleet);
+        let is_late = self.is_late(now, fleet) && !self.is_crowded();
         let asked = self.queries.iter().filter(|it| !it.is_answered && is_late);
         let asked = asked.filter(|it| !it.request.callers.is_empty());
         let unsigned = asked.map(OpenQuery::unsigned_matches).max();
         self.shortfall = unsigned.and_then(|it| self.shortfall_with(it));
 
         self.weigh_silence(now);
+        self.weigh_strain(now, &fleet.pace);
+        self.find_held_up(now);
+        // A fleet that is overloaded is spared all that no answer needs.
+        if self.strain == Strain::Overloaded && self.is_answered() {
+            self.lacking.clear();
+        }
         let mut lacking = std::mem::take(&mut self.lacking);
         lacking.sort_unstable();
         lacking.dedup();
@@ -294,6 +318,10 @@ impl OpenSweep {
         // An even step would take only parts that start together.
         let step = (self.flows.len() / LEAST_SCOUTS).clamp(1, PARTS_PER_SCOUT);
         (part + self.signed.sweep.serial.number as usize).is_multiple_of((step - 1) | 1)
+    }
+
+    pub fn is_answered(&self) -> bool {
+        self.queries.iter().all(|it| it.is_answered)
     }
 
     pub fn wake_at(&self) -> Time {
@@ -382,8 +410,7 @@ impl OpenSweep {
         let is_listening =
             self.heard == 0 || now - self.started_at < self.spread + TUNING.longest_outage;
         let is_idle = self.lacking.is_empty() && self.awaited.is_empty() && !is_listening;
-        self.queries.iter().all(|it| it.is_answered)
-            && (is_idle || now - self.started_at >= TUNING.sweep_lifetime)
+        self.is_answered() && (is_idle || now - self.started_at >= TUNING.sweep_lifetime)
     }
 
     /// The parts whose primary relay has failed them, each with the number of that primary.
@@ -421,7 +448,7 @@ impl OpenSweep {
 
     /// Each part that has brought witnesses and was asked for them over every route, with the first
     /// few of their hosts. A store's parts share its uplink and its relays' budgets, so all of them
-    /// must have kept up.
+    /// must have kept up, and so must the fleet.
     pub fn witnessed(&self) -> impl Iterator<Item = (usize, Vec<AgentId>)> {
         let topology = &self.receipts.topology;
         let hosts = move |(part, flow): (usize, &Flow)| {
@@ -432,6 +459,7 @@ impl OpenSweep {
         let behind: BTreeSet<_> =
             flows.clone().filter(|(_, it)| !it.kept_up()).map(|(part, _)| store(part)).collect();
         flows
+            .filter(|_| self.strain < Strain::Overloaded)
             .filter(|(_, it)| usize::from(it.witness_orders.sent) > ROUTES_TO_RELAY)
             .filter(move |&(part, it)| !it.testified.is_empty() && !behind.contains(&store(part)))
             .map(hosts)

@@ -8,7 +8,7 @@ use std::{
 use rand::{Rng, seq::IteratorRandom};
 use tallyproof_registry::RelayId;
 
-use super::{OpenSweep, Presence};
+use super::{OpenQuery, OpenSweep, Presence};
 use crate::{
     Outbox, Time,
     querier::{Topology, fleet_state::FleetState},
@@ -51,13 +51,13 @@ impl OpenSweep {
 
     /// The work is the primary's, and the other relays only probe. Once it is late, all share it.
     fn order_receipts(&mut self, now: Time, part: usize, fleet: &FleetState) -> bool {
-        let is_held = self.is_stalled && !self.is_scout(part);
+        let (is_stalled, is_scout) = (self.is_stalled, self.is_scout(part));
         let (topology, flow) = (&*self.receipts.topology, &mut self.flows[part]);
         let is_repeat = !flow.receipt_orders.is_unsent();
         if is_repeat && !flow.lacks_receipts(now, self.last_moment) {
             return false;
         }
-        if is_repeat && is_held && flow.is_silent() {
+        if is_repeat && is_stalled && !is_scout && flow.is_silent() {
             return true;
         }
         // A silent store may have only one route that works, and little time to find it.
@@ -89,11 +89,15 @@ impl OpenSweep {
                 if !flow.depends_on(now, routes[0].last()) {
                     turn = Turn::among(at, relays.len(), expected.len());
                 }
+                // While the fleet is stalled, a scout's relays ask only a host or two at a time.
+                if is_stalled && flow.is_silent() {
+                    turn.of = turn.of.max((expected.len() / 2).min(u8::MAX.into()) as u8);
+                }
                 (repeat_over(routes, wait, is_rescue), copies(&relays))
             } else if at == primary {
                 absent = if round == 0 { flow.absent } else { absent };
                 (&routes[..], copies(&relays[at..=at]))
-            } else if round == 0 && !absent.is_empty() {
+            } else if round == 0 && !absent.is_empty() && (is_scout || !fleet.was_dark) {
                 expected = Seats::default();
                 (&routes[..1], TUNING.copies)
             } else {
@@ -124,12 +128,20 @@ impl OpenSweep {
     ) -> bool {
         let (topology, flow) = (&*self.receipts.topology, &mut self.flows[part]);
         let is_unproven = |route: &Route| fleet.is_open(route) && !self.reports.have_crossed(route);
-        let can_check = !flow.testified.is_empty() && topology.routes(part).iter().any(is_unproven);
+        let can_check = !flow.testified.is_empty()
+            && flow.kept_up()
+            && topology.routes(part).iter().any(is_unproven);
         let is_check = can_check && flow.witnesses.is_empty();
-        if (flow.witnesses.is_empty() && !is_check)
-            || flow.witnesses_due_at(topology.routes(part).len(), self.last_moment) <= now
-        {
+        if flow.witnesses.is_empty() && !is_check {
             return false;
+        }
+        if flow.witnesses_due_at(topology.routes(part).len(), self.last_moment) <= now {
+            let is_owed = |query: &&OpenQuery| {
+                !query.is_answered && flow.witnesses.values().any(|it| (it >> query.index) & 1 == 1)
+            };
+            if !self.queries.iter().filter(is_owed).any(|it| it.is_held_up) {
+                return self.queries.iter().any(|it| is_owed(&it));
+            }
         }
         if is_check && flow.needs_control(now) {
             let (query, agent) = (&mut self.queries[0], |seat| topology.host(part, seat).0);

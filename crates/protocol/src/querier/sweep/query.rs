@@ -47,6 +47,8 @@ pub struct OpenQuery {
     /// `EarlierMatches`. Relays see those requests, and could hide the same hosts from another
     /// query.
     pub has_shown_more: bool,
+    /// Whether it waits for its matches' witnesses for as long as it has.
+    pub is_held_up: bool,
     pub is_answered: bool,
     /// For batch verification.
     pub rng: StdRng,
@@ -89,6 +91,7 @@ impl OpenQuery {
             last_witness: None,
             requested_share: None,
             has_shown_more: false,
+            is_held_up: false,
             is_answered: false,
             rng: StdRng::from_rng(rng),
         }
@@ -136,8 +139,14 @@ impl OpenQuery {
 
     /// Whether the matches' witnesses that are still to come are few, or all given up.
     pub fn has_enough_matches(&self, is_given_up: impl Fn(AgentId) -> bool) -> bool {
-        let lacking = Vec::from_iter(self.sketch.iter().filter(|&it| !self.has_answered(it)));
-        lacking.len() <= self.stragglers() || lacking.into_iter().all(is_given_up)
+        let lacking = self.unsigned();
+        lacking.len() <= self.stragglers()
+            || (!self.is_held_up && lacking.into_iter().all(is_given_up))
+    }
+
+    /// The sampled matches whose witnesses have yet to come.
+    pub fn unsigned(&self) -> Vec<AgentId> {
+        self.sketch.iter().filter(|&it| !self.has_answered(it)).collect()
     }
 
     /// How many of the matches' witnesses are still to come, unless they are too few to wait for.

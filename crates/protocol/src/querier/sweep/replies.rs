@@ -99,6 +99,7 @@ impl OpenSweep {
         for (query, agent) in self.reports.check(now, &mut self.queries, &self.receipts, cores) {
             if let Some(place) = self.receipts.topology.place(agent) {
                 self.flows[place.part as usize].take_witness(now, place.seat, query);
+                self.late_replies.take_witness(now, &self.flows[place.part as usize]);
             }
         }
     }
@@ -113,6 +114,7 @@ impl OpenSweep {
         let is_very_late = flow.is_very_late(arrival.at);
         let median = flow.hear(arrival.at, seats);
         let overdue = seats & flow.overdue;
+        self.late_replies.take_receipts(arrival.at, flow, seats.len());
         self.heard += seats.len();
         self.awaited.push(part);
         self.lacking.push(part);

@@ -1,0 +1,118 @@
+//! Whether a sweep is slow because the fleet has too much to do.
+//!
+//! Silence alone does not show that, since hosts die and relays hide them. Nor do a few late stores.
+//! It takes both: most flows are late, and many replies do come, but very late.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use tallyproof_registry::AgentId;
+
+use super::{Flow, OpenSweep};
+use crate::{
+    Time,
+    querier::pace::{Pace, work},
+    tuning::TUNING,
+};
+
+/// This share of the hosts is many, and so is this share of the witnesses.
+const MANY_HOSTS: f64 = 0.02;
+const MANY_WITNESSES: f64 = 0.05;
+
+/// It only ever rises within a sweep.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Strain {
+    #[default]
+    None,
+    /// Loss that comes in bursts can look like this too.
+    Late,
+    /// The fleet is far behind, or was too late for an answer.
+    Overloaded,
+}
+
+/// What has come over half an outage later than usual.
+#[derive(Default)]
+pub struct LateReplies {
+    hosts: usize,
+    witnesses: usize,
+    all_witnesses: usize,
+}
+
+impl LateReplies {
+    pub fn take_receipts(&mut self, now: Time, flow: &Flow, hosts: usize) {
+        self.hosts += if flow.lateness(now) > TUNING.longest_outage / 2 { hosts } else { 0 };
+    }
+
+    pub fn take_witness(&mut self, now: Time, flow: &Flow) {
+        self.all_witnesses += 1;
+        self.witnesses += usize::from(flow.is_witness_late(now));
+    }
+}
+
+impl OpenSweep {
+    /// Learns that the late fleet has spoiled a query's answer. Returns whether to refuse the question,
+    /// since the querier asked too much and the hosts are not to blame. A question that had the fleet
+    /// to itself is always answered, so relays cannot hide behind refusals.
+    pub fn spoil(&mut self, now: Time, index: usize) -> bool {
+        // A caller in a hurry has only itself to blame.
+        if self.is_cut_short || now - self.started_at < TUNING.longest_outage {
+            return false;
+        }
+        self.strain = Strain::Overloaded;
+        self.is_crowded() && !self.queries[index].is_trial()
+    }
+
+    /// Whether the load explains what it lacks. A trial would then only add to the load, and would
+    /// prove nothing by hearing more.
+    pub fn is_crowded(&self) -> bool {
+        self.strain >= Strain::Late && self.load > work(self.receipts.topology.hosts.len(), 1)
+    }
+
+    /// Finds the queries that would be `suspect` for lack of witnesses that are probably only held up.
+    /// Their hosts have just been heard, and they are in several stores or behind a queue.
+    pub(super) fn find_held_up(&mut self, now: Time) {
+        let topology = &self.receipts.topology;
+        let are_held_up = |lacking: Vec<AgentId>| {
+            let parts =
+                lacking.into_iter().filter_map(|it| Some(topology.place(it)?.part as usize));
+            let is_queued =
+                |it: usize| self.flows[it].measured_delay() > Some(TUNING.longest_pause);
+            self.strain >= Strain::Late
+                || parts.clone().any(is_queued)
+                || BTreeSet::from_iter(parts.map(|it| topology.parts[it].id.store)).len() > 2
+        };
+        for query in &mut self.queries {
+            query.is_held_up = !query.is_answered && now >= self.usually_done_at && {
+                let lacking = query.unsigned();
+                lacking.len() * 10 > query.sketch.iter().count() && are_held_up(lacking)
+            };
+        }
+    }
+
+    pub(super) fn weigh_strain(&mut self, now: Time, pace: &Pace) {
+        self.is_cut_short |= now - self.tick_at > TUNING.longest_outage;
+        if self.is_cut_short {
+            return;
+        }
+        let LateReplies { hosts, witnesses, all_witnesses } = self.late_replies;
+        let are_many = hosts as f64 > MANY_HOSTS * self.receipts.topology.hosts.len() as f64
+            || witnesses as f64 > MANY_WITNESSES * all_witnesses as f64;
+        let are_most_later = |limit: Duration| {
+            let delays = self.flows.iter().filter_map(|it| it.delay_so_far(now));
+            let (late, all) =
+                delays.fold((0, 0), |(late, all), it| (late + usize::from(it > limit), all + 1));
+            late * 2 > all
+        };
+        // A fleet that has just been overloaded may be too far behind to show anything.
+        let is_still_behind = pace.was_overloaded() && self.heard == 0;
+        if is_still_behind && are_most_later(TUNING.longest_outage * 2 / 3)
+            || are_many && are_most_later(TUNING.longest_outage / 3)
+        {
+            self.strain = Strain::Overloaded;
+        } else if self.was_behind
+            || witnesses * 4 > all_witnesses
+            || are_many && are_most_later(TUNING.longest_pause)
+        {
+            self.strain = self.strain.max(Strain::Late);
+        }
+    }
+}
