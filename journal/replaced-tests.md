@@ -232,7 +232,7 @@ Somebody who had written none of them checked these, and ran the first two and t
 
 | Test | Verdict |
 |---|---|
-| `a_fleet_that_stays_silent_...` | Looser, and tightened. Later sweeps had to ask under a quarter as much as the first. That is now 11,200 requests and not 76,800, and later ones are 4,000 and not 10,500, so the old form fails because the first sweep got better. But the replacement had only absolute limits, and passed if the asking never fell. It must now fall to two fifths, and the limits are 14,400 and 4,800. The ratio alone is still looser than it was. |
+| `a_fleet_that_stays_silent_...` | As strict again: the ratio is back at a quarter, beside the absolute limits. Before that it was looser, and tightened. Later sweeps had to ask under a quarter as much as the first. That is now 11,200 requests and not 76,800, and later ones are 4,000 and not 10,500, so the old form fails because the first sweep got better. But the replacement had only absolute limits, and passed if the asking never fell. It then had to fall to two fifths, and the limits are 14,400 and 4,800. |
 | `limit_six_primaries_...`, now `six_primaries_...` | It pinned a weakness, so turning it round is right: the room is 215 of 384, and 132 without the fix, which fails. But it had lost its floor, and passed if there was hardly any room with or without the attack. The floor is back. The attack still takes nearly half of the room. |
 | `BUDGET`, from 4.3 s to the service's 3.9 | Stricter. Every answer is due sooner. The one lower bound that follows it, in `waiting.rs`, is the same share of the time. |
 | The set-up in `replays.rs` | As strict. It still replays a request of each of three relays, and still gives a verified 2 of 3 if replays use up the link's limit. |

@@ -231,7 +231,10 @@ impl Querier {
         self.schedule.in_flight.push((serial.number, work(hosts, sweep.queries.len())));
         self.sweeps.push(sweep);
         let open = Vec::from_iter(self.sweeps.iter_mut().filter(|it| !it.is_answered()));
-        let load = open.iter().map(|it| work(hosts, it.queries.len())).sum();
+        // An idle sweep gives no reason to refuse a question.
+        let asked =
+            open.iter().filter(|it| it.queries.iter().any(|it| !it.request.callers.is_empty()));
+        let load = asked.map(|it| work(hosts, it.queries.len())).sum();
         open.into_iter().for_each(|sweep| sweep.load = sweep.load.max(load));
     }
 }

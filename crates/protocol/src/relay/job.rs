@@ -371,15 +371,19 @@ impl Job {
             && !cx.budget.backlog.has_replied_since(self.started_at)
     }
 
-    /// While a store is silent, one sweep's repeats are enough to find out when it is back.
+    /// While a store is silent, one sweep's repeats are enough to find out when it is back. A sweep that
+    /// may be a recording holds up no other.
     fn may_repeat(&self, cx: &mut Context<'_>) -> bool {
         if self.is_silent(cx) {
-            let is_other =
-                |&(sweep, at): &_| sweep != cx.sweep.id() && cx.now - at < 2 * TUNING.longest_pause;
+            let is_other = |&(sweep, at, is_doubted): &(_, _, bool)| {
+                sweep != cx.sweep.id()
+                    && cx.now - at < 2 * TUNING.longest_pause
+                    && (self.is_doubted || !is_doubted)
+            };
             if cx.part.prober.as_ref().is_some_and(is_other) {
                 return false;
             }
-            cx.part.prober = Some((cx.sweep.id(), cx.now));
+            cx.part.prober = Some((cx.sweep.id(), cx.now, self.is_doubted));
         }
         !self.is_too_late(cx)
     }
@@ -398,7 +402,7 @@ impl Job {
             && !self.has_probed_all
             && !cx.budget.is_replying_late(cx.now)
             && (self.is_searching || cx.part.searched_at.is_none_or(is_due));
-        if is_search && !std::mem::replace(&mut self.is_searching, true) {
+        if is_search && !std::mem::replace(&mut self.is_searching, true) && !self.is_doubted {
             cx.part.searched_at = Some(cx.now);
         }
         let first = usize::from(cx.sweep.id().0[0]) + 85 * usize::from(self.turn.own);

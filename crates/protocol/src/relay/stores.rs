@@ -51,8 +51,8 @@ pub struct Part {
     seats: Seats,
     /// In order of seat.
     links: Vec<AgentLink>,
-    /// The sweep whose job last repeated a request while the store was silent, and when.
-    pub prober: Option<(SweepId, Time)>,
+    /// The sweep whose job last repeated a request while the store was silent, when, and whether it was doubted.
+    pub prober: Option<(SweepId, Time, bool)>,
     /// When a job last began to ask the silent part host by host.
     pub searched_at: Option<Time>,
 }
