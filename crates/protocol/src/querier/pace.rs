@@ -65,6 +65,10 @@ impl Pace {
         (1..=self.width(hosts)).rfind(fits).unwrap_or(usize::from(in_flight == 0.0))
     }
 
+    pub fn is_limited(&self) -> bool {
+        self.window.is_some()
+    }
+
     /// Whether it is behind, and has lately had too much work.
     pub fn was_overloaded(&self) -> bool {
         self.is_behind && self.window.is_some()
@@ -149,7 +153,7 @@ impl Pace {
 
 /// Work in flight that is enough for a few hundred questions a minute.
 fn modest_load(hosts: usize) -> f64 {
-    3.0 * work(hosts, 4)
+    3.0 * work(hosts, 6)
 }
 
 /// In hosts that are asked one question.

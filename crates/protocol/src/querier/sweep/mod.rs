@@ -237,7 +237,9 @@ impl OpenSweep {
         self.short.clear();
         self.short.extend((0..self.flows.len()).filter(|&it| !self.flows[it].expected.is_empty()));
 
-        let is_late = self.is_late(now, fleet) && !self.is_crowded();
+        // A fleet that is near its limit has no room for trials of sweeps that may yet end well.
+        let is_full = self.is_crowded() || (fleet.pace.is_limited() && self.is_shared());
+        let is_late = self.is_late(now, fleet) && !is_full;
         let asked = self.queries.iter().filter(|it| !it.is_answered && is_late);
         let asked = asked.filter(|it| !it.request.callers.is_empty());
         let unsigned = asked.map(OpenQuery::unsigned_matches).max();

@@ -64,7 +64,12 @@ impl OpenSweep {
     /// Whether the load explains what it lacks. A trial would then only add to the load, and would
     /// prove nothing by hearing more.
     pub fn is_crowded(&self) -> bool {
-        self.strain >= Strain::Late && self.load > work(self.receipts.topology.hosts.len(), 1)
+        self.strain >= Strain::Late && self.is_shared()
+    }
+
+    /// Whether more than one query has been in flight.
+    pub fn is_shared(&self) -> bool {
+        self.load > work(self.receipts.topology.hosts.len(), 1)
     }
 
     /// Finds the queries that would be `suspect` for lack of witnesses that are probably only held up.
