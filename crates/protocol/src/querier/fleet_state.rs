@@ -195,6 +195,16 @@ impl FleetState {
         self.is_out_of_touch(now) || self.sweeps < SWEEPS_TO_TRUST / 2
     }
 
+    /// Whether it is too soon to tell, a primary has failed the part, or it has few routes in reach.
+    /// Where all routes worked and all fall silent at once, no run of losses explains that.
+    pub fn may_lack_routes(&self, now: Time, topology: &Topology, part: usize) -> bool {
+        let works = |route: &&Route| self.is_open(route) && self.pings.is_in_reach(route[0]);
+        let all = topology.routes(part);
+        self.is_new(now)
+            || self.learned(topology.parts[part].id).moves > 0
+            || all.iter().filter(works).count() * 2 < all.len()
+    }
+
     /// Whether it is too soon to tell, or several stores have some. No one stolen agent can
     /// arrange that.
     pub fn may_have_slow_hosts(&self, now: Time) -> bool {

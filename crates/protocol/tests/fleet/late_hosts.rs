@@ -177,6 +177,25 @@ fn a_far_store_that_is_silent_gets_three_more_round_trips() {
 }
 
 #[test]
+fn it_is_counted_if_its_losses_end_in_time_for_its_hosts_to_reply() {
+    for outage_ms in [2300, 2800] {
+        assert_eq!(count_after_an_outage(outage_ms), Some(10), "{outage_ms} ms");
+    }
+}
+
+#[test]
+fn a_near_store_that_may_have_few_routes_left_is_sought_until_the_last_moment() {
+    let mut world = World::with_stores(600, 60, 12, 3, 3);
+    world.restart_querier(2);
+    let (first, ends_at) = (world.agent_port(0), world.now + ms(2000));
+    world.drop_if(move |sent| {
+        sent.now < ends_at && sent.to().checked_sub(first).is_some_and(|n| n % 60 == 5)
+    });
+    assert_exactly(&world.ask("n % 60 == 5"), 10);
+}
+
+/// The first reply would reach the querier 50 ms after the question's time is up.
+#[test]
 #[should_panic(expected = "the store was given up")]
 fn a_far_store_is_counted_however_long_its_losses_last() {
     assert_eq!(count_after_an_outage(3200), Some(10), "the store was given up");

@@ -185,7 +185,6 @@ fn a_silent_store_gets_several_tries_over_every_route_however_busy_the_querier_i
 }
 
 #[test]
-#[should_panic(expected = "the store was not heard")]
 fn it_gets_them_while_many_other_stores_are_silent_too() {
     let answers = answers_over_one_lossy_route(6);
     assert!(answers.iter().all(|it| it.count == Some(1)), "the store was not heard");

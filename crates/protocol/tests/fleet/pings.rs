@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallyproof_protocol::{
     Outbox, ReachDoubt, TRIAL_QUESTION,
-    wire::{Kind, Work},
+    wire::{Kind, Request, Work},
 };
 use tallyproof_registry::RelayId;
 use tallyproof_sketch::Status;
@@ -115,6 +115,21 @@ fn a_querier_doubts_its_reach_well_before_it_gives_a_poor_answer() {
             in_doubt += u32::from(world.querier.doubt_about_reach().is_some());
         });
         assert!(answer.status == Status::Suspect && in_doubt > 300, "{in_doubt} ms");
+    }
+}
+
+#[test]
+fn one_withheld_witness_is_a_reason_for_a_trial_only_if_a_top_relay_is_out_of_reach() {
+    for dead_tops in [0, 1] {
+        let mut world = World::new(1200, 12, 3, 6);
+        world.kill(&tops(&world)[..dead_tops]);
+        ping(&mut world);
+        let first = world.agent_port(0);
+        world.drop_if(move |sent| {
+            sent.to() == first && matches!(sent.request(), Some(Request::Witness(_)))
+        });
+        assert_eq!(world.ask("n < 2").withheld_hosts, ["h0"]);
+        assert_eq!(world.querier.doubt_about_reach().is_some(), dead_tops > 0);
     }
 }
 

@@ -197,11 +197,16 @@ impl Handover {
     }
 
     /// Resolves once an answer has lacked over twice as many receipts as a trial that has just ended,
-    /// and so near to it in time that the hosts cannot merely have come back.
+    /// and so near to it in time that the hosts cannot merely have come back, or its pings show why.
     pub async fn is_outdone(&self, lacking: u32) -> u32 {
         let reported = Instant::now();
         self.state().last_trial.iter_mut().for_each(|it| it.is_ahead = !it.has_ended);
         loop {
+            if let Some((ReachDoubt::Routes, own)) = self.doubt().await
+                && beats(lacking, own)
+            {
+                return own;
+            }
             match self.state().last_poor {
                 Some((at, own)) if reported < at + REPORT_LASTS && beats(lacking, own) => {
                     return own;

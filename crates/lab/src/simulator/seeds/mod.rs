@@ -69,6 +69,9 @@ mod tests {
         for seed in [3_000_491, 3_000_306, 3_001_843] {
             assert_eq!(play_all(seed..seed + 1, &profile, 1).1, []);
         }
+        // A store has one route left, which loses in bursts.
+        let profile = ProfileOptions { profile: Some(FleetProfile::Uniform), ..profile };
+        assert_eq!(play_all(7_100_178..7_100_179, &profile, 1).1, []);
     }
 
     #[test]

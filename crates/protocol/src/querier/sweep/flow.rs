@@ -60,6 +60,11 @@ pub struct Flow {
     pub very_slow: Seats,
     /// Those of them that have been asked to testify before their receipts came.
     asked_ahead: Seats,
+    /// Whether so few parts are silent that this one, if it is, can be given longer.
+    pub is_sought: bool,
+    pub may_lack_routes: bool,
+    /// Whether its first news came only after an outage.
+    woke_late: bool,
     pub round_trip: Duration,
     /// What that was before this sweep.
     usual_trip: Duration,
@@ -180,6 +185,9 @@ impl Flow {
             overdue: Seats::default(),
             very_slow: Seats::default(),
             asked_ahead: Seats::default(),
+            is_sought: false,
+            may_lack_routes: false,
+            woke_late: false,
             round_trip,
             fleet_trip: Duration::ZERO,
             usual_trip: round_trip,
@@ -308,6 +316,7 @@ impl Flow {
     /// No few hosts, and no slow route, can lengthen it.
     pub fn hear(&mut self, now: Time, seats: Seats) -> Option<Duration> {
         let had_most = self.heard > self.expected.len();
+        self.woke_late |= self.heard == 0 && now > self.due_at + TUNING.longest_outage;
         if !self.overdue.is_empty() || self.allows(TUNING.patience, now) < now {
             self.overdue |= seats;
         }
@@ -380,11 +389,23 @@ impl Flow {
         }
     }
 
-    /// How long an answer waits for this part's receipts. No news makes that go past `last_moment`.
+    /// How long an answer waits for this part's receipts. Only a far part's can end after `last_moment`.
     pub fn waits_until(&self, last_moment: Time) -> Time {
         let has_very_slow = !(self.very_slow & self.expected).is_empty();
         let for_slow = if has_very_slow { last_moment } else { self.slow_until().min(last_moment) };
-        self.allows(TUNING.patience, last_moment).max(for_slow)
+        self.allows(TUNING.patience, last_moment).max(for_slow).max(self.sought_until(last_moment))
+    }
+
+    /// A part that was running and is now silent may only have had a run of losses. A far one gets
+    /// five round trips if the question has the time, and one that may have few routes left gets
+    /// until the last moment.
+    fn sought_until(&self, last_moment: Time) -> Time {
+        if !self.is_sought || self.expected.is_empty() || (self.heard > 0 && !self.woke_late) {
+            return Time::default();
+        }
+        let deadline = self.asked_at + (last_moment - self.asked_at).div_f64(TUNING.last_moment);
+        let least = if self.may_lack_routes { last_moment } else { Time::default() };
+        (self.asked_at + 5 * self.usual_trip).min(deadline).max(least)
     }
 
     fn slow_until(&self) -> Time {
@@ -443,6 +464,7 @@ impl Flow {
             false => {
                 now < self.allows(TUNING.longest_outage, last_moment)
                     || (self.heard == 0 && now < self.slow_until().min(last_moment))
+                    || now < self.sought_until(last_moment)
             }
             true => {
                 let until = (self.absent_due_at + TUNING.patience).max(self.slow_until());

@@ -57,7 +57,8 @@ const FEW_STORES: usize = 4;
 const PARTS_PER_SCOUT: usize = 15;
 const LEAST_SCOUTS: usize = 8;
 
-/// Up to one part in this many can be silent, and still be repeated often and over every route.
+/// Up to one part in this many can be silent, and still be repeated often and over every route. More
+/// share that many repeats.
 const PARTS_PER_RESCUE: usize = 10;
 
 /// A count of up to this many is over 15% out if it lacks one match.
@@ -95,10 +96,10 @@ pub struct OpenSweep {
     /// Whether three in four of the parts are silent, and so are the scouts. The fleet is then dark or has fallen
     /// behind, and repeats for the other silent parts would be useless or worse.
     is_stalled: bool,
-    /// Whether so few parts are silent that there is no need to spare their repeats.
-    are_few_silent: bool,
+    /// How often a silent part is repeated over every route, unless too many are silent for that.
+    silent_pause: Option<Duration>,
     /// The same for the parts that have brought none of their witnesses.
-    are_few_mute: bool,
+    mute_pause: Option<Duration>,
     /// How many hosts have been heard.
     heard: usize,
     /// When the median part should have brought its receipts and witnesses. A query waits no longer
@@ -172,8 +173,8 @@ impl OpenSweep {
             repeat_turn: Duration::ZERO,
             median_trip,
             is_stalled: false,
-            are_few_silent: true,
-            are_few_mute: true,
+            silent_pause: None,
+            mute_pause: None,
             heard: 0,
             usually_done_at: now + spread + median_trip * 5 / 2,
             last_moment,
@@ -245,7 +246,7 @@ impl OpenSweep {
         let unsigned = asked.map(OpenQuery::unsigned_matches).max();
         self.shortfall = unsigned.and_then(|it| self.shortfall_with(it));
 
-        self.weigh_silence(now);
+        self.weigh_silence(now, fleet.pace.is_behind());
         self.weigh_strain(now, &fleet.pace);
         self.find_held_up(now);
         // A fleet that is overloaded is spared all that no answer needs.
@@ -299,7 +300,7 @@ impl OpenSweep {
         is_poor.then_some(lacking)
     }
 
-    fn weigh_silence(&mut self, now: Time) {
+    fn weigh_silence(&mut self, now: Time, is_behind: bool) {
         let (mut all, mut silent, mut scouts, mut silent_scouts) = (0, 0, 0, 0);
         for (part, flow) in self.flows.iter().enumerate() {
             if flow.should_have_replied(now) {
@@ -311,8 +312,16 @@ impl OpenSweep {
         }
         self.is_stalled = silent > (all * 3 / 4).max(FEW_STORES) && silent_scouts * 4 >= scouts * 3;
         let few = (self.flows.len() / PARTS_PER_RESCUE).max(FEW_STORES);
-        self.are_few_silent = silent <= few;
-        self.are_few_mute = self.flows.iter().filter(|it| it.is_mute(now)).count() <= few;
+        let most = if is_behind || self.is_stalled { few } else { few * ROUTES_TO_RELAY };
+        let pause = |parts: usize| {
+            (parts <= most).then(|| TUNING.longest_pause * parts.max(few) as u32 / few as u32)
+        };
+        self.silent_pause = pause(silent);
+        self.mute_pause = pause(self.flows.iter().filter(|it| it.is_mute(now)).count());
+        // Other answers wait for a trial, and a fleet that is behind needs no longer sweeps.
+        let has_time =
+            silent <= most && !is_behind && !self.queries.iter().all(OpenQuery::is_trial);
+        self.flows.iter_mut().for_each(|it| it.is_sought = has_time);
     }
 
     /// The scouts are repeated whatever happens, and so find out when repeats have begun to work.
@@ -533,6 +542,7 @@ fn plan_flows(
             rng,
         );
         flow.fleet_trip = median;
+        flow.may_lack_routes = fleet.may_lack_routes(now, topology, part);
         (flow.slow, flow.is_wary) = (fleet.slow(now, &learned[part]), is_wary);
         flow.very_slow = learned[part].very_slow.at(now);
         flow

@@ -61,8 +61,8 @@ impl OpenSweep {
             return true;
         }
         // A silent store may have only one route that works, and little time to find it.
-        let is_rescue = flow.is_silent() && self.are_few_silent;
-        let wait = wait_for_turn(self.repeat_turn, is_rescue);
+        let rescue = self.silent_pause.filter(|_| flow.is_silent());
+        let (wait, is_rescue) = wait_for_turn(self.repeat_turn, rescue);
         let is_late = is_repeat && flow.calls_for_help(now, wait);
         let way = (flow.round_trip, topology.routes(part).len());
         let Some(round) = flow.receipt_orders.take(now, way, wait) else {
@@ -153,8 +153,8 @@ impl OpenSweep {
             }
         }
         let way = (flow.round_trip, topology.routes(part).len());
-        let is_rescue = flow.is_mute(now) && self.are_few_mute;
-        let wait = wait_for_turn(self.repeat_turn, is_rescue);
+        let rescue = self.mute_pause.filter(|_| flow.is_mute(now));
+        let (wait, is_rescue) = wait_for_turn(self.repeat_turn, rescue);
         let Some(round) = flow.witness_orders.take(now, way, wait) else {
             return true;
         };
@@ -234,8 +234,15 @@ fn routes<'a>(
     fleet.routes(topology, part).chunk_by(|a, b| a.last() == b.last()).map(to_relay).collect()
 }
 
-fn wait_for_turn(turn: Duration, is_rescue: bool) -> Duration {
-    if is_rescue { turn.min(TUNING.longest_pause) } else { turn }
+/// The least pause between repeats, and whether each is a rescue, which takes every route.
+fn wait_for_turn(turn: Duration, rescue: Option<Duration>) -> (Duration, bool) {
+    match rescue {
+        Some(pause) if pause <= TUNING.longest_pause => (turn.min(pause), true),
+        Some(pause) if pause < turn * ROUTES_TO_RELAY as u32 && turn > TUNING.shortest_pause => {
+            (pause, true)
+        }
+        _ => (turn, false),
+    }
 }
 
 /// Which of the routes to a relay a repeat takes. While so many flows lack something that each must
