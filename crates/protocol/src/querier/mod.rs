@@ -376,7 +376,9 @@ impl Querier {
         let not_awaited: u32 = collected.parts_not_awaited.iter().map(in_part).sum();
         (collected.lacking, collected.is_poor) =
             pings::weigh(topology, unheard - not_awaited, unsigned);
-        collected.is_poor |= unsigned > 0 && self.lacks_a_top_relay();
+        collected.is_poor |= self.lacks_a_top_relay()
+            && (unsigned > 0
+                || sweep.awaited().is_empty() && !sweep.receipts.unheard_stores().is_empty());
         match collected.is_poor {
             true if sweep.is_crowded() => {}
             true => self.fleet.shortfalls.note_poor(now, collected.lacking),

@@ -38,7 +38,7 @@ pub enum ReachDoubt {
     Routes,
     /// An answer has lately lacked many receipts or witnesses.
     Shortfall,
-    /// None has yet, but an open question is late and does.
+    /// An open question is late, and so far lacks much more than any answer has.
     Late,
 }
 
@@ -271,9 +271,10 @@ impl Querier {
             Some((ReachDoubt::Routes, sweep.receipts.counts().unheard))
         } else if !fleet.was_late && fleet.unheard_stores.iter().any(lacks_a_route) {
             Some((ReachDoubt::Routes, fleet.unheard_hosts))
+        } else if late > poor.map(|it| 2 * it) {
+            late.map(|it| (ReachDoubt::Late, it))
         } else {
-            let doubt = if poor.is_some() { ReachDoubt::Shortfall } else { ReachDoubt::Late };
-            Some((doubt, poor.max(late)?))
+            poor.map(|it| (ReachDoubt::Shortfall, it))
         }
     }
 

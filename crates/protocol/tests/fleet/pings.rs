@@ -151,6 +151,18 @@ fn a_spell_of_trouble_ends_with_a_calm_sweep_that_is_no_trial() {
 }
 
 #[test]
+fn a_small_store_that_is_lost_with_a_top_relay_begins_a_spell() {
+    let mut world = World::with_stores(600, 60, 12, 3, 6);
+    world.warm_up();
+    let before = world.querier.spell();
+    world.kill(&tops(&world)[..1]);
+    world.unplug(|n| n % 60 == 0);
+    ping(&mut world);
+    assert_eq!(world.ask("n < 0").unheard_stores, ["s0"]);
+    assert_eq!(world.querier.spell(), before + 1);
+}
+
+#[test]
 fn a_trial_waits_for_no_dead_host() {
     let mut world = World::new(1200, 12, 3, 6);
     world.unplug(|n| n == 0);

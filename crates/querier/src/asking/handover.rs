@@ -298,8 +298,12 @@ impl State {
     fn holds(&self, now: Instant, since: Instant, has_fault: bool) -> bool {
         let is_behind = self.ahead.values().any(|it| now < it.at + REPORT_LASTS);
         let trial = self.last_trial.as_ref();
-        let is_due = trial.is_none_or(|it| it.at + it.pause <= now);
-        let is_on = trial.is_some_and(|it| !it.has_ended && now < it.at + *TRIAL_PAUSES.start());
+        let is_due = trial.is_none();
+        // The first trial of a spell vouches for answers during the later ones.
+        let matters = |it: &&Trial| it.pause == *TRIAL_PAUSES.start() || it.is_ahead;
+        let is_on = trial
+            .filter(matters)
+            .is_some_and(|it| !it.has_ended && now < it.at + *TRIAL_PAUSES.start());
         now < since + HOLD && (is_behind || has_fault && is_due) || has_fault && is_on
     }
 

@@ -510,6 +510,10 @@ impl Flow {
         let wait = (2 * self.round_trip).clamp(wait, TUNING.longest_outage);
         let is_slow = self.witnesses.keys().any(|&seat| self.overdue.contains(seat));
         let first_wait = if is_slow { TUNING.longest_outage + TUNING.patience } else { wait };
+        // Receipts that took so long over few routes show a run of losses, which may go on.
+        let is_lossy = self.may_lack_routes
+            && self.heard_at > self.asked_at + TUNING.longest_outage / 2 + self.usual_trip;
+        let first_wait = if is_lossy { 2 * TUNING.longest_outage } else { first_wait };
         let first_wait = first_wait.max(3 * self.round_trip);
         // A witness that was asked for ahead comes soon after its receipt.
         let is_ahead = self.witnesses.keys().any(|&seat| self.asked_ahead.contains(seat));

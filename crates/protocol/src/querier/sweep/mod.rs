@@ -319,8 +319,9 @@ impl OpenSweep {
         self.silent_pause = pause(silent);
         self.mute_pause = pause(self.flows.iter().filter(|it| it.is_mute(now)).count());
         // Other answers wait for a trial, and a fleet that is behind needs no longer sweeps.
-        let has_time =
-            silent <= most && !is_behind && !self.queries.iter().all(OpenQuery::is_trial);
+        let has_time = silent <= (self.flows.len() / PARTS_PER_RESCUE).max(FEW_STORES / 2)
+            && !is_behind
+            && !self.queries.iter().all(OpenQuery::is_trial);
         self.flows.iter_mut().for_each(|it| it.is_sought = has_time);
     }
 
