@@ -2,17 +2,16 @@
 
 **State:** partly fixed
 
-**How it showed.** With a fifth of the relays dropping, at 300 questions a minute, 49 of 150 answers heard nobody in some store that had an honest, live route.
+**How it showed.** With a fifth of the relays dropping, at 300 questions a minute, 49 of 150 answers heard nobody in some store that had an honest, live route. `simulate --profile uniform --replay 7100178` lost such a store too.
 
 **Cause.** While many flows lacked something, each repeated every third of a second over one route to each relay. So each of a silent store's nine routes got a single try.
+In the seed, relays were dropping or isolated, and each link was out for a fifth of the time, in spells of 100 ms. The store was given up after 1.7 s, with over half of the question's time unused. That wait suits a store whose routes all work.
 
-**Fix.** A part that has brought no receipt, or none of its witnesses, is repeated over every route at least every 160 ms. That holds while under a tenth of the parts are like it, since more would be the load of [bug 1](01-collapse.md). A relay that alone brings anything is given all of the part's hosts. The same run now gives 0 of 150.
+**Fix.** A part that has brought no receipt, or none of its witnesses, is repeated over every route at least every 160 ms. If over a tenth of the parts are like it, up to three tenths share that many repeats, so the most load that this can cause is as before. A relay that alone brings anything is given all of the part's hosts. The first run then gave 0 of 150.
+A silent store that may have few routes left is sought until the question's last moment, and if its receipts were late, its witnesses get longer too. Waiting so for every silent store failed the tests that bound how soon an outage is reported.
 
-**Test.** `a_silent_store_gets_several_tries_over_every_route_however_busy_the_querier_is` in `crates/protocol/tests/fleet/overload.rs`. `it_gets_them_while_many_other_stores_are_silent_too` there is expected to fail.
+**Test.** `a_silent_store_gets_several_tries_over_every_route_however_busy_the_querier_is` and `it_gets_them_while_many_other_stores_are_silent_too` in `crates/protocol/tests/fleet/overload.rs`. `a_near_store_that_may_have_few_routes_left_is_sought_until_the_last_moment` in `late_hosts.rs` there. The seed is in `seeds_that_once_failed_keep_every_promise`.
 
-**Cost.** More orders for silent stores.
+**Cost.** More orders for silent stores. A store that goes dark under a new leader, or after its primary has once failed, holds two answers for 2.7 s instead of 1.7 s.
 
-**Checked.** The test fails with the fix undone. With a fifth of the relays hostile and 12% of 20,000 hosts offline, none of 150 answers lacked a store that was in reach.
-Of 600 fresh seeds, `simulate --profile uniform --replay 7100178` lost such a store, under loss in bursts with dropping and isolated relays. It lost the same store before the fix. The cause was not traced.
-
-**Still open.** Under heavy load, while over a tenth of the stores are silent at once, a store with only one honest route can still go unheard. One seed in 600 also lost a store that was in reach, under loss in bursts. The store is then listed, and the interval allows for it.
+**Still open.** A store with only one honest, lossy route can still go unheard while over three tenths of the stores are silent, or over a tenth in a fleet that is behind, or in the first sweeps after it loses its other routes. It is then listed, and the interval allows for it.
