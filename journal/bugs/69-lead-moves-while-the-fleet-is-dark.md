@@ -10,6 +10,6 @@
 
 **Test.** `a_querier_that_heard_nobody_claims_no_reach_until_it_has_heard_somebody` and `hosts_that_are_all_switched_off_say_nothing_of_a_queriers_reach` in `crates/protocol/tests/fleet/overload.rs`.
 
-**Cost.** While a fleet is dark without notice, each querier sweeps once on [trial](74-a-leader-that-hears-less.md), and then every 45 s.
+**Cost.** While a fleet is dark without notice, the others sweep on [trial](74-a-leader-that-hears-less.md) ever more rarely, and each every 45 s once it has heard nobody.
 
 **Checked.** Both tests fail with the fix undone. With real processes and every host switched off, the finished fix had no election in 50 s.

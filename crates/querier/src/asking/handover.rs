@@ -31,7 +31,7 @@ const REST: Duration = Duration::from_secs(3);
 pub const ELECTION_WAIT: Duration = Duration::from_millis(600);
 /// The pause between trials doubles while the leader goes on missing hosts.
 const TRIAL_PAUSES: RangeInclusive<Duration> = Duration::from_secs(5)..=Duration::from_secs(120);
-/// After this long with no offer of a trial, the others have heard nobody or cannot take one.
+/// After this long with no offer of a trial, no other querier can take one.
 const OFFER_LASTS: Duration = Duration::from_secs(8);
 /// The longest that a poor answer is held back for a handover or a trial to begin.
 const HOLD: Duration = Duration::from_millis(800);
@@ -96,6 +96,11 @@ impl Handover {
     /// How many stores this querier has a route to.
     pub fn own_stores(&self) -> usize {
         self.state().own_stores
+    }
+
+    /// Whether a trial here could hear anybody. Its last sweeps may have met a dark fleet.
+    pub fn has_routes(&self) -> bool {
+        self.state().routed_stores > 0
     }
 
     /// Records that the leader has given way to this querier.
@@ -269,7 +274,7 @@ impl State {
         self.offered_at.is_some_and(|at| now < at + OFFER_LASTS)
     }
 
-    /// The first offer for a while comes from a querier that has begun to hear again.
+    /// The first offer for a while comes from a querier that has routes again.
     fn take_offer(&mut self, now: Instant) {
         if !self.is_offered(now) {
             self.last_trial = None;

@@ -212,7 +212,7 @@ impl Sweeper {
         loop {
             tokio::time::sleep(2 * PING_EVERY).await;
             if self.ledger.status().ready
-                && self.handover.own_stores() > 0
+                && self.handover.has_routes()
                 && self.forward(&Call::WantsTrial { from }, ledger_deadline()).await == Some(true)
                 && let Some(lacking) = self.sweep_on_trial().await.map(|it| it.lacking)
                 && let Some(pause) = self
