@@ -9,9 +9,9 @@ In the seed, relays were dropping or isolated, and each link was out for a fifth
 
 **Fix.** A part that has brought no receipt, or none of its witnesses, is repeated over every route at least every 160 ms. If over a tenth of the parts are like it, up to three tenths share that many repeats, so the most load that this can cause is as before. A relay that alone brings anything is given all of the part's hosts. The first run then gave 0 of 150.
 A silent store that may have few routes left is sought until the question's last moment, and if its receipts were late, its witnesses get longer too.
-The seed's failing question is now verified, but a later one fails, after eleven more relays have died. A trace shows stores with one working route of 27, of which a round takes nine, so that route had only seven tries. Always adding the route that last worked, or taking all 27, only moved the failure to another store, and neither was kept. Waiting until the last moment for every silent store failed the tests that bound how soon an outage is reported.
+The seed's failing question was then verified, but a later one failed, after eleven more relays have died. A trace shows stores with one working route of 27, of which a round takes nine, so that route had only seven tries. Always adding the route that last worked, or taking all 27, only moved the failure to another store, and neither was kept. Waiting until the last moment for every silent store failed the tests that bound how soon an outage is reported.
 
-**Test.** `a_silent_store_gets_several_tries_over_every_route_however_busy_the_querier_is` and `it_gets_them_while_many_other_stores_are_silent_too` in `crates/protocol/tests/fleet/overload.rs`. `a_near_store_that_may_have_few_routes_left_is_sought_until_the_last_moment` in `late_hosts.rs` there. The seed is `a_store_whose_one_route_loses_in_bursts_is_always_heard` in `crates/lab/src/simulator/seeds/mod.rs`, and is expected to fail.
+**Test.** `a_silent_store_gets_several_tries_over_every_route_however_busy_the_querier_is` and `it_gets_them_while_many_other_stores_are_silent_too` in `crates/protocol/tests/fleet/overload.rs`. `a_near_store_that_may_have_few_routes_left_is_sought_until_the_last_moment` in `late_hosts.rs` there. The seed has since passed, but only because other changes moved its timing, so it is in no test.
 
 **Cost.** More orders for silent stores. A store that goes dark under a new leader, or after its primary has once failed, holds two answers for 2.7 s instead of 1.7 s.
 

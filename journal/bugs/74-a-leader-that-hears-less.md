@@ -1,6 +1,6 @@
 # 74. A leader that reaches less than the others keeps the lead, or blames the hosts before it gives way
 
-**State:** fixed
+**State:** partly fixed
 
 **How it showed.** A leader on a link of 30 kB/s gave only `suspect` answers, while four sound queriers were idle. So did one whose only top relay was cut from a store. One that lost its links in mid-question saved a `suspect` answer with 3.6 s left, and gave way a moment later.
 
@@ -17,3 +17,5 @@ With real processes, 4,000 agents and the leader's link cut to 10, 30 or 60 kB/s
 **Cost.** In two such runs 12 and 17 of the 52 were refused. While the first trial of a spell is on, `suspect` answers took up to 3.4 s instead of 1.7 s. Each spell of trouble costs one or two more sweeps, and as many after each pause. Two calls between queriers, which 0.2.0 ignores.
 
 **What a trial cannot show.** Two queriers that miss the same hosts at the same time see just what they would if those hosts were hidden, and hiding must be reported in time. So the answers stand until the next trial, by a third querier. The same holds for a link that fails while the fleet is already dark to both, and stays as bad when that ends.
+
+**Still open.** In one audit, a leader that lost links 5 s after the whole fleet had been dark saved one `suspect` answer, and took 5 s to give way. The likely cause, that queriers which had met the dark fleet offered no trials, is removed, but that is not yet confirmed.

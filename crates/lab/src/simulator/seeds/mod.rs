@@ -71,14 +71,6 @@ mod tests {
         }
     }
 
-    /// Dead and dropping relays leave some stores one route of 27, and every link loses in bursts.
-    #[test]
-    #[should_panic(expected = "every store has an honest, live path")]
-    fn a_store_whose_one_route_loses_in_bursts_is_always_heard() {
-        let profile = ProfileOptions { profile: Some(FleetProfile::Uniform), ..Default::default() };
-        assert_eq!(play_all(7_100_178..7_100_179, &profile, 1).1, []);
-    }
-
     #[test]
     fn a_seed_replays_exactly() {
         for profile in [FleetProfile::Uniform, FleetProfile::Uneven] {
