@@ -18,4 +18,6 @@ With real processes, 4,000 agents and the leader's link cut to 10, 30 or 60 kB/s
 
 **What a trial cannot show.** Two queriers that miss the same hosts at the same time see just what they would if those hosts were hidden, and hiding must be reported in time. So the answers stand until the next trial, by a third querier. The same holds for a link that fails while the fleet is already dark to both, and stays as bad when that ends.
 
-**Still open.** In one audit, a leader that lost links 5 s after the whole fleet had been dark saved one `suspect` answer, and took 5 s to give way. The likely cause, that queriers which had met the dark fleet offered no trials, is removed, but that is not yet confirmed.
+**Checked.** Two short audits of the leader that is left with one top relay kept 104 of 105 and 112 of 113 due answers, and in one scene of each the lead moved only after 5 to 7 s. Both scenes began with an answer that lacked one or two witnesses. The likely cause is that the trial for those then vouched for the lost store, which lacked under twice as much. No test shows this yet.
+
+**Still open.** If a leader's links fail so that it loses one small store, it can still take about 7 s to give way. Answers meanwhile list that store as unheard, and one that is about that store is `suspect`.
