@@ -271,6 +271,24 @@ impl Querier {
         self.fleet.expect(now, &self.topology, agent);
     }
 
+    /// The hosts that are listed as away, but have shown this querier that they are running.
+    pub fn returns(&self) -> Vec<AgentId> {
+        let (away, returned) = (&self.fleet.absences.away, &self.fleet.absences.returned);
+        returned.keys().copied().filter(|it| away.binary_search(it).is_ok()).collect()
+    }
+
+    /// Takes the leader's [`Self::returns`], so that a trial or a new leader expects those hosts too.
+    pub fn learn_returns(&mut self, now: Time, agents: &[AgentId]) {
+        self.fleet.forget_returns(now, &self.topology);
+        agents.iter().for_each(|&agent| self.expect(now, agent));
+    }
+
+    /// How many away hosts have checked in within this time, and have yet to be heard.
+    pub fn unheard_returns(&self, now: Time, within: Duration) -> u32 {
+        let recent = self.fleet.absences.returned.iter().filter(|it| now - *it.1 <= within);
+        recent.filter(|it| self.fleet.last_heard.silent.contains_key(it.0)).count() as u32
+    }
+
     /// The hosts that have for long been neither heard nor checked in, in order of ID. Later sweeps
     /// count those that they do not hear as away, and not as unheard.
     pub fn set_away(&mut self, agents: Arc<Vec<AgentId>>) {

@@ -222,6 +222,16 @@ impl Handover {
         }
     }
 
+    /// How many of the unheard hosts were away until after the last trial began.
+    pub async fn returns_since_trial(&self) -> u32 {
+        let Some(began) = self.state().last_trial.as_ref().map(|it| it.at) else { return 0 };
+        let (reply, count) = tokio::sync::oneshot::channel();
+        self.overlay
+            .tell(move |it, now, _| _ = reply.send(it.unheard_returns(now, began.elapsed())))
+            .await;
+        count.await.unwrap_or(0)
+    }
+
     /// Gives way if the trial at `from` beat this querier's sweep, and returns the pause that was due.
     pub async fn take_trial(
         &self,

@@ -82,6 +82,7 @@ enum Call {
     ListenLonger(Newcomer),
     Unjudged(Vec<(Newcomer, Duration)>),
     LastSweep,
+    Returns,
 }
 
 /// A host that sweeps may have missed, and that has just called a querier.
@@ -192,7 +193,8 @@ impl Sweeper {
         }
     }
 
-    /// Copies the leader's pace, so that a change of leader gives the fleet no more than it can take.
+    /// Copies the leader's pace, so that a change of leader gives the fleet no more than it can take,
+    /// and its news of hosts that are back.
     pub async fn follow_pace(self: Arc<Self>) {
         self.fleet.settled().await;
         loop {
@@ -201,7 +203,14 @@ impl Sweeper {
                 && let Some(pace) = self.forward(&Call::Pace, ledger_deadline()).await
             {
                 self.overlay.tell(move |querier, _, _| querier.set_pace(pace)).await;
+                self.copy_returns().await;
             }
+        }
+    }
+
+    async fn copy_returns(&self) {
+        if let Some(back) = self.forward::<Vec<AgentId>>(&Call::Returns, ledger_deadline()).await {
+            self.overlay.tell(move |querier, now, _| querier.learn_returns(now, &back)).await;
         }
     }
 
@@ -214,6 +223,7 @@ impl Sweeper {
             if self.ledger.status().ready
                 && self.handover.has_routes()
                 && self.forward(&Call::WantsTrial { from }, ledger_deadline()).await == Some(true)
+                && let () = self.copy_returns().await
                 && let Some(lacking) = self.sweep_on_trial().await.map(|it| it.lacking)
                 && let Some(pause) = self
                     .forward(&Call::Trial { from, lacking }, ledger_deadline() + TRIAL_TIME)
@@ -245,6 +255,8 @@ impl Sweeper {
             }
             (_, own) => own,
         };
+        // The trial took these to be away, and would have lacked them too.
+        let lacking = lacking.saturating_add(self.handover.returns_since_trial().await);
         self.handover.take_trial(from, lacking, own_lacking).await
     }
 
@@ -461,6 +473,7 @@ impl Sweeper {
                 encode(Some(self.handover.take_report(from, stores).await))
             }
             Call::Pace => encode(self.overlay.read(|it| it.pace()).await.ok()),
+            Call::Returns => encode(self.overlay.read(|it| it.returns()).await.ok()),
             Call::Health => encode(self.overlay.health().await.ok()),
             Call::LastHeard => {
                 let own = self.overlay.last_heard().await.ok();

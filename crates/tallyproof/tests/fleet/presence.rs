@@ -110,6 +110,23 @@ fn an_away_host_that_checks_in_at_any_querier_is_expected_by_the_very_next_quest
 }
 
 #[test]
+fn a_new_leader_expects_an_away_host_that_checked_in_with_the_last() {
+    let mut rig = Rig::start(3, 1, 6);
+    rig.run(&["settings", "--check-in-s", "900"]);
+    let [name, ..] = lose_a_store(&mut rig);
+    rig.client_as(name).get("/v1/card").unwrap().success().unwrap();
+    assert_eq!(rig.ask("false").1["away"], 2);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let leader = rig.get("/v1/status")["leader"].clone();
+    rig.stop(leader.as_str().unwrap(), Signal::KILL);
+    eventually("another querier leads", || {
+        let status = rig.client.get("/v1/status").and_then(|it| it.json::<Value>());
+        status.is_ok_and(|it| it["leader"].is_string() && it["leader"] != leader)
+    });
+    assert_eq!(rig.ask("false").1["away"], 2);
+}
+
+#[test]
 fn an_answer_warns_while_its_matches_are_coming_back_and_others_are_still_away() {
     let mut rig = Rig::start(3, 1, 6);
     lose_a_store(&mut rig);
