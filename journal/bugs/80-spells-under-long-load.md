@@ -1,19 +1,20 @@
 # 80. Half an hour at 600 a minute had spells of `suspect`
 
-**State:** open
+**State:** partly fixed
 
 **How it showed.** On 20 machines, 492 of 18,000 answers were `suspect`, in spells with up to 25,000 hosts unheard. Thirteen honest relays were named, and the queriers' memory grew by about 1 kB an answer.
 
-**Cause.** Probably [bug 1](01-collapse.md) on one machine: that is about one machine's hosts, and other tenants were taking some of two machines' cores. On a single large machine we saw one process of agents fall behind in that way, while the rest of the fleet kept up.
-The memory was not traced. With 2,000 hosts at 3,000 a minute, a follower grew from 42 to about 57 MB in the first 4,500 answers, and by 1 MB in the next 4,500. The ledger's cache and memtables may take 32 MB. It grew again, to between 73 and 99 MB, once that machine was starved.
+**Cause.** Probably [bug 1](01-collapse.md) on one machine: that is about one machine's hosts, and other tenants were taking some of two machines' cores. On virtual time, a machine with two stores of 32 that stalled once never caught up.
+So few stores do not slow the pace, and every sweep's relays probed and searched them on their own. That was more than the machine could take. Once its queue was 6 s long, relays ignored its replies and took it for dead.
 
-**Fix.** Those of bug 1, and of bug 75 for the names. The half hour was not run again.
+**Fix.** A relay now measures how far behind a store is from every reply, even to a sweep that it has forgotten. Its pauses are at least half of that, and it only probes if a reply could not come in time.
+One sweep at a time probes a silent store, and searches it once in 3 s. A machine that is busy a third of the time and stalls for 2.5 s is back 5 s after the stall ends, and after 8 s it takes about 10 s. No relay is blamed from an overloaded sweep, and [bug 75](75-honest-relays-named.md) mended other wrong names.
 
-**Test.** `one_machine_that_stalls_recovers_while_the_rest_of_the_fleet_keeps_up` in `crates/protocol/tests/fleet/overload.rs` is expected to fail. None shows the names or the memory: we saw no honest relay named on virtual time, and the memory needs real processes and a long run.
+Memory levels off. With 2,000 hosts at 2,400 a minute, a follower grew from 50 to 88 MB in the first 12,700 answers, and by 2 to 4 MB in the next 5,400. The leader stayed at 146 MB. None was `suspect`, and no relay was named.
+We found nothing unbounded by reading: the ledger's cache and memtables may take 32 MB, older questions' matches 16 MB, and the last 1,024 questions' a few kB each. Those fill at 1 to 2 kB an answer, which fits what was seen, but we did not profile it.
 
-**Cost.** None beyond bug 1's.
+**Test.** `one_machine_that_stalls_recovers_while_the_rest_of_the_fleet_keeps_up` and `one_machine_that_stalls_for_longer_than_a_sweep_is_remembered_recovers_too` in `crates/protocol/tests/fleet/overload.rs`. None shows the memory, which needs real processes and a long run.
 
-**Checked.** A spell can be had on virtual time, with or without the fix of bug 1, once the hosts are on LANs. A machine with two stores of 32 was busy a quarter of the time, and stalled for 1.5 s. A minute later its queue was 18 s long and growing, and every answer was `suspect`.
-So few stores do not slow the pace, and asking their hosts one by one costs several times what collectors do. A machine that was busy a tenth of the time recovered in under 4 s. That this is what happened in the half hour is likely, but not shown.
+**Cost.** A host that comes back alone in a silent store can take 3 s longer to be found.
 
-**Still open.** A busy machine that carries several stores' agents, and stalls for over a second, may not catch up for as long as questions keep coming. Its stores are listed as unheard, and answers can be `suspect` meanwhile. No long run has shown that a querier's memory stops growing, or that honest relays are no longer named.
+**Still open.** The half hour at 600 questions a minute on 400,000 agents has not been run again, so it is likely but not shown that the spells of `suspect` are gone.

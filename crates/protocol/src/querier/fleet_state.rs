@@ -57,6 +57,8 @@ pub struct FleetState {
     pub unheard_hosts: u32,
     /// Whether the whole fleet was late for it, which no lost route explains.
     pub was_late: bool,
+    /// Whether a lone question's answer has been spoiled since the last sound sweep.
+    pub fails_alone: bool,
     /// Whether it heard nobody. Primaries are then not to blame, and only scouts are probed.
     pub was_dark: bool,
     /// Whether that sweep ended after this querier began to watch the fleet.

@@ -29,7 +29,7 @@ use self::{
     pings::Pings,
     queue::{Queue, Request},
     schedule::Schedule,
-    sweep::{OpenSweep, Strain},
+    sweep::OpenSweep,
 };
 pub use self::{
     blame::EarlierMatches,
@@ -411,8 +411,7 @@ impl Querier {
         if let Some(store) = sweep.slowest_store(query) {
             *self.fleet.waited_for.entry(store).or_default() += 1;
         }
-        let is_refused =
-            sweep.strain >= Strain::Late && collected.is_spoiled() && sweep.spoil(now, index);
+        let is_refused = sweep.judge(now, (index, collected.is_spoiled()), &mut self.fleet);
         // No relay is then to blame for the witnesses that are missing.
         let withheld = if is_refused { Vec::new() } else { withheld };
         self.earlier.remember_open(&mut sweep.queries[index], withheld, &sweep.receipts);

@@ -81,7 +81,8 @@ impl Schedule {
             (sweep.signed.sweep.serial.number, sweep.receipts.topology.hosts.len());
         let is_current = self.cut_at.is_none_or(|at| at < sweep.started_at);
         let is_overloaded = sweep.strain == Strain::Overloaded;
-        if is_current && is_overloaded {
+        // A lone query is no load that could be shed.
+        if is_current && is_overloaded && sweep.is_shared() {
             self.cut_at = Some(now);
             pace.cut(hosts, sweep.load);
         }

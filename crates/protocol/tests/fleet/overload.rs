@@ -309,6 +309,7 @@ fn a_question_that_has_a_late_fleet_to_itself_is_not_refused() {
     world.slow_down(0..12, 900);
     world.unplug(|n| n % 12 < 3);
     (0..3).for_each(|_| assert_eq!(world.ask("n < 20").status, Status::Suspect));
+    assert_eq!(ask_steadily(&mut world, 3, 0), "xxx", "nor are those that follow it together");
 }
 
 #[test]

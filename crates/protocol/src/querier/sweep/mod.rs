@@ -120,6 +120,8 @@ pub struct OpenSweep {
     pub knows_trips: bool,
     late_replies: LateReplies,
     pub strain: Strain,
+    /// Whether any answer has lacked too much to be verified.
+    is_spoiled: bool,
     /// The most work that has been in flight while it was, its own included.
     pub load: f64,
     /// Whether its queries were told to answer at once, or the querier was frozen. Neither is the fleet's doing.
@@ -187,6 +189,7 @@ impl OpenSweep {
             knows_trips: flows.iter().any(|it| !it.is_guess),
             late_replies: LateReplies::default(),
             strain: Strain::None,
+            is_spoiled: false,
             load: 0.0,
             is_cut_short: false,
             flows,

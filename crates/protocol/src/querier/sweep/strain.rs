@@ -10,7 +10,10 @@ use tallyproof_registry::AgentId;
 use super::{Flow, OpenSweep};
 use crate::{
     Time,
-    querier::pace::{Pace, work},
+    querier::{
+        fleet_state::FleetState,
+        pace::{Pace, work},
+    },
     tuning::TUNING,
 };
 
@@ -49,16 +52,28 @@ impl LateReplies {
 }
 
 impl OpenSweep {
-    /// Learns that the late fleet has spoiled a query's answer. Returns whether to refuse the question,
-    /// since the querier asked too much and the hosts are not to blame. A question that had the fleet
-    /// to itself is always answered, so relays cannot hide behind refusals.
-    pub fn spoil(&mut self, now: Time, index: usize) -> bool {
+    /// Learns whether a query's answer is spoiled. Returns whether to refuse the question, since the
+    /// querier asked too much and the hosts are not to blame.
+    ///
+    /// A question that had the fleet to itself is always answered. If that was spoiled, the load is not
+    /// the cause, and others are answered too. So relays cannot hide behind refusals.
+    pub fn judge(
+        &mut self,
+        now: Time,
+        (index, is_spoiled): (usize, bool),
+        fleet: &mut FleetState,
+    ) -> bool {
+        self.is_spoiled |= is_spoiled;
+        fleet.fails_alone &= self.is_spoiled || !self.is_answered();
         // A caller in a hurry has only itself to blame.
-        if self.is_cut_short || now - self.started_at < TUNING.longest_outage {
+        if !is_spoiled || self.is_cut_short || now - self.started_at < TUNING.longest_outage {
             return false;
         }
-        self.strain = Strain::Overloaded;
-        self.is_crowded() && !self.queries[index].is_trial()
+        fleet.fails_alone |= !self.is_shared();
+        if self.strain == Strain::Late {
+            self.strain = Strain::Overloaded;
+        }
+        self.is_crowded() && !fleet.fails_alone && !self.queries[index].is_trial()
     }
 
     /// Whether the load explains what it lacks. A trial would then only add to the load, and would
