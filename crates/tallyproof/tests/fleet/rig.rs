@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::net::{TcpListener, UdpSocket};
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
+use std::sync::Mutex;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -239,20 +240,25 @@ fn succeeded(output: Output) -> String {
     String::from_utf8(output.stdout).unwrap().trim().into()
 }
 
-/// A port below the kernel's ephemeral range, with the ledger's port above it free too.
+/// A port below the kernel's ephemeral range, with the ledger's port above it free too. So that no
+/// other run takes either while a node is down, a process claims ten at a time. It holds the UDP
+/// port of the first one's ledger, which only uses TCP.
 pub fn free_port() -> u16 {
-    static GIVEN: std::sync::Mutex<Vec<u16>> = std::sync::Mutex::new(Vec::new());
-    let mut given = GIVEN.lock().unwrap();
+    static CLAIMS: Mutex<(Vec<UdpSocket>, Vec<u16>)> = Mutex::new((Vec::new(), Vec::new()));
+    let (claims, ports) = &mut *CLAIMS.lock().unwrap();
+    let (tcp, udp) =
+        (|port| TcpListener::bind(("0.0.0.0", port)), |port| UdpSocket::bind(("0.0.0.0", port)));
     loop {
-        let port = rand::random_range(24_000..32_000);
-        let free = |port| {
-            !given.contains(&port)
-                && TcpListener::bind(("0.0.0.0", port)).is_ok()
-                && UdpSocket::bind(("0.0.0.0", port)).is_ok()
-        };
-        if free(port) && free(port + 100) {
-            given.extend([port, port + 100]);
-            return port;
+        if let Some(port) = ports.pop() {
+            if tcp(port).is_ok() && udp(port).is_ok() && tcp(port + 100).is_ok() {
+                return port;
+            }
+        } else {
+            let first = 24_000 + 200 * rand::random_range(0..40) + 10 * rand::random_range(0..10);
+            if let Ok(claim) = udp(first + 100) {
+                claims.push(claim);
+                ports.extend(first..first + 10);
+            }
         }
     }
 }
