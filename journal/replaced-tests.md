@@ -270,3 +270,11 @@ Somebody who had written none of it checked [that change](bugs/10-late-host-neve
 | `a_host_that_has_just_died_...`, and the flow's unit tests | Their limits are those of `5bb9bfa` again. |
 
 The narrowed wait was sound, but took a first late host for dead even where it was the only match. The second relay made one hostile relay harmless, and not two. Both are since mended.
+
+## Two tests of a damaged last copy (`61a5109`)
+
+Somebody who had not written the change checked it.
+
+| Test | Verdict |
+|---|---|
+| `a_damaged_disk_and_two_empty_ones_...`, `old_disks_do_not_carry_on_...` | As strict. They demand that nothing is claimed while a last copy cannot be read. Their old damage no longer has that effect, since the answer now comes back, so they also spoil each copy of it. No assertion or limit changed. `damage_to_another_file_of_the_last_holder_costs_nothing` and `old_disks_get_back_an_answer_...` keep the two old set-ups, and demand the answer. The second was missing, and was added. |

@@ -1,6 +1,6 @@
 # 4. A disk from before a restore is accepted, and can replace the ledger
 
-**State:** fixed
+**State:** partly fixed
 
 **How it showed.** One querier came back on a snapshot from before a restore. It served a history of its own, or overwrote the other four's. The same happened after most disks had been rolled back together, with no restore.
 
@@ -10,10 +10,16 @@
 
 For rollbacks, each leader commits a random mark before anything else, which also names the last command before it. Surveys compare the marks. Two disks have parted if one applied something where the other has a mark or a gap, if one's log has passed a mark that its own leader committed and lacks it, or if they have different marks at one position. None of that can happen in one history, so lagging and uncommitted entries never count. Until the first mark is committed, a disk also waits if a majority votes without a command that it applied. A disk that has parted stays out and is not changed. Renamed to `kept-1`, its answers are saved again in the new history.
 
+The earlier release left no marks, and nor does a leader that is resumed from a snapshot of its memory. So surveys also compare each disk's newest answer and last command with what the other holds in that place. A survey is void if a peer has restarted since it began.
+
 A disk whose only newer entries were never applied cannot be told from one with an uncommitted tail. It joins, but those answers are kept first, and saved again.
 
-**Test.** `a_disk_from_before_a_restore_stays_out_and_hinders_nobody`, `a_ledger_that_is_rolled_back_on_several_disks_is_a_new_history_too`, `a_disk_from_before_a_rollback_overwrites_nothing_and_its_answers_can_be_kept` and `the_end_of_a_log_that_a_restart_went_on_without_is_no_other_history_and_is_not_lost` in `crates/ledger/tests/cluster/operating.rs`. `only_what_was_committed_makes_another_history` in `crates/ledger/src/store/tests.rs`.
+**Test.** `a_disk_from_before_a_restore_stays_out_and_hinders_nobody`, `a_ledger_that_is_rolled_back_on_several_disks_is_a_new_history_too`, `a_disk_from_before_a_rollback_overwrites_nothing_and_its_answers_can_be_kept` and `the_end_of_a_log_that_a_restart_went_on_without_is_no_other_history_and_is_not_lost` in `crates/ledger/tests/cluster/operating.rs`. `only_what_was_committed_makes_another_history` in `crates/ledger/src/store/tests.rs`. Those in `crates/ledger/tests/cluster/histories.rs`, where `a_querier_that_is_resumed_from_a_snapshot_of_its_memory_hides_no_answer` is expected to fail.
 
-**Cost.** An operator must empty or rename that disk. Until then, a restart of all the queriers waits. A new leader commits one more entry before it serves. There is a new table, with a row for each term, and one more request between queriers. A querier that cannot tell whose history it holds repairs no peer's answers. Rollbacks under the earlier release left no marks, and are not recognised. Nor is a leader that is resumed from a snapshot of its memory, since it begins no term.
+**Cost.** An operator must empty or rename that disk. Until then, a restart of all the queriers waits. A new leader commits one more entry before it serves. There is a new table, with a row for each term, and one more request between queriers. A querier that cannot tell whose history it holds repairs no peer's answers.
 
-**Checked.** Two attacks on the origin worked, and are mended: `a_replacement_from_before_a_restore_shuts_nobody_out_after_it` and `a_ledger_that_starts_again_from_one_old_disk_is_a_new_history_too`.
+**Checked.** Two attacks on the origin worked, and are mended (`a_replacement_from_before_a_restore_…`, `a_ledger_that_starts_again_from_one_old_disk_…`). Later, three more did, and are mended too: a rollback that left no marks, a newer disk that turned up during the first survey, and the kept end of a log whose key had been used again. No honest disk was taken for another history while queriers went back and forth between releases, with empty and old disks.
+
+**What is left, and why.** A resumed process does not know that it has started, so it makes no survey. If its peers' clocks have moved on, they could tell it that it was away, and it could then survey as after a restart. That would make every pause cost what a restart does, and has not been tried. If a majority is resumed together, nothing can help: they see exactly what they would if the others had just failed, and then they must carry on. Without marks, a disk that differs only in changes shows only while the others' logs still reach back to the rollback, or if its position is higher than theirs.
+
+**Still open.** A querier that is resumed from a snapshot of its memory votes as if it had forgotten nothing. If the other holders of a newer answer are out of reach just then, that answer can be lost, so restore disks and start queriers afresh. After such a resumption, or a rollback under the earlier release, a disk whose only newer entries are changes, such as revocations, may be overwritten without warning.

@@ -1,6 +1,6 @@
 # 5. A damaged store is deleted although it holds the last copy of an answer
 
-**State:** fixed
+**State:** partly fixed
 
 **How it showed.** An answer was saved on three queriers. Two lost their disks, and one bit flipped in an unrelated file of the third. The five carried on, gave 404, and deleted the only copy.
 
@@ -13,8 +13,10 @@
 3. If an answer is destroyed and the rows are whole, all else comes back, and the queriers wait until an operator accepts the loss. An empty record keeps the answer's serial.
 4. If a change is destroyed, they wait too. Once an operator accepts that, the tables are those of the best other disk, and every whole answer is saved again from the kept store. Applying the changes that survive was rejected: a token would come back without its revocation.
 
-**Test.** `a_last_copy_comes_back_although_an_entry_before_it_is_lost`, `an_answer_that_is_lost_for_good_takes_no_other_answer_and_no_change_with_it`, `a_lost_change_needs_an_operator_and_the_answers_after_it_come_back` and the five around them in `crates/ledger/tests/cluster/disks.rs`. `a_store_comes_back_exactly_or_not_at_all_whatever_the_damage` in `crates/ledger/src/store/tests.rs` flips a bit in each kind of file of a store whose log is too short. 36 of 40 came back exactly, and the other losses were noticed.
+**Test.** `a_last_copy_comes_back_although_an_entry_before_it_is_lost`, `an_answer_that_is_lost_for_good_takes_no_other_answer_and_no_change_with_it`, `a_lost_change_needs_an_operator_and_the_answers_after_it_come_back` and the five around them in `crates/ledger/tests/cluster/disks.rs`, where `a_lost_change_takes_no_later_change_with_it` is expected to fail. `a_store_comes_back_exactly_or_not_at_all_whatever_the_damage` in `crates/ledger/src/store/tests.rs` flips a bit in each kind of file of a store whose log is too short. 36 of 40 came back exactly, and the other losses were noticed.
 
 **Cost.** The queriers wait for an operator if a last copy is destroyed. A kept store takes room, and is read through once. An answer that was reported as not saved may turn up from it. A change reads each row that it replaces. The head and a querier's status have more fields, which earlier releases ignore, and there is one more request. A store that only the earlier release wrote has no checksum of its rows, so it needs its log or an operator. `scraps.rs` depends on the formats of `fjall` 3.1.
 
-**Checked.** A store whose last entry was the damaged one claimed to end before it, so the others carried on. `a_damaged_store_is_not_said_to_end_before_a_last_entry_that_cannot_be_read` shows that.
+**Checked.** Three attacks worked, and are mended. A store whose last entry was the damaged one claimed to end before it (`a_damaged_store_is_not_said_to_end_before_…`). A kept store brought back answers that retention had deleted (`a_kept_store_brings_back_nothing_…`). And one that was still being copied in, or was moved into a `kept-1` that existed, was called saved without being read (`a_kept_store_is_read_again_…`). A store of 30,000 answers, with up to 3,000 spoilt places in each file, gave no panic and no wrong evidence. The worst took 150 s to search, since the rows are tried at each gap, and ten times that damage was not waited for.
+
+**Still open.** If damage destroys the last copy of a change, the queriers wait for an operator, who can only give up the later changes on that disk too, although they are whole. The later answers come back, but revocations made since must be repeated. Only the querier, and not its ledger, could tell which of those changes are safe to apply alone.

@@ -30,6 +30,12 @@ pub struct Config {
     pub link_filter: Option<std::sync::Arc<dyn crate::link_filter::LinkFilter>>,
     #[cfg(feature = "test-hooks")]
     pub clock_error_ms: i64,
+    /// It leaves no marks as a leader, like an earlier release.
+    #[cfg(feature = "test-hooks")]
+    pub omits_marks: bool,
+    /// It begins with no survey, like a process that is resumed from a snapshot of its memory.
+    #[cfg(feature = "test-hooks")]
+    pub is_resumed: bool,
     /// How much of the Raft log is kept. A querier that is further behind is sent a copy instead.
     pub kept_log_entries: u64,
 }
@@ -52,6 +58,10 @@ impl Config {
             link_filter: None,
             #[cfg(feature = "test-hooks")]
             clock_error_ms: 0,
+            #[cfg(feature = "test-hooks")]
+            omits_marks: false,
+            #[cfg(feature = "test-hooks")]
+            is_resumed: false,
             kept_log_entries: 512,
         }
     }

@@ -69,7 +69,8 @@ pub fn kept_in(dir: &Path) -> Vec<PathBuf> {
     let is_kept =
         |name: &str| name.split_once('-').is_some_and(|it| [DAMAGED, KEPT].contains(&it.0));
     let files = fs::read_dir(dir).into_iter().flatten().flatten();
-    files.filter(|it| it.file_name().to_str().is_some_and(is_kept)).map(|it| it.path()).collect()
+    let named = files.filter(|it| it.file_name().to_str().is_some_and(is_kept));
+    named.map(|it| it.path()).filter(|path| path.is_dir()).collect()
 }
 
 fn keep(store: &Path, kind: &str) -> io::Result<()> {

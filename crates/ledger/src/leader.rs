@@ -225,6 +225,10 @@ impl Node {
     /// Returns this querier's term as the leader, once that term's mark is committed.
     async fn open_term(&self, raft: &Raft) -> Result<LeaderId, Unavailable> {
         let term = *raft.as_leader().map_err(|_| self.no_leader())?.leader_id();
+        #[cfg(feature = "test-hooks")]
+        if self.config.omits_marks {
+            return Ok(term);
+        }
         let mut marked = self.marked_term.clone().lock_owned().await;
         if *marked == Some(term) {
             return Ok(term);

@@ -18,7 +18,7 @@ use crate::consensus::{LeaderId, LogId, Types, Vote};
 use crate::peer_status::PeerStatus;
 use crate::peers::{Peers, Reply, Request};
 use crate::retention::retention_ms;
-use crate::store::{Fault, Line, Machine, Remains, Serial, Store, View};
+use crate::store::{Fault, Line, Machine, Place, Remains, Serial, Store, View};
 use crate::tables::Watches;
 use crate::{Config, NodeId, Status, Unavailable};
 
@@ -71,6 +71,8 @@ pub struct Lifecycle {
     pub raft: Option<Raft>,
     /// The log position that this querier must reach to have recovered. `None` once it has.
     pub log_watermark: Option<LogId>,
+    /// The log watermark that Raft is about to start with.
+    pub pledged: Option<Option<LogId>>,
     pub caught_up: bool,
     /// Whether the last survey heard from all, and found one history.
     pub all_are_kin: bool,
@@ -222,12 +224,19 @@ impl Node {
         })
     }
 
-    pub async fn line(&self) -> Result<Line, Unavailable> {
-        let running = self.raft_and_watermark();
-        let line = self.store()?.run(|store| store.view()?.line()).await?;
-        Ok(match running {
-            Ok((_, log_watermark)) => line.running(log_watermark),
-            Err(_) => line,
+    pub async fn line(&self, places: Vec<Place>) -> Result<Line, Unavailable> {
+        let pledged = self.lifecycle.borrow().pledged;
+        let awaits = self.raft_and_watermark().map_or(pledged, |(_, watermark)| Some(watermark));
+        let read = |store: &Arc<Store>| {
+            let view = store.view()?;
+            let mut line = view.line()?;
+            line.add(view.samples(places));
+            Ok(line)
+        };
+        let line = self.store()?.run(read).await?;
+        Ok(match awaits {
+            Some(log_watermark) => line.running(log_watermark),
+            None => line,
         })
     }
 

@@ -15,6 +15,7 @@ use crate::consensus::{LogId, Vote};
 use crate::node::Node;
 use crate::peer_status::PeerStatus;
 use crate::peers::{Reply, Request, VOTE_WINDOW};
+use crate::store::Place;
 use crate::{NodeId, Unavailable, history};
 
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -30,9 +31,11 @@ pub struct Watermarks {
 pub async fn survey(node: &Node, started: Instant) -> Result<Watermarks, Unavailable> {
     // Allow 10% extra for clocks that run at different rates.
     let old_votes_expired = started.elapsed() > VOTE_WINDOW + VOTE_WINDOW / 10;
-    let own = PeerStatus { line: node.line().await?.into(), ..node.peer_status()? };
+    let restarts = node.peers.restarts();
+    let mut own = PeerStatus { line: node.line(Vec::new()).await?.into(), ..node.peer_status()? };
+    let places = own.line.places();
     let mut replies: FuturesUnordered<_> =
-        node.config.others().map(|id| ask_with_line(node, id)).collect();
+        node.config.others().map(|id| ask_with_line(node, id, places.clone())).collect();
     let mut others = Vec::new();
     let verdict = loop {
         let verdict = judge(&own, &others, old_votes_expired);
@@ -40,7 +43,12 @@ pub async fn survey(node: &Node, started: Instant) -> Result<Watermarks, Unavail
             break verdict;
         }
         match replies.next().await {
-            Some(reply) => others.extend(reply),
+            Some(Some(other)) => {
+                let places = other.line.places();
+                own.line.add(node.store()?.run(|store| Ok(store.view()?.samples(places))).await?);
+                others.push(other);
+            }
+            Some(None) => {}
             None => break verdict,
         }
     };
@@ -50,7 +58,13 @@ pub async fn survey(node: &Node, started: Instant) -> Result<Watermarks, Unavail
     match (node.raft(), &verdict) {
         (Ok(_), Ok(_)) => history::keep_up(node, &own, &others)?,
         (Ok(_), Err(_)) => {}
-        (Err(_), Ok(_)) => {
+        (Err(_), Ok(watermarks)) => {
+            // A peer may have come back on a newer disk since it replied. Either it has surveyed us
+            // by now, which shows, or it will learn that we do without what it has.
+            node.lifecycle.send_modify(|lifecycle| lifecycle.pledged = Some(watermarks.log));
+            if node.peers.restarts() != restarts {
+                return Err(Unavailable::new("another querier has just restarted"));
+            }
             node.peers.join(history::origin(&own, &others)).await?;
             history::enter(node, &own, &others).await?;
             history::keep_dropped_answers(node, &own, &others).await?;
@@ -71,12 +85,12 @@ async fn ask(node: &Node, id: NodeId) -> Option<PeerStatus> {
     Some(peer_status)
 }
 
-async fn ask_with_line(node: &Node, id: NodeId) -> Option<PeerStatus> {
+async fn ask_with_line(node: &Node, id: NodeId, places: Vec<Place>) -> Option<PeerStatus> {
     let peer_status = ask(node, id).await?;
     if peer_status.has_line.0 != Some(true) {
         return Some(peer_status);
     }
-    match node.peers.call(id, &Request::Line, SURVEY_TIMEOUT).await {
+    match node.peers.call(id, &Request::Line(places), SURVEY_TIMEOUT).await {
         Ok(Reply::Line(line)) => Some(PeerStatus { line: line.into(), ..peer_status }),
         _ => None,
     }
@@ -157,7 +171,8 @@ fn judge(
         let damaged: Vec<_> = damaged.iter().map(|it| it.id).collect();
         return Err(Unavailable::new(format!(
             "the disks of queriers {damaged:?} are damaged, so saved answers may be lost; restore a backup, \
-             or rename the `damaged` directory in each data_dir to `kept-1` to carry on with what can be read"
+             or rename the `damaged` directory in each data_dir to `kept-1` to carry on with what can be read, \
+             and then repeat the latest revocations"
         )));
     }
     Ok(watermarks)

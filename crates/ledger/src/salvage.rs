@@ -6,7 +6,7 @@
 //! Where a change may be missing, an operator must accept that, and only the answers come back.
 
 use std::convert::Infallible;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -14,16 +14,16 @@ use std::{fs, io};
 use futures_util::StreamExt;
 use tokio::task::spawn_blocking;
 
-use crate::config::DAMAGED;
+use crate::config::{DAMAGED, STORE};
 use crate::consensus::{Command, LogId, Outcome};
 use crate::node::Node;
 use crate::peers::fetch_copy;
 use crate::recovery::ask_everyone;
 use crate::retention::retention_ms;
-use crate::store::{Head, OldLog, Remains, Ruins, Store, strays};
+use crate::store::{Head, OldLog, Remains, Ruins, Serial, Store, strays};
 use crate::{NodeId, Summary, damaged};
 
-/// In a kept store, once its answers are in the ledger.
+/// In a kept store, once its answers are in the ledger. It holds the size that the store had.
 const SAVED: &str = "answers-are-saved";
 const RETRY: Duration = Duration::from_secs(5);
 const SAVE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -96,12 +96,8 @@ async fn copy_a_state(
 pub async fn save_strays(node: &Node) -> Infallible {
     loop {
         let dir = node.config.data_dir.clone();
-        let unread = move || {
-            damaged::kept_in(&dir).into_iter().filter(|it| !it.join(SAVED).exists()).collect()
-        };
-        let unread: Vec<_> = spawn_blocking(unread).await.unwrap_or_default();
-        for kept in unread {
-            if let Err(error) = save_strays_in(node, &kept).await {
+        for kept in spawn_blocking(move || damaged::kept_in(&dir)).await.unwrap_or_default() {
+            if let Err(error) = read_if_changed(node, &kept).await {
                 tracing::warn!(%error, "cannot save the answers in {} yet", kept.display());
             }
         }
@@ -109,19 +105,51 @@ pub async fn save_strays(node: &Node) -> Infallible {
     }
 }
 
-async fn save_strays_in(node: &Node, kept: &Path) -> io::Result<()> {
+/// An operator may still be copying a store in, or may move one into a directory that was read.
+async fn read_if_changed(node: &Node, kept: &Path) -> io::Result<()> {
+    let (path, done) = (kept.to_path_buf(), kept.join(SAVED));
+    let unread = spawn_blocking(move || {
+        let (size, done) = (readable_bytes(&path)?.to_string(), path.join(SAVED));
+        let is_read = fs::read_to_string(&done).is_ok_and(|read| read == size);
+        _ = (!is_read).then(|| fs::remove_file(done));
+        io::Result::Ok((!is_read).then_some(size))
+    });
+    let Some(size) = unread.await?? else { return Ok(()) };
+    let mut answers = 0;
+    for store in [kept.into(), kept.join(STORE), kept.join(DAMAGED)] {
+        answers += save_strays_in(node, store).await?;
+    }
+    tracing::info!(answers, "saved the answers that only {} had", kept.display());
+    spawn_blocking(move || fs::write(done, size)).await?
+}
+
+/// Fails if a file is only out of this user's reach, which would pass for damage.
+fn readable_bytes(path: &Path) -> io::Result<u64> {
+    let size = || match path.is_dir() {
+        true => fs::read_dir(path)?.map(|file| readable_bytes(&file?.path())).sum(),
+        false if path.ends_with(SAVED) => Ok(0),
+        false => Ok(fs::File::open(path)?.metadata()?.len()),
+    };
+    size().or_else(|it| if it.kind() == io::ErrorKind::PermissionDenied { Err(it) } else { Ok(0) })
+}
+
+async fn save_strays_in(node: &Node, path: PathBuf) -> io::Result<u64> {
     let store = node.store().map_err(io::Error::other)?;
     let retention_ms = store.run(|store| retention_ms(&store.view()?)).await?;
     let now_ms = node.clocks.median_ms(node.config.unix_ms());
     let oldest_ms = retention_ms.map_or(0, |it| now_ms.saturating_sub(it));
     // The search must not keep the store from closing.
-    let (path, live) = (kept.to_path_buf(), Arc::downgrade(&store));
+    let live = Arc::downgrade(&store);
     drop(store);
     let (sender, mut found) = tokio::sync::mpsc::channel(1);
     let search = spawn_blocking(move || {
-        let is_missing = |summary: &Summary| {
+        let is_missing = |summary: &Summary, serial: Option<Serial>| {
             let store = live.upgrade().ok_or_else(|| io::Error::other("the store has closed"))?;
-            Ok(summary.asked_at_ms >= oldest_ms && !store.view()?.has_answer(&summary.id)?)
+            let view = store.view()?;
+            // Even in another history, what has expired under that serial was no older than this.
+            let has_expired = summary.asked_at_ms < oldest_ms
+                || serial.is_some_and(|serial| serial < view.head.serials.start);
+            Ok(!has_expired && !view.has_answer(&summary.id)?)
         };
         strays(&path, is_missing, |stray| sender.blocking_send(stray).map_err(io::Error::other))?;
         io::Result::Ok(())
@@ -131,16 +159,14 @@ async fn save_strays_in(node: &Node, kept: &Path) -> io::Result<()> {
         node.write(command, Instant::now() + SAVE_TIMEOUT).await.map_err(io::Error::other)
     };
     let mut answers = 0;
-    while let Some((mut packed, was_applied)) = found.recv().await {
+    while let Some((mut packed, may_be_confirmed)) = found.recv().await {
         // Its key may have been used again since.
-        if save(packed.clone()).await? != Outcome::Done && was_applied {
+        if save(packed.clone()).await? != Outcome::Done && may_be_confirmed {
             packed.label.key = None;
             save(packed).await?;
         }
         answers += 1;
     }
     search.await??;
-    tracing::info!(answers, "saved the answers that only {} had", kept.display());
-    let done = kept.join(SAVED);
-    spawn_blocking(move || fs::write(done, "")).await?
+    Ok(answers)
 }

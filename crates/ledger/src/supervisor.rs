@@ -203,6 +203,10 @@ async fn take_part(
 }
 
 async fn find_watermarks(node: &Node, started: Instant) -> Watermarks {
+    #[cfg(feature = "test-hooks")]
+    if let (true, Ok(own)) = (node.config.is_resumed, node.peer_status()) {
+        return Watermarks { vote: own.vote, log: own.last_log_id };
+    }
     let (mut warned, mut next_salvage, mut is_alone) = (started, started, false);
     let mut searched = None;
     loop {
@@ -226,7 +230,9 @@ async fn find_watermarks(node: &Node, started: Instant) -> Watermarks {
                     warned = Instant::now();
                     tracing::warn!("{reason}");
                 }
-                node.lifecycle.send_modify(|lifecycle| lifecycle.obstacle = Some(reason));
+                node.lifecycle.send_modify(|lifecycle| {
+                    (lifecycle.obstacle, lifecycle.pledged) = (Some(reason), None)
+                });
                 if Instant::now() >= next_salvage && node.lifecycle.borrow().rebuilding {
                     let began = Instant::now();
                     if let Err(error) = salvage(node, &mut searched).await {

@@ -166,6 +166,11 @@ impl Peers {
         known.about(self.config.id, None).successor(&self.machine(&known))
     }
 
+    /// Grows whenever a peer turns out to be a new process.
+    pub fn restarts(&self) -> u64 {
+        self.known().runs.values().map(|runs| runs.changes).sum()
+    }
+
     pub fn has_joined(&self) -> bool {
         self.known().roster.own.is_some()
     }

@@ -16,7 +16,7 @@ use crate::consensus::{Types, Vote};
 use crate::leader::{Done, Task};
 use crate::peer_status::PeerStatus;
 use crate::record::Packed;
-use crate::store::{Head, Line, Serial};
+use crate::store::{Head, Line, Place, Serial};
 use crate::{NodeId, Status, Unavailable};
 
 /// The first message on a connection, from each side. An operator sends `None` in its place.
@@ -88,8 +88,9 @@ pub enum Request {
     /// Asks for this querier's own state, leader or none. The reply is `Head`. If the caller then
     /// sends a serial, pieces follow from that answer on.
     State,
-    /// Only for a querier whose status says that it `has_line`.
-    Line,
+    /// Only for a querier whose status says that it `has_line`. It adds what it holds in these
+    /// places.
+    Line(Vec<Place>),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -14,6 +14,8 @@ const KEPT: usize = 64;
 pub struct Runs {
     current: Option<u128>,
     ousted: VecDeque<u128>,
+    /// How often a process has been ousted.
+    pub changes: u64,
 }
 
 impl Runs {
@@ -46,6 +48,7 @@ impl Runs {
     }
 
     fn oust(&mut self, run: u128) {
+        self.changes += 1;
         self.ousted.push_front(run);
         self.ousted.truncate(KEPT);
     }

@@ -51,7 +51,7 @@ async fn serve_connection(node: Arc<Node>, socket: TcpStream) -> io::Result<()> 
         // Not in the handshake, which is all that a call back consists of.
         node.peers.call_back(&connection).await;
         node.peers.check(&connection)?;
-        if !matches!(request, Request::PeerStatus | Request::Line) {
+        if !matches!(request, Request::PeerStatus | Request::Line(_)) {
             node.peers.check_history(&connection)?;
         }
         if let Request::Call(request) = request {
@@ -126,7 +126,7 @@ async fn respond(
         Request::PeerStatus => Reply::PeerStatus(node.peer_status()?),
         Request::Status => Reply::Status(node.status()),
         Request::Lead { task, pass_on } => Reply::Done(node.lead_for_peer(task, pass_on).await?),
-        Request::Line => Reply::Line(node.line().await?),
+        Request::Line(places) => Reply::Line(node.line(places).await?),
         Request::Fetch(_) if !node.is_among_kin() => {
             return Err(Unavailable::new("this querier's serials may be those of another history"));
         }

@@ -44,6 +44,11 @@ impl View {
         Ok(self.indexed(BY_ID, id)?.is_some())
     }
 
+    pub(super) fn id_at(&self, serial: Serial) -> Option<String> {
+        let label = self.head.serials.contains(&serial).then(|| self.label(serial).ok())??;
+        (!label.summary.is_lost()).then_some(label.summary.id)
+    }
+
     pub fn packed(&self, serial: Serial) -> Result<Packed, Fault> {
         let label = self.label(serial)?;
         Ok(Packed {

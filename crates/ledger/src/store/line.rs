@@ -3,13 +3,16 @@
 //! If most disks are rolled back together, terms and log positions are used again for other things,
 //! and Raft cannot tell. So each leader commits a random *mark* before it proposes anything else.
 //! Two disks have *parted* if their marks show what no single history could have left on them.
+//!
+//! An earlier release left no marks, and nor does a leader that is resumed from a snapshot of its
+//! memory. So two disks have also parted if they hold different things in one *place*.
 
 use fjall::Readable;
 use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 
 use super::keys::{self, ENTRY};
-use super::{Fault, View, decode, encode};
+use super::{Fault, Serial, View, decode, encode};
 use crate::consensus::{Command, Entry, LeaderId, LogId};
 use crate::{Change, Scan};
 
@@ -27,6 +30,15 @@ struct Mark {
     is_fresh: bool,
 }
 
+/// Within one history, all the disks that have something here have the same.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Place {
+    Answer(Serial),
+    /// The entry with this index, once it has been applied.
+    Applied(u64),
+    Logged(LogId),
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Line {
     /// Oldest first, each with its place in the log.
@@ -41,8 +53,10 @@ pub struct Line {
     last: Option<LogId>,
     /// The log has no command after this, except for marks.
     last_logged: Option<LogId>,
-    /// If its Raft is running, the log position that it must reach before it has recovered.
+    /// If its survey has ended, the log position that it must reach before it has recovered.
     awaits: Option<Option<LogId>>,
+    /// What it holds in its own last places, and in those that it was asked about.
+    samples: Vec<(Place, String)>,
 }
 
 impl View {
@@ -77,7 +91,38 @@ impl View {
         // A leader goes on only once it has committed its mark.
         let went_on = |at: &LogId| seen.iter().any(|it| it.leader_id == at.leader_id && it > at);
         let settled = marks.iter().rfind(|(at, _)| went_on(at)).copied();
-        Ok(Line { marks, from, settled, applied, last_command, last, last_logged, awaits: None })
+        let places = [
+            self.head.serials.clone().next_back().map(Place::Answer),
+            last_command.or(applied).map(|it| Place::Applied(it.index)),
+            last_logged.map(Place::Logged),
+        ];
+        let (awaits, samples) = (None, self.samples(places.into_iter().flatten()));
+        Ok(Line { marks, from, settled, applied, last_command, last, last_logged, awaits, samples })
+    }
+
+    /// Leaves out what is not here, or cannot be read.
+    pub fn samples(&self, places: impl IntoIterator<Item = Place>) -> Vec<(Place, String)> {
+        let entry = |index| {
+            decode::<Entry>(&self.snapshot.get(&self.log, keys::numbered(ENTRY, index)).ok()??).ok()
+        };
+        let name = |entry: Entry| match entry.payload {
+            EntryPayload::Normal(command) => command.to_string(),
+            _ => String::new(),
+        };
+        let sample = |place| match place {
+            Place::Answer(serial) => self.id_at(serial),
+            Place::Applied(index) => entry(index).filter(|it| self.is_applied(it.log_id)).map(name),
+            Place::Logged(at) => entry(at.index).filter(|it| it.log_id == at).map(name),
+        };
+        places.into_iter().filter_map(|place| Some((place, sample(place)?))).collect()
+    }
+
+    /// A copy may have overtaken the log, which then still has entries that were never committed.
+    /// The log and the state agree up to any entry that they share.
+    fn is_applied(&self, entry: LogId) -> bool {
+        self.head.applied.is_some_and(|applied| {
+            entry.index <= applied.index && !self.samples([Place::Logged(applied)]).is_empty()
+        })
     }
 
     /// The log past the state.
@@ -106,15 +151,27 @@ impl Line {
         Line { awaits: Some(log_watermark), ..self }
     }
 
+    pub fn places(&self) -> Vec<Place> {
+        self.samples.iter().map(|(place, _)| *place).collect()
+    }
+
+    pub fn add(&mut self, samples: Vec<(Place, String)>) {
+        self.samples.extend(samples);
+    }
+
     /// Whether this querier votes, though it neither has nor awaits a command that `other` applied.
     pub fn does_without(&self, other: &Line) -> bool {
         let command = other.last_command;
-        self.awaits.is_some_and(|awaits| awaits.max(self.last_logged) < command)
+        let is_short = self.last_logged < command || self.last_logged.index() < command.index();
+        (is_short && self.awaits.is_some_and(|awaits| awaits < command))
             && self.marks.iter().all(|(at, _)| Some(*at) != command)
     }
 
     pub fn has_parted_from(&self, other: &Line) -> bool {
-        self.rules_out(other) || other.rules_out(self)
+        let differs = |(place, ours): &(Place, String)| {
+            other.samples.iter().any(|(at, theirs)| at == place && theirs != ours)
+        };
+        self.rules_out(other) || other.rules_out(self) || self.samples.iter().any(differs)
     }
 
     /// Whether this history went on without `entry` when it started again. Either the entry was

@@ -40,7 +40,7 @@ pub use answers::{Found, Lookup};
 pub use copy::{CopyReceiver, Piece, Pieces};
 pub use fault::Fault;
 pub use journal::{OldLog, Remains};
-pub use line::Line;
+pub use line::{Line, Place};
 pub use lineage::Lineage;
 pub use log::Log;
 pub use machine::{Machine, SnapshotData};

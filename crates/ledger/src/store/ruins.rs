@@ -46,7 +46,7 @@ pub struct Ruins {
 struct Answers {
     parts: BTreeMap<(Serial, u8), Part>,
     /// All that its log still has, by their IDs.
-    logged: BTreeMap<String, Packed>,
+    logged: BTreeMap<String, (LogId, Packed)>,
 }
 
 enum Part {
@@ -213,7 +213,7 @@ impl Answers {
         };
         each_scrap(dir, |scrap| match scrap {
             Scrap::Write { key: [ENTRY, ..], value, .. } => {
-                let logged = saved_by(value).map(|it| (it.label.summary.id.clone(), it));
+                let logged = saved_by(value).map(|it| (it.1.label.summary.id.clone(), it));
                 answers.logged.extend(logged)
             }
             Scrap::Write { key, value: value @ [_, ..], .. } => {
@@ -231,12 +231,14 @@ impl Answers {
     fn get(&self, serial: Serial) -> Option<Packed> {
         match (self.part(serial, LABEL), self.part(serial, ANSWER), self.part(serial, EVIDENCE)) {
             (Some(label), Some(answer), Some(evidence)) => Some(Packed { label, answer, evidence }),
-            (Some(Label { summary, .. }), ..) => self.logged.get(&summary.id).cloned(),
+            (Some(Label { summary, .. }), ..) => {
+                self.logged.get(&summary.id).map(|it| it.1.clone())
+            }
             (None, answer, evidence) => {
                 let is = |part: &Option<Compressed>, logged: &Compressed| {
                     part.as_ref().is_some_and(|it| it.0 == logged.0)
                 };
-                let mut logged = self.logged.values();
+                let mut logged = self.logged.values().map(|(_, packed)| packed);
                 logged.find(|it| is(&evidence, &it.evidence) || is(&answer, &it.answer)).cloned()
             }
         }
@@ -254,50 +256,68 @@ impl Answers {
     }
 }
 
-fn saved_by(entry: &[u8]) -> Option<Packed> {
-    match decode::<Entry>(entry).ok()?.payload {
-        EntryPayload::Normal(Command::Save(packed)) => Some(Packed::clone(&packed)),
+fn saved_by(entry: &[u8]) -> Option<(LogId, Packed)> {
+    let Entry { log_id, payload } = decode(entry).ok()?;
+    match payload {
+        EntryPayload::Normal(Command::Save(packed)) => Some((log_id, Packed::clone(&packed))),
         _ => None,
     }
 }
 
-/// Visits each whole answer in a store, damaged or not, that `is_missing` elsewhere. With it comes
-/// whether it was applied there, and not only logged.
+/// Visits each whole answer in a store, damaged or not, that `is_missing` elsewhere. That is told
+/// the answer's serial here, as near as is known. With the answer comes whether it may have been
+/// confirmed under its key, as it was not if this store applied its entry and left it out.
 pub fn strays(
     dir: &Path,
-    is_missing: impl Fn(&Summary) -> io::Result<bool>,
+    is_missing: impl Fn(&Summary, Option<Serial>) -> io::Result<bool>,
     mut visit: impl FnMut((Packed, bool)) -> io::Result<()>,
 ) -> io::Result<()> {
-    let (mut serials, mut first, mut failure) = (BTreeSet::new(), 0, Ok(()));
+    let (mut serials, mut dates, mut failure) = (BTreeSet::new(), Vec::new(), Ok(()));
+    let mut newest = Head::default();
     each_scrap(dir, |scrap| match scrap {
         Scrap::Write { key: keys::HEAD, value, .. } => {
-            first = first.max(decode::<Head>(value).map_or(0, |head| head.serials.start))
+            if let Some(head) = decode::<Head>(value).ok().filter(|it| it.applied > newest.applied)
+            {
+                newest = head;
+            }
         }
         Scrap::Write { key: key @ [LABEL, ..], value, .. }
         | Scrap::Large { key: key @ [LABEL, ..], value, .. } => {
-            let label = decode::<Label>(value).ok().filter(|it| !it.summary.is_lost());
-            match label.map_or(Ok(false), |label| is_missing(&label.summary)) {
-                Ok(is_missing) => serials.extend(keys::number(key).ok().filter(|_| is_missing)),
-                Err(error) => failure = Err(error),
+            if let (Ok(serial), Ok(Label { summary, .. })) = (keys::number(key), decode(value))
+                && !summary.is_lost()
+            {
+                dates.push((summary.asked_at_ms, serial));
+                match is_missing(&summary, Some(serial)) {
+                    Ok(is_missing) => serials.extend(is_missing.then_some(serial)),
+                    Err(error) => failure = Err(error),
+                }
             }
         }
         _ => {}
     });
     failure?;
+    let has_expired = |serial| serial < newest.serials.start;
     let mut answers = Answers::of(dir, |serial| serials.contains(&serial));
     for serial in serials {
         let Some(packed) = answers.get(serial) else { continue };
         answers.logged.remove(&packed.label.summary.id);
-        // Earlier ones had expired.
-        if serial >= first {
+        if !has_expired(serial) {
             visit((packed, true))?;
         }
     }
+    dates.sort_unstable();
     let mut logged = Vec::from_iter(answers.logged.into_values());
-    logged.sort_by_key(|packed| packed.label.summary.asked_at_ms);
-    for packed in logged {
-        if is_missing(&packed.label.summary)? {
-            visit((packed, false))?;
+    logged.sort_by_key(|(_, packed)| packed.label.summary.asked_at_ms);
+    for (log_id, packed) in logged {
+        let summary = &packed.label.summary;
+        let is_unapplied = Some(log_id) > newest.applied;
+        let earlier = &dates[..dates.partition_point(|it| it.0 < summary.asked_at_ms)];
+        let serial = match is_unapplied {
+            true => newest.applied.map(|_| newest.serials.end),
+            false => Some(earlier.last().map_or(0, |(_, serial)| serial + 1)),
+        };
+        if !serial.is_some_and(has_expired) && is_missing(summary, serial)? {
+            visit((packed, is_unapplied))?;
         }
     }
     Ok(())

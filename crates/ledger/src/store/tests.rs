@@ -374,6 +374,18 @@ fn an_entry_that_was_never_written_is_not_said_to_be_on_the_disk() {
     assert_eq!([store.position().1, store.last_synced()].map(|it| it.unwrap().index), [2, 1]);
 }
 
+#[test]
+fn an_entry_that_a_copy_has_overtaken_does_not_pass_for_another_history() {
+    let ((_a, leader), (_b, follower)) = (fresh(), fresh());
+    apply(&leader, &save(0, "0"));
+    apply(&leader, &save(1, "1"));
+    let log_id = LogId::new(Vote::new(0, 2).leader_id, 1);
+    follower.hold(&[Entry { log_id, payload: EntryPayload::Normal(save(9, "9")) }]).unwrap();
+    follower.take_in(Arc::new(leader.view().unwrap())).unwrap().finish(&follower).unwrap();
+    let samples = |store: &Store| store.view().unwrap().samples([Place::Applied(1)]).len();
+    assert_eq!([samples(&leader), samples(&follower)], [1, 0]);
+}
+
 fn rows_of(store: &Store) -> Vec<crate::Row> {
     store.view().unwrap().scan("t", &Default::default()).unwrap()
 }
@@ -493,4 +505,6 @@ fn a_history_that_has_yet_to_commit_its_mark_is_seen_to_lack_an_answer() {
     assert!(running(line_of(&[(1, 2), (2, 0)], 1, marks)).does_without(&newer));
     assert!(!running(line_of(&[(1, 3), (2, 0)], 3, marks)).does_without(&newer));
     assert!(!line_of(&[(1, 2)], 0, marks).does_without(&newer));
+    let longer = line_of(&[(1, 9)], 0, marks);
+    assert!(running(line_of(&[(1, 2), (2, 1)], 0, marks)).does_without(&longer));
 }

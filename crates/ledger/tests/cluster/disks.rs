@@ -214,6 +214,26 @@ async fn a_lost_change_needs_an_operator_and_the_answers_after_it_come_back() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a whole change was lost")]
+async fn a_lost_change_takes_no_later_change_with_it() {
+    let mut cluster = Cluster::new(5).await;
+    cluster.save(1, 0..1).await;
+    cluster.assert_all_hold(0..1).await;
+    cluster.stop(&[4, 5]).await;
+    for key in ["destroyed", "whole"] {
+        cluster.at(3).change(Change::new().put("t", key, ""), long_deadline()).await.unwrap();
+        cluster.at(3).sync(long_deadline()).await.unwrap();
+    }
+    cluster.stop(&[1, 2, 3]).await;
+    cluster.wipe(&[1, 2]);
+    damage_every_copy(&cluster, "destroyed");
+    cluster.start(&cluster.ids()).await;
+    accept_the_loss(&cluster).await;
+    await_reading(&cluster.data_dir(3).join("kept-1")).await;
+    assert!(cluster.at(3).get("t", "whole").unwrap().is_some(), "a whole change was lost");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_damaged_disk_and_two_empty_ones_wait_for_an_operator() {
     let mut cluster = cluster_with_last_copy_on_3().await;
     damage_the_last_holder(&mut cluster).await;
@@ -227,8 +247,8 @@ async fn a_damaged_disk_and_two_empty_ones_wait_for_an_operator() {
     cluster.assert_all_hold(0..1).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn old_disks_do_not_carry_on_without_an_answer_that_a_damaged_one_had_applied() {
+/// All are stopped, and only the damaged querier 3 has the second answer.
+async fn two_old_disks_and_a_damaged_one() -> Cluster {
     let mut cluster = Cluster::new(3).await;
     cluster.save(1, 0..1).await;
     cluster.stop(&[1, 2]).await;
@@ -239,6 +259,19 @@ async fn old_disks_do_not_carry_on_without_an_answer_that_a_damaged_one_had_appl
     cluster.stop(&cluster.ids()).await;
     [1, 2].into_iter().for_each(|id| cluster.put_back_kept_disk(id));
     scribble(&cluster.data_dir(3).join("ledger/keyspaces/1/current"), 12);
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_disks_get_back_an_answer_that_a_damaged_one_had_applied() {
+    let mut cluster = two_old_disks_and_a_damaged_one().await;
+    cluster.start(&cluster.ids()).await;
+    cluster.assert_all_hold(0..2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_disks_do_not_carry_on_without_an_answer_that_a_damaged_one_had_applied() {
+    let mut cluster = two_old_disks_and_a_damaged_one().await;
     damage_every_copy(&cluster, "id-1");
     cluster.start(&cluster.ids()).await;
     assert_nothing_is_claimed(&cluster, &cluster.ids()).await;

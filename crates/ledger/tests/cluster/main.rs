@@ -3,6 +3,7 @@
 mod calls;
 mod chaos;
 mod disks;
+mod histories;
 mod operating;
 mod rig;
 mod saving;

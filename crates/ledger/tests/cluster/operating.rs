@@ -131,13 +131,6 @@ async fn a_disk_is_refused_if_it_is_in_use_or_belongs_to_other_peers() {
     assert!(matches!(Ledger::open(config).await, Err(OpenError::OtherPeers { .. })));
 }
 
-async fn await_reason(ledger: &Ledger, words: &str) {
-    eventually(&format!("it says {words:?}"), || {
-        ledger.status().reason.filter(|why| why.contains(words))
-    })
-    .await;
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replaced_machine_is_shut_out_although_its_address_stays() {
     let mut cluster = Cluster::new(5).await;
@@ -446,6 +439,15 @@ async fn a_disk_from_before_a_rollback_overwrites_nothing_and_its_answers_can_be
 /// This disk cannot know whether the others had the answer too, and confirmed it.
 #[tokio::test(flavor = "multi_thread")]
 async fn the_end_of_a_log_that_a_restart_went_on_without_is_no_other_history_and_is_not_lost() {
+    assert_the_end_of_a_log_comes_back(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_is_it_lost_if_its_key_has_been_used_again() {
+    assert_the_end_of_a_log_comes_back(true).await;
+}
+
+async fn assert_the_end_of_a_log_comes_back(is_key_reused: bool) {
     let mut cluster = Cluster::new(5).await;
     cluster.save(1, 0..1).await;
     cluster.assert_all_hold(0..1).await;
@@ -471,10 +473,15 @@ async fn the_end_of_a_log_that_a_restart_went_on_without_is_no_other_history_and
     cluster.wipe(&[leader]);
     cluster.start(&cluster.ids()).await;
     cluster.assert_all_hold(0..1).await;
+    if is_key_reused {
+        let other = Record { key: record(number).key, ..record(1000) };
+        assert_eq!(cluster.at(1).save(other, long_deadline()).await.unwrap(), Saved::New);
+    }
 
     cluster.stop(&[leader]).await;
     cluster.put_back_kept_disk(leader);
     cluster.start(&[leader]).await;
-    eventually("it is saved", || (cluster.at(leader).status().answers == 2).then_some(())).await;
+    let all = 2 + u64::from(is_key_reused);
+    eventually("it is saved", || (cluster.at(leader).status().answers == all).then_some(())).await;
     assert!(cluster.at(leader).answer(&logged, long_deadline()).await.unwrap().is_some());
 }

@@ -2,10 +2,9 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::fs;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU16, Ordering};
-use std::sync::{Arc, LazyLock, Mutex};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -116,8 +115,12 @@ impl Cluster {
     }
 
     pub async fn start(&mut self, ids: &[NodeId]) {
+        self.start_with(ids, |config| config).await
+    }
+
+    pub async fn start_with(&mut self, ids: &[NodeId], edit: impl Fn(Config) -> Config) {
         for &id in ids {
-            self.running.insert(id, Ledger::open(self.config(id)).await.unwrap());
+            self.running.insert(id, Ledger::open(edit(self.config(id))).await.unwrap());
         }
     }
 
@@ -192,6 +195,17 @@ pub async fn eventually<T>(what: &str, mut check: impl FnMut() -> Option<T>) -> 
     }
 }
 
+pub async fn await_reason(ledger: &Ledger, words: &str) {
+    eventually(&format!("it says {words:?}"), || {
+        ledger.status().reason.filter(|why| why.contains(words))
+    })
+    .await;
+}
+
+pub async fn await_reading(kept: &Path) {
+    eventually("it has been read", || kept.join("answers-are-saved").exists().then_some(())).await;
+}
+
 pub fn record(number: u64) -> Record {
     record_with_evidence(number, 4000)
 }
@@ -218,14 +232,24 @@ pub fn tls() -> PeerTls {
     PeerTls::from_secrets(&[7; 32], &[])
 }
 
-/// A free port below the ephemeral range, so that nothing takes it while its querier is stopped.
+/// A port that nothing takes while its querier is stopped. It is below the ephemeral range, and
+/// apart from those of the lab and the fleet tests. A process claims a block at a time, by holding
+/// its first UDP port.
 pub fn free_address() -> String {
-    static NEXT: LazyLock<AtomicU16> =
-        LazyLock::new(|| AtomicU16::new(rand::random_range(10_000..30_000)));
+    const BLOCK: u16 = 16;
+    static CLAIMS: Mutex<(Vec<UdpSocket>, Vec<u16>)> = Mutex::new((Vec::new(), Vec::new()));
+    let (claims, ports) = &mut *CLAIMS.lock().unwrap();
     loop {
-        let address = SocketAddr::from((Ipv4Addr::LOCALHOST, NEXT.fetch_add(1, Ordering::Relaxed)));
-        if std::net::TcpListener::bind(address).is_ok() {
-            return address.to_string();
+        if let Some(port) = ports.pop() {
+            if TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok() {
+                return format!("127.0.0.1:{port}");
+            }
+        } else {
+            let first = rand::random_range(16_384 / BLOCK..24_000 / BLOCK) * BLOCK;
+            if let Ok(claim) = UdpSocket::bind((Ipv4Addr::LOCALHOST, first)) {
+                claims.push(claim);
+                ports.extend(first..first + BLOCK);
+            }
         }
     }
 }
@@ -235,8 +259,11 @@ pub fn files_in(dir: &Path) -> Vec<PathBuf> {
     paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
 }
 
+/// Not with `cp`: a child process holds every test's ports and locks until it has started.
 fn copy_dir(from: &Path, to: &Path) {
-    assert!(
-        std::process::Command::new("cp").arg("-R").args([from, to]).status().unwrap().success()
-    );
+    fs::create_dir_all(to).unwrap();
+    for path in fs::read_dir(from).unwrap().map(|entry| entry.unwrap().path()) {
+        let copy = to.join(path.file_name().unwrap());
+        if path.is_dir() { copy_dir(&path, &copy) } else { _ = fs::copy(path, copy).unwrap() }
+    }
 }
