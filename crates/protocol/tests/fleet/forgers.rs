@@ -1,11 +1,11 @@
 //! A relay that invents witnesses is named, and no other is.
 
 use tallyproof_protocol::wire::{Content, Kind, Reply, Up};
-use tallyproof_registry::{AgentId, Bytes, RelayId};
+use tallyproof_registry::{AgentId, Bytes, Edit, RelayId, RelayViews};
 use tallyproof_sketch::{NamedRelay, Offence, Report, Witness};
 
 use crate::{
-    interception::report,
+    interception::{matching_witness, report},
     world::{World, ms, port},
 };
 
@@ -165,4 +165,52 @@ fn no_other_decoy_saves_a_forger_of_either_lower_layer() {
         let is_named = (0..10).any(|_| world.ask("n < 300").named_relays.iter().any(is_forger));
         assert!(is_named, "it was never named, {layers_up} layers up");
     }
+}
+
+/// A store is being moved below the middle relay, which hears of that before its parents do. So it
+/// passes on a report that they reject.
+#[test]
+fn a_child_cannot_get_its_parent_named_with_a_report_that_only_the_parent_can_check() {
+    let mut world = World::new(1200, 150, 3, 72);
+    let child = world.store_relays(0)[0];
+    let middle = world.registry.relays[child.index()].parents[0];
+    let is_distant = |&it: &AgentId| world.relays[middle.index()].view().agent_key(it).is_none();
+    let host = (0..1200).map(AgentId).find(is_distant).unwrap();
+    // In a larger fleet, no other child would have put the host below them.
+    for top in &world.registry.relays[middle.index()].parents {
+        let mut view = world.relays[top.index()].view().clone();
+        view.agents_below.retain(|it| it.0 != host);
+        world.relays[top.index()].update(view);
+    }
+    let (mut newer, store) = ((*world.registry).clone(), world.registry.agents[host.index()].store);
+    newer.amend(newer.amendment(&[Edit::MoveStore(store, world.store_relays(0))]));
+    world.relays[middle.index()].update(RelayViews::new(&newer).of(middle));
+
+    let (same, registry) = (World::new(1200, 150, 3, 72), world.registry.clone());
+    world.corrupt(&[child], move |sweep, reply| {
+        let witness = matching_witness(&same, sweep, host.index(), "n < 300");
+        let report = report(&registry, (sweep, 0), child, &[witness]);
+        [Reply { content: Content::Witnesses { query: 0, report }, ..reply.clone() }, reply]
+    });
+    for _ in 0..10 {
+        let named = world.ask("n < 300").named_relays;
+        assert!(named.iter().all(|it| it.relay == format!("r{}", child.0)), "{named:?}");
+        world.wait(2);
+    }
+}
+
+/// The querier takes it for a host that has just enrolled.
+#[test]
+#[should_panic(expected = "it was never named")]
+fn a_relay_that_invents_a_witness_of_a_host_that_never_enrolled_is_named() {
+    let mut world = World::new(1200, 150, 3, 72);
+    world.corrupt(&[world.store_relays(0)[0]], |_, mut reply| {
+        let genuine = reply.clone();
+        if let Content::Witnesses { report, .. } = &mut reply.content {
+            report.witnesses[0].agent = AgentId(999_999);
+        }
+        [reply, genuine]
+    });
+    let is_named = (0..10).any(|_| !world.ask("n < 300").named_relays.is_empty());
+    assert!(is_named, "it was never named");
 }

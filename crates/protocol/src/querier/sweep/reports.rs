@@ -86,8 +86,9 @@ impl Reports {
             report.is_signed_by(&signer.key, &query.digest, |it| registry.agent_key(it));
         let is_elsewhere =
             |it: Place| !topology.routes(it.part as usize).iter().any(|it| it.starts_with(&route));
-        let is_stray =
-            report.witnesses.iter().filter_map(|it| topology.place(it.agent)).any(is_elsewhere);
+        // A relay that only passed it on may have had the host below it, in another version.
+        let is_stray = route.last() == Some(&report.relay)
+            && report.witnesses.iter().filter_map(|it| topology.place(it.agent)).any(is_elsewhere);
         let proof = Proof { query_digest: query.digest, report };
         if is_signed && proof.holds(registry) {
             return self.ignored.insert(proof.relay()).then(|| self.proofs.push(proof));
