@@ -14,9 +14,11 @@ mod witnesses;
 use std::{cmp::Reverse, collections::VecDeque, net::SocketAddr};
 
 use tallyproof_registry::{AgentId, RelayId, RelayView, SecretKey};
+use tallyproof_sketch::Serial;
 
 pub use self::stores::Contact;
 use self::{
+    budget::{age, has_left_since},
     job::{Context, Job},
     neighbours::{Above, Neighbours},
     stores::{Hello, Stores},
@@ -40,7 +42,7 @@ const MAX_EARLIER_VIEWS: usize = 8;
 /// Bounds what each parent can make a relay keep for one sweep.
 const MAX_ORDERS: usize = 1 << 17;
 
-/// After this many open sweeps of one run that no host has answered, the next may be a recording.
+/// After this many open sweeps that no host has answered, the next may be a recording.
 const UNANSWERED_WHEN_DOUBTED: usize = 4;
 
 pub struct Relay {
@@ -55,6 +57,8 @@ pub struct Relay {
     /// Oldest first.
     sweeps: VecDeque<RelayedSweep>,
     seen: ReplayWindow,
+    /// The sweep that a host answered last. Recordings of other runs cast no doubt on its run.
+    last_answered: Option<Serial>,
     /// The newest versions of the registry that a querier has announced, and has used in a sweep.
     announced_version: u32,
     used_version: u32,
@@ -78,6 +82,7 @@ impl Relay {
             stores,
             sweeps: VecDeque::new(),
             seen: ReplayWindow::default(),
+            last_answered: None,
             announced_version: 0,
             used_version: 0,
             has_new_keys: false,
@@ -235,11 +240,10 @@ impl Relay {
         {
             self.sweeps.remove(at);
         }
-        let run = self
-            .sweeps
-            .iter()
-            .filter(|it| is_same_run(it.signed.sweep.serial, signed.sweep.serial));
-        let unanswered = run.filter(|it| !it.is_answered && !it.jobs.is_empty()).count();
+        let is_of_run = |other| is_same_run(other, signed.sweep.serial);
+        let is_live = self.last_answered.is_some_and(is_of_run);
+        let others = self.sweeps.iter().filter(|it| !is_live || is_of_run(it.signed.sweep.serial));
+        let unanswered = others.filter(|it| !it.is_answered && !it.jobs.is_empty()).count();
         self.sweeps.push_back_mut(RelayedSweep::new(now, signed, order_key)).is_doubted =
             unanswered >= UNANSWERED_WHEN_DOUBTED;
         self.forget_earlier();
@@ -352,8 +356,14 @@ impl Relay {
         }
 
         let at = find(&self.sweeps, id)?;
-        let RelayedSweep { signed, jobs, is_answered, is_doubted, .. } = &mut self.sweeps[at];
-        (*is_answered, *is_doubted) = (true, false);
+        let RelayedSweep { signed, jobs, arrived_at, is_answered, is_doubted, .. } =
+            &mut self.sweeps[at];
+        // A recorded reply echoes a request from before the sweep came.
+        if echo.is_some_and(|it| has_left_since(*arrived_at, now, age(now, it))) {
+            (*is_answered, *is_doubted) = (true, false);
+            self.last_answered = Some(signed.sweep.serial);
+        }
+        (!*is_doubted).then_some(())?;
         let jobs = jobs.iter_mut().filter(|job| job.part == part);
         let (part, budget) = self.stores.part(part)?;
         let mut cx = Context { now, key: &self.key, view: &self.view, sweep: signed, part, budget };
@@ -392,10 +402,12 @@ impl Node for Relay {
         let mut due = Vec::from_iter(
             self.sweeps.iter_mut().filter(|it| is_due(it.jobs_at) || is_due(it.send_at)),
         );
-        // Those that may be recordings go last, and of them the run's present sweep goes first.
-        due.sort_by_key(|it| it.is_doubted.then_some(Reverse(it.signed.sweep.serial.number)));
+        // Those that may be recordings go last, and take turns, so that a real one is soon answered.
+        due.sort_by_key(|it| {
+            it.is_doubted.then_some((it.requests, Reverse(it.signed.sweep.serial.number)))
+        });
         for sweep in due {
-            let mut replies = Vec::new();
+            let (mut replies, before) = (Vec::new(), out.iter().len());
             sweep.jobs.retain_mut(|job| {
                 if !is_due(job.wake_at()) {
                     return true;
@@ -405,6 +417,7 @@ impl Node for Relay {
                 replies.extend(job.wake(&mut Context { now, key, view, sweep, part, budget }, out));
                 true
             });
+            sweep.requests += out.iter().len() - before;
             sweep.report(now, relay, replies);
             sweep.set_timer();
             if is_due(sweep.send_at) {

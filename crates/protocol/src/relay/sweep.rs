@@ -29,8 +29,10 @@ pub struct RelayedSweep {
     pub jobs: Vec<Job>,
     /// Whether any host has replied. None does if the sweep is an old one that they have all seen.
     pub is_answered: bool,
-    /// Whether it followed so many unanswered sweeps of its run that it may be a recording.
+    /// Whether it followed so many unanswered sweeps that it may be a recording.
     pub is_doubted: bool,
+    /// How many its jobs have sent to hosts.
+    pub requests: usize,
     /// The MACs of the orders accepted from each parent. `seen` has the MACs of the children's
     /// datagrams. Both serve to drop duplicates.
     pub orders: BTreeMap<Above, HashSet<Mac>>,
@@ -68,6 +70,7 @@ impl RelayedSweep {
             jobs,
             is_answered: false,
             is_doubted: false,
+            requests: 0,
             orders,
             seen,
             passes: BTreeMap::new(),

@@ -7,6 +7,7 @@ use tallyproof_protocol::{
     wire::{
         Aggregate, Content, Down, FromAgent, IndicatorHint, Kind, Method, Order, PartId, Reply,
         Request, Route, Seats, SignedSweep, Sweep, Task, ToAgent, Turn, Up, WitnessRequest, Work,
+        split_to_fit,
     },
 };
 use tallyproof_registry::{AgentId, Bytes, Edit, QuerierId, RelayId, RelayViews, StoreId};
@@ -14,7 +15,7 @@ use tallyproof_sketch::{Answer, Receipt, Serial, Witness};
 
 use crate::{
     congestion::{SWEEP, share_an_interface},
-    interception::{datagram, receipts_of, reply, report},
+    interception::{datagram, link, receipts_of, reply, report},
     world::{STORES, World, address, assert_exactly, key, ms, port},
 };
 
@@ -52,20 +53,35 @@ fn ask_with(world: &mut World, attack: impl FnOnce(&mut World, &SignedSweep)) ->
     })
 }
 
-/// Makes the first relay of `route` send the second relay `count` orders that no querier made.
+/// Makes the first relay of `route` send the second relay `count` orders that no querier made. They
+/// get past the check of passes, as they would in the sweep of an earlier release.
 fn invent(world: &mut World, route: &[RelayId], sweep: &SignedSweep, work: &Work, count: u64) {
-    let (link, task) = ((port(route[0]), port(route[1])), task(work.clone()));
-    let route = Route::try_from(route).unwrap();
+    let orders = invented(route, work, count).map(|it| with_pass(it, sweep));
+    send_down(world, sweep, &Vec::from_iter(orders));
+}
+
+fn invented(route: &[RelayId], work: &Work, count: u64) -> impl Iterator<Item = Order> {
     let order = |n: u64| Order {
-        route: route.clone(),
-        task: task.clone(),
+        route: Route::try_from(&*route).unwrap(),
+        task: task(work.clone()),
         mac: n.to_be_bytes(),
         pass: None,
     };
-    for orders in Vec::from_iter((0..count).map(order)).chunks(32) {
+    (0..count).map(order)
+}
+
+fn with_pass(order: Order, sweep: &SignedSweep) -> Order {
+    let pass = order.middle().map(|it| order.pass_under(&link(0, port(it)), &sweep.digest));
+    Order { pass, ..order }
+}
+
+fn send_down(world: &mut World, sweep: &SignedSweep, orders: &[Order]) {
+    let (from, to) = (orders[0].route[0], orders[0].route[1]);
+    for orders in split_to_fit(orders, sweep.bytes.len()) {
         let down = Down::Orders { sweep: sweep.id(), orders: orders.into() };
-        let id = (Kind::FromParent, route[0].0);
-        world.inject(link.0, link.1, datagram(link, id, &down, &sweep.bytes));
+        let bytes =
+            datagram((port(from), port(to)), (Kind::FromParent, from.0), &down, &sweep.bytes);
+        world.inject(port(from), port(to), bytes);
     }
 }
 
@@ -151,6 +167,18 @@ fn an_agent_never_answers_an_old_sweep_again_however_many_runs_have_followed() {
     assert!(!replies(&mut world, &first[0]), "it answered the old sweep again");
 }
 
+/// It cannot tell the sweep from one that it has missed.
+#[test]
+#[should_panic(expected = "it answered the old sweep again")]
+fn an_agent_that_has_lost_its_disk_never_answers_an_old_sweep_again() {
+    let (mut world, old) = (World::new(12, 3, 3, 69), old_sweeps(1));
+    assert!(replies(&mut world, &old[0]));
+    world.agents[0] = world.new_agent(0);
+    world.wait(7);
+    world.time("true", 12);
+    assert!(!replies(&mut world, &old[0]), "it answered the old sweep again");
+}
+
 /// The requests were recorded while the host was off, and nobody needs a key to send them again.
 #[test]
 fn requests_that_a_host_has_missed_do_not_keep_out_new_sweeps_however_many_are_replayed() {
@@ -187,7 +215,8 @@ fn a_relay_passes_on_no_order_that_its_parent_invented() {
         _ => Vec::new(),
     });
     ask_with(&mut world, |world, sweep| {
-        invent(world, &[hostile, middle, last], sweep, &whole_part(), 100);
+        let orders = Vec::from_iter(invented(&[hostile, middle, last], &whole_part(), 100));
+        send_down(world, sweep, &orders);
     });
     let invented = passed.try_iter().filter(|it| u64::from_be_bytes(it.mac) < 100).count();
     assert_eq!(invented, 0, "invented orders were passed on");
@@ -283,7 +312,8 @@ fn a_parent_cannot_make_a_relay_send_a_datagram_that_is_too_long() {
         invent(world, &route, sweep, &whole_part(), 1);
         let request = WitnessRequest { queries: 1, token: Bytes([0; 8]) };
         let task = task(Work::Witnesses(vec![(0, request); 110]));
-        let orders = vec![Order { route: route.into(), task, mac: [9; 8], pass: None }].into();
+        let order = Order { route: route.into(), task, mac: [9; 8], pass: None };
+        let orders = vec![with_pass(order, sweep)].into();
         let down = Down::Orders { sweep: sweep.id(), orders };
         world.inject(link.0, link.1, datagram(link, (Kind::FromParent, hostile.0), &down, &[]));
     });

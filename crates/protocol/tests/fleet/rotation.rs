@@ -197,3 +197,21 @@ fn requests_under_a_retired_key_do_not_silence_a_host_that_has_just_checked_in()
     }
     assert_exactly(&world.ask_while("n == 0", replay), 1);
 }
+
+#[test]
+fn orders_get_past_middle_relays_before_and_during_and_after_the_switch() {
+    let mut world = World::new(AGENTS, 150, 3, 1);
+    take(&mut world, RotationStep::stage(&key(0), new_key().public()));
+    for (id, agent) in (0..).map(AgentId).zip(&mut world.agents) {
+        let newer_keys = Some(world.registry.agent_keys(&new_key(), id));
+        agent.update(Credentials { newer_keys, ..world.registry.credentials(&key(0), id) });
+    }
+    let open = world.submit("n < 30").unwrap();
+    world.pass(ms(10));
+    take(&mut world, RotationStep::Switch(new_key().public()));
+    world.time("n < 50", 50);
+    world.wait(30);
+    assert_exactly(world.replies[&open].as_ref().unwrap(), 30);
+    world.time("n < 70", 70);
+    assert!(world.sweeps.iter().all(|it| it.has_passes()));
+}
