@@ -2,11 +2,12 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tallyproof_protocol::wire::{Frame, Kind};
 use tallyproof_protocol::{Agent, Node, Outbox, Time};
 
+use crate::backlog::{Backlog, Waiting};
 use crate::window::WindowFile;
 
 /// Replies wait no longer than this for the disk. A host with a slow disk must still be counted.
@@ -20,6 +21,8 @@ pub struct Guarded<'a, F> {
     pub agent: &'a mut Agent,
     pub refresh: F,
     pub gate: &'a mut Gate,
+    /// One of these is taken in each turn of the driver, which reads and sends in between.
+    pub backlog: &'a mut Backlog,
 }
 
 /// Holds replies back until the window that has their sweep is on the disk.
@@ -36,17 +39,15 @@ impl Gate {
         Self { window, held: VecDeque::new(), due: Time::default() }
     }
 
-    /// If the window cannot be saved, nothing is sent, and the host is reported as unheard.
-    /// Otherwise a replay after a restart could get a second verdict, and comparing the two
-    /// receipts would reveal the first.
+    /// A replay after a restart could otherwise get a second verdict, and comparing the two receipts
+    /// would show whether it had changed.
     fn hold(&mut self, now: Time, window: Vec<u8>, replies: Outbox) {
         let before = self.window.written();
-        if self.window.save(window) {
-            if self.window.written() > before {
-                self.due = now + LONGEST_SYNC;
-            }
-            self.held.push_back((self.window.written(), self.due, replies));
+        self.window.save(window);
+        if self.window.written() > before {
+            self.due = now + LONGEST_SYNC;
         }
+        self.held.push_back((self.window.written(), self.due, replies));
     }
 
     fn release(&mut self, now: Time, out: &mut Outbox) {
@@ -65,6 +66,7 @@ impl Gate {
 
 impl<F: FnMut(&mut Agent)> Guarded<'_, F> {
     fn step(&mut self, now: Time, out: &mut Outbox, step: impl FnOnce(&mut Agent, &mut Outbox)) {
+        let start = Instant::now();
         (self.refresh)(self.agent);
         let (mut all, mut replies) = (Outbox::default(), Outbox::default());
         step(self.agent, &mut all);
@@ -74,7 +76,8 @@ impl<F: FnMut(&mut Agent)> Guarded<'_, F> {
             if is_poll { &mut *out } else { &mut replies }.push(it.to, it.bytes, it.copies);
         }
         if !replies.is_empty() {
-            self.gate.hold(now, self.agent.replay_window(), replies);
+            // A costly question must not use up the wait for the disk.
+            self.gate.hold(now + start.elapsed(), self.agent.replay_window(), replies);
         }
         self.gate.release(now, out);
     }
@@ -82,15 +85,25 @@ impl<F: FnMut(&mut Agent)> Guarded<'_, F> {
 
 impl<F: FnMut(&mut Agent)> Node for Guarded<'_, F> {
     fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8], out: &mut Outbox) {
-        self.step(now, out, |agent, out| agent.receive(now, from, datagram, out));
+        match self.agent.new_sweep_in(datagram) {
+            Some((link, serial)) => {
+                self.backlog.push(link, Waiting { serial, from, datagram: datagram.into() });
+            }
+            None => self.step(now, out, |agent, out| agent.receive(now, from, datagram, out)),
+        }
     }
 
     fn wake(&mut self, now: Time, out: &mut Outbox) {
-        self.step(now, out, |agent, out| agent.wake(now, out));
+        let next = self.backlog.pop();
+        self.step(now, out, |agent, out| {
+            next.into_iter().for_each(|it| agent.receive(now, it.from, &it.datagram, out));
+            agent.wake(now, out);
+        });
     }
 
     fn wake_at(&self) -> Option<Time> {
-        self.agent.wake_at().into_iter().chain(self.gate.opens_at()).min()
+        let backlog = (!self.backlog.is_empty()).then(Time::default);
+        [self.agent.wake_at(), self.gate.opens_at(), backlog].into_iter().flatten().min()
     }
 }
 
@@ -99,13 +112,15 @@ mod tests {
     use std::sync::mpsc;
 
     use super::*;
+    use crate::platform::overwrite;
 
     #[test]
     fn a_reply_waits_until_its_sweep_would_outlast_a_power_cut_but_not_for_a_slow_disk() {
         let directory = tempfile::tempdir().unwrap();
         let ((finish, disk), (tell, told)) = (mpsc::channel(), mpsc::channel());
         let sync = move |_: &_| disk.recv().map_err(std::io::Error::other);
-        let window = WindowFile::open_with(directory.path(), sync, move || _ = tell.send(()));
+        let window =
+            WindowFile::open_with(directory.path(), overwrite, sync, move || _ = tell.send(()));
         let (mut gate, start) = (Gate::new(window.unwrap()), Time::default());
         let hold = |gate: &mut Gate, window: &[u8]| {
             let mut replies = Outbox::default();
@@ -127,5 +142,25 @@ mod tests {
         hold(&mut gate, &many_runs);
         assert_eq!((sent(&mut gate, start), sent(&mut gate, start + LONGEST_SYNC)), (0, 1));
         assert!(WindowFile::open(directory.path(), || {}).unwrap().saved().starts_with(&many_runs));
+    }
+
+    #[test]
+    fn a_reply_leaves_even_if_the_disk_hangs_or_refuses_every_write() {
+        for hangs in [false, true] {
+            let (directory, (_never, disk)) = (tempfile::tempdir().unwrap(), mpsc::channel::<()>());
+            let write = move |_: &_, _: &_| {
+                _ = hangs.then(|| disk.recv());
+                Err(std::io::ErrorKind::ReadOnlyFilesystem.into())
+            };
+            let window = WindowFile::open_with(directory.path(), write, |_| Ok(()), || {});
+            let (mut gate, mut out) = (Gate::new(window.unwrap()), Outbox::default());
+            for sweep in 1..=3 {
+                let mut replies = Outbox::default();
+                replies.push(([127, 0, 0, 1], 1).into(), b"receipt", 1);
+                gate.hold(Time::default(), vec![sweep], replies);
+                gate.release(LONGEST_SYNC.into(), &mut out);
+                assert_eq!(out.iter().len(), usize::from(sweep));
+            }
+        }
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Every till runs this, so it must not come to depend on the ledger, the HTTP server or the console.
 
+mod backlog;
 pub mod cli;
 mod config;
 mod enrol;

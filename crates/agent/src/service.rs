@@ -15,6 +15,7 @@ use tallyproof_protocol::{Agent, SweepCache};
 use tallyproof_question::Host;
 use tallyproof_registry::SecretKey;
 
+use crate::backlog::Backlog;
 use crate::config::AgentConfig;
 use crate::findings::FindingsReporter;
 use crate::guard::{Gate, Guarded};
@@ -109,7 +110,8 @@ fn answer_as(
     };
 
     let on_synced = waker.clone();
-    let window = WindowFile::open(&config.data_dir, move || on_synced.wake())?;
+    let window = WindowFile::open(&config.data_dir, move || on_synced.wake())
+        .context("cannot start a thread")?;
     if !notices.switch_on(stop) {
         return Ok(Ended::IsClone(Sign::HeardElsewhere, updater.caller().clone().into()));
     }
@@ -125,7 +127,7 @@ fn answer_as(
         driver.now(),
     );
     agent.restore_replay_window(window.saved());
-    let mut gate = Gate::new(window);
+    let (mut gate, mut backlog) = (Gate::new(window), Backlog::default());
     driver.link().reset();
     while !stop.requested() {
         if notices.take_must_listen() && !notices.switch_on(stop) {
@@ -136,7 +138,8 @@ fn answer_as(
         updater.save_if_retired(agent.retire_keys(now));
         driver.link().update(&mut agent, updater.credentials(), now);
         agent.set_definitions(indicators.definitions());
-        let mut node = Guarded { agent: &mut agent, refresh, gate: &mut gate };
+        let mut node =
+            Guarded { agent: &mut agent, refresh, gate: &mut gate, backlog: &mut backlog };
         let due =
             [Some(updater.due()), indicators.due(), findings.due()].into_iter().flatten().min();
         driver.run_once_until(&mut node, due).context("the agent's socket failed")?;

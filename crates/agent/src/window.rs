@@ -2,102 +2,112 @@
 //! forgets them.
 
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread;
-
-use anyhow::{Context, Result};
+use std::time::{Duration, Instant};
 
 use crate::platform::{open_private, overwrite};
 
 /// The file has at least this much to spare, so that a full disk does not block a write.
 const SPARE_BYTES: usize = 2048;
 
+/// A write that takes longer is not waited for, nor is the next.
+const LONGEST_WRITE: Duration = Duration::from_millis(250);
+
 /// The file is overwritten in place, so a killed process leaves each run's part either old or new.
-/// Another thread syncs it.
+/// One thread writes it and another syncs it, so that no disk keeps the host out of a count.
 pub struct WindowFile {
-    path: PathBuf,
-    file: File,
     saved: Vec<u8>,
-    /// The length of the file, whose end is zeros.
-    length: usize,
-    is_failing: bool,
     /// How many writes there have been, and how many of them are on the disk.
     written: u64,
     synced: Arc<AtomicU64>,
-    to_sync: mpsc::Sender<u64>,
+    to_write: mpsc::Sender<(u64, Vec<u8>)>,
+    /// When each write began, and then when it ended.
+    progress: mpsc::Receiver<Instant>,
+    /// When the write that is under way began.
+    writing_since: Option<Instant>,
+    is_slow: bool,
 }
 
 impl WindowFile {
     /// `on_synced` is called after each sync.
-    pub fn open(data_dir: &Path, on_synced: impl Fn() + Send + 'static) -> Result<Self> {
-        Self::open_with(data_dir, File::sync_data, on_synced)
+    pub fn open(data_dir: &Path, on_synced: impl Fn() + Send + 'static) -> io::Result<Self> {
+        Self::open_with(data_dir, overwrite, File::sync_data, on_synced)
     }
 
     pub fn open_with(
         data_dir: &Path,
+        write: impl Fn(&File, &[u8]) -> io::Result<()> + Send + 'static,
         sync: impl Fn(&File) -> io::Result<()> + Send + 'static,
         on_synced: impl Fn() + Send + 'static,
-    ) -> Result<Self> {
-        let path = data_dir.join("replay-window");
-        let open = || -> io::Result<_> {
-            fs::create_dir_all(data_dir)?;
-            let (file, mut saved) = (open_private(&path)?, Vec::new());
-            (&file).read_to_end(&mut saved)?;
-            saved.resize(saved.len().max(2 * SPARE_BYTES), 0);
-            overwrite(&file, &saved)?;
+    ) -> io::Result<Self> {
+        let (path, directory) = (data_dir.join("replay-window"), data_dir.to_owned());
+        let saved = fs::read(&path).unwrap_or_default();
 
-            let (synced, (to_sync, writes)) = (Arc::<AtomicU64>::default(), mpsc::channel());
-            let (done, copy, directory) =
-                (Arc::clone(&synced), file.try_clone()?, data_dir.to_owned());
-            thread::Builder::new().name("window".into()).spawn(move || {
+        let (synced, (to_sync, writes)) = (Arc::<AtomicU64>::default(), mpsc::channel());
+        let done = Arc::clone(&synced);
+        thread::Builder::new().name("sync".into()).spawn(move || {
+            let mut directory = Some(directory);
+            while let Ok(first) = writes.recv() {
+                let (last, file): (u64, Arc<File>) = writes.try_iter().last().unwrap_or(first);
                 // The file may be new. Not every system can sync a directory.
-                _ = File::open(directory).and_then(|it| it.sync_all());
-                while let Ok(first) = writes.recv() {
-                    let last = writes.try_iter().last().unwrap_or(first);
-                    if sync(&copy).is_ok() {
-                        done.store(last, Ordering::Release);
-                        on_synced();
-                    }
+                _ = directory.take().map(|it| File::open(it)?.sync_all());
+                if sync(&file).is_ok() {
+                    done.store(last, Ordering::Release);
+                    on_synced();
                 }
-            })?;
-            let (path, length) = (path.clone(), saved.len());
-            Ok(Self { path, file, saved, length, is_failing: false, written: 0, synced, to_sync })
-        };
-        open().with_context(|| format!("cannot write {}", path.display()))
+            }
+        })?;
+
+        let ((to_write, windows), (tell, progress)) = (mpsc::channel(), mpsc::channel());
+        let mut writer = Writer { path, file: None, length: saved.len(), is_failing: false };
+        // Takes its room on the disk before it is needed.
+        let first = (0, saved.clone());
+        thread::Builder::new().name("window".into()).spawn(move || {
+            for (number, window) in [first].into_iter().chain(windows) {
+                _ = tell.send(Instant::now());
+                let file = writer.write(window, &write);
+                _ = tell.send(Instant::now());
+                _ = file.filter(|_| number > 0).map(|file| to_sync.send((number, file)));
+            }
+        })?;
+        let (written, writing_since, is_slow) = Default::default();
+        let mut window =
+            Self { saved, written, synced, to_write, progress, writing_since, is_slow };
+        window.await_write();
+        Ok(window)
     }
 
     pub fn saved(&self) -> &[u8] {
         &self.saved
     }
 
-    /// Returns whether the file now holds `window`.
-    pub fn save(&mut self, window: Vec<u8>) -> bool {
-        if self.saved == window {
-            return true;
+    /// Returns once the file holds `window`, unless the disk has failed or hangs.
+    pub fn save(&mut self, window: Vec<u8>) {
+        if self.saved != window && self.has_ended(Duration::ZERO) {
+            self.written += 1;
+            _ = self.to_write.send((self.written, window.clone()));
+            self.saved = window;
+            self.await_write();
         }
-        let write_up_to = |length| {
-            let mut padded = window.clone();
-            padded.resize(length, 0);
-            overwrite(&self.file, &padded).map(|()| length)
-        };
-        let needed = self.length.max(window.len());
-        let roomy = needed.max((window.len() + SPARE_BYTES).next_multiple_of(SPARE_BYTES));
-        let written = write_up_to(roomy).or_else(|_| write_up_to(needed));
-        match &written {
-            &Ok(length) => {
-                (self.saved, self.length, self.written) = (window, length, self.written + 1);
-                _ = self.to_sync.send(self.written);
-            }
-            Err(_) if self.is_failing => {}
-            Err(error) => {
-                tracing::error!("silent until it can write {}: {error}", self.path.display());
-            }
+    }
+
+    /// The wait starts with the write, so that a busy CPU does not pass for a slow disk.
+    fn await_write(&mut self) {
+        self.writing_since = self.progress.recv().ok();
+        self.has_ended(if self.is_slow { Duration::ZERO } else { LONGEST_WRITE });
+    }
+
+    fn has_ended(&mut self, patience: Duration) -> bool {
+        if let Some(start) = self.writing_since
+            && let Ok(end) = self.progress.recv_timeout(patience)
+        {
+            (self.writing_since, self.is_slow) = (None, end - start > LONGEST_WRITE);
         }
-        self.is_failing = written.is_err();
-        written.is_ok()
+        self.writing_since.is_none()
     }
 
     /// The number of the latest write.
@@ -108,5 +118,46 @@ impl WindowFile {
     /// The number of the latest write that would outlast a power cut.
     pub fn synced(&self) -> u64 {
         self.synced.load(Ordering::Acquire)
+    }
+}
+
+struct Writer {
+    path: PathBuf,
+    file: Option<Arc<File>>,
+    /// The length of the file, whose end is zeros.
+    length: usize,
+    is_failing: bool,
+}
+
+impl Writer {
+    /// Returns the file, if it now holds `window`.
+    fn write(
+        &mut self,
+        mut window: Vec<u8>,
+        write: impl Fn(&File, &[u8]) -> io::Result<()>,
+    ) -> Option<Arc<File>> {
+        let used = window.iter().rposition(|&it| it != 0).map_or(0, |last| last + 1);
+        let needed = self.length.max(window.len());
+        window.resize(needed.max((used + SPARE_BYTES).next_multiple_of(SPARE_BYTES)), 0);
+        let written = self.open().and_then(|file| {
+            let up_to = |length| write(&file, &window[..length]).map(|()| length);
+            self.length = up_to(window.len()).or_else(|_| up_to(needed))?;
+            Ok(file)
+        });
+        if let (Err(error), false) = (&written, self.is_failing) {
+            let path = self.path.display();
+            tracing::error!("cannot write {path}, so a restart will forget sweeps: {error}");
+        }
+        self.is_failing = written.is_err();
+        self.file = written.ok();
+        self.file.clone()
+    }
+
+    fn open(&self) -> io::Result<Arc<File>> {
+        if let Some(file) = &self.file {
+            return Ok(Arc::clone(file));
+        }
+        self.path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        open_private(&self.path).map(Arc::new)
     }
 }

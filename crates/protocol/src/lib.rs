@@ -22,4 +22,5 @@ pub use querier::{
     Querier, ReachDoubt, Scope, Scoping, TRIAL_QUESTION, Ticket, TooCostly, Topology,
 };
 pub use relay::{Contact, Relay};
+pub use replay_window::is_same_run;
 pub use wire::addressee;

@@ -9,6 +9,10 @@ const MAX_OPEN_IN_RUN: usize = 16;
 /// A saved run takes this many bytes, so that none lies across two sectors of a disk.
 const SLOT_BYTES: usize = 32;
 
+/// A slot ends in a check of this many bytes before it. A damaged number could otherwise refuse the
+/// rest of its run.
+const CHECKED_BYTES: usize = 25;
+
 /// Takes the first slot. Release 0.2.0 reads it as an empty list.
 const HEADER: &[u8; SLOT_BYTES] = b"\0tallyproof replay window 2\0\0\0\0\0";
 
@@ -38,7 +42,7 @@ impl ReplayWindow {
         for Window { newest: Serial { querier, boot, number }, seen } in &self.windows {
             bytes.extend([querier.0].into_iter().chain(boot.0).chain(number.to_be_bytes()));
             bytes.extend(seen.to_be_bytes());
-            bytes.resize(bytes.len().next_multiple_of(SLOT_BYTES), 0);
+            bytes.extend(check(&bytes[bytes.len() - CHECKED_BYTES..]));
         }
         bytes
     }
@@ -49,6 +53,7 @@ impl ReplayWindow {
             return Self { windows: postcard::from_bytes(bytes).unwrap_or_default() };
         };
         let window = |slot: &[u8; SLOT_BYTES]| {
+            (slot[CHECKED_BYTES..] == check(&slot[..CHECKED_BYTES])).then_some(())?;
             let [querier, a, b, c, d, e, f, g, h, rest @ ..] = *slot;
             let (boot, number) = (Bytes([a, b, c, d]), u32::from_be_bytes([e, f, g, h]));
             let newest = Serial { querier: QuerierId(querier), boot, number };
@@ -91,6 +96,10 @@ impl Window {
     fn is_for(&self, serial: Serial) -> bool {
         is_same_run(self.newest, serial)
     }
+}
+
+fn check(run: &[u8]) -> [u8; SLOT_BYTES - CHECKED_BYTES] {
+    Bytes::truncated(blake3::hash(run).as_bytes()).0
 }
 
 /// Which open sweep to evict to make room: the lowest-numbered sweep of the querier run that has
@@ -137,6 +146,20 @@ mod tests {
         assert!(window.is_new(serial(2, 0)));
         window.mark(serial(2, 0));
         assert!(!window.is_new(serial(1, 500)));
+    }
+
+    #[test]
+    fn no_damage_to_the_file_makes_a_later_sweep_old() {
+        let mut window = ReplayWindow::default();
+        (0..3).for_each(|boot| window.mark(serial(boot, 500)));
+        let whole = window.to_bytes();
+        for at in 0..whole.len() {
+            let mut flipped = whole.clone();
+            flipped[at] ^= 0x40;
+            for damaged in [&flipped, &whole[..at]].map(ReplayWindow::from_bytes) {
+                assert!((0..3).all(|boot| damaged.is_new(serial(boot, 501))), "byte {at}");
+            }
+        }
     }
 
     #[test]

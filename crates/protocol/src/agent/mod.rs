@@ -13,8 +13,8 @@ use constant_time_eq::constant_time_eq;
 use rand::{SeedableRng, rngs::SmallRng};
 use smallvec::SmallVec;
 use tallyproof_question::Host;
-use tallyproof_registry::{Credentials, MAX_PATHS, PublicKey, SecretKey};
-use tallyproof_sketch::{GroupValue, Opening, Receipt, Verdict, Verdicts, Witness};
+use tallyproof_registry::{Credentials, MAX_PATHS, PublicKey, RelayId, SecretKey};
+use tallyproof_sketch::{GroupValue, Opening, Receipt, Serial, Verdict, Verdicts, Witness};
 
 use self::{
     allowance::Allowance,
@@ -253,6 +253,29 @@ impl Agent {
 
     pub fn restore_replay_window(&mut self, saved: &[u8]) {
         self.evaluated = ReplayWindow::from_bytes(saved);
+    }
+
+    /// The sweep that this datagram would have the agent check and evaluate, if any, and the relay
+    /// that has sent it. A poll has none.
+    pub fn new_sweep_in(&self, datagram: &[u8]) -> Option<(Option<RelayId>, Serial)> {
+        let frame = Frame::parse(datagram)?;
+        let (relay, id) = match frame.kind {
+            Kind::Poll => (None, frame.peek::<Poll>()?.sweep),
+            Kind::ToAgent => match frame.peek()? {
+                ToAgent::Ask { relay, sweep, .. } => (Some(relay), sweep),
+                _ => return None,
+            },
+            _ => return None,
+        };
+        self.open.iter().all(|open| open.id != id).then_some(())?;
+        let is_authentic = match relay {
+            Some(relay) => {
+                self.uplinks.iter().any(|it| it.relay.relay == relay && it.key.verifies(frame))
+            }
+            None => self.keyring.iter().any(|held| held.lan.verifies(frame)),
+        };
+        let (serial, _) = is_authentic.then(|| self.cache.peek(id, frame.sweep))??;
+        self.evaluated.is_new(serial).then_some((relay, serial))
     }
 
     /// Matches the uplinks to the relays in the store config. Links to unchanged relays are kept.

@@ -12,7 +12,7 @@ use tallyproof_protocol::wire::{
 use tallyproof_registry::{Bytes, Credentials, QuerierId, SecretKey};
 use tallyproof_sketch::Serial;
 
-use crate::rig::{QUESTION, Rig};
+use crate::rig::{QUESTION, Rig, eventually};
 
 const TIMEOUT: Duration = Duration::from_secs(90);
 
@@ -35,6 +35,16 @@ impl HostileRelay {
         Self { socket, key, credentials }
     }
 
+    /// A sweep of a run that the agent has missed.
+    fn sweep(&self, rig: &Rig, number: u32) -> SignedSweep {
+        let fleet = read_key(rig, "fleet/q1/fleet.key");
+        let serial = Serial { querier: QuerierId(0), boot: Bytes([7; 4]), number };
+        let (version, questions) = (self.credentials.store_config.version, [QUESTION]);
+        let contents = (&questions[..], <_>::default());
+        Sweep::new(serial, version, Bytes(rand::random()), contents, &fleet.question_secret())
+            .sign(&fleet)
+    }
+
     fn receive(&self) -> (SocketAddr, FromAgent) {
         let (mut buffer, deadline) = ([0; 1200], Instant::now() + TIMEOUT);
         loop {
@@ -54,6 +64,11 @@ impl HostileRelay {
 
     /// Asks for each sweep's receipt in turn, and says which is the first to be answered.
     fn first_answered(&self, agent: SocketAddr, sweeps: &[&SignedSweep]) -> usize {
+        self.ask(agent, sweeps);
+        self.next_answered(agent, sweeps)
+    }
+
+    fn ask(&self, agent: SocketAddr, sweeps: &[&SignedSweep]) {
         let (relay, request) = (self.credentials.store_config.relays[0].relay, Request::Receipt);
         for sweep in sweeps {
             let (mut bytes, id) = (Vec::new(), self.credentials.agent.0);
@@ -62,6 +77,9 @@ impl HostileRelay {
             self.key.write(&mut bytes, Kind::ToAgent, id, &ask, &sweep.bytes);
             self.socket.send_to(&bytes, agent).unwrap();
         }
+    }
+
+    fn next_answered(&self, agent: SocketAddr, sweeps: &[&SignedSweep]) -> usize {
         loop {
             if let (from, FromAgent::Receipt { sweep, .. }) = self.receive()
                 && from == agent
@@ -81,19 +99,7 @@ fn read_key(rig: &Rig, path: &str) -> SecretKey {
 fn an_agent_that_is_killed_never_gives_a_second_verdict() {
     let mut rig = Rig::start(3, 3, 1);
     let relay = HostileRelay::new(&mut rig);
-    let fleet = read_key(&rig, "fleet/q1/fleet.key");
-    let [first, second, third] = [0, 1, 2].map(|number| {
-        let serial = Serial { querier: QuerierId(0), boot: Bytes([7; 4]), number };
-        let version = relay.credentials.store_config.version;
-        Sweep::new(
-            serial,
-            version,
-            Bytes(rand::random()),
-            (&[QUESTION], <_>::default()),
-            &fleet.question_secret(),
-        )
-        .sign(&fleet)
-    });
+    let [first, second, third] = [0, 1, 2].map(|number| relay.sweep(&rig, number));
     let agent = relay.greeted(None);
     assert_eq!(relay.first_answered(agent, &[&first]), 0);
 
@@ -107,4 +113,51 @@ fn an_agent_that_is_killed_never_gives_a_second_verdict() {
     fs::remove_file(rig.path("h0/data/replay-window")).unwrap();
     rig.launch("h0");
     assert_eq!(relay.first_answered(relay.greeted(Some(agent)), &[&first, &third]), 0);
+}
+
+#[test]
+fn the_present_sweep_does_not_wait_for_the_missed_ones_that_came_before_it() {
+    let mut rig = Rig::start(3, 3, 1);
+    let relay = HostileRelay::new(&mut rig);
+    let sweeps = Vec::from_iter((0..60).map(|number| relay.sweep(&rig, number)));
+    let (agent, sweeps) = (relay.greeted(None), Vec::from_iter(&sweeps));
+    rig.signal("h0", Signal::STOP);
+    relay.ask(agent, &sweeps);
+    rig.signal("h0", Signal::CONT);
+    let waited = (0..60).position(|_| relay.next_answered(agent, &sweeps) == 59);
+    assert_ne!(waited, Some(59), "it was answered last");
+}
+
+#[test]
+fn a_host_that_cannot_record_its_sweeps_is_counted() {
+    let mut rig = Rig::start(3, 1, 1);
+    rig.stop("h0", Signal::KILL);
+    fs::remove_file(rig.path("h0/data/replay-window")).unwrap();
+    fs::create_dir(rig.path("h0/data/replay-window")).unwrap();
+    rig.launch("h0");
+    rig.await_hosts(0, 1);
+}
+
+#[test]
+fn a_relay_that_is_killed_reads_back_which_sweeps_were_over() {
+    let mut rig = Rig::start(3, 1, 1);
+    let path = rig.path("r0/data/replay-window");
+    // After the header, each run has 32 bytes, with a bit for each sweep from the ninth on.
+    let runs = || {
+        let file = fs::read(&path).unwrap_or_default();
+        let runs = file.chunks_exact(32).skip(1).filter(|run| run[9..25] != [0; 16]);
+        Vec::from_iter(runs.map(<[u8]>::to_vec))
+    };
+    eventually("a sweep is over", || {
+        rig.await_hosts(0, 1);
+        !runs().is_empty()
+    });
+    for node in ["r0", "q1", "q2", "q3"] {
+        rig.stop(node, Signal::KILL);
+    }
+    let (before, file) = (runs(), fs::read(&path).unwrap());
+    fs::write(&path, [&file[..], b"torn"].concat()).unwrap();
+    rig.launch("r0");
+    eventually("the file is written again", || fs::read(&path).unwrap().len() <= file.len());
+    assert_eq!(runs(), before);
 }
