@@ -222,6 +222,12 @@ pub fn unix_ms() -> u64 {
     jiff::Timestamp::now().as_millisecond().max(0) as u64
 }
 
+/// An answer is dated by adding the time since the second reading to the first. In this order, a
+/// stall between the two cannot date it after its reply.
+fn read_clocks<T>(wall: impl FnOnce() -> u64, steady: impl FnOnce() -> T) -> (u64, T) {
+    (wall(), steady())
+}
+
 fn stopped() -> Refusal {
     Refusal::unavailable("this querier is stopping: ask another")
 }
@@ -260,7 +266,7 @@ impl<L: Link> Thread<L> {
     }
 
     fn handle(&mut self, command: Command) {
-        let now = self.driver.now();
+        let (asked_ms, now) = read_clocks(unix_ms, || self.driver.now());
         match command {
             // Whoever asked has since found a saved answer, or has run out of time.
             Command::Ask { reply, .. } if reply.is_closed() => {}
@@ -277,8 +283,7 @@ impl<L: Link> Thread<L> {
                     return drop(reply.send(Err(Refusal::overloaded())));
                 };
                 let budget = until.saturating_duration_since(Instant::now());
-                match ask(&mut self.querier, now, unix_ms(), (&expression, scope), options, budget)
-                {
+                match ask(&mut self.querier, now, asked_ms, (&expression, scope), options, budget) {
                     Ok(ticket) => drop(self.waiting.insert(ticket, (reply, asker.name))),
                     Err(_) => drop(reply.send(Err(Refusal::overloaded()))),
                 }
@@ -342,6 +347,14 @@ mod tests {
         let counted = reads.clone();
         let own = (QuerierId(0), NonZeroUsize::MIN);
         (Overlay::start(own, topology, link, |it| Counting(it, counted)).unwrap().0, reads)
+    }
+
+    #[test]
+    fn a_stall_between_reading_the_clocks_dates_no_answer_in_the_future() {
+        let time = std::cell::Cell::new(0);
+        let read_and_stall = || time.replace(time.get() + 100);
+        let (asked_ms, began) = read_clocks(read_and_stall, read_and_stall);
+        assert!(asked_ms + (time.get() - began) <= time.get());
     }
 
     #[tokio::test]
