@@ -4,7 +4,7 @@ use std::{cell::Cell, collections::BTreeSet, rc::Rc, time::Duration};
 
 use tallyproof_protocol::{
     Outbox, Time,
-    wire::{Down, FromAgent, Kind, Request, Work},
+    wire::{Down, FromAgent, Kind, Order, Request, Work},
 };
 use tallyproof_sketch::{Answer, Status};
 
@@ -190,6 +190,38 @@ fn it_gets_them_while_many_other_stores_are_silent_too() {
     assert!(answers.iter().all(|it| it.count == Some(1)), "the store was not heard");
 }
 
+/// Nothing warns the querier that `s0` has lost its other routes, and they all pass pings.
+#[test]
+#[should_panic(expected = "the store was given up")]
+fn a_store_that_has_just_been_left_one_route_outlasts_a_long_burst_of_losses() {
+    assert_eq!(count_over_one_route_that_is_out_for(2400), Some(1), "the store was given up");
+}
+
+#[test]
+fn it_outlasts_a_short_one() {
+    assert_eq!(count_over_one_route_that_is_out_for(600), Some(1));
+}
+
+fn count_over_one_route_that_is_out_for(millis: u64) -> Option<u64> {
+    let mut world = World::with_stores(3000, 30, 120, 3, 4);
+    world.loss = 0.0;
+    world.warm_up();
+    let (honest, ends_at) = (world.primary_routes()[&0].clone(), world.now + ms(millis));
+    filter_orders_for_s0(&mut world, move |now, it| it.route == honest && ends_at <= now);
+    world.ask("n == 30").count
+}
+
+fn filter_orders_for_s0(world: &mut World, mut passes: impl FnMut(Time, &Order) -> bool + 'static) {
+    world.meddle(move |sent, out| match sent.message(Kind::FromQuerier) {
+        Some(Down::Orders { sweep, orders }) => {
+            let mut orders = orders.into_owned();
+            orders.retain(|it| it.task.part.store.index() != 0 || passes(sent.now, it));
+            sent.rewrite(&Down::Orders { sweep, orders: orders.into() }, out);
+        }
+        _ => sent.pass(out),
+    });
+}
+
 /// The one honest route to `s0` loses three orders, and this many other stores are dark. Every other
 /// flow lacks a host, so each must wait its turn.
 fn answers_over_one_lossy_route(dark: usize) -> Vec<Answer> {
@@ -197,17 +229,9 @@ fn answers_over_one_lossy_route(dark: usize) -> Vec<Answer> {
     world.loss = 0.0;
     world.warm_up();
     let (honest, mut lost) = (world.primary_routes()[&0].clone(), BTreeSet::new());
-    world.meddle(move |sent, out| match sent.message(Kind::FromQuerier) {
-        Some(Down::Orders { sweep, orders }) => {
-            let mut orders = orders.into_owned();
-            orders.retain(|it| {
-                let is_lost = lost.len() < 3 && matches!(it.task.work, Work::Receipts { .. });
-                it.task.part.store.index() != 0
-                    || (it.route == honest && !(is_lost && lost.insert(it.task.round)))
-            });
-            sent.rewrite(&Down::Orders { sweep, orders: orders.into() }, out);
-        }
-        _ => sent.pass(out),
+    filter_orders_for_s0(&mut world, move |_, it| {
+        let is_lost = lost.len() < 3 && matches!(it.task.work, Work::Receipts { .. });
+        it.route == honest && !(is_lost && lost.insert(it.task.round))
     });
     world.unplug(move |n| (1..30).contains(&n) || (1..=dark).contains(&(n % 30)));
     let tickets = Vec::from_iter((1..=64).map(|n| world.submit(&format!("n == {}", 30 * n))));
