@@ -18,8 +18,8 @@ pub mod wire;
 pub use agent::{Agent, MissingKeys, Subnet, SweepCache, key_check, says_hello_within};
 pub use node::{Datagram, MAX_DATAGRAM_BYTES, Node, Outbox, Time};
 pub use querier::{
-    Collected, Cores, EarlierMatches, Event, FlowHealth, Health, LastHeard, Load, Overloaded, Pace,
-    Querier, ReachDoubt, Scope, Scoping, TRIAL_QUESTION, Ticket, TooCostly, Topology,
+    Collected, Cores, EarlierMatches, Event, FlowHealth, Gaps, Health, LastHeard, Load, Overloaded,
+    Pace, Querier, ReachDoubt, Scope, Scoping, TRIAL_QUESTION, Ticket, TooCostly, Topology,
 };
 pub use relay::{Contact, Relay};
 pub use replay_window::is_same_run;

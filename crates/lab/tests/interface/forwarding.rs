@@ -27,6 +27,12 @@ fn metric(rig: &Rig, querier: usize, name: &str) -> u64 {
     value.unwrap().parse().unwrap()
 }
 
+/// A leader that is slow, as one that is starved of time is, has another querier sweep on trial.
+fn trials(rig: &Rig, querier: usize) -> u64 {
+    let log = rig.dir.path().join(format!("logs/q{}.log", querier + 1));
+    std::fs::read_to_string(log).unwrap().matches("sweeping on trial").count() as u64
+}
+
 /// Asks each of these queriers at the same moment, once, with no other to fall back on.
 fn each_answers(rig: &Rig, queriers: &[usize]) {
     let client = &rig.client();
@@ -56,8 +62,9 @@ fn the_other_queriers_leave_the_sweeping_to_the_leader() {
         let before = sweeps();
         each_answers(&rig, &others);
         let (after, is_same_term) = (sweeps(), metric(&rig, 0, "ledger_term") == term);
-        assert!(after == before || !is_same_term, "the others swept {} times", after - before);
-        is_same_term
+        let (rise, trials) = (after - before, others.iter().map(|&it| trials(&rig, it)).sum());
+        assert!(rise <= trials || !is_same_term, "the others swept {rise} times");
+        is_same_term && rise == 0
     });
 }
 
@@ -88,6 +95,23 @@ fn the_others_answer_when_the_leader_still_leads_but_cannot_reach_the_relays() {
     for _ in 0..3 {
         each_answers(&rig, &others);
     }
+}
+
+/// The leader goes on serving that querier's call, and never hears of its successor. An election
+/// that is slow leaves no time to ask again, so it is enough that one of a few is not.
+#[test]
+fn a_question_leaves_a_deposed_leader_that_reaches_only_the_querier_that_asked() {
+    let rig = Rig::with_inventory(&[]);
+    let is_saved = |_| {
+        rig.fault(&["heal"]);
+        eventually("the fleet answers", || rig.ask("true").1["saved"] == true);
+        let (leader, others) = leader(&rig);
+        let lost = Vec::from_iter(others[1..].iter().map(|it| format!("q{}", it + 1)));
+        cut(&rig, &leader, &lost);
+        let reply = rig.client().ask_at(others[0], "n < 7", None).unwrap();
+        reply.json().is_ok_and(|it: Value| it["status"] == "verified" && it["saved"] == true)
+    };
+    assert!((0..4).any(is_saved));
 }
 
 fn relays(rig: &Rig) -> Vec<String> {
@@ -133,6 +157,16 @@ fn a_leader_gives_way_when_the_only_top_relay_that_it_reaches_is_cut_from_a_stor
     (0..4).for_each(|_| _ = rig.verified("true"));
     leave_the_leader_one_top_relay_that_is_cut_from_a_store(&rig);
     eventually("every host is counted", || rig.ask("true").1["count"] == 200);
+}
+
+/// The hosts that are down outweigh the store, so no trial lacks under half as many.
+#[test]
+fn a_leader_gives_way_for_one_store_although_more_hosts_than_it_has_are_down() {
+    let rig = Rig::with_inventory(&["--relays", "12", "--loss", "0"]);
+    rig.fault(&["offline", "s1", "s2"]);
+    (0..4).for_each(|_| _ = rig.ask("true"));
+    leave_the_leader_one_top_relay_that_is_cut_from_a_store(&rig);
+    eventually("the store is counted", || rig.ask("n % 10 == 0").1["count"] == 20);
 }
 
 /// A store that is really dark makes for trials that find nothing, and so for a pause.
@@ -194,7 +228,8 @@ fn only_the_next_leader_sweeps_for_the_open_questions_of_a_killed_leader() {
         ask_until_it_sweeps(&rig, &others, || _ = scope.spawn(|| each_answers(&rig, &others)));
         rig.fault(&["kill", &leader]);
     });
-    let sweepers = sweeps().zip(before).filter(|(after, before)| after > before).count() as u64;
+    let rises = sweeps().zip(before).map(|(after, before)| after - before).zip(&others);
+    let sweepers = rises.filter(|&(rise, &it)| rise > trials(&rig, it)).count() as u64;
     let elections = metric(&rig, others[0], "ledger_term") - term;
     assert!(sweepers <= elections, "{sweepers} swept, after {elections} elections");
 }

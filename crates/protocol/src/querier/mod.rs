@@ -38,7 +38,7 @@ pub use self::{
     fleet_state::LastHeard,
     health::{FlowHealth, Health, Load},
     pace::Pace,
-    pings::{ReachDoubt, TRIAL_QUESTION},
+    pings::{Gaps, ReachDoubt, TRIAL_QUESTION},
     queue::Ticket,
     scope::{Scope, Scoping, TooCostly},
     topology::Topology,
@@ -394,9 +394,10 @@ impl Querier {
         let not_awaited: u32 = collected.parts_not_awaited.iter().map(in_part).sum();
         (collected.lacking, collected.is_poor) =
             pings::weigh(topology, unheard - not_awaited, unsigned);
-        collected.is_poor |= self.lacks_a_top_relay()
-            && (unsigned > 0
-                || sweep.awaited().is_empty() && !sweep.receipts.unheard_stores().is_empty());
+        let (top_relays, stores) = (self.lost_top_relays(), sweep.receipts.unheard_stores().len());
+        collected.gaps = Gaps { top_relays, stores };
+        collected.is_poor |=
+            top_relays > 0 && (unsigned > 0 || sweep.awaited().is_empty() && stores > 0);
         match collected.is_poor {
             true if sweep.is_crowded() => {}
             true => self.fleet.shortfalls.note_poor(now, collected.lacking),

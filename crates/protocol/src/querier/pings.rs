@@ -3,8 +3,12 @@
 //! Only an authentic, fresh pong counts. So a relay can misrepresent its own link, but not the link
 //! of any other relay.
 
-use std::{collections::HashMap, time::Duration};
+use std::{
+    collections::{BTreeSet, HashMap},
+    time::Duration,
+};
 
+use serde::{Deserialize, Serialize};
 use tallyproof_registry::{Bytes, RelayId, StoreId};
 
 use super::{
@@ -40,6 +44,21 @@ pub enum ReachDoubt {
     Shortfall,
     /// An open question is late, and so far lacks much more than any answer has.
     Late,
+}
+
+/// How many top relays answer no pings, and how many stores went unheard. One store weighs little
+/// beside the hosts that are always down, but shows here.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gaps {
+    pub top_relays: usize,
+    pub stores: usize,
+}
+
+impl Gaps {
+    /// Fewer stores alone may be chance, and fewer relays alone do not matter.
+    pub fn are_fewer_than(self, other: Self) -> bool {
+        self.top_relays < other.top_relays && self.stores < other.stores
+    }
 }
 
 /// What a querier asks to compare its links with another's. It brings as many witnesses as any
@@ -237,13 +256,22 @@ impl Querier {
 
     /// Whether a relay at which some route starts answers no pings.
     pub fn lacks_a_top_relay(&self) -> bool {
-        let mut tops = self.topology.registry.serving().flat_map(|(_, it)| &it.parents);
-        let mut serving_stores = self.topology.registry.stores.iter().flat_map(|it| &it.relays);
-        let is_lost = |&relay: &RelayId| {
+        self.lost_top_relays() > 0
+    }
+
+    pub(super) fn lost_top_relays(&self) -> usize {
+        let tops = self.topology.registry.serving().flat_map(|(_, it)| &it.parents);
+        let serving_stores = self.topology.registry.stores.iter().flat_map(|it| &it.relays);
+        let is_lost = |&&relay: &&RelayId| {
             self.topology.registry.relays[relay.index()].parents.is_empty()
                 && !self.fleet.pings.is_in_reach(relay)
         };
-        tops.any(is_lost) || serving_stores.any(is_lost)
+        BTreeSet::from_iter(tops.chain(serving_stores).filter(is_lost)).len()
+    }
+
+    /// What this querier misses now, by its pings and its last sweep.
+    pub fn gaps(&self) -> Gaps {
+        Gaps { top_relays: self.lost_top_relays(), stores: self.fleet.unheard_stores.len() }
     }
 
     /// How many receipts and witnesses this querier has been missing, if another querier might get them.

@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use tallyproof_ledger::{Ledger, NodeId};
-use tallyproof_protocol::{Querier, ReachDoubt};
+use tallyproof_protocol::{Gaps, Querier, ReachDoubt};
 use tallyproof_sketch::{Answer, Status};
 
 use crate::overlay::Overlay;
@@ -55,6 +55,8 @@ struct State {
     led_at: Option<Instant>,
     last_trial: Option<Trial>,
     spell: u32,
+    /// What this querier misses, while it doubts its routes.
+    gaps: Gaps,
     /// When another querier last offered a trial.
     offered_at: Option<Instant>,
     /// When the latest answer that was poor for lack of receipts was ready, and how many it lacked.
@@ -70,6 +72,8 @@ struct Trial {
     is_ahead: bool,
     /// The spell of trouble that it was for, and the most that either querier then lacked.
     vouches_for: (u32, u32),
+    /// What the querier on trial missed, if this one kept the lead.
+    gaps: Option<Gaps>,
 }
 
 struct Report {
@@ -180,16 +184,20 @@ impl Handover {
     }
 
     /// Lets go of the answers that were held back for a trial, in which the other lacked this much.
-    pub async fn end_trial(&self, from: NodeId, lacking: u32) {
+    pub async fn end_trial(&self, from: NodeId, lacking: u32, gaps: Gaps) {
         let own = self.doubt().await.map_or(0, surely_lacking);
-        self.state().end_trial(from, lacking.max(own));
+        self.state().end_trial(from, lacking.max(own), gaps);
     }
 
     /// Also forgets the last trial, if that does not vouch for the present trouble.
     pub async fn doubt(&self) -> Option<(ReachDoubt, u32)> {
-        let read = |it: &Querier| Some((it.doubt_about_reach()?, it.spell()));
-        let (doubt, spell) = self.overlay.read(read).await.ok()??;
-        self.state().note_trouble(spell, surely_lacking(doubt));
+        let read = |it: &Querier| {
+            let doubt = it.doubt_about_reach()?;
+            let gaps = if doubt.0 == ReachDoubt::Routes { it.gaps() } else { Gaps::default() };
+            Some((doubt, it.spell(), gaps))
+        };
+        let (doubt, spell, gaps) = self.overlay.read(read).await.ok()??;
+        self.state().note_trouble(spell, surely_lacking(doubt), gaps);
         Some(doubt)
     }
 
@@ -236,10 +244,11 @@ impl Handover {
     pub async fn take_trial(
         &self,
         from: NodeId,
-        lacking: u32,
+        (lacking, gaps): (u32, Gaps),
         own_lacking: u32,
     ) -> Option<Duration> {
-        (self.ledger.is_leader() && beats(lacking, own_lacking)).then_some(())?;
+        let is_better = beats(lacking, own_lacking) || gaps.are_fewer_than(self.state().gaps);
+        (self.ledger.is_leader() && is_better).then_some(())?;
         tracing::warn!(
             to = from,
             lacking,
@@ -272,11 +281,19 @@ fn surely_lacking((doubt, lacking): (ReachDoubt, u32)) -> u32 {
     if doubt == ReachDoubt::Late { 0 } else { lacking }
 }
 
+impl Trial {
+    fn new(querier: NodeId, at: Instant, pause: Duration, vouches_for: (u32, u32)) -> Self {
+        Self { querier, at, pause, has_ended: false, is_ahead: false, vouches_for, gaps: None }
+    }
+}
+
 impl State {
-    fn note_trouble(&mut self, spell: u32, lacking: u32) {
-        self.spell = spell;
+    fn note_trouble(&mut self, spell: u32, lacking: u32, gaps: Gaps) {
+        (self.spell, self.gaps) = (spell, gaps);
         self.last_trial.take_if(|it| {
-            it.has_ended && (it.vouches_for.0 != spell || beats(it.vouches_for.1, lacking))
+            let is_worse = beats(it.vouches_for.1, lacking)
+                || it.gaps.is_some_and(|it| it.are_fewer_than(gaps));
+            it.has_ended && (it.vouches_for.0 != spell || is_worse)
         });
     }
 
@@ -292,15 +309,16 @@ impl State {
         self.offered_at = Some(now);
     }
 
-    fn end_trial(&mut self, from: NodeId, lacking: u32) {
+    fn end_trial(&mut self, from: NodeId, lacking: u32, gaps: Gaps) {
         if let Some(trial) = self.last_trial.as_mut().filter(|it| it.querier == from) {
             (trial.has_ended, trial.is_ahead, trial.vouches_for.1) = (true, false, lacking);
+            trial.gaps = Some(gaps);
         }
     }
 
     fn won_trial(&mut self, now: Instant, querier: NodeId, (spell, pause): (u32, Duration)) {
-        let (has_ended, is_ahead, vouches_for) = (true, false, (spell, u32::MAX));
-        self.last_trial = Some(Trial { querier, at: now, pause, has_ended, is_ahead, vouches_for });
+        let trial = Trial::new(querier, now, pause, (spell, u32::MAX));
+        self.last_trial = Some(Trial { has_ended: true, ..trial });
         (self.took_at, self.offered_at) = (Some(now), Some(now));
     }
 
@@ -330,9 +348,7 @@ impl State {
         if is_due {
             let pause = self.last_trial.take().map_or(*TRIAL_PAUSES.start(), |last| 2 * last.pause);
             let pause = pause.min(*TRIAL_PAUSES.end());
-            let (has_ended, is_ahead, vouches_for) = (false, false, (self.spell, 0));
-            let trial = Trial { querier: from, at: now, pause, has_ended, is_ahead, vouches_for };
-            self.last_trial = is_in_doubt.then_some(trial);
+            self.last_trial = is_in_doubt.then(|| Trial::new(from, now, pause, (self.spell, 0)));
         }
         is_due && is_in_doubt
     }
@@ -418,21 +434,28 @@ mod tests {
     }
 
     /// Whether a poor answer waits for a new trial, a second after one in spell 1 lacked 100 hosts.
-    fn is_tried_again(spell: u32, lacking: u32) -> bool {
+    fn is_tried_again(spell: u32, lacking: u32, gaps: Gaps) -> bool {
         let (mut state, start) = (State::default(), Instant::now());
-        state.note_trouble(1, 100);
+        state.note_trouble(1, 100, Gaps::default());
         assert!(state.wants_trial(start, 2, true));
-        state.end_trial(2, 100);
+        state.end_trial(2, 100, Gaps { top_relays: 1, stores: 1 });
         let now = start + Duration::from_secs(1);
-        state.note_trouble(spell, lacking);
+        state.note_trouble(spell, lacking, gaps);
         state.holds(now, now, true) && state.wants_trial(now, 3, true)
     }
 
     #[test]
     fn trouble_that_is_new_or_far_worse_ends_the_pause_after_a_trial() {
         let cases = [(1, 100), (1, 190), (1, 10), (1, 210), (2, 100)];
-        let found = cases.map(|(spell, lacking)| is_tried_again(spell, lacking));
+        let found = cases.map(|(spell, lacking)| is_tried_again(spell, lacking, Gaps::default()));
         assert_eq!(found, [false, false, false, true, true]);
+    }
+
+    #[test]
+    fn a_trial_does_not_vouch_for_a_store_that_is_lost_with_a_top_relay_that_it_reached() {
+        let found = [(2, 2), (1, 2), (2, 1)]
+            .map(|(top_relays, stores)| is_tried_again(1, 105, Gaps { top_relays, stores }));
+        assert_eq!(found, [true, false, false]);
     }
 
     #[test]
@@ -440,7 +463,7 @@ mod tests {
         let (mut state, start) = (State::default(), Instant::now());
         let moves = |&second: &u64| {
             let now = start + Duration::from_secs(second);
-            state.note_trouble(1, 100);
+            state.note_trouble(1, 100, Gaps::default());
             let moves = state.wants_trial(now, 2, true);
             if let Some(Trial { pause, .. }) = state.last_trial.take_if(|_| moves) {
                 state.won_trial(now, 1, (1, pause));
@@ -449,6 +472,23 @@ mod tests {
             moves
         };
         assert_eq!(Vec::from_iter((0..100).filter(moves)), [0, 5, 15, 35, 75]);
+    }
+
+    /// Each leader in turn then seems to have a link that has just failed.
+    #[test]
+    #[should_panic(expected = "the lead moved every time")]
+    fn they_do_so_even_if_they_let_a_sweep_through_between_the_moves() {
+        let (mut state, start) = (State::default(), Instant::now());
+        let moves = |&spell: &u32| {
+            let now = start + Duration::from_secs(10) * spell;
+            state.note_trouble(spell, 100, Gaps::default());
+            let moves = state.wants_trial(now, 2, true);
+            if let Some(Trial { pause, .. }) = state.last_trial.take_if(|_| moves) {
+                state.won_trial(now, 1, (spell, pause));
+            }
+            moves
+        };
+        assert!((0..10).filter(moves).count() < 10, "the lead moved every time");
     }
 
     #[test]

@@ -12,9 +12,11 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tallyproof_ledger::{Ledger, NodeId};
-use tallyproof_protocol::{Collected, Health, LastHeard, ReachDoubt, TRIAL_QUESTION};
+use tallyproof_protocol::{Collected, Gaps, Health, LastHeard, ReachDoubt, TRIAL_QUESTION};
 use tallyproof_registry::{AgentId, Registry};
 use tallyproof_sketch::{Answer, AskOptions, Evidence, Status};
+use tokio::sync::watch;
+use tokio::time::{sleep_until, timeout_at};
 
 use super::handover::{Handover, PING_EVERY, beats};
 use super::spelling;
@@ -34,6 +36,8 @@ const REPLY_TRAVEL: Duration = Duration::from_millis(100);
 /// A question that was cut short is asked again only if it has this long left.
 const TIME_TO_ASK_AGAIN: Duration = Duration::from_millis(1000);
 const MAX_LEADERS_TRIED: usize = 3;
+/// How long a leader that has a successor gets to reply, or to say who has testified.
+const ONCE_REPLACED: Duration = Duration::from_millis(400);
 
 /// The time that a sweep on trial gets, which is about that of a question.
 const TRIAL_TIME: Duration = Duration::from_millis(3900);
@@ -77,7 +81,7 @@ enum Call {
     Listen(Newcomer),
     Expect(Running),
     WantsTrial { from: NodeId },
-    Trial { from: NodeId, lacking: u32 },
+    Trial { from: NodeId, lacking: u32, gaps: Gaps },
     Pace,
     ListenLonger(Newcomer),
     Unjudged(Vec<(Newcomer, Duration)>),
@@ -155,7 +159,11 @@ impl Sweeper {
                 self.count_as_leader(count_request(until, &partial)).await
             } else {
                 let call = Call::Count(count_request(until - REPLY_TRAVEL, &partial));
-                self.forward(&call, reply_by).await
+                tokio::select! {
+                    biased;
+                    outcome = self.forward(&call, reply_by) => outcome,
+                    true = is_replaced(leader, self.ledger.watch_leader(), until) => None,
+                }
             };
             match outcome {
                 Some(Outcome::Counted(counted)) => return Ok(counted),
@@ -224,9 +232,10 @@ impl Sweeper {
                 && self.handover.has_routes()
                 && self.forward(&Call::WantsTrial { from }, ledger_deadline()).await == Some(true)
                 && let () = self.copy_returns().await
-                && let Some(lacking) = self.sweep_on_trial().await.map(|it| it.lacking)
+                && let Some((lacking, gaps)) =
+                    self.sweep_on_trial().await.map(|it| (it.lacking, it.gaps))
                 && let Some(pause) = self
-                    .forward(&Call::Trial { from, lacking }, ledger_deadline() + TRIAL_TIME)
+                    .forward(&Call::Trial { from, lacking, gaps }, ledger_deadline() + TRIAL_TIME)
                     .await
             {
                 self.handover.won_trial(pause).await;
@@ -235,6 +244,7 @@ impl Sweeper {
     }
 
     async fn sweep_on_trial(&self) -> Option<Box<Collected>> {
+        tracing::info!("sweeping on trial");
         let (asker, until) = (
             Asker { held: 0, name: "trial:".into(), goes_first: true },
             Instant::now() + TRIAL_TIME,
@@ -244,7 +254,7 @@ impl Sweeper {
 
     /// The hosts may simply have come back, or the witnesses of one question may be withheld. So
     /// unless its pings or its receipts show the fault, the leader asks the same before it gives way.
-    async fn take_trial(&self, from: NodeId, lacking: u32) -> Option<Duration> {
+    async fn take_trial(&self, from: NodeId, lacking: u32, gaps: Gaps) -> Option<Duration> {
         let own_lacking = match self.handover.doubt().await? {
             (ReachDoubt::Shortfall | ReachDoubt::Late, own) if beats(lacking, own) => {
                 tokio::select! {
@@ -257,7 +267,7 @@ impl Sweeper {
         };
         // The trial took these to be away, and would have lacked them too.
         let lacking = lacking.saturating_add(self.handover.returns_since_trial().await);
-        self.handover.take_trial(from, lacking, own_lacking).await
+        self.handover.take_trial(from, (lacking, gaps), own_lacking).await
     }
 
     pub async fn health(&self) -> Result<Health, Refusal> {
@@ -388,7 +398,7 @@ impl Sweeper {
         let due = self.handover.successor_due().unwrap_or(now);
         let limit = due.min(now + until.saturating_duration_since(now) / 4);
         let elected = leaders.wait_for(|leader| leader.is_some() && *leader != failed);
-        *tokio::time::timeout_at(limit.into(), elected).await.ok()?.ok()?
+        *timeout_at(limit.into(), elected).await.ok()?.ok()?
     }
 
     async fn count_as_leader(&self, count_request: CountRequest) -> Option<Outcome> {
@@ -491,14 +501,28 @@ impl Sweeper {
                 encode(Some(()))
             }
             Call::WantsTrial { from } => encode(Some(self.handover.wants_trial(from).await)),
-            Call::Trial { from, lacking } => {
-                let pause = self.take_trial(from, lacking).await;
-                self.handover.end_trial(from, lacking).await;
+            Call::Trial { from, lacking, gaps } => {
+                let pause = self.take_trial(from, lacking, gaps).await;
+                self.handover.end_trial(from, lacking, gaps).await;
                 encode(pause)
             }
             Call::VersionInForce => encode(self.fleet.in_force()),
         }
     }
+}
+
+/// A leader may never hear of its successor, and then cannot confirm what it counts. An older
+/// question was confirmed before that, and stays with it.
+async fn is_replaced(
+    leader: NodeId,
+    mut leaders: watch::Receiver<Option<NodeId>>,
+    until: Instant,
+) -> bool {
+    let halfway = until - until.saturating_duration_since(Instant::now()) / 2;
+    let elected = leaders.wait_for(|it| it.is_some_and(|it| it != leader));
+    let is_early = matches!(timeout_at(halfway.into(), elected).await, Ok(Ok(_)));
+    sleep_until(halfway.min(Instant::now() + ONCE_REPLACED).into()).await;
+    is_early
 }
 
 /// What to reply when a question that was cut short cannot be asked again. The hosts that its

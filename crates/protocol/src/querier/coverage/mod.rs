@@ -50,6 +50,7 @@ pub struct Collected {
     /// The weight of the receipts and witnesses that never came, and whether that is more than usual.
     pub lacking: u32,
     pub is_poor: bool,
+    pub gaps: super::Gaps,
 }
 
 #[derive(Clone)]
@@ -116,6 +117,7 @@ impl Collected {
             suspected_forgers: Vec::new(),
             lacking: 0,
             is_poor: false,
+            gaps: Default::default(),
         }
     }
 
