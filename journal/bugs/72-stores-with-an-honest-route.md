@@ -11,8 +11,12 @@ In the seed, relays were dropping or isolated, and each link was out for a fifth
 A silent store that may have few routes left is sought until the question's last moment, and if its receipts were late, its witnesses get longer too.
 The seed's failing question was then verified, but a later one failed, after eleven more relays have died. A trace shows stores with one working route of 27, of which a round takes nine, so that route had only seven tries. Always adding the route that last worked, or taking all 27, only moved the failure to another store, and neither was kept. Waiting until the last moment for every silent store failed the tests that bound how soon an outage is reported.
 
-**Test.** `a_silent_store_gets_several_tries_over_every_route_however_busy_the_querier_is` and `it_gets_them_while_many_other_stores_are_silent_too` in `crates/protocol/tests/fleet/overload.rs`. `a_near_store_that_may_have_few_routes_left_is_sought_until_the_last_moment` in `late_hosts.rs` there. The seed has since passed, but only because other changes moved its timing, so it is in no test.
+**Test.** `a_silent_store_gets_several_tries_over_every_route_however_busy_the_querier_is` and `it_gets_them_while_many_other_stores_are_silent_too` in `crates/protocol/tests/fleet/overload.rs`. `a_near_store_that_may_have_few_routes_left_is_sought_until_the_last_moment` in `late_hosts.rs` there. The seed has since passed, but only because other changes moved its timing. `a_store_that_has_just_been_left_one_route_outlasts_a_long_burst_of_losses` in `overload.rs` shows what is left.
 
 **Cost.** More orders for silent stores. A store that goes dark under a new leader, or after its primary has once failed, holds two answers for 2.7 s instead of 1.7 s.
+
+**Checked.** The tests of many silent stores and of the last moment each failed with its fix undone. A store that has just been left one route outlasts a burst of 0.6 s, but not one of 2.4 s.
+
+**What waiting cannot do.** Until a burst ends, the querier sees just what it would of a dark store, so whenever it stops, some burst is longer. Between 1.7 s and the question's last moment that is a choice, and not a necessity: waiting there would delay every report of a dark store as long.
 
 **Still open.** A store with only one honest, lossy route can still go unheard while over three tenths of the stores are silent, or over a tenth in a fleet that is behind, or in the first sweeps after it loses its other routes. So can one whose only route loses in long bursts. It is then listed, and the interval allows for it.

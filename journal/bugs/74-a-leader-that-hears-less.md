@@ -8,16 +8,18 @@
 
 **Fix.** A poor answer goes out only after another querier has had its try. As soon as a question is late and lacks much, another querier sweeps once, on trial, and the leader gives way if that lacks under half as much. Poor answers wait for the outcome, and are then asked again, or refused with 503 if no time is left.
 A fleet that is really dark is as dark to both, so the answers stand and the lead stays. That trial vouches for later answers through a doubling pause, which ends at once if the shortfall doubles or comes back after a sound sweep. The winner of a trial takes the pause over, so relays that hide from each leader in turn move the lead ever more rarely. A leader that hears nobody at all also needs a trial before it gives way: passing the lead round a dark fleet had cut every answer short for 8 s. Only replies to a young sweep count as pongs.
+A trial also tells how many top relays and stores it lacked. A leader that has lost a store with a top relay gives way to one that lacks fewer of both, and no such trial vouches for it.
 
 Earlier attempts fell short. Trying `false` and comparing receipts missed a link that lost only witnesses. Waiting for the trial only while a top relay was out of reach missed the narrow link, and any fault in the pause, and let answers go with a second left. Counting only shortfalls beyond the tolerance as new trouble let the trial of a dark fleet vouch for the later loss of one small store, which the audit showed. Adding witnesses to receipts one for one let the hosts that are always down in a large fleet outweigh every witness.
 
-**Test.** `a_leader_whose_links_fail_just_after_a_trial_saves_no_suspect_answer` in `crates/lab/tests/interface/forwarding.rs`. `one_poor_answer_is_a_reason_for_a_trial_while_every_ping_is_answered` and `a_querier_doubts_its_reach_well_before_it_gives_a_poor_answer` in `crates/protocol/tests/fleet/pings.rs`. `trouble_that_is_new_or_far_worse_ends_the_pause_after_a_trial` in `crates/querier/src/asking/handover.rs`.
+**Test.** `a_leader_whose_links_fail_just_after_a_trial_saves_no_suspect_answer` and `a_leader_gives_way_for_one_store_although_more_hosts_than_it_has_are_down` in `crates/lab/tests/interface/forwarding.rs`. `one_poor_answer_is_a_reason_for_a_trial_while_every_ping_is_answered` and `a_querier_doubts_its_reach_well_before_it_gives_a_poor_answer` in `crates/protocol/tests/fleet/pings.rs`. `trouble_that_is_new_or_far_worse_ends_the_pause_after_a_trial` in `crates/querier/src/asking/handover.rs`, where `they_do_so_even_if_they_let_a_sweep_through_between_the_moves` shows what is left.
 With real processes, 4,000 agents and the leader's link cut to 10, 30 or 60 kB/s, 35 of 52 answers in the first 8 s were `suspect` before, and none after.
 
 **Cost.** In two such runs 12 and 17 of the 52 were refused. While the first trial of a spell is on, `suspect` answers took up to 3.4 s instead of 1.7 s. Each spell of trouble costs one or two more sweeps, and as many after each pause. Two calls between queriers, which 0.2.0 ignores.
 
 **What a trial cannot show.** Two queriers that miss the same hosts at the same time see just what they would if those hosts were hidden, and hiding must be reported in time. So the answers stand until the next trial, by a third querier. The same holds for a link that fails while the fleet is already dark to both, and stays as bad when that ends.
 
-**Checked.** Two short audits of the leader that is left with one top relay kept 104 of 105 and 112 of 113 due answers, and in one scene of each the lead moved only after 5 to 7 s. Both scenes began with an answer that lacked one or two witnesses. The likely cause is that the trial for those then vouched for the lost store, which lacked under twice as much. No test shows this yet.
+**Checked.** Audits found that a leader that had lost one small store could take 7 s to give way. With as many other hosts down it never did, since no trial lacked under half as many. Counting stores and top relays mends that. With a quarter of the fleet dark, or all of it, for 12 s, every answer was `suspect` within 3.7 s and the lead stayed, also as the fleet returned.
+Relays can still imitate a link that fails, for each leader in turn. Keeping the pause through sound sweeps would bound that, but would bring back `suspect` answers for links that fail soon after a handover, as an audit saw. It was not built.
 
-**Still open.** If a leader's links fail so that it loses one small store, it can still take about 7 s to give way. Answers meanwhile list that store as unheard, and one that is about that store is `suspect`.
+**Still open.** Relays that can hide more of the fleet than is tolerated (2% by default) from the leader alone can make the lead move again after each sweep that they let through. A question with under a second left is then refused with 503, where it would have been `suspect`. No wrong answer is given, and the log shows each move.
