@@ -20,6 +20,6 @@ A disk whose only newer entries were never applied cannot be told from one with 
 
 **Checked.** Two attacks on the origin worked, and are mended (`a_replacement_from_before_a_restore_…`, `a_ledger_that_starts_again_from_one_old_disk_…`). Later, three more did, and are mended too: a rollback that left no marks, a newer disk that turned up during the first survey, and the kept end of a log whose key had been used again. No honest disk was taken for another history while queriers went back and forth between releases, with empty and old disks.
 
-**What is left, and why.** A resumed process does not know that it has started, so it makes no survey. If its peers' clocks have moved on, they could tell it that it was away, and it could then survey as after a restart. That would make every pause cost what a restart does, and has not been tried. If a majority is resumed together, nothing can help: they see exactly what they would if the others had just failed, and then they must carry on. Without marks, a disk that differs only in changes shows only while the others' logs still reach back to the rollback, or if its position is higher than theirs.
+**What is left, and why.** A resumed process does not know that it has started, so it makes no survey. If its peers' clocks have moved on, they could tell it that it was away, and it could then survey as after a restart. That would make every pause of a whole machine cost what a restart does, and would need a check before each vote. It has not been tried. If a majority is resumed together, nothing can help: they see exactly what they would if the others had just failed, and then they must carry on. Without marks, a disk that differs only in changes shows only while the others' logs still reach back to the rollback, or if its position is higher than theirs.
 
 **Still open.** A querier that is resumed from a snapshot of its memory votes as if it had forgotten nothing. If the other holders of a newer answer are out of reach just then, that answer can be lost, so restore disks and start queriers afresh. After such a resumption, or a rollback under the earlier release, a disk whose only newer entries are changes, such as revocations, may be overwritten without warning.
