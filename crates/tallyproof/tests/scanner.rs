@@ -422,6 +422,25 @@ fn a_directory_that_the_sandbox_hides_is_not_clean_and_a_bind_mount_is_searched(
 }
 
 #[test]
+fn a_path_that_is_moved_all_the_time_among_directories_that_a_star_stands_for_is_never_clean() {
+    let host = Host::new("cpu_percent = 100");
+    (0..100).for_each(|n| host.plant(&format!("opt/{n}/receipt"), "milk"));
+    host.plant("opt/0/kworker", "");
+    let name = |n: u64| host.path(&format!("opt/{}/kworker", n * 37 % 100));
+    let verdicts = std::thread::scope(|scope| {
+        let scans = scope.spawn(|| [(); 20].map(|()| host.scan(&["--path", "/opt/*/kworker"])));
+        for n in (0..).take_while(|_| !scans.is_finished()) {
+            fs::rename(name(n), name(n + 1)).unwrap();
+        }
+        scans.join().unwrap()
+    });
+    assert!(
+        verdicts.iter().all(|it| it.starts_with("found") || it.contains("cannot read /opt")),
+        "{verdicts:?}"
+    );
+}
+
+#[test]
 fn a_file_that_is_renamed_all_the_time_is_never_clean() {
     let host = Host::new("cpu_percent = 100");
     (0..100).for_each(|n| host.plant(&format!("opt/ordinary-{n}"), "milk"));

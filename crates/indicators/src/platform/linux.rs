@@ -38,6 +38,8 @@ const WRITTEN_BACK_S: i64 = 3600;
 const LISTED_BYTES: usize = 512;
 /// At one reading, which might otherwise never end.
 const MAX_EVENTS: usize = 100_000;
+/// The default before Linux 5.11.
+const OLD_MAX_WATCHES: usize = 8192;
 
 pub fn default_paths() -> Vec<PathBuf> {
     ["/tmp", "/var/tmp", "/dev/shm", "/usr/local/bin", "/usr/local/sbin", "/opt"]
@@ -165,6 +167,13 @@ pub fn list(path: &Path, expected: Option<FileId>) -> io::Result<Vec<Listed>> {
     }
 }
 
+/// For all of this user's programs together.
+pub fn max_watches() -> usize {
+    let read = |path: &&str| fs::read_to_string(path).ok()?.trim().parse().ok();
+    let limits = ["/proc/sys/fs/inotify/max_user_watches", "/proc/sys/user/max_inotify_watches"];
+    limits.iter().filter_map(read).min().unwrap_or(OLD_MAX_WATCHES)
+}
+
 /// Hears of the moves in some directories, of deletions, and of new directories.
 pub struct Watches(OwnedFd);
 
@@ -178,6 +187,10 @@ impl Watches {
         let flags =
             WatchFlags::MOVE | WatchFlags::CREATE | WatchFlags::DELETE | WatchFlags::ONLYDIR;
         inotify::add_watch(&self.0, directory, flags).ok()
+    }
+
+    pub fn remove(&self, number: i32) {
+        inotify::remove_watch(&self.0, number).ok();
     }
 
     /// Gives what has happened since the last call. False if some of that was lost, or is left.

@@ -99,6 +99,10 @@ pub fn list(path: &Path, _expected: Option<FileId>) -> io::Result<Vec<Listed>> {
     fs::read_dir(path)?.map(|entry| Ok(Listed { name: entry?.file_name(), id: None })).collect()
 }
 
+pub fn max_watches() -> usize {
+    0
+}
+
 /// Moves are not followed here.
 pub enum Watches {}
 
@@ -108,6 +112,10 @@ impl Watches {
     }
 
     pub fn add(&self, _directory: &Path) -> Option<i32> {
+        match *self {}
+    }
+
+    pub fn remove(&self, _number: i32) {
         match *self {}
     }
 

@@ -18,7 +18,9 @@ impl Collector {
     /// Gives `Found`, which ends a search, only once there are as many as are wanted.
     pub fn add(&self, found: Match) -> Outcome {
         let mut matches = self.matches.borrow_mut();
-        matches.push(found.clone());
+        if !matches.contains(&found) {
+            matches.push(found.clone());
+        }
         if matches.len() < self.wanted { Outcome::Clean } else { Outcome::Found(found) }
     }
 

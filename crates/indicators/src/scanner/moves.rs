@@ -25,6 +25,9 @@ pub enum Change {
 pub struct Moves {
     watches: Watches,
     paths: HashMap<i32, PathBuf>,
+    /// The kernel's limit, which the user's other programs share.
+    max_watches: usize,
+    unwatched: HashSet<PathBuf>,
     trails: Trails,
     has_lost_events: bool,
     /// Whether this round has listed a directory, which anything may have left just before.
@@ -57,16 +60,45 @@ pub struct Round {
     pub lists_changed: bool,
 }
 
+impl Round {
+    pub const LISTING: Self = Self { paths: BTreeSet::new(), lists_changed: true };
+}
+
 impl Moves {
-    pub fn new() -> Option<Self> {
-        let (paths, trails, has_lost_events, has_listed) = Default::default();
-        Some(Self { watches: Watches::new()?, paths, trails, has_lost_events, has_listed })
+    pub fn new(max_watches: usize) -> Option<Self> {
+        let watches = Watches::new()?;
+        let (paths, unwatched, trails, has_lost_events, has_listed) = Default::default();
+        Some(Self { watches, paths, max_watches, unwatched, trails, has_lost_events, has_listed })
     }
 
     /// Call it before the directory is listed.
     pub fn watch(&mut self, directory: &Path) {
-        self.paths.extend(self.watches.add(directory).map(|number| (number, directory.into())));
+        self.watch_within(self.max_watches / 2, directory);
+    }
+
+    /// Leaves room for the directories that will change.
+    pub fn watch_quiet(&mut self, directory: &Path) {
+        self.watch_within(self.max_watches / 4, directory);
+    }
+
+    fn watch_within(&mut self, most: usize, directory: &Path) {
         self.has_listed = true;
+        let Some(number) = self.watches.add(directory) else {
+            self.unwatched.insert(directory.into());
+            return;
+        };
+        if self.paths.len() < most || self.paths.contains_key(&number) {
+            self.paths.insert(number, directory.into());
+            self.unwatched.remove(directory);
+        } else {
+            self.watches.remove(number);
+            self.unwatched.insert(directory.into());
+        }
+    }
+
+    /// The directories for which there was no watch to spare.
+    pub fn unwatched(&self) -> &HashSet<PathBuf> {
+        &self.unwatched
     }
 
     /// Call it often, since the kernel keeps only so many events.
@@ -140,10 +172,20 @@ impl Trails {
 mod tests {
     use super::*;
 
+    #[test]
+    fn half_of_the_watches_are_left_for_other_programs() {
+        let (dirs, mut moves) =
+            ([(); 6].map(|()| tempfile::tempdir().unwrap()), Moves::new(8).unwrap());
+        dirs.iter().for_each(|it| moves.watch_quiet(it.path()));
+        assert_eq!(moves.unwatched().len(), 4);
+        dirs.iter().for_each(|it| moves.watch(it.path()));
+        assert_eq!(moves.unwatched().len(), 2);
+    }
+
     /// A walk that looked at each of those names could fall ever further behind a mail queue.
     #[test]
     fn the_walk_is_sent_only_to_where_things_are_now() {
-        let (dir, mut moves) = (tempfile::tempdir().unwrap(), Moves::new().unwrap());
+        let (dir, mut moves) = (tempfile::tempdir().unwrap(), Moves::new(8).unwrap());
         moves.watch(dir.path());
         for job in 0..100 {
             let [new, ready, done] =

@@ -3,6 +3,8 @@
 //! The `glob` crate's own walk treats an unreadable directory as empty, which would make the host
 //! look clean. So only its pattern matching is used.
 
+use std::cell::{LazyCell, RefCell};
+use std::collections::{BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -12,11 +14,13 @@ use glob::Pattern;
 use super::budget::Budget;
 use super::collector::Collector;
 use super::files::{MATCHING, Scope, is_gone};
-use super::walk::{each_listed, is_listed};
+use super::moves::Moves;
+use super::walk::{MAX_LISTINGS, each_listed, is_listed};
 use super::{Outcome, Scan};
 use crate::indicator::name_patterns;
 use crate::{Match, platform};
 
+#[derive(Clone, Copy)]
 struct Search<'a> {
     scope: &'a Scope,
     budget: &'a Budget,
@@ -25,6 +29,14 @@ struct Search<'a> {
     allowed: &'a [PathBuf],
     /// The path that is looked for, as the indicator has it.
     rule: &'a str,
+    /// Only if a wildcard stands for directories, between which a match could be moved.
+    watched: Option<&'a RefCell<Watched>>,
+}
+
+struct Watched {
+    moves: Moves,
+    /// For each directory, the rules that led there, and how many of their patterns were left.
+    sought: HashMap<PathBuf, BTreeSet<(String, usize)>>,
 }
 
 pub fn search(
@@ -38,19 +50,70 @@ pub fn search(
         scope.resolve(&path).unwrap_or(path)
     };
     let allowed: &Vec<_> = &scan.limits.name_paths.iter().map(resolve).collect();
-    let mut outcome = Outcome::Clean;
+    let watched = LazyCell::new(|| {
+        let moves = Moves::new(platform::max_watches())?;
+        Some(RefCell::new(Watched { moves, sought: HashMap::new() }))
+    });
+    let (mut outcome, mut last_watching) = (Outcome::Clean, None);
     for path in &scan.definition.paths {
         let (top, patterns) = name_patterns(path)?;
         // A path of another platform's form cannot exist here.
         if top.is_absolute() {
-            let search = Search { scope, budget, collector, allowed, rule: path };
+            let watched = patterns.iter().rev().skip(1).any(is_wild).then(|| watched.as_ref());
+            let watched = watched.flatten();
+            let search = Search { scope, budget, collector, allowed, rule: path, watched };
             outcome = outcome.then(search.under(&scope.locate(&top), &patterns));
+            last_watching = watched.map(|it| (search, it)).or(last_watching);
         }
     }
-    Ok(outcome)
+    match last_watching {
+        Some((search, watched)) if outcome == Outcome::Clean => search.follow_moves(watched),
+        _ => Ok(outcome),
+    }
+}
+
+fn is_wild(pattern: &Pattern) -> bool {
+    pattern.as_str().contains(['*', '?', '['])
 }
 
 impl Search<'_> {
+    /// Looks wherever something has been moved to during the search, if a rule fits its new name.
+    fn follow_moves(&self, watched: &RefCell<Watched>) -> Result<Outcome> {
+        let mut restless = None;
+        for _ in 0..MAX_LISTINGS {
+            let Some(round) = watched.borrow_mut().moves.next_round() else {
+                return Ok(Outcome::Clean);
+            };
+            restless = None;
+            // A directory, and the one name in it to look at, unless events were lost.
+            let places = match round.lists_changed {
+                true => Vec::from_iter(watched.borrow().sought.keys().map(|it| (it.clone(), None))),
+                false => Vec::from_iter(
+                    round.paths.iter().filter_map(|it| Some((it.parent()?.into(), it.file_name()))),
+                ),
+            };
+            for (directory, name) in places {
+                let sought = watched.borrow().sought.get(&directory).cloned().unwrap_or_default();
+                for (rule, left) in &sought {
+                    let (search, all) = (Search { rule, ..*self }, name_patterns(rule)?.1);
+                    let patterns = &all[all.len() - left..];
+                    let outcome = match name {
+                        None => search.under(&directory, patterns),
+                        Some(it) if patterns[0].matches_with(&it.to_string_lossy(), MATCHING) => {
+                            search.at(&directory.join(it), &patterns[1..])
+                        }
+                        Some(_) => continue,
+                    };
+                    if outcome != Outcome::Clean || !self.budget.rest() {
+                        return Ok(outcome.then(Outcome::OutOfTime));
+                    }
+                    restless = Some(self.scope.shown(&directory));
+                }
+            }
+        }
+        Ok(restless.map_or(Outcome::Clean, Outcome::Unreadable))
+    }
+
     /// `directory` must be canonical, so that a symbolic link cannot lead outside the allowed
     /// paths.
     fn under(&self, directory: &Path, patterns: &[Pattern]) -> Outcome {
@@ -61,9 +124,16 @@ impl Search<'_> {
             }
             metadata => metadata.ok(),
         };
-        let name = pattern.as_str();
-        if !name.contains(['*', '?', '[']) {
-            return self.at(&directory.join(name), rest);
+        if let Some(watched) = self.watched
+            && metadata.as_ref().is_some_and(|it| it.is_dir())
+        {
+            let Watched { moves, sought } = &mut *watched.borrow_mut();
+            moves.watch(directory);
+            moves.hear();
+            sought.entry(directory.into()).or_default().insert((self.rule.into(), patterns.len()));
+        }
+        if !is_wild(pattern) {
+            return self.at(&directory.join(pattern.as_str()), rest);
         }
         if !self.allows(directory) {
             return Outcome::OutsideLimits(self.scope.shown(directory));

@@ -19,7 +19,7 @@ use super::moves::{Moves, Round};
 use crate::platform;
 
 /// A file that escapes this many listings in a row is a gap. Names that come and go are not.
-const MAX_LISTINGS: usize = 100;
+pub const MAX_LISTINGS: usize = 100;
 /// So is one that is never read, and escapes from one directory after another this many times.
 const MAX_MOVES: usize = 6;
 /// Some directories never stop changing.
@@ -72,6 +72,15 @@ struct Walk<'a, V> {
 
 /// Returns the paths that do not exist.
 pub fn walk<'a>(paths: &'a [PathBuf], max_bytes: u64, visitor: &mut impl Visitor) -> Vec<&'a Path> {
+    walk_with(platform::max_watches(), paths, max_bytes, visitor)
+}
+
+fn walk_with<'a>(
+    max_watches: usize,
+    paths: &'a [PathBuf],
+    max_bytes: u64,
+    visitor: &mut impl Visitor,
+) -> Vec<&'a Path> {
     let (directories, visited, escaped) = Default::default();
     let (large, moves) = (Some(Vec::new()), None);
     let mut walk = Walk { visitor, paths, directories, visited, escaped, max_bytes, large, moves };
@@ -92,7 +101,7 @@ pub fn walk<'a>(paths: &'a [PathBuf], max_bytes: u64, visitor: &mut impl Visitor
         repeat_n(again, PASSES).for_each(|pass| walk.enter_all_again(pass));
         again = walk.changed();
     }
-    let restless = again.first().and_then(|_| walk.follow_moves(&again));
+    let restless = again.first().and_then(|_| walk.follow_moves(&again, max_watches));
     for path in walk.escaped.values().filter_map(|it| it.get(MAX_MOVES - 1)).chain(&restless) {
         walk.visitor.cannot_read(path, io::Error::other("something is moved all the time"));
     }
@@ -232,14 +241,14 @@ impl<V: Visitor> Walk<'_, V> {
 
     /// Returns a place from which something still escapes. `busy` is watched first, since the kernel
     /// allows only so many watches.
-    fn follow_moves(&mut self, busy: &BTreeSet<PathBuf>) -> Option<PathBuf> {
-        let moves = self.moves.insert(Moves::new()?);
+    fn follow_moves(&mut self, busy: &BTreeSet<PathBuf>, max_watches: usize) -> Option<PathBuf> {
+        let moves = self.moves.insert(Moves::new(max_watches)?);
         for directory in busy.iter().chain(self.directories.keys()) {
             self.visitor.may_go_on().then_some(())?;
-            moves.watch(directory);
+            moves.watch_quiet(directory);
             moves.hear();
         }
-        let mut round = Round { paths: BTreeSet::new(), lists_changed: true };
+        let mut round = Round::LISTING;
         for _ in 0..MAX_LISTINGS {
             if round.lists_changed {
                 let changed = self.changed();
@@ -257,9 +266,17 @@ impl<V: Visitor> Walk<'_, V> {
                 };
             }
             self.visitor.may_go_on().then_some(())?;
-            round = self.moves.as_mut()?.next_round()?;
+            let next = self.moves.as_mut()?.next_round();
+            round = next.or_else(|| self.has_unheard_change().then_some(Round::LISTING))?;
         }
         round.paths.first().or(busy.first()).cloned()
+    }
+
+    /// A directory that is not watched shows only by its times that something went through it.
+    fn has_unheard_change(&mut self) -> bool {
+        self.moves.as_ref().is_some_and(|it| !it.unwatched().is_empty())
+            && (self.changed().iter())
+                .any(|path| self.moves.as_ref().is_some_and(|it| it.unwatched().contains(path)))
     }
 
     fn enter_all_again(&mut self, mut directories: BTreeSet<PathBuf>) {
@@ -415,6 +432,13 @@ mod tests {
     /// Whenever the walk is about to look at the file or its directory, `flee` takes it from there,
     /// given a new number, and says where to. Gives whether it was read, and whether there was a gap.
     fn walk_after(flee: impl Fn(&Path, &Path, usize) -> PathBuf) -> (bool, bool) {
+        walk_after_with(platform::max_watches(), flee)
+    }
+
+    fn walk_after_with(
+        max_watches: usize,
+        flee: impl Fn(&Path, &Path, usize) -> PathBuf,
+    ) -> (bool, bool) {
         let dir = tempfile::tempdir().unwrap();
         ["a", "b"].iter().for_each(|name| fs::create_dir(dir.path().join(name)).unwrap());
         let place = std::cell::RefCell::new((dir.path().join("a/file"), 0));
@@ -429,7 +453,7 @@ mod tests {
         };
         let mut visitor =
             Stalked(meddle, Reader { meddle: |_| {}, read: BTreeSet::new(), has_gap: false });
-        walk(&[dir.path().into()], 100, &mut visitor);
+        walk_with(max_watches, &[dir.path().into()], 100, &mut visitor);
         (visitor.1.read.contains("hidden"), visitor.1.has_gap)
     }
 
@@ -459,6 +483,28 @@ mod tests {
         for (number, flee) in flights.into_iter().enumerate() {
             assert_eq!(walk_after(flee), (false, true), "flight {number}");
         }
+    }
+
+    #[test]
+    fn a_file_is_not_passed_over_where_there_are_too_few_watches() {
+        for max_watches in [0, 2, 4] {
+            let flee = |file: &Path, other: &Path, _| moved(file, other.join("file"));
+            assert_eq!(walk_after_with(max_watches, flee), (false, true), "{max_watches} watches");
+        }
+    }
+
+    #[test]
+    fn a_busy_host_with_more_directories_than_watches_has_no_gap() {
+        let dir = tempfile::tempdir().unwrap();
+        (0..20).for_each(|name| fs::create_dir(dir.path().join(name.to_string())).unwrap());
+        // Until then, each of them could change again unnoticed.
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        let lock = dir.path().join("9/lock");
+        let work = |_: &Path| fs::write(&lock, "").and_then(|()| fs::remove_file(&lock)).unwrap();
+        let mut visitor =
+            Stalked(work, Reader { meddle: |_| {}, read: BTreeSet::new(), has_gap: false });
+        walk_with(8, &[dir.path().into()], 100, &mut visitor);
+        assert!(!visitor.1.has_gap);
     }
 
     #[test]
