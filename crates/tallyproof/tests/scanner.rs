@@ -364,13 +364,35 @@ fn a_file_is_undecided_where_versions_of_yara_evaluate_a_test_differently() {
         ("for any of them : (not $ at @b)", "version"),
         ("not (not any of them in (0..@b) or false)", "version"),
         ("for #b i in (1..2) : (i > 0)", "version"),
+        ("for none of them : ($)", "version"),
+        ("not for any of them : ($)", "clean"),
+        ("not Other", "version"),
+        ("none of (Oth*)", "version"),
         ("not $a at @a", "clean"),
         ("$a at @b", "clean"),
     ] {
         let said = host.scan_with(&format!(
-            "rule R {{ strings: $a = \"milk\" $b = \"eggs\" condition: ({condition}) and any of them }}"
+            "private rule Other {{ strings: $b = \"eggs\" condition: not for #b i in (1..2) : (i > 0) }} \
+             rule R {{ strings: $a = \"milk\" $b = \"eggs\" condition: ({condition}) and any of them }}"
         ));
         assert!(said.contains(verdict), "{condition}: {said}");
+    }
+}
+
+#[test]
+fn a_doubt_that_changes_no_verdict_leaves_a_file_clean_however_large_the_rule() {
+    let strings = String::from_iter((0..100).map(|n| format!("$b{n} = /SKIM.*TRACK{n}/ ")));
+    let nested =
+        (0..17).fold("not $b0".into(), |it: String, _| format!("filesize > 0 and (false or {it})"));
+    for limit in ["", "max_file_bytes = 100"] {
+        let host = Host::new(&format!("cpu_percent = 100\n{limit}"));
+        host.plant("opt/dropper", format!("SKIM{}TRACK0", ".".repeat(2000)));
+        for condition in ["not any of them", "none of them in (0..9)", &nested] {
+            let said = host.scan_with(&format!(
+                "rule R {{ strings: {strings} condition: filesize > 1MB and {condition} and all of them }}"
+            ));
+            assert_eq!(said, "clean", "{condition}");
+        }
     }
 }
 

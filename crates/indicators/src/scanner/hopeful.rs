@@ -4,12 +4,12 @@
 //! about it. A test that such a doubt could change then goes the way that favours a match. So does
 //! one that versions evaluate differently.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use anyhow::{Result, anyhow};
 use boreal_parser::expression::{
-    Expression, ExpressionKind, ForSelection, SetElement, VariableSet,
+    Expression, ExpressionKind, ForSelection, RuleSet, SetElement, VariableSet,
 };
 use boreal_parser::file::YaraFileComponent;
 
@@ -29,6 +29,8 @@ struct Rewriter<'a> {
     strings: Vec<(String, Option<usize>)>,
     /// What could change each earlier rule's verdict.
     rules: HashMap<String, Doubts>,
+    /// The earlier rules that hold a test which versions evaluate differently.
+    quirky: HashSet<String>,
 }
 
 pub fn variable(number: usize) -> String {
@@ -38,8 +40,9 @@ pub fn variable(number: usize) -> String {
 /// Adds the source's unsteady strings to `unsteady`, and marks the doubts that its rules mind. Also
 /// says whether the new rules could match more even without any.
 pub fn rewrite(source: &Source, unsteady: &mut Vec<Unsteady>) -> Result<(String, bool)> {
-    let (text, (always_differs, edits, strings, rules)) = (&source.text, Default::default());
-    let mut rewriter = Rewriter { text, unsteady, always_differs, edits, strings, rules };
+    let (text, (always_differs, edits, strings, rules, quirky)) =
+        (&source.text, Default::default());
+    let mut rewriter = Rewriter { text, unsteady, always_differs, edits, strings, rules, quirky };
     let file = boreal_parser::parse(&source.text).map_err(|_| anyhow!("cannot parse the rules"))?;
     for component in file.components {
         let YaraFileComponent::Rule(rule) = component else { continue };
@@ -53,6 +56,9 @@ pub fn rewrite(source: &Source, unsteady: &mut Vec<Unsteady>) -> Result<(String,
         let mut doubts = rewriter.about(&rule.condition, &[])?;
         doubts.sort_unstable();
         doubts.dedup();
+        if rewriter.holds_quirk(&rule.condition, false)? {
+            rewriter.quirky.insert(rule.name.clone());
+        }
         rewriter.rules.insert(rule.name, doubts);
     }
     Ok((apply(rewriter.edits, text, 0..text.len()), rewriter.always_differs))
@@ -95,16 +101,35 @@ impl Rewriter<'_> {
             ForIn { from, to, .. } if follows_not => vec![from, to],
             Defined(it) => return self.quirk(it, true, wanted),
             // To YARA 4.2 that means at least none, and to later versions exactly none.
-            For { selection: it @ ForSelection::Expr { expr, .. }, body: Some(_), .. }
-            | ForIdentifiers { selection: it @ ForSelection::Expr { expr, .. }, .. }
-                if wanted && needs(it).is_none() =>
-            {
-                return Some(format!("{} == 0", written(expr)));
+            For { selection, body: Some(_), .. } | ForIdentifiers { selection, .. } if wanted => {
+                return match selection {
+                    ForSelection::None => Some("true".into()),
+                    ForSelection::Expr { expr, .. } if !matches!(expr.expr, Integer(1..)) => {
+                        Some(format!("{} == 0", written(expr)))
+                    }
+                    _ => None,
+                };
+            }
+            // An earlier rule is hopeful itself, which is no help where it must not match.
+            Identifier(it) if !wanted && self.quirky.contains(&it.name) => {
+                return Some("true".into());
+            }
+            ForRules { selection, set } if needs(selection).is_none_or(|it| it.1 != wanted) => {
+                let mut names = self.quirky.iter();
+                return names.any(|name| has_rule(set, name)).then(|| "true".into());
             }
             _ => return None,
         };
         let unknown = offsets.into_iter().filter(|it| !matches!(it.expr, Integer(_)));
         unknown.map(|it| format!("(not defined {})", written(it))).reduce(|a, b| a + " or " + &b)
+    }
+
+    fn holds_quirk(&self, test: &Expression, follows_not: bool) -> Result<bool> {
+        let mut holds = [true, false].iter().any(|it| self.quirk(test, follows_not, *it).is_some());
+        for operand in all_operands(test)? {
+            holds |= self.holds_quirk(operand, matches!(test.expr, ExpressionKind::Not(_)))?;
+        }
+        Ok(holds)
     }
 
     /// A condition that holds if some version of YARA could give `wanted` for the test, unlike us.
@@ -137,7 +162,7 @@ impl Rewriter<'_> {
                 let least = least.unwrap_or(members.len() as i64);
                 let each = self.mind(with(&members, presence(wants_more)));
                 let shift = presence(wants_more).ilog2();
-                let (count, set) = (format!("(({}) >> {shift})", each.join(" + ")), spelt(set));
+                let (count, set) = (format!("(({}) >> {shift})", joined(&each, "+")), spelt(set));
                 return Ok((!each.is_empty()).then(|| match wants_more {
                     true => format!(
                         "{count} > 0 and ({count} >= {least} or ({least} - {count}) of {set})"
@@ -156,7 +181,7 @@ impl Rewriter<'_> {
             _ => doubts = self.about(test, &[])?,
         }
         let each = self.mind(doubts);
-        Ok((!each.is_empty()).then(|| format!("({}) != 0", each.join(" | "))))
+        Ok((!each.is_empty()).then(|| format!("({}) != 0", joined(&each, "|"))))
     }
 
     /// Every doubt that could change the expression's value. `$` alone stands for those in `looped`.
@@ -183,7 +208,7 @@ impl Rewriter<'_> {
             ForAt { set, .. } | ForIn { set, .. } => with(&self.members(set), MORE | FEWER),
             Identifier(it) => self.rules.get(&it.name).cloned().unwrap_or_default(),
             ForRules { set, .. } => (self.rules.iter())
-                .filter(|(name, _)| set.elements.iter().any(|it| name.starts_with(&it.name)))
+                .filter(|(name, _)| has_rule(set, name))
                 .flat_map(|(_, doubts)| doubts.clone())
                 .collect(),
             _ => Doubts::new(),
@@ -225,6 +250,20 @@ impl Rewriter<'_> {
 
 fn all_operands(expression: &Expression) -> Result<impl Iterator<Item = &Expression>> {
     operands(expression).map(|(parts, range)| parts.into_iter().chain(range.into_iter().flatten()))
+}
+
+fn has_rule(set: &RuleSet, name: &str) -> bool {
+    set.elements.iter().any(|it| name == it.name || (it.is_wildcard && name.starts_with(&it.name)))
+}
+
+/// In halves, since `boreal` refuses a long chain as too deep.
+fn joined(terms: &[String], operator: &str) -> String {
+    match terms.split_at(terms.len() / 2) {
+        ([], one) => one.concat(),
+        (left, right) => {
+            format!("({} {operator} {})", joined(left, operator), joined(right, operator))
+        }
+    }
 }
 
 fn with(strings: &[Option<usize>], doubts: i64) -> Doubts {

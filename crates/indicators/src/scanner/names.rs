@@ -84,7 +84,6 @@ impl Search<'_> {
             let Some(round) = watched.borrow_mut().moves.next_round() else {
                 return Ok(Outcome::Clean);
             };
-            restless = None;
             // A directory, and the one name in it to look at, unless events were lost.
             let places = match round.lists_changed {
                 true => Vec::from_iter(watched.borrow().sought.keys().map(|it| (it.clone(), None))),

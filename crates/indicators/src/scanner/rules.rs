@@ -24,6 +24,8 @@ use super::unsteady::{Seen, Unsteady};
 
 /// As in YARA itself. Rules count matches, so a lower limit would change what they mean.
 const MAX_MATCHES_PER_STRING: u32 = 1_000_000;
+/// Twice what a rule may have as it is written, since rewriting it adds levels.
+const MAX_REWRITTEN_DEPTH: u32 = 80;
 
 pub struct Rules {
     whole: Scanner,
@@ -226,7 +228,7 @@ impl Rules {
     }
 
     fn compile_hopeful(&self, doubts: &Doubts) -> Result<Self> {
-        let mut compiler = with_variables(Compiler::new(), doubts.strings.len());
+        let mut compiler = for_rewritten(CompilerParams::default(), doubts.strings.len());
         for (number, source) in doubts.sources.iter().enumerate() {
             let added = compiler.add_rules_str_in_namespace(&source.text, number.to_string());
             added.map_err(|error| anyhow!("{error}"))?;
@@ -288,9 +290,8 @@ impl Rules {
 
     fn compile_piecewise(&self, variables: usize) -> Result<Scanner> {
         let [mut original, mut rewritten] = [true, false].map(|with_statistics| {
-            let (mut compiler, params) = (Compiler::new(), CompilerParams::default());
-            compiler.set_params(params.disable_includes(true).compute_statistics(with_statistics));
-            with_variables(compiler, variables)
+            let params = CompilerParams::default().disable_includes(true);
+            for_rewritten(params.compute_statistics(with_statistics), variables)
         });
         rewritten.define_symbol(FILESIZE, 0);
         rewritten.define_symbol(HOPEFUL, false);
@@ -321,8 +322,10 @@ impl Rules {
     }
 }
 
-fn with_variables(mut compiler: Compiler, count: usize) -> Compiler {
-    (0..count).for_each(|number| _ = compiler.define_symbol(hopeful::variable(number), 0));
+fn for_rewritten(params: CompilerParams, variables: usize) -> Compiler {
+    let mut compiler = Compiler::new();
+    compiler.set_params(params.max_condition_depth(MAX_REWRITTEN_DEPTH));
+    (0..variables).for_each(|number| _ = compiler.define_symbol(hopeful::variable(number), 0));
     compiler
 }
 
