@@ -24,6 +24,8 @@ pub const MISSING: i64 = 8;
 pub const LENGTHS: i64 = 16;
 /// YARA 4.2 looks no further, and takes that point for the edge of a word.
 const OLD_REACH_BYTES: usize = 4096;
+/// Searching a large program a few bytes at a time would take longer than a file may.
+const LEAST_STEP_BYTES: usize = 4096;
 
 #[derive(Clone, Default)]
 pub struct Unsteady {
@@ -94,6 +96,7 @@ impl Unsteady {
         let some_find = self.some_find.saturating_add(2);
         let minds_ours = self.may_be_raw && self.minded & !(MORE | THERE) != 0;
         let most = if minds_ours { bytes.len() } else { some_find.min(bytes.len()) };
+        let step = most.max(LEAST_STEP_BYTES);
         let span = |start: usize, length: usize| {
             Input::new(bytes).span(start..bytes.len().min(start.saturating_add(length)))
         };
@@ -103,9 +106,10 @@ impl Unsteady {
                 && !(seen.found_by_all && self.minded & !(THERE | MISSING) == 0)
             {
                 due.is_none_or(|it| Instant::now() < it).then_some(()).ok_or(Gap::OutOfTime)?;
-                let found = lazy.find(span(from, 2 * most)).filter(|it| it.start() < from + most);
+                let found =
+                    lazy.find(span(from, step + most)).filter(|it| it.start() < from + step);
                 let Some(found) = found else {
-                    from += most;
+                    from += step;
                     continue;
                 };
                 let start = found.start();
