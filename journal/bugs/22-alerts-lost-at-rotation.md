@@ -12,4 +12,4 @@
 
 **Cost.** A new file, `suricata.json`, and the crate `flate2`. Each compressed file is read once. A host that combines `copytruncate` with `olddir` or `rotate 0` now fails questions about `signatures`, since it cannot read what was cut off.
 
-**Checked.** Files that an earlier kind of rotation had left behind were put first, and ended the search. A host that had gone from `dateext` to numbers then failed after a restart, and a new agent did not get as far as `eve.json.1`. Dated and numbered files are now merged by their times: `files_that_an_earlier_kind_of_rotation_left_behind_hide_no_later_ones`. A second check found that a short date, as in `eve.json.0102`, was taken for a number. The files were then in the wrong order, and a new agent denied an alert of three hours before: `a_short_date_in_a_files_name_is_not_taken_for_its_number`.
+**Checked.** Files that an earlier kind of rotation had left behind were put first, and ended the search. A host that had gone from `dateext` to numbers then failed after a restart, and a new agent did not get as far as `eve.json.1`. Dated and numbered files are now merged by their times: `files_that_an_earlier_kind_of_rotation_left_behind_hide_no_later_ones`. A second check found that a short date, as in `eve.json.0102`, was taken for a number. The files were then in the wrong order, and a new agent denied an alert of three hours before: `a_short_date_in_a_files_name_is_not_taken_for_its_number`. After that change the seven agents again kept every alert under the real logrotate.

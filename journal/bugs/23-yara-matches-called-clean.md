@@ -15,3 +15,9 @@ Against YARA 4.2.3 and 4.5.4 together, on over 30,000 random pairs of rule and f
 **Test.** In `crates/tallyproof/tests/scanner.rs`: `a_range_may_start_before_the_file`, `a_long_jump_is_followed_as_far_as_the_rule_says`, `a_long_jump_leaves_no_doubt_about_a_large_file_that_lacks_part_of_the_string`, `a_rule_that_needs_a_programs_signature_verified_is_refused`, `the_edge_of_a_piece_is_not_the_edge_of_a_word`, `a_rule_that_forbids_a_string_matches_where_yara_gives_up_on_that_string`, and the two that begin `a_file_is_undecided_`.
 
 **Cost.** One full scan after the upgrade, and a new state. Rules with an unbounded repeat may take a second pass over each file. In a file that holds its longest run of plain bytes, a string with a long jump is 6 to 70 times slower, or far more if its first bytes are common, and can leave a host `out_of_time`. With `[-]`, such a file above `max_file_bytes` may be `too_large`. One refused rule in a host's own files, or one undecided file, makes its `signatures` missing, and the agent's log names it.
+
+**Checked.** The 719 files of a public rule set ran over 6,360 files from a real `/usr` and `/opt`, and none of those was undecided. Four faults were found and mended.
+- A rule with some 40 such strings could not be compiled once rewritten, so any doubt at all made the host `undecided`. One of the public files has such a rule: `a_doubt_that_changes_no_verdict_leaves_a_file_clean_however_large_the_rule`.
+- Short patterns with `\b` were looked for ten bytes at a time. That took 6 s on a library of 25 MB, of the 10 s that a file may take. This has no test, since it is a matter of time.
+- To YARA 4.2, `for none` always holds. Such files were clean.
+- So were those where a rule forbids an earlier one that versions evaluate differently. Both have cases in `a_file_is_undecided_where_versions_of_yara_evaluate_a_test_differently`, and are now `undecided` whenever the rest of the rule holds.

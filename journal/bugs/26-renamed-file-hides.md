@@ -18,4 +18,6 @@ A real program that watched the scanner was `clean` in 2 scans of 8 before, and 
 
 **Why no fix is possible.** Take a program that deletes its file whenever the scanner comes near, and writes it again elsewhere. Take another that does just the same with a harmless temporary file. The scanner can open neither, and the kernel reports the same for both, so it must clear both hosts or neither. The second is any busy `/tmp`. A new hard link is reported just as a new file is. A file that goes from one new directory to the next before either can be watched leaves only the events of temporary directories. Watching a whole file system, or holding back a deletion, needs privileges that the agent does not have.
 
-**Still open.** A running program that watches the scanner can hide a file by deleting it and putting it back elsewhere, or by moving it through directories that it makes during the scan. Any move will do on Windows, from another client of a network file system, against a path pattern with `*` in a directory's name, and beyond the kernel's limit on inotify watches. The last four have had no attempt.
+**Checked.** A path like `/opt/*/kworker` was often `clean` while the file went from one directory to another. It now follows moves too: `a_path_that_is_moved_all_the_time_among_directories_that_a_star_stands_for_is_never_clean`. A scan could also take every watch of its user, and passed over the directories that got none. It now takes half at most, and lists again until no directory without a watch has changed, or else says `unreadable`: `a_file_is_not_passed_over_where_there_are_too_few_watches`. The five busy workloads stay `clean`, for paths too. Windows and NFS had no attempt, since neither was at hand to test on. Checking a share by its times would not do, as a client caches them.
+
+**Still open.** A running program that watches the scanner can hide a file by deleting it and putting it back elsewhere, or by moving it through directories that it makes during the scan. Any move will do on Windows, from another client of a network file system, where the agent can get no inotify instance, and against a path with `*` in directories that cannot be watched. Those four have had no attempt.

@@ -13,3 +13,5 @@ Eight kernel packages in three versions have 6,561 combinations, so those that c
 **Test.** In `crates/facts/tests/this_host.rs`: `the_changes_of_an_unfinished_dpkg_run_count`, `no_installed_version_of_a_package_is_denied`, `a_loop_denies_no_combination_of_installed_versions` and `a_host_with_a_few_kernels_answers_loops_over_all_its_packages_or_fails_them`.
 
 **Cost.** A new fact. A host with several kernels fails `version(packages.kernel) >= ...` where its versions disagree. On such a host a no takes at least two evaluations from one budget, and a count that many versions could change fails.
+
+**Checked.** The two tests about loops, and the comparison with trying every combination in `crates/question/tests/versions.rs`, fail on the earlier evaluator. The ways in which choices are dropped were read for a wrong no, and none was found.
