@@ -135,3 +135,38 @@ fn one_clock_that_is_days_ahead_makes_no_match_expire() {
         assert_eq!(world.ask("n == 5000").status, status);
     }
 }
+
+/// To compile them all would take seconds. Those that there is no time for may be rewordings.
+#[test]
+fn a_flood_of_costly_questions_about_silent_hosts_is_not_compared_in_full() {
+    for (others, status) in [(50, Status::Verified), (100, Status::Suspect)] {
+        let mut world = hiding(2, 0, 192);
+        assert_exactly(&world.ask("n in [50, 51]"), 2);
+        let mut saved = world.evidence.take().unwrap().statement;
+        for other in 0..others {
+            saved.expression = format!("n in [50, 51, -{other}] || 'x'.matches('y')");
+            world.querier.learn_matches(world.now.micros / 1000, &saved);
+        }
+        world.unplug(|n| n == 50 || n == 51);
+        assert_exactly(&world.ask("host == 'h77' && n == 77"), 1);
+        assert_exactly(&world.ask("has(other)"), 0);
+        assert_eq!(world.ask("n == 6000").status, status);
+    }
+}
+
+#[test]
+fn matches_that_are_learned_while_the_saved_ones_are_merged_are_kept() {
+    let saved = hiding(12, 0, 0).querier.earlier_matches().clone();
+    let mut world = hiding(0, 0, 2000);
+    let before = world.querier.earlier_matches().clone();
+    let merged = before.merged(&saved);
+    assert_exactly(&world.ask("n in [50, 51]"), 2);
+    world.querier.take_merged_matches(&before, merged);
+    let nothing = Default::default();
+    let kept = world.querier.earlier_matches().changes_since(&nothing);
+    assert!(
+        ["n == 5000", "n in [50, 51]", "n in [100, 101, -0]"]
+            .iter()
+            .all(|it| kept.contains_key(it))
+    );
+}

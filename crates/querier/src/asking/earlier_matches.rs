@@ -18,6 +18,8 @@ use crate::tables::{self, EARLIER_MATCHES};
 
 /// What is newer than this is learned again from the saved answers.
 const SAVE_EVERY: Duration = Duration::from_secs(10);
+/// The whole memory may be more than one change can hold, and would hold up the saving of answers.
+const ROWS_PER_CHANGE: usize = 256;
 
 /// Hands the saved memory to the protocol, and returns it.
 pub async fn restore(ledger: &Ledger, overlay: &Overlay) -> Result<EarlierMatches, Refusal> {
@@ -27,8 +29,9 @@ pub async fn restore(ledger: &Ledger, overlay: &Overlay) -> Result<EarlierMatche
         rows.iter().map(tables::unpack).collect::<Result<EarlierMatches, _>>()
     };
     let saved = run_blocking(read).await?;
-    let copy = saved.clone();
-    overlay.tell(move |querier, _, _| querier.restore_matches(copy)).await;
+    let (own, copy) = (overlay.read(|it| it.earlier_matches().clone()).await?, saved.clone());
+    let (merged, own) = run_blocking(move || (own.merged(&copy), own)).await;
+    overlay.tell(move |querier, _, _| querier.take_merged_matches(&own, merged)).await;
     Ok(saved)
 }
 
@@ -64,17 +67,16 @@ async fn save_changes(
     let new = overlay.read(|it| it.earlier_matches().clone()).await?;
     let now = new.clone();
     let differences = move || {
-        let mut changes = new.changes_since(&old).into_iter().peekable();
-        changes.peek()?;
-        Some(changes.fold(Change::new(), |change, (expression, asked)| {
-            let key = blake3::hash(expression.as_bytes()).to_hex();
-            match asked {
-                Some(asked) => change.put(EARLIER_MATCHES, &key, tables::pack(asked)),
-                None => change.delete(EARLIER_MATCHES, &key),
-            }
-        }))
+        let row = |(expression, asked): (&str, Option<_>)| {
+            (blake3::hash(expression.as_bytes()).to_hex(), asked.map(tables::pack))
+        };
+        Vec::from_iter(new.changes_since(&old).into_iter().map(row))
     };
-    if let Some(change) = run_blocking(differences).await {
+    for rows in run_blocking(differences).await.chunks(ROWS_PER_CHANGE) {
+        let change = rows.iter().fold(Change::new(), |change, (key, asked)| match asked {
+            Some(asked) => change.put(EARLIER_MATCHES, key, asked.clone()),
+            None => change.delete(EARLIER_MATCHES, key),
+        });
         ledger.change(change, ledger_deadline()).await?;
     }
     Ok(now)

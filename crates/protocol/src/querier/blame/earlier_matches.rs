@@ -3,7 +3,7 @@
 //! have fallen silent together.
 
 use std::{
-    cell::LazyCell,
+    cell::{Cell, LazyCell, OnceCell},
     collections::{BTreeMap, BTreeSet, HashSet, VecDeque},
     sync::Arc,
 };
@@ -17,7 +17,7 @@ use super::older_matches::OlderMatches;
 use crate::querier::sweep::{OpenQuery, Presence, Presences, Receipts};
 
 /// This many questions are remembered in full.
-const RECENT_QUESTIONS: usize = 1024;
+pub(super) const RECENT_QUESTIONS: usize = 1024;
 
 /// The most matches remembered for one question. Hiding more hosts than this is noticed anyway.
 const MAX_MATCHES: usize = 8192;
@@ -38,6 +38,11 @@ const LEAST_RATE: f64 = 0.002;
 
 /// With fewer earlier matches heard than this, the overlap of two questions is not estimated.
 const MIN_HEARD_FOR_OVERLAP: usize = 5;
+
+/// One answer compiles this many plain questions at most, to compare them with its own. One with a
+/// pattern, or with a size to make up, may take a millisecond or two, and counts as many.
+const MAX_COMPARISONS: usize = 2048;
+const COSTLY_COMPARISON: usize = 32;
 
 /// The matches of the day's questions. Cloning is cheap.
 #[derive(Clone, Default)]
@@ -97,6 +102,14 @@ pub struct Present<'a> {
     /// Its position in its sweep.
     pub index: usize,
     pub matched: u32,
+}
+
+/// An earlier question beside the present one.
+struct Comparison<'a> {
+    asked: &'a Asked,
+    present: Option<&'a Question>,
+    left: &'a Cell<usize>,
+    own: OnceCell<Option<Question>>,
 }
 
 /// Earlier matches that one query did not hear.
@@ -172,9 +185,7 @@ impl EarlierMatches {
         finding: impl Fn(AgentId) -> Finding,
     ) {
         let unix_ms = self.agreed_ms.map_or(unix_ms, |it| unix_ms.min(it + CLOCK_SLACK_MS));
-        let known = self.recent.iter().rposition(|asked| asked.expression == expression);
-        let old = known.and_then(|at| self.recent.remove(at));
-        let old = old.or_else(|| self.older.take(expression)).unwrap_or_default();
+        let old = self.take(expression).unwrap_or_default();
         if withheld.len() * 10 <= matches.len() {
             withheld.clear();
         }
@@ -217,6 +228,11 @@ impl EarlierMatches {
         }
     }
 
+    pub(super) fn take(&mut self, expression: &str) -> Option<Arc<Asked>> {
+        let known = self.recent.iter().rposition(|asked| asked.expression == expression);
+        known.and_then(|at| self.recent.remove(at)).or_else(|| self.older.take(expression))
+    }
+
     fn find(&self, expression: &str) -> Option<&Arc<Asked>> {
         let recent = self.recent.iter().rfind(|asked| asked.expression == expression);
         recent.or_else(|| self.older.find(expression))
@@ -235,6 +251,7 @@ impl EarlierMatches {
         let older = self.older.iter().map(|it| (it, false));
         let (recent_share, older_share) =
             (self.recent.len() as f64, 10.0 * self.older.len() as f64);
+        let (question, left) = (Question::compile(present.expression).ok(), MAX_COMPARISONS.into());
         for (asked, is_recent) in self.recent.iter().map(|it| (it, true)).chain(older) {
             let [matches, mut excused] =
                 [&asked.matches, &asked.excused].map(|it| presences.count(it));
@@ -245,13 +262,15 @@ impl EarlierMatches {
             excused.heard = excused.heard.saturating_add(asked.cured);
             let mut witnesses = presences.count(&asked.decoys);
             witnesses += matches;
-            let is_alike = LazyCell::new(|| is_same || asked.is_like(present, receipts));
+            let both =
+                Comparison { asked, present: question.as_ref(), left: &left, own: OnceCell::new() };
+            let is_alike = LazyCell::new(|| is_same || both.is_like(present, receipts));
             // All the other questions share one allowance of false alarms, and the older a small one.
             let counts_anyway = |chance: f64| match is_recent {
                 true => chance < FALSE_ALARMS / 2.0 / recent_share,
                 false => {
                     chance < FALSE_ALARMS / 2.0 / older_share.max(recent_share)
-                        && asked.reads_no_more_than(present.expression)
+                        && both.reads_no_more()
                 }
             };
             for presence in [Presence::Unheard, Presence::Away, Presence::SwitchedOff] {
@@ -260,13 +279,15 @@ impl EarlierMatches {
                     Presence::SwitchedOff => continue,
                     _ => &mut silent,
                 };
-                let is_unlikely = |some| {
-                    let chance = chance(some, fleet, presence);
-                    chance < FALSE_ALARMS / 2.0 && (counts_anyway(chance) || *is_alike)
-                };
-                let is_unexplained = is_unlikely(matches) || is_unlikely(witnesses);
                 let is_missing =
                     |&it: &AgentId| receipts.presence(it) == Some(presence) && could_match(it);
+                let is_unlikely = |some| {
+                    let chance = chance(some, fleet, presence);
+                    chance < FALSE_ALARMS / 2.0
+                        && asked.listed().any(|it| is_missing(&it))
+                        && (counts_anyway(chance) || *is_alike)
+                };
+                let is_unexplained = is_unlikely(matches) || is_unlikely(witnesses);
                 if is_same {
                     missing.listed.extend(asked.listed().filter(is_missing));
                 }
@@ -283,7 +304,7 @@ impl EarlierMatches {
                 let mut weight = None;
                 for host in suspects.iter().chain(no_longer_excused).copied().filter(is_missing) {
                     let weight = *weight.get_or_insert_with(|| {
-                        asked.weight(present, (receipts, &presences), &could_match)
+                        asked.weight((present, &both), (receipts, &presences), &could_match)
                     });
                     missing.listed.insert(host);
                     missing.hidden.extend(is_same.then_some(host));
@@ -323,40 +344,6 @@ impl Asked {
             + size_of::<AgentId>() * hosts.iter().sum::<usize>()
     }
 
-    /// Whether the present question may be this one in other words. It may if most of the matches
-    /// that were heard match it. Otherwise it must read the same facts, and have the same
-    /// constants or the same examples, unless this question has itself been asked since its last
-    /// match fell silent.
-    fn is_like(&self, present: Present<'_>, receipts: &Receipts) -> bool {
-        let heard = self.matches.iter().filter_map(|&it| receipts.verdict(it, present.index));
-        let (matching, others): (Vec<_>, Vec<_>) = heard.partition(|&it| it == Verdict::Match);
-        matching.len() >= others.len().max(1)
-            || ((self.matched == 0 || have_same_constants(&self.expression, present.expression))
-                && self.reads_no_more_than(present.expression))
-            || self.has_same_examples(present.expression, receipts)
-    }
-
-    /// Whether the other question matches the made-up hosts that this one does, as every rewording
-    /// must. If none can be made up, only a match that is heard, or other facts, tell the two apart.
-    fn has_same_examples(&self, other: &str, receipts: &Receipts) -> bool {
-        let registry = &receipts.topology.registry;
-        let host = self.listed().find_map(|it| registry.agents.get(it.index()));
-        let [own, other] = [&self.expression, other].map(|it| Question::compile(it).ok());
-        let (Some(host), Some(own), Some(other)) = (host, own, other) else { return false };
-        let [facts, other_facts] = [&own, &other].map(|it| BTreeSet::from_iter(it.facts()));
-        if facts.is_disjoint(&other_facts) {
-            return false;
-        }
-        let store = &registry.stores[host.store.index()].name;
-        match &own.examples([&host.host, store, &host.region])[..] {
-            [] => {
-                let is_heard = |it| receipts.presence(it) == Some(Presence::Heard);
-                facts == other_facts && !self.matches.iter().copied().any(is_heard)
-            }
-            examples => examples.iter().all(|it| other.evaluate(it).is_ok_and(|it| it)),
-        }
-    }
-
     /// Only hosts that are heard can show that they no longer match. If just those were forgotten,
     /// the few that had crashed would be left, and would seem to have gone silent together. So where
     /// chance explains the silent matches, the same share of them is excused, oldest first.
@@ -388,7 +375,7 @@ impl Asked {
     /// this one reworded, and they have merely been cured.
     fn weight(
         &self,
-        present: Present<'_>,
+        (present, both): (Present<'_>, &Comparison<'_>),
         (receipts, presences): (&Receipts, &Presences),
         could_match: impl Fn(AgentId) -> bool,
     ) -> f64 {
@@ -403,30 +390,83 @@ impl Asked {
         let may_be_same = match presences.count(&Vec::from_iter(self.listed())).absent() {
             // One host may simply have crashed, so it takes more to hold it against another question.
             ..=1 => {
-                self.reads_no_more_than(present.expression)
+                both.reads_no_more()
                     && (constants(&self.expression).is_subset(&constants(present.expression))
-                        || self.has_same_examples(present.expression, receipts))
+                        || both.has_same_examples(receipts))
             }
             _ if heard.len() < MIN_HEARD_FOR_OVERLAP => true,
             _ => {
                 (matching >= present.matched as usize
                     || have_same_constants(&self.expression, present.expression)
-                    || self.has_same_examples(present.expression, receipts))
-                    && self.reads_no_more_than(present.expression)
+                    || both.has_same_examples(receipts))
+                    && both.reads_no_more()
             }
         };
         let overlap =
             if may_be_same || self.expression == present.expression { 1.0 } else { overlap };
         overlap * (f64::from(self.matched) / self.matches.len().max(1) as f64).max(1.0)
     }
+}
 
-    /// Whether the other question reads every fact that this one does.
-    fn reads_no_more_than(&self, other: &str) -> bool {
-        let [own, other] = [&self.expression, other].map(|it| Question::compile(it).ok());
-        let reads = |(own, other): (Question, Question)| {
+impl Comparison<'_> {
+    /// Both questions, the earlier first. `None` once the answer has no time to compare more, and
+    /// nothing then rules out that the two are the same.
+    fn compiled(&self) -> Option<[&Question; 2]> {
+        let own = self.own.get_or_init(|| {
+            let expression = &self.asked.expression;
+            let is_costly = ["matches", "size"].iter().any(|it| expression.contains(it));
+            let cost = if is_costly { COSTLY_COMPARISON } else { 1 };
+            self.left.set(self.left.get().checked_sub(cost)?);
+            Question::compile(expression).ok()
+        });
+        Some([own.as_ref()?, self.present?])
+    }
+
+    /// Whether the present question may be the earlier one in other words. It may if most of the
+    /// matches that were heard match it. Otherwise it must read the same facts, and have the same
+    /// constants or the same examples, unless the earlier one has itself been asked since its last
+    /// match fell silent.
+    fn is_like(&self, present: Present<'_>, receipts: &Receipts) -> bool {
+        let Asked { expression, matches, matched, .. } = self.asked;
+        let heard = matches.iter().filter_map(|&it| receipts.verdict(it, present.index));
+        let (matching, others): (Vec<_>, Vec<_>) = heard.partition(|&it| it == Verdict::Match);
+        matching.len() >= others.len().max(1)
+            || ((*matched == 0 || have_same_constants(expression, present.expression))
+                && self.reads_no_more())
+            || self.has_same_examples(receipts)
+    }
+
+    /// Whether the present question matches the made-up hosts that the earlier does, as every rewording
+    /// must. If none can be made up, only a match that is heard, or other facts, tell the two apart.
+    fn has_same_examples(&self, receipts: &Receipts) -> bool {
+        let registry = &receipts.topology.registry;
+        let host = self.asked.listed().find_map(|it| registry.agents.get(it.index()));
+        let Some(host) = host.filter(|_| self.may_share_a_fact()) else { return false };
+        let Some([own, other]) = self.compiled() else { return true };
+        let [facts, other_facts] = [own, other].map(|it| BTreeSet::from_iter(it.facts()));
+        if facts.is_disjoint(&other_facts) {
+            return false;
+        }
+        let store = &registry.stores[host.store.index()].name;
+        match &own.examples([&host.host, store, &host.region])[..] {
+            [] => {
+                let is_heard = |it| receipts.presence(it) == Some(Presence::Heard);
+                facts == other_facts && !self.asked.matches.iter().copied().any(is_heard)
+            }
+            examples => examples.iter().all(|it| other.evaluate(it).is_ok_and(|it| it)),
+        }
+    }
+
+    /// Whether the present question reads every fact that the earlier one does.
+    fn reads_no_more(&self) -> bool {
+        let reads = |[own, other]: [&Question; 2]| {
             own.facts().all(|fact| other.facts().any(|it| it == fact))
         };
-        own.zip(other).is_some_and(reads)
+        self.may_share_a_fact() && self.compiled().is_none_or(reads)
+    }
+
+    fn may_share_a_fact(&self) -> bool {
+        self.present.is_some_and(|it| it.facts().any(|it| self.asked.expression.contains(it)))
     }
 }
 
