@@ -278,3 +278,13 @@ Somebody who had not written the change checked it.
 | Test | Verdict |
 |---|---|
 | `a_damaged_disk_and_two_empty_ones_...`, `old_disks_do_not_carry_on_...` | As strict. They demand that nothing is claimed while a last copy cannot be read. Their old damage no longer has that effect, since the answer now comes back, so they also spoil each copy of it. No assertion or limit changed. `damage_to_another_file_of_the_last_holder_costs_nothing` and `old_disks_get_back_an_answer_...` keep the two old set-ups, and demand the answer. The second was missing, and was added. |
+
+## The longer waits and the hosts' own room (`5a33780`, `2b9374a`)
+
+Somebody who had written none of it checked these.
+
+| Test | Verdict |
+|---|---|
+| `nor_does_one_that_gathered_them_early_in_a_slow_store`, `a_primary_that_also_fills_the_uplink_hides_no_match` | Stricter. Every seed, delay and case is kept, and the first answer must now have every match. |
+| `bytes() <= MAX_BYTES` in `older_matches.rs` | It now bounds only the shared room, so the whole may be larger: by 100 bytes a host, which a new assertion checks from the questions themselves. That is the fix's recorded cost, and no fault test's limit. The flood is unchanged. |
+| `two_of_three_relays_...`, `..._very_late_...`, `..._rarer_questions` | Stricter: they gained assertions or cases. |

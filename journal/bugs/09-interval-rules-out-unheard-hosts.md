@@ -11,3 +11,5 @@
 **Test.** `honest_intervals.rs` and `switched_off_matches.rs` in `crates/protocol/tests/fleet/`. `old_evidence_gives_the_answer_that_it_gave_then` in `crates/sketch/tests/old_evidence.rs` now reads evidence of 0.2.0 too.
 
 **Cost.** Width. With the lab's churn about 0.7% of the hosts are unheard, so at 400,000 a count of 9 should read 9 to about 2,800, and every host that is away or off adds one. In the simulated `attack grid` at 3,000 agents (seed 77, 208 answers on each profile) no interval lacked the truth. The median width of a `verified` one was 17 on the uniform fleet and 148 on the uneven, where the likely interval had 4 and 22. Groups' intervals widen alike, and at night the interval holds every closed store. Answers have one more field, and `watch` one more column.
+
+**Checked.** Somebody else read every use of the upper end. Monitors have their own bound, and exit codes go by the status, so neither changed. A question about one host that is off still says that it may match. The tests of old evidence, the querier, the console and the Python verifier passed. Nothing was found.

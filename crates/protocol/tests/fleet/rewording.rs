@@ -149,7 +149,7 @@ fn a_flood_of_costly_questions_about_silent_hosts_is_not_compared_in_full() {
         }
         world.unplug(|n| n == 50 || n == 51);
         assert_exactly(&world.ask("host == 'h77' && n == 77"), 1);
-        assert_exactly(&world.ask("has(other)"), 0);
+        assert_eq!(world.ask("other == 1").status, Status::Incomplete);
         assert_eq!(world.ask("n == 6000").status, status);
     }
 }
