@@ -50,6 +50,25 @@ struct Owner {
     turns: usize,
 }
 
+/// Monitors rest for as long as their checks took, so that they use the fleet at most half of the time.
+#[derive(Default)]
+struct Rest {
+    put_off: Option<Duration>,
+}
+
+impl Rest {
+    /// Answers are slowest as hosts go missing, so that rest waits until the trouble is confirmed.
+    fn after(&mut self, took: Duration, is_unconfirmed: bool) -> Duration {
+        match self.put_off.take() {
+            None if is_unconfirmed => {
+                self.put_off = Some(took);
+                Duration::ZERO
+            }
+            owed => took + owed.unwrap_or_default(),
+        }
+    }
+}
+
 impl Schedule {
     pub fn new(
         ledger: Ledger,
@@ -62,7 +81,7 @@ impl Schedule {
 
     pub async fn run(self: Arc<Self>) {
         self.fleet.settled().await;
-        let mut definitions = self.ledger.watch(DEFINITIONS);
+        let (mut definitions, mut rest) = (self.ledger.watch(DEFINITIONS), Rest::default());
         loop {
             definitions.mark_unchanged();
             let (began, now) = (Instant::now(), Timestamp::now());
@@ -76,18 +95,22 @@ impl Schedule {
                 continue;
             }
             let checks = due.into_iter().map(|monitor| self.clone().check(monitor, now));
-            for refusal in
-                JoinSet::from_iter(checks).join_all().await.into_iter().flat_map(Result::err)
-            {
-                tracing::warn!(refusal.reason, "a monitor's check was not recorded");
+            let mut is_unconfirmed = false;
+            for outcome in JoinSet::from_iter(checks).join_all().await {
+                match outcome {
+                    Ok(has_changed) => is_unconfirmed |= has_changed,
+                    Err(refusal) => {
+                        tracing::warn!(refusal.reason, "a monitor's check was not recorded");
+                    }
+                }
             }
-            // Rest for as long as the checks took, so that monitors use the fleet at most half of the
-            // time.
-            tokio::time::sleep(began.elapsed().max(Duration::from_millis(50))).await;
+            let rest = rest.after(began.elapsed(), is_unconfirmed);
+            tokio::time::sleep(rest.max(Duration::from_millis(50))).await;
         }
     }
 
-    async fn check(self: Arc<Self>, mut monitor: Stored, at: Timestamp) -> Result<(), Refusal> {
+    /// Returns whether it saw a change of health, which the next check has to confirm.
+    async fn check(self: Arc<Self>, mut monitor: Stored, at: Timestamp) -> Result<bool, Refusal> {
         let mut change = monitor.expected_by(Change::new());
         let (definition, name) = (&monitor.definition, &monitor.definition.name);
         let saved: Option<AgentSet> = tables::get(&self.ledger, MATCHES, name)?;
@@ -147,6 +170,7 @@ impl Schedule {
             }
             state.events += 1;
         }
+        let is_unconfirmed = check.health() != state.health;
         (state.last_check, state.checked_revision) = (Some(check), monitor.revision);
         state.checks += 1;
         change = change.put(STATES, name, tables::encode(&state));
@@ -157,7 +181,7 @@ impl Schedule {
                 .iter()
                 .for_each(|event| tracing::info!(monitor = name, ?event, "a monitor changed"));
         }
-        Ok(())
+        Ok(is_unconfirmed)
     }
 
     async fn ask(
@@ -259,6 +283,14 @@ mod tests {
         let new = serde_json::from_value(json!({ "where": expression })).unwrap();
         let definition = Definition::new("m", &new, &Token::new(owner.into(), Role::Analyst), None);
         Stored { definition, revision: 1, state: Default::default(), state_revision: Some(checked) }
+    }
+
+    #[test]
+    fn a_rest_is_put_off_for_one_check_that_confirms_trouble_and_then_taken_in_full() {
+        let mut rest = Rest::default();
+        let rests = [false, true, true, true, false, false]
+            .map(|is_unconfirmed| rest.after(Duration::from_secs(3), is_unconfirmed).as_secs());
+        assert_eq!(rests, [3, 0, 6, 0, 6, 3]);
     }
 
     #[test]
