@@ -14,10 +14,12 @@
 
 At first the doubt lapsed for the one question in progress as the leader began to listen, which a run at the default keepalive found. Keeping such an agent silent was rejected, since a host whose HTTPS is blocked would never be counted.
 
-**Why no fix is possible.** What is left is a copy from which nothing has reached any querier: its calls fail, and the original holds the links. The queriers then receive exactly what they would if there were no copy, and there the right answer is "no". After an outage of all the queriers, that lasts until the copy's next call. A copy cannot know that it is one, so every agent that started in the outage would have to call as often. That may be all 400,000, which is already 6,700 signed calls a second when spread over a minute.
+**Why no fix is possible.** What is left is a copy from which nothing has reached any querier, and which some relay has not shown to the original. The original and the queriers then receive exactly what they would if there were no copy and the other relays lied. There the right answer is "no", and believing them would let one relay fail a whole store unblamed. After an outage of all the queriers, that lasts until the copy's next call. A copy cannot know that it is one, so every agent that started in the outage would have to call as often. That may be all 400,000, which is already 6,700 signed calls a second when spread over a minute.
 
-**Test.** `a_new_leader_doubts_a_host_whose_copy_was_waiting_to_start`, `a_host_whose_copy_starts_while_there_is_no_majority_is_in_doubt`, `the_next_leader_doubts_a_host_whose_copy_asked_only_during_an_outage`, `a_copy_that_reaches_no_querier_never_says_no_for_its_original` and `a_copy_that_started_in_an_outage_is_found_after_it_and_hosts_that_restarted_are_counted` in `crates/tallyproof/tests/fleet/clones.rs`, and the unit tests in `crates/querier/src/fleet/clones/`. `the_match_of_a_copy_that_reaches_no_querier_is_not_missed` is expected to fail. No test has a fleet so large that agents pause for over a second.
+**Test.** `a_new_leader_doubts_a_host_whose_copy_was_waiting_to_start`, `a_host_whose_copy_starts_while_there_is_no_majority_is_in_doubt`, `the_next_leader_doubts_a_host_whose_copy_asked_only_during_an_outage`, `a_copy_that_reaches_no_querier_never_says_no_for_its_original`, `a_host_stops_saying_no_once_all_its_relays_have_shown_it_a_copy` and `a_copy_that_started_in_an_outage_is_found_after_it_and_hosts_that_restarted_are_counted` in `crates/tallyproof/tests/fleet/clones.rs`, and the unit tests in `crates/querier/src/fleet/clones/`, `crates/agent/src/notices.rs` and `crates/protocol/src/agent/uplink.rs`. `the_match_of_a_copy_that_reaches_no_querier_and_only_one_relay_is_not_missed` is expected to fail. No test has a fleet so large that agents pause for over a second.
 
 **Cost.** A host that starts during an outage fails the questions that it does not match, for up to 75 s after it in a large fleet, and for at most 223 s at the default keepalive. If most of a question's scope does, the answer is `incomplete`. One that had crashed is in doubt meanwhile, and then silent for about 40 s. A new table, `newcomers`, and `?unchecked=true` on a notice. Until the leader is upgraded, other queriers cannot put a waiting agent to it.
 
-**Still open.** The match of an exact copy of a disk can be missed until the copy has reached a querier, and that querier a leader. If all the queriers were down when it started, that can be 75 s after they are back in a large fleet. Its original's match is not ruled out.
+**Checked.** Two holes, both mended. A copy with no HTTPS that had once seemed alone, as when its original was frozen, said no for good, and a real run saved a false 0 for each machine in turn. Now a relay's word of a move makes it unchecked again. And the first argument overlooked that relays tell the original: it gets a welcome for another run's hello, and then one that gives its link back. When every relay that answers has shown that, it too fails what it does not match, for five keepalives. The same run then saved none. A copy that only one querier knew of was doubted from the first answer after each of five outages. Ten agents that lost power with the queriers gave no wrong answer, but were silent for 30 s after a 15 s outage, against 10 s after a brief one.
+
+**Still open.** The match of an exact copy of a disk can be missed until the copy has reached a querier, or has reached all its relays and they have told the original. If all the queriers were down when it started, the first can take 75 s after they are back in a large fleet.

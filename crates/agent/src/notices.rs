@@ -102,9 +102,13 @@ impl Notices {
         self.notifier.is_unchecked()
     }
 
-    /// `seems_alone` if some relay answers, and none has lately seen the key at another address.
-    pub fn watch_relays(&mut self, seems_alone: bool) {
-        if !seems_alone {
+    /// `has_moved` if a relay has just seen the key at another address. The original may have been
+    /// frozen until now, so that counts even if the agent has seemed alone.
+    pub fn watch_relays(&mut self, has_a_link: bool, has_moved: bool) {
+        if has_moved {
+            self.notifier.set_unchecked(true);
+        }
+        if has_moved || !has_a_link {
             self.alone_since = Instant::now();
         } else if self.alone_since.elapsed() >= self.alone_after {
             self.notifier.set_unchecked(false);
@@ -177,5 +181,30 @@ impl Notices {
 fn spawn(work: impl FnOnce() + Send + 'static) {
     if let Err(error) = thread::Builder::new().name("notice".into()).spawn(work) {
         tracing::warn!("cannot start a thread to give notice: {error}");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyproof_registry::AgentId;
+
+    use super::*;
+
+    #[test]
+    fn an_agent_without_leave_is_unchecked_again_when_its_key_turns_up_elsewhere() {
+        let mut notices = Notices {
+            notifier: Notifier::new(AgentId(0), SecretKey::generate()).into(),
+            queriers: ClientConfig::default(),
+            longest_retry: FIRST_PAUSE,
+            must_listen: Arc::default(),
+            alone_since: Instant::now(),
+            alone_after: Duration::ZERO,
+        };
+        notices.notifier.set_unchecked(true);
+        let unchecked = [false, true, false].map(|has_moved| {
+            notices.watch_relays(true, has_moved);
+            notices.may_be_a_clone()
+        });
+        assert_eq!(unchecked, [false, true, false]);
     }
 }

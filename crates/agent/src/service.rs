@@ -133,8 +133,8 @@ fn answer_as(
         if notices.take_must_listen() && !notices.switch_on(stop) {
             return Ok(Ended::IsClone(Sign::HeardElsewhere, updater.caller().clone().into()));
         }
-        agent.set_may_be_a_clone(notices.may_be_a_clone());
         let now = driver.now();
+        agent.set_may_be_a_clone(notices.may_be_a_clone() || agent.has_a_copy(now));
         updater.save_if_retired(agent.retire_keys(now));
         driver.link().update(&mut agent, updater.credentials(), now);
         agent.set_definitions(indicators.definitions());

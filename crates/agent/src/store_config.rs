@@ -126,7 +126,7 @@ impl StoreConfigUpdater {
             self.fetcher.expedite(within, self.key_spread.max(RELAY_CLAIM_BACKOFF));
         }
         let has_moved = agent.take_moved();
-        notices.watch_relays(agent.has_a_link() && !has_moved);
+        notices.watch_relays(agent.has_a_link(), has_moved);
         let was_missed = self.missed.look(has_moved);
         // While check-ins are failing, a stall does not cut the backoff short more than once.
         if was_missed && !self.reasons.missed {

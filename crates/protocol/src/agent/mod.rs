@@ -208,6 +208,12 @@ impl Agent {
         self.may_be_a_clone = may_be;
     }
 
+    /// Whether every relay that answers has lately shown another run with this key. So one honest
+    /// relay keeps the others from making that up.
+    pub fn has_a_copy(&self, now: Time) -> bool {
+        self.has_a_link() && self.uplinks.iter().all(|it| !it.is_up() || it.is_shared(now))
+    }
+
     /// Whether any of its relays answers.
     pub fn has_a_link(&self) -> bool {
         self.uplinks.iter().any(Uplink::is_up)
@@ -312,6 +318,9 @@ impl Agent {
                 self.has_moved |= has_moved;
                 self.keyring.compare(self.credentials.store_config.version, keys, was_cut_off);
                 let keepalive_s = self.credentials.store_config.keepalive_s;
+                if let Some(nonce) = nonce.filter(|_| has_moved) {
+                    uplink.note_move(now, nonce, keepalive_s);
+                }
                 let is_answer = uplink.take_welcome(now, (nonce, next_hello_ms), keepalive_s);
                 if moved && nonce.is_none() {
                     uplink.reclaim(now);

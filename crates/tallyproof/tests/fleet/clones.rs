@@ -360,22 +360,46 @@ fn a_copy_that_reaches_no_querier_never_says_no_for_its_original() {
     }
 }
 
-/// While the original holds the links, nothing from the copy reaches a querier.
+/// Asks for this long, and returns whether any answer ruled the copy's match out.
+fn is_missed_within(rig: &Rig, seconds: u64) -> bool {
+    let until = Instant::now() + Duration::from_secs(seconds);
+    let mut answers = std::iter::from_fn(|| (Instant::now() < until).then(|| rig.ask(QUESTION).1));
+    answers.any(|it| it["status"] == "verified" && it["interval"] == json!([0, 0]))
+}
+
 #[test]
-#[should_panic(expected = "the copy's match is missed")]
-fn the_match_of_a_copy_that_reaches_no_querier_is_not_missed() {
+fn a_host_stops_saying_no_once_all_its_relays_have_shown_it_a_copy() {
     let mut rig = Rig::start(3, 3, HOSTS);
     copy(&rig);
     configure(&rig, "copy", |it| it.queriers = vec!["https://127.0.0.1:9".into()]);
     rig.launch("copy");
-    eventually("the copy answers", || rig.ask(QUESTION).1["count"] == 1);
-    let until = Instant::now() + Duration::from_secs(60);
-    let mut answers = std::iter::repeat_with(|| rig.ask(QUESTION).1);
-    let is_clean = |it: &Value| it["status"] == "verified" && it["interval"] == json!([0, 0]);
-    let answer = answers.find(|it| is_clean(it) || Instant::now() > until).unwrap();
+    eventually("the original fails the question", || rig.ask(QUESTION).1["failed_count"] == 1);
+    assert!(!is_missed_within(&rig, 6), "the copy's match is missed");
+
+    rig.stop("copy", Signal::KILL);
+    eventually("it says no again", || rig.ask(QUESTION).1["interval"] == json!([0, 0]));
+}
+
+/// One relay's word is not enough for the original, since it may be a lie.
+#[test]
+#[should_panic(expected = "the copy's match is missed")]
+fn the_match_of_a_copy_that_reaches_no_querier_and_only_one_relay_is_not_missed() {
+    let mut rig = Rig::start(3, 3, HOSTS);
+    copy(&rig);
+    configure(&rig, "copy", |it| it.queriers = vec!["https://127.0.0.1:9".into()]);
+    let mut identity = rig.identity("copy/credentials.json");
+    identity.credentials.store_config.relays[1..].iter_mut().for_each(|it| it.address.set_port(9));
+    configure(&rig, "copy", |it| _ = fs::remove_file(it.data_dir.join("identity.json")));
+    fs::write(rig.path("copy/credentials.json"), serde_json::to_vec(&identity).unwrap()).unwrap();
+    rig.launch("copy");
+    eventually("the copy has started without leave", || {
+        fs::read_to_string(rig.path("copy.log")).unwrap().contains("answering host")
+    });
+    thread::sleep(Duration::from_secs(5));
+    let is_missed = is_missed_within(&rig, 60);
     // A rig that is dropped by a panic keeps its logs.
     drop(rig);
-    assert!(!is_clean(&answer), "the copy's match is missed");
+    assert!(!is_missed, "the copy's match is missed");
 }
 
 #[test]
