@@ -154,15 +154,17 @@ impl Overlay {
         value.await.map_err(|_| stopped())
     }
 
-    /// Pings `relays` until the first `needed` have answered, and returns all that have, in the same
-    /// order. Nothing else shows that an idle relay has just died.
+    /// Pings `relays` until the first `wanted` have answered, and returns all that have, in the same
+    /// order. Nothing else shows that an idle relay has just died. A live one can stall for seconds,
+    /// so while fewer than `needed` have answered, this goes on until `latest`.
     pub async fn running(
         &self,
         mut relays: Vec<RelayId>,
-        needed: usize,
+        wanted: usize,
+        (needed, latest): (usize, Instant),
     ) -> Result<Vec<RelayId>, Refusal> {
         let mut silent = relays.clone();
-        for _ in 0..PROBES {
+        for probes in 1.. {
             let pinged = silent.clone();
             self.tell(move |querier, _, out| querier.probe(&pinged, out)).await;
             tokio::time::sleep(PROBE_EVERY).await;
@@ -172,7 +174,10 @@ impl Overlay {
                 silent
             };
             silent = self.read(read).await?;
-            if relays.iter().take(needed).all(|it| silent.binary_search(it).is_err()) {
+            let has_wanted = relays.iter().take(wanted).all(|it| silent.binary_search(it).is_err());
+            let has_needed = relays.len() - silent.len() >= needed.min(relays.len());
+            let is_late = probes >= PROBES && (has_needed || Instant::now() >= latest);
+            if is_late || (has_wanted && has_needed) {
                 break;
             }
         }

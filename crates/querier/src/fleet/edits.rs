@@ -34,6 +34,8 @@ const PACE_PER_AGENT: Duration = Duration::from_micros(20);
 /// clock.
 const LEAST_PACE: Duration = Duration::from_secs(1);
 const MAX_EDITS_PER_VERSION: usize = 10_000;
+/// How long a version can wait for enough relays to answer a ping.
+const AWAIT_STALLED_RELAYS: Duration = Duration::from_secs(6);
 
 /// Removals are subjects of their own, which sort first. So no edit that a node asks for can keep one
 /// from being saved, or out of the next version.
@@ -250,15 +252,30 @@ impl Edits {
         Ok(())
     }
 
-    /// The names of the relays that answer no ping now. Those that are known to be down get none.
+    /// The names of the relays that answer no ping now. Those that are known to be down are waited
+    /// for only if a store would otherwise be given one.
     async fn relays_down(&self, registry: &Registry) -> Result<Vec<String>, Refusal> {
         let known: HashSet<_> = self.overlay.health().await?.down_relays.into_iter().collect();
-        let others =
-            registry.serving().filter(|(_, it)| !it.is_waiting() && !known.contains(&it.name));
-        let others = Vec::from_iter(others.map(|(id, _)| id));
-        let running = self.overlay.running(others.clone(), usize::MAX).await?;
-        let silent = others.into_iter().filter(|it| running.binary_search(it).is_err());
-        Ok(silent.map(|id| registry.relays[id.index()].name.clone()).chain(known).collect())
+        let name = |id: RelayId| &registry.relays[id.index()].name;
+        let latest = Instant::now() + AWAIT_STALLED_RELAYS;
+        let silent_among = async |mut relays: Vec<RelayId>, needed| {
+            relays.sort_by_key(|&id| known.contains(name(id)));
+            let wanted = relays.partition_point(|&id| !known.contains(name(id)));
+            let running = self.overlay.running(relays.clone(), wanted, (needed, latest)).await?;
+            let running: HashSet<_> = running.into_iter().collect();
+            relays.retain(|id| !running.contains(id));
+            Ok::<_, Refusal>(relays)
+        };
+        let (lowest, paths) = (registry.lowest_relays(), usize::from(registry.settings.paths));
+        let placed = registry.serving().filter(|(_, it)| !it.is_waiting()).map(|(id, _)| id);
+        let upper = Vec::from_iter(placed.filter(|id| lowest.binary_search(id).is_err()));
+        let needed = if lowest.len() > paths { paths } else { 0 };
+        let (lowest, upper) =
+            tokio::try_join!(silent_among(lowest, needed), silent_among(upper, 0))?;
+        let waiting =
+            registry.serving().filter(|(_, it)| it.is_waiting() && known.contains(&it.name));
+        let down = lowest.into_iter().chain(upper).chain(waiting.map(|(id, _)| id));
+        Ok(down.map(|id| name(id).clone()).collect())
     }
 
     /// `down` names the relays that answer no pings.

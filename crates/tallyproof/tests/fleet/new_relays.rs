@@ -1,4 +1,5 @@
-use std::fs;
+use std::time::Duration;
+use std::{fs, thread};
 
 use rustix::process::Signal;
 use serde_json::json;
@@ -117,6 +118,25 @@ fn a_new_store_is_not_given_relays_that_have_only_just_died() {
     eventually("it is listed", || relays_of(&rig, 1).is_array());
     let given: Vec<String> = serde_json::from_value(relays_of(&rig, 1)).unwrap();
     assert!(!idle.is_empty() && given.iter().all(|relay| !idle.contains(relay)), "{given:?}");
+}
+
+#[test]
+fn a_new_store_is_given_a_relay_that_stalls_for_two_seconds_rather_than_a_dead_one() {
+    let mut rig = Rig::start(3, 9, 1);
+    let relays_of = |rig: &Rig, at: usize| rig.get("/v1/stores")["stores"][at]["relays"].take();
+    let live: Vec<String> = serde_json::from_value(relays_of(&rig, 0)).unwrap();
+    let mut dead = Vec::from_iter((0..9).map(|n| format!("r{n}")));
+    dead.retain(|it| rig.relay(it)["layer"] == 1 && !live.contains(it));
+    dead.iter().for_each(|relay| _ = rig.stop(relay, Signal::KILL));
+    rig.signal(&live[0], Signal::STOP);
+    thread::scope(|scope| {
+        scope.spawn(|| rig.enrol_all(&["h1".into()]));
+        thread::sleep(Duration::from_millis(2500));
+        rig.signal(&live[0], Signal::CONT);
+    });
+    eventually("it is listed", || relays_of(&rig, 1).is_array());
+    let given: Vec<String> = serde_json::from_value(relays_of(&rig, 1)).unwrap();
+    assert!(given.iter().all(|relay| live.contains(relay)), "{given:?}");
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! An admin's changes to one store: its relays, and whether it uses its LAN.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Extension, State};
 use axum::response::Response;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
@@ -11,7 +12,7 @@ use tallyproof_ledger::Ledger;
 use tallyproof_registry::{Edit, Registry, RelayId, StoreId};
 use utoipa::ToSchema;
 
-use super::extract::{Admin, Body, Path};
+use super::extract::{Admin, Body, Path, Received};
 use super::fleet::names;
 use super::replies::{done_once, pending};
 use crate::asking::sweeper::Sweeper;
@@ -22,6 +23,8 @@ use crate::refusal::Refusal;
 
 /// The best of the spare relays are pinged, up to this many.
 const RELAYS_PINGED: usize = 64;
+/// If too few answer. It leaves time for the reply to say so.
+const CHOOSE_WITHIN: Duration = Duration::from_millis(3500);
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct StoreRelays {
@@ -49,6 +52,7 @@ pub async fn spare_relays(
     State(overlay): State<Arc<Overlay>>,
     State(edits): State<Arc<Edits>>,
     State(sweeper): State<Arc<Sweeper>>,
+    Extension(Received(received)): Extension<Received>,
     _: Admin,
     Path(name): Path,
 ) -> Result<Json<StoreRelays>, Refusal> {
@@ -62,7 +66,7 @@ pub async fn spare_relays(
     let needed = registry.stores[store.index()].relays.len().max(1);
     let mut best = choose(&registry, store, &quarantined, &accused);
     best.truncate(RELAYS_PINGED);
-    let chosen = overlay.running(best, needed).await?;
+    let chosen = overlay.running(best, needed, (needed, received + CHOOSE_WITHIN)).await?;
     if chosen.len() < needed {
         return Err(Refusal::conflict(format!(
             "{name} needs {needed} other relays, and {} can take it and answer pings: \
