@@ -11,3 +11,5 @@
 **Test.** Both tests in `crates/protocol/tests/fleet/clocks.rs`, `a_dead_host_is_not_listed_as_on_while_the_clocks_are_behind` and `a_host_that_started_while_the_clocks_were_ahead_is_not_listed_as_on_once_it_is_dead` in `crates/tallyproof/tests/fleet/restore.rs`, and `a_host_that_dies_after_the_clock_is_set_back_is_not_taken_to_be_cut_off` in `crates/presence/tests/states.rs`.
 
 **Cost.** The leader goes through its notices once for each request about hosts' states.
+
+**Checked.** The test of check-ins fails when they are not moved back. A new querier still lists a host's state at once under a leader of the last release, by the dates. Nothing was found.

@@ -18,4 +18,6 @@ A host that is turned away with a certificate by a retired key is saved in the l
 
 **Cost.** New tables: `relay-moves`, `voucher-keys` and `turned-away`. A `voucher` in `credentials.json`, which hosts that enrolled with an earlier release lack.
 
+**Checked.** Vouchers were tried with a spent token, one for another store or role, a revoked key, another host's name and new labels, and none got in: see `a_voucher_does_no_more_than_its_token_could_and_takes_no_hosts_name`. By reading, a name that was revoked between the check and the write could still get in. The write now depends on the check, but no test plays that race. The first reproduction was run with a new host too, and that came back. A thief of any retired key can keep the warning up for as long as he invents names, and with 1,000 keep real hosts off the list. He changes no count or status.
+
 **Still open.** A host that enrolled after the backup, and is off while you restore it and then rotate the keys, must enrol again unless its token is in the backup and still valid. Answers name it in a warning once it calls. If it enrolled after a rotation that the backup lacks, only the queriers' logs do.

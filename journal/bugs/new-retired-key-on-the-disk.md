@@ -11,3 +11,5 @@
 **Test.** `a_retired_key_leaves_an_agents_disk_without_a_check_in` in `crates/tallyproof/tests/fleet/keys.rs`.
 
 **Cost.** One more small write on each host for each rotation.
+
+**Checked.** By reading only, against a check-in that saves both keys again and against a restore. Nothing was found. The keys with which a host enrolled stay in `credentials.json`, and are used if `identity.json` is lost.

@@ -16,3 +16,5 @@
 **Test.** None for the wording. `the_queriers_own_key_is_replaced_one_querier_at_a_time_and_the_old_one_is_then_shut_out` in `crates/tallyproof/tests/fleet/keys.rs` covers the program.
 
 **Cost.** None.
+
+**Checked.** The new steps were read, and not followed again.

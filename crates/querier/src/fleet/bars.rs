@@ -54,6 +54,11 @@ impl Barred<'_> {
         Ok(change.expect(BARS, &key, ledger.get(BARS, &key)?.map(|row| row.revision)))
     }
 
+    /// Makes every later change of this request conflict with a bar that is not there yet.
+    pub fn require_absent(self) -> Result<(), Refusal> {
+        Ok(tallyproof_ledger::require(BARS, &self.row_key(), None)?)
+    }
+
     fn row_key(self) -> String {
         match self {
             Self::Host(name) => format!("host/{name}"),

@@ -2,8 +2,10 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tallyproof_api::enrolment::{AgentApplication, Readmission, RelayApplication};
-use tallyproof_registry::SecretKey;
+use tallyproof_api::enrolment::{
+    AgentApplication, Certificate, Member, Readmission, RelayApplication, Voucher,
+};
+use tallyproof_registry::{AgentId, SecretKey};
 
 use crate::rig::{Rig, eventually};
 
@@ -139,6 +141,17 @@ fn a_certificate_lets_in_neither_another_key_nor_other_labels_nor_a_revoked_host
     assert_eq!([status(&own, "h0"), status(&other, "h0"), status(&own, "h9")], [200, 401, 401]);
     rig.run(&["host", "revoke", "h0"]);
     assert_eq!(status(&own, "h0"), 409);
+}
+
+/// An agent that is told so starts without leave, and asks to be taken back.
+#[test]
+fn a_querier_that_may_be_behind_does_not_call_a_new_host_a_stranger() {
+    let mut rig = Rig::start(3, 0, 0);
+    let host = rig.client_with(&Member::Agent(AgentId(0)).token()).signing(&SecretKey::generate());
+    let is_told = |status| host.get_at(2, "/v1/card?have=0").is_ok_and(|it| it.status == status);
+    eventually("one that is current refuses it", || is_told(401));
+    ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    eventually("one that is cut off sends it to another", || is_told(503));
 }
 
 #[test]
@@ -332,6 +345,39 @@ fn a_forgotten_host_comes_back_while_its_token_is_valid_and_is_otherwise_named_i
     rig.run(&["host", "revoke", "thief"]);
     enrol(&rig, "left", &tokens[0]);
     eventually("answers name nobody", || warnings(&rig) == "[]");
+}
+
+#[test]
+fn a_voucher_does_no_more_than_its_token_could_and_takes_no_hosts_name() {
+    let mut rig = Rig::start(3, 1, 0);
+    rig.enrol_all(&["h0".into(), "h1".into()]);
+    let options =
+        ["--role", "agent", "--stores", "s0", "--max-uses", "1", "--reimage", "any-hardware"];
+    let limited = rig.run(&[&["token", "create", "limited"], &options[..]].concat());
+    let analyst = rig.run(&["token", "create", "ann", "--role", "analyst"]);
+    rig.run(&["host", "revoke", "h1"]);
+    ledger(&rig, "backup");
+    restore(&mut rig);
+
+    let status = |key: &SecretKey, host: &str, store: &str, token: &str| {
+        let mut application =
+            AgentApplication::new(key, host.into(), store.into(), "default".into());
+        (application.voucher, application.moves) =
+            (Some(Voucher::new(token, &application.terms())), true);
+        let client =
+            rig.client_with(&Certificate::new(key, u32::MAX, &application.terms()).token());
+        client.signing(key).post("/v1/readmissions/hosts", &application).unwrap().status
+    };
+    let [new, other] = [(); 2].map(|()| SecretKey::generate());
+    assert_eq!(status(&new, "h2", "s0", &analyst), 401);
+    assert_eq!(status(&new, "h2", "s1", &limited), 403);
+    assert_eq!(status(&new, "h0", "s0", &limited), 409);
+    assert_eq!(status(&rig.key("h1/agent.key"), "h2", "s0", &limited), 409);
+    eventually("the one use is made", || status(&new, "h2", "s0", &limited) == 200);
+    assert_eq!(status(&other, "h4", "s0", &limited), 403);
+    assert_eq!(status(&new, "h4", "s0", &limited), 200);
+    assert_eq!(rig.client.get("/v1/hosts/h4").unwrap().status, 404);
+    assert_eq!(rig.get("/v1/keys")["turned_away"], json!([]));
 }
 
 /// The backup knows neither the host nor its token, so it has nothing that a thief could not make.

@@ -212,6 +212,8 @@ fn vouching(
     if Barred::Host(&application.host).refuses(ledger, 0)? {
         return Ok(None);
     }
+    // The edit will pass for a token's, which no bar on a name keeps out of a version.
+    Barred::Host(&application.host).require_absent()?;
     let mut token = tokens.vouching(&voucher)?.filter(|it| it.role.may_act_as(Role::Agent));
     token.iter_mut().for_each(|it| it.limits.reimage = Reimage::Never);
     Ok(token)

@@ -1,7 +1,7 @@
 //! Requests that an agent or relay has signed, and replies that only it can read.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::{FromRequestParts, State};
@@ -15,7 +15,8 @@ use tallyproof_api::enrolment::Member;
 use tallyproof_api::signed_request::{
     Challenge, ENCRYPTED, RequestHead, RequestSignature, SIGNATURE_HEADER,
 };
-use tallyproof_registry::PublicKey;
+use tallyproof_registry::{PublicKey, Registry};
+use tokio::sync::Semaphore;
 
 use super::extract::{bearer, vouch};
 use crate::access::challenges::Challenges;
@@ -23,6 +24,10 @@ use crate::callers::{self, Limits};
 use crate::http::connections::Owner;
 use crate::http::state::AppState;
 use crate::refusal::Refusal;
+
+/// How many unknown nodes can have this querier sync with the leader at once, and for how long.
+static SECOND_LOOKS: Semaphore = Semaphore::const_new(256);
+const SECOND_LOOK: Duration = Duration::from_secs(1);
 
 /// A request's signature, which the handler must [`check`](Self::check) once it knows whose key to
 /// expect. [`super::extract::Body`] checks that the body is the one that was signed.
@@ -119,14 +124,24 @@ impl FromRequestParts<AppState> for EnrolledOrReplaced {
         let signed = Signed::from_request_parts(parts, app).await?;
         let member = signed.token.parse().map_err(|()| stranger())?;
         app.fleet.caught_up().await?;
-        let registry = app.fleet.registry();
-        let (key, has_left) = match member {
+        let look = |registry: &Registry| match member {
             Member::Agent(id) => {
                 registry.agents.get(id.index()).map(|a| (a.key, a.until.is_some()))
             }
             Member::Relay(id) => registry.relays.get(id.index()).map(|r| (r.key, r.removed)),
+        };
+        let mut registry = app.fleet.registry();
+        // It may just have enrolled at another querier. A flood of strangers must not keep a node
+        // that a restore forgot from being told so.
+        if look(&registry).is_none()
+            && let Ok(_turn) = SECOND_LOOKS.try_acquire()
+        {
+            let unsure = "this querier cannot check that node now: ask another";
+            let synced = app.ledger.sync(Instant::now() + SECOND_LOOK).await;
+            synced.map_err(|_| Refusal::unavailable(unsure))?;
+            registry = app.fleet.current().await;
         }
-        .ok_or_else(stranger)?;
+        let (key, has_left) = look(&registry).ok_or_else(stranger)?;
         signed.check(key)?;
         callers::enter(member.token(), Limits::NODE).await?;
         if has_left {
