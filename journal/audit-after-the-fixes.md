@@ -1,51 +1,72 @@
 # The audit after the fixes
 
-Someone in the project who wrote none of the audited code repeated the audit of the 85 promises that were listed at `5bb9bfa`, on three fresh seeds.
-No answer was wrong or lost, and of the seven rows that `5bb9bfa` broke only one still broke: for under 3 s after one kind of fault, answers that were due as `verified` were `suspect`.
+Someone in the project who wrote none of the audited code repeated the audit of the 85 promises that were listed at `5bb9bfa`, and added the faults behind the known bugs. It is now [in the project](../audit/README.md).
+In nine full runs no count was wrong, no `verified` interval missed and nothing confirmed was lost, but in eight of them some questions that were due a `verified` answer got none.
 
 ## The runs
 
-Five queriers, the relays and about 240 agents in 20 stores were each a process of the release programs, on eight cores. Links and LANs lost 20% of datagrams.
-Clients asked, read, enrolled and revoked while nodes were killed, paused, cut off, cloned, and restarted on old, empty or damaged disks. Each run took 11 minutes, and played every scene.
-The recorder, the checker and their allowances were those used at `5bb9bfa`. They are outside the repository.
+Five queriers, the relays and about 240 agents in 20 stores were each a process of the release programs. Links and LANs lost 20% of datagrams.
+The first checker has 67 rows, and its runs take 11 minutes. The project's has 74, and its runs take 15. None of these seeds was run twice.
 
-| Seed | Commit | Relays | Scenes | Questions | Requests | Slowest | Rows kept, of 67 | Broken |
-|---|---|--:|--:|--:|--:|--:|--:|---|
-| 7101 | `12f2a59` | 24 | 55 | 2,851 | 36,987 | 4.61 s | 65, and D34 (broken LANs) untested | D1, in 4 of 1,033 |
-| 7102 | `33f4233` | 110 | 56 | 2,941 | 37,952 | 4.62 s | 67 | |
-| 7103 | `bd2684d` | 24 | 56 | 2,884 | 36,136 | 4.62 s | 66 | D1, in 5 of 1,056 |
+| Seed | Commit | Checker | Relays | Scenes | Questions | Broken rows | D1: due answers missed |
+|---|---|---|--:|--:|--:|---|--:|
+| 7101 | `12f2a59` | first | 24 | 55 | 2,851 | D1 | 4 of 1,033 |
+| 7102 | `33f4233` | first | 110 | 56 | 2,941 | none | 0 |
+| 7103 | `bd2684d` | first | 24 | 56 | 2,884 | D1 | 5 of 1,056 |
+| 8101 | `894197a` | first, with the strict B7 | 24 | 54 | 3,025 | D1, D63 | 2 of 1,106 |
+| 8103 | `894197a` | project's | 24 | 66 | 3,711 | D1, and D60 by the checker's fault | 4 of 1,311 |
+| 8104 | `0cd93da` | project's | 110 | 66 | 3,943 | D1 | 1 of 1,469 |
+| 8301 | `6ef1fcf` | first | 24 | 50 | 2,892 | B2, D1, D22, D25, D63 | 22 of 1,085 |
+| 8302 | `6ef1fcf` | project's | 24 | 66 | 4,019 | D1, D16, D23, D25, D28, D41, D63, D67 | 58 of 1,546 |
+| 8303 | `6ef1fcf` | project's | 110 | 66 | 4,101 | B2, D1, D22, D25, D67 | 23 of 1,595 |
 
-B3 (replays), D18 (rewordings), D19 (clones), D23 (`ask` in time), D51 (old registries) and D67 (running hosts are heard) were broken at `5bb9bfa`, and were kept in all three.
-Builds, tests and benchmarks shared the machine throughout, at a lower priority. The recorder stalled once, for 0.4 s in seed 7103, and not near a failure.
+Builds and tests shared the cores throughout, at a lower priority, and the last three ran side by side on six cores each. The recorder never stalled for over 0.7 s.
 
-## The broken row
+## What broke them
 
-D1 says that with a path to every store and three ready queriers, answers are saved and `verified`.
-All nine misses came just after the leader was left with one top relay, which could not reach some stores. It saved `suspect` answers with over 3 s left, and gave way only afterwards, since nothing waited for the other querier's trial.
+| Rows | Seeds | What happened | Since then |
+|---|---|---|---|
+| D1 | 7101, 7103, 8103 | A leader that was left with one top relay saved `suspect` answers before it gave way. | [Bug 74](bugs/74-a-leader-that-hears-less.md). Such answers now wait for a trial. |
+| D1 | 8301, and short runs | A question got 503 after about 3 s, as the lead was handed over. Once there was no fault, but only hosts switching off. | Still seen at `fd3e600`. |
+| D1, D25 | 8301, and a short run | Questions got 429 with over 3 s left, at five a second, mostly just after a change of leader. It began with the limit on work in flight. | Still seen at `fd3e600`, in 4 of 442. |
+| D1 | 8104, 8302, 8303 | [A deposed leader kept a question](bugs/new-a-deposed-leader-keeps-a-question.md), which was then not saved. | Not seen in four plays of its scene at `fd3e600`. |
+| D1 | 8101 | Witnesses were given up on with over a second left, while a second fleet shared the cores. | Not traced. |
+| D1, D16, D23, D25, D28, D67 | 8302, 8303 | Two spells, of up to 15 s, hit both fleets in the same second. Each began as other network namespaces were deleted. An agent lists its interfaces on the thread that answers, and was seen waiting there for the kernel's lock. | With nothing deleted, the same scenes and programs kept 313 of 314. |
+| B2, D22 | 8301, 8303 | [A querier that lagged refused a new host](bugs/new-lagging-querier-refuses-a-new-host.md), which then failed questions for a second or two. It never said no wrongly. | See its file. |
+| D63 | 8101 | The lead moved every 3 s in a dark fleet, so no monitor's check ended. | A dark fleet keeps its leader. |
+| D63 | 8301, 8302 | [Monitors took 10 s to say `suspect`](bugs/new-monitor-is-slow-to-say-suspect.md), where 7 s are allowed. | See its file. |
+| D41 | 8302 | A request that began 0.07 s before SIGTERM got no reply. The record does not show whether it had been sent in full. | Not traced, and not seen in three more plays. |
+| B2 | A short run | [An answer was dated after its reply](bugs/new-an-answer-dated-after-its-reply.md). | See its file. |
 
-This is the rest of [bug 74](bugs/74-a-leader-that-hears-less.md), and is **partly fixed** in `8abf7f4`. That file says what is left. These short runs played only such faults:
+## The new scenes, on `5bb9bfa`
 
-| Programs | Seed | Scenes | Due answers kept |
-|---|---|---|--:|
-| Debug, holding poor answers for the trial | 7101001 | That fault, nine times | 173 of 183 |
-| Debug, also clearing the pause between trials on giving way | 7101001 | The same | 183 of 183 |
-| Release, `8abf7f4`, 110 relays | 7104 | Eight faults of the leader's links and of relays, that one among them | 130 of 130 |
+| Scene | Catches bug | Rows that break |
+|---|--:|---|
+| The leader is replaced, and its old machine runs on | 2 | A2, B8 |
+| The leader's clock is wrong while answers expire | 3 | D43, R3, B9, D37 |
+| A backup is restored, and a lost disk turns up | 4 | A2, R2, D47, D9 |
+| Groups have hostile values | 7 | A4, D65, D7, D10 |
+| An analyst asks costly questions | 18 | A3, D1, D67 |
+| The leader's disk fills while an admin is revoked | 20 | D46 |
+| Agents crash after the leader's clock was ahead | 41 | R1, D67, D1 |
+| Every disk fills, and four are freed | 49, in one play of six | D40 |
+| The followers' disk fills | 66 | D65 |
 
-The auditor wrote this fix, so these runs are no independent check of it.
+Bugs 3 and 66 were missed at first. The first answers of every run are now dated two days back, and the followers' files are rotated while their disk is full.
+The other new scenes have caught no old bug: the clocks of the leader, hosts and relays jump, a disk is emptied under a running querier, and three disks fill while the other two are lost.
 
-## Questions about one store
+## How the checker differs from the first
 
-Row B7 wants `suspect` while relays hide over a fifth of the fleet. The saved checker leaves out questions whose own scope is not hidden, so a copy without that exception checked the same three records.
-The saved one counted 103, 83 and 75 answers, and the copy 108, 92 and 80. All were `suspect`, including the 19 that had been left out.
+The commit that adds `audit/` has the first checker, laid out anew, with one change: B7 counts questions about one store too. Later commits show the rest.
 
-The checker's self-test tells 39 lies in a true record. Both versions caught 36 in seed 7101 and 38 in seed 7102, and each lie was caught in at least one.
-Three lies fell in a replay, where a miss counts against B3 and not against the row that the self-test looks at. One moved a host between two groups, and a host with a clone could rightly have been in either.
+- **Stricter:** D42 to D44 are checked, D40 covers full disks, and D66 a lost cursor. A1 to A4 are new, and A1 lets no `verified` interval miss.
+- **Looser, in one place:** D60 lets a monitor fire on its count plus the silent hosts that truly matched when last heard. [Bug 34's fix](bugs/34-matches-go-silent-in-turn.md) does that, as D61 promises.
+- **Only in the new scenes:** a date may be off by exactly what a querier's clock was. A querier with a full or emptied disk counts as at fault. A host may fail a costly question. A restore may lose the answers, events and changes that were confirmed after its backup began.
 
-## What it cannot show
+On the history of seed 8101 the two gave the same figures in all 67 rows, before D60 was changed.
+The self-test now tells 52 lies, and all were caught in seed 8104. It used to miss up to three, which it had told inside a replay or beside a clone.
 
-- **No full run covers the commits after `bd2684d`,** which include changes to waiting, leases and replays.
-- Sixteen of the promises are not checked, among them the full size. A few hundred agents are never sampled, and cause no congestion.
-- Links have no delay and no limit of rate. Relays only drop, and nothing forges.
-- Disks are in memory, and never fill, hang or lose power.
-- It plays no clock jumps, restores, replaced queriers, costly questions or hostile group values.
-- Some bugs showed in only one run of three at `5bb9bfa`, so three runs can miss such a bug.
+## Why it is not in CI
+
+It needs root and about six idle cores, and its limits are on real time. Even a short run breaks D1 now and then, and so does another test that deletes namespaces meanwhile.
+[Its guide](../audit/README.md#what-it-cannot-show) says what it cannot show. Fourteen promises are not checked, among them the full size.
