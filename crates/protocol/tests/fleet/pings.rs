@@ -75,6 +75,29 @@ fn a_querier_doubts_its_reach_while_its_link_passes_pongs_and_few_replies() {
     assert_eq!(world.querier.doubt_about_reach(), None);
 }
 
+/// Its replies then come late from everywhere, as those of an overloaded fleet do.
+#[test]
+#[should_panic(expected = "it took its own link for overload")]
+fn a_busy_querier_whose_link_narrows_doubts_its_reach_in_time_to_ask_again() {
+    let mut world = World::with_stores(4000, 21, 30, 3, 6);
+    world.warm_up();
+    let mut free_at = world.now;
+    // It passes 10 kB/s.
+    world.queue = Box::new(move |sent| {
+        if sent.to() == 0 {
+            (free_at - sent.now <= ms(300)).then_some(())?;
+            let bytes = sent.datagram.bytes.len() as u64;
+            free_at = free_at.max(sent.now) + Duration::from_micros(100 * bytes);
+        }
+        Some(Duration::ZERO)
+    });
+    for n in 0..4 {
+        world.submit(&format!("n % 10 == {n}"));
+        world.pass(ms(600));
+    }
+    assert!(world.querier.doubt_about_reach().is_some(), "it took its own link for overload");
+}
+
 /// Whether the querier doubts its reach after one answer that lacked many receipts.
 fn doubts_after_one_poor_answer(dead_tops: usize) -> bool {
     let mut world = World::new(1200, 12, 3, 6);
@@ -160,6 +183,21 @@ fn a_small_store_that_is_lost_with_a_top_relay_begins_a_spell() {
     ping(&mut world);
     assert_eq!(world.ask("n < 0").unheard_stores, ["s0"]);
     assert_eq!(world.querier.spell(), before + 1);
+}
+
+#[test]
+#[should_panic(expected = "no trial can begin before the answer")]
+fn it_is_a_reason_for_a_trial_while_the_store_is_still_sought() {
+    let mut world = World::with_stores(600, 60, 12, 3, 6);
+    world.warm_up();
+    world.kill(&tops(&world)[..1]);
+    world.unplug(|n| n % 60 == 0);
+    ping(&mut world);
+    let mut in_doubt = 0;
+    world.ask_while("n % 60 == 0", |world| {
+        in_doubt += u32::from(world.querier.doubt_about_reach().is_some());
+    });
+    assert!(in_doubt > 300, "no trial can begin before the answer: {in_doubt} ms");
 }
 
 #[test]
