@@ -122,6 +122,8 @@ mod tests {
         let window =
             WindowFile::open_with(directory.path(), overwrite, sync, move || _ = tell.send(()));
         let (mut gate, start) = (Gate::new(window.unwrap()), Time::default());
+        // Only the sync is slow here, whatever this machine's disk does.
+        gate.window.longest_write = Duration::from_secs(3600);
         let hold = |gate: &mut Gate, window: &[u8]| {
             let mut replies = Outbox::default();
             replies.push(([127, 0, 0, 1], 1).into(), b"receipt", 1);
@@ -142,6 +144,20 @@ mod tests {
         hold(&mut gate, &many_runs);
         assert_eq!((sent(&mut gate, start), sent(&mut gate, start + LONGEST_SYNC)), (0, 1));
         assert!(WindowFile::open(directory.path(), || {}).unwrap().saved().starts_with(&many_runs));
+    }
+
+    #[test]
+    fn a_sweep_that_is_answered_during_a_slow_write_is_written_after_it() {
+        let ((finish, disk), (tell, told)) = (mpsc::channel::<()>(), mpsc::channel());
+        let write = move |_: &_, window: &[u8]| {
+            _ = (disk.recv(), tell.send(window[0]));
+            Ok(())
+        };
+        let directory = tempfile::tempdir().unwrap();
+        let mut window = WindowFile::open_with(directory.path(), write, |_| Ok(()), || {}).unwrap();
+        (1..=3).for_each(|sweep| window.save(vec![sweep]));
+        drop((finish, window));
+        assert_eq!(Vec::from_iter(told), [0, 3]);
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -24,12 +24,18 @@ pub struct WindowFile {
     /// How many writes there have been, and how many of them are on the disk.
     written: u64,
     synced: Arc<AtomicU64>,
-    to_write: mpsc::Sender<(u64, Vec<u8>)>,
-    /// When each write began, and then when it ended.
-    progress: mpsc::Receiver<Instant>,
-    /// When the write that is under way began.
-    writing_since: Option<Instant>,
+    /// The latest window that the writer has yet to take, with the number of that write.
+    next: Arc<Mutex<Option<(u64, Vec<u8>)>>>,
+    wake_writer: mpsc::SyncSender<()>,
+    progress: mpsc::Receiver<Progress>,
+    is_writing: bool,
     is_slow: bool,
+    pub longest_write: Duration,
+}
+
+enum Progress {
+    Began,
+    Ended { number: u64, took: Duration },
 }
 
 impl WindowFile {
@@ -62,21 +68,34 @@ impl WindowFile {
             }
         })?;
 
-        let ((to_write, windows), (tell, progress)) = (mpsc::channel(), mpsc::channel());
+        let ((wake_writer, wakes), (tell, progress)) = (mpsc::sync_channel(1), mpsc::channel());
         let mut writer = Writer { path, file: None, length: saved.len(), is_failing: false };
+        let next = Arc::<Mutex<Option<_>>>::default();
+        let latest = Arc::clone(&next);
+        let take = move |()| latest.lock().unwrap_or_else(PoisonError::into_inner).take();
         // Takes its room on the disk before it is needed.
         let first = (0, saved.clone());
         thread::Builder::new().name("window".into()).spawn(move || {
-            for (number, window) in [first].into_iter().chain(windows) {
-                _ = tell.send(Instant::now());
+            for (number, window) in [first].into_iter().chain(wakes.iter().filter_map(take)) {
+                _ = tell.send(Progress::Began);
+                let start = Instant::now();
                 let file = writer.write(window, &write);
-                _ = tell.send(Instant::now());
+                _ = tell.send(Progress::Ended { number, took: start.elapsed() });
                 _ = file.filter(|_| number > 0).map(|file| to_sync.send((number, file)));
             }
         })?;
-        let (written, writing_since, is_slow) = Default::default();
-        let mut window =
-            Self { saved, written, synced, to_write, progress, writing_since, is_slow };
+        let ((written, is_writing, is_slow), longest_write) = (Default::default(), LONGEST_WRITE);
+        let mut window = Self {
+            saved,
+            written,
+            synced,
+            next,
+            wake_writer,
+            progress,
+            is_writing,
+            is_slow,
+            longest_write,
+        };
         window.await_write();
         Ok(window)
     }
@@ -85,11 +104,14 @@ impl WindowFile {
         &self.saved
     }
 
-    /// Returns once the file holds `window`, unless the disk has failed or hangs.
+    /// Returns once the file holds `window`, unless the disk has failed or is slow. A slow one gets
+    /// the latest window as soon as it is free.
     pub fn save(&mut self, window: Vec<u8>) {
-        if self.saved != window && self.has_ended(Duration::ZERO) {
+        if self.saved != window {
             self.written += 1;
-            _ = self.to_write.send((self.written, window.clone()));
+            let next = Some((self.written, window.clone()));
+            *self.next.lock().unwrap_or_else(PoisonError::into_inner) = next;
+            _ = self.wake_writer.try_send(());
             self.saved = window;
             self.await_write();
         }
@@ -97,17 +119,24 @@ impl WindowFile {
 
     /// The wait starts with the write, so that a busy CPU does not pass for a slow disk.
     fn await_write(&mut self) {
-        self.writing_since = self.progress.recv().ok();
-        self.has_ended(if self.is_slow { Duration::ZERO } else { LONGEST_WRITE });
-    }
-
-    fn has_ended(&mut self, patience: Duration) -> bool {
-        if let Some(start) = self.writing_since
-            && let Ok(end) = self.progress.recv_timeout(patience)
-        {
-            (self.writing_since, self.is_slow) = (None, end - start > LONGEST_WRITE);
+        loop {
+            let progress = match (self.is_slow, self.is_writing) {
+                (true, _) => self.progress.try_recv().ok(),
+                (false, true) => self.progress.recv_timeout(self.longest_write).ok(),
+                (false, false) => self.progress.recv().ok(),
+            };
+            self.is_slow |= progress.is_none();
+            match progress {
+                Some(Progress::Began) => self.is_writing = true,
+                Some(Progress::Ended { number, took }) => {
+                    (self.is_writing, self.is_slow) = (false, took > self.longest_write);
+                    if number == self.written {
+                        return;
+                    }
+                }
+                None => return,
+            }
         }
-        self.writing_since.is_none()
     }
 
     /// The number of the latest write.

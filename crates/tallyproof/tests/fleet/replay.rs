@@ -100,8 +100,14 @@ fn an_agent_that_is_killed_never_gives_a_second_verdict() {
     let mut rig = Rig::start(3, 3, 1);
     let relay = HostileRelay::new(&mut rig);
     let [first, second, third] = [0, 1, 2].map(|number| relay.sweep(&rig, number));
-    let agent = relay.greeted(None);
+    let (agent, asked) = (relay.greeted(None), Instant::now());
     assert_eq!(relay.first_answered(agent, &[&first]), 0);
+
+    // A reply leaves before its record only after the whole wait for a slow disk.
+    let (waited, path) = (asked.elapsed(), rig.path("h0/data/replay-window"));
+    let is_recorded = || fs::read(&path).unwrap().chunks_exact(32).any(|run| run[1..5] == [7; 4]);
+    assert!(is_recorded() || waited >= Duration::from_millis(24), "it left before its record");
+    eventually("the sweep is recorded", is_recorded);
 
     rig.stop("h0", Signal::KILL);
     rig.launch("h0");
