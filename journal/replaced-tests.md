@@ -288,3 +288,10 @@ Somebody who had written none of it checked these.
 | `nor_does_one_that_gathered_them_early_in_a_slow_store`, `a_primary_that_also_fills_the_uplink_hides_no_match` | Stricter. Every seed, delay and case is kept, and the first answer must now have every match. |
 | `bytes() <= MAX_BYTES` in `older_matches.rs` | It now bounds only the shared room, so the whole may be larger: by 100 bytes a host, which a new assertion checks from the questions themselves. That is the fix's recorded cost, and no fault test's limit. The flood is unchanged. |
 | `two_of_three_relays_...`, `..._very_late_...`, `..._rarer_questions` | Stricter: they gained assertions or cases. |
+
+## A slow write of the replay window
+
+| Test | Change |
+|---|---|
+| `an_agent_that_is_killed_never_gives_a_second_verdict` | It took for granted that this machine writes within 250 ms, after which a reply may leave first. It now asserts that the record came before the reply, or else that the reply was held for the disk, and kills the agent once the record is there. The rest is the same. It passes with every write held up for 700 ms. |
+| `a_reply_waits_until_its_sweep_would_outlast_a_power_cut_...` | The same assertions, with no limit on the real write. So it shows on any machine that the write comes before the reply. |

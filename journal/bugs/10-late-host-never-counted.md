@@ -20,6 +20,6 @@ Remembering alone missed each slow host once. Giving every missing host 660 ms b
 - An unknown host needs one trip for its receipt and one for its witness, since 400,000 cannot all sign. A question has 3.9 s, of which the start of its flow may take 0.9, and that leaves 1.5 s for each trip.
 - A host that is later than those 3.9 s has said nothing when the answer is due.
 
-**Checked.** Somebody else killed the leader 0.15 to 1.6 s into a small count's wait, on 600 simulated agents with real queriers. All six answers were right, `verified` and saved, within 3.4 s. One to eight hosts that played 2 to 3.3 s slow cost no answer at 5 questions a second. Just after a stall, at 10 a second, one had 8 of 160 refused, since a sweep that waits still counts as work in flight. A witness that is asked for ahead is asked for whatever the verdict, and hides it.
+**Checked.** Somebody else killed the leader 0.15 to 1.6 s into a small count's wait, on 600 simulated agents with real queriers. All six answers were right, `verified` and saved, within 3.4 s. One to eight hosts that played 2 to 3.3 s slow cost no answer at 5 questions a second. Just after a stall, at 10 a second, one had 8 of 160 refused, since a sweep that waits still counts as work in flight. A witness that is asked for ahead is asked for whatever the verdict, and hides it. Later, on 3,000 simulated honest agents, all of 100 answers on the uniform fleet and 200 on the uneven were `verified` and within 15%. The 99th percentile on the uneven was 3.4 s.
 
 **Still open.** A host that is late for the first time is left out of one answer if it is over 1.4 s slower than its store, or over 0.3 s if six or more other hosts match, or it is back from a silence and has yet to check in. One that is always over 2.5 s slower is added only to a count of five or less, and one over about 3.4 s to none. It is listed as unheard, and the interval holds it.

@@ -17,6 +17,6 @@ A counter in the hello would have failed for a restored disk. Charging for each 
 **Why no fix is possible.** That holds for two cases. An agent of 0.2.0 that has moved sends the same bytes as a recording of it, and a relay of 0.2.0 checks nothing, so links to those stay open to replays until they are upgraded. And somebody who can overhear a host and send to it during a hello does all that its router does.
 The flood below could be ended: a relay would have to challenge the querier to name its present run, and hear that through hostile parents. That was not built.
 
-**Checked.** Three checks by others replayed every kind of datagram at every node, and each found more ways in. The last found that orders from runs of three sweeps, or with one recorded reply each, got past a relay's doubt and left 198 of 200 hosts unheard, and that 2,000 costly sweeps that a real agent had missed held up the present one for 9.7 s, where it now waits 34 ms. All are fixed, and have tests. Real agents and relays of 0.2.0 beside new ones gave right answers through twelve steps of restarting, upgrading and going back.
+**Checked.** Three checks by others replayed every kind of datagram at every node, and each found more ways in. The last found that orders from runs of three sweeps, or with one recorded reply each, got past a relay's doubt and left 198 of 200 hosts unheard, and that 2,000 costly sweeps that a real agent had missed held up the present one for 9.7 s, where it now waits 34 ms. All are fixed, and have tests. Real agents and relays of 0.2.0 beside new ones gave right answers through twelve steps of restarting, upgrading and going back. A fourth ran those steps again, and seven more in three layers, with the same result. By reading, an echo repeats every 65 s, so a recorded reply that is timed to that can still end a relay's doubt in the flood below.
 
 **Still open.** If all of a store's relays have lost their disks or were down together, somebody who recorded thousands of the orders that they do not remember can replay them once, to leave the store unheard in a new leader's sweeps for about a second per thousand. Its hosts are listed as unheard. Links with a 0.2.0 end stay open to replays until it is upgraded.

@@ -14,6 +14,6 @@ A first attempt named only top relays. A second passed up one rejected report of
 
 **Cost.** A new kind of reply, which travels in datagrams of its own since relays of 0.2.0 drop it. Evidence gains `suspected_forgers` when there are any, and `verify` of 0.2.0 refuses that evidence. Two hostile parents can now get an honest relay named as an unproven forger, as they already could as a dropper.
 
-**Checked.** Somebody else found that a relay with one stolen agent could get its honest parent named, while that parent had another version of the registry than those above it. That is fixed. Rejected reports use the same quota as other reports, so by reading they let a child send no more than before.
+**Checked.** Somebody else found that a relay with one stolen agent could get its honest parent named, while that parent had another version of the registry than those above it. That is fixed. Rejected reports use the same quota as other reports, so by reading they let a child send no more than before. A second check read that fix and ran the forgers' tests, and found nothing more.
 
 **Still open.** A relay is not named for a witness of a host that never enrolled, which the querier takes for a new host, or for forgeries that it sends after using up its quota. Neither is ever counted.

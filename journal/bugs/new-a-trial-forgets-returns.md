@@ -11,3 +11,5 @@
 **Test.** That one, and `a_new_leader_expects_an_away_host_that_checked_in_with_the_last`, in `crates/tallyproof/tests/fleet/presence.rs`.
 
 **Cost.** One more call between queriers. If the leader dies within half a second of the check-in, the host stays away until the states are saved. The interval allows for it.
+
+**Checked.** Somebody else read the fix and ran both tests on two busy cores, and found nothing. A copied return can only make a host expected, and so never hides one.

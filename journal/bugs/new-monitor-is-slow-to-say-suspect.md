@@ -11,3 +11,5 @@
 **Test.** `a_rest_is_put_off_for_one_check_that_confirms_trouble_and_then_taken_in_full` in `crates/querier/src/monitors/schedule.rs`, and promise D63 of the audit.
 
 **Cost.** Two groups of checks may run in a row. The event still takes up to one period and two answers, which is 7.6 s in that scene if both are of the slowest kind.
+
+**Checked.** Somebody else read the fix, and found nothing: a rest is put off once at most, so a monitor that flaps still leaves the fleet half of the time.
