@@ -19,4 +19,4 @@ A sweep from before passes looks like one from a querier that has yet to be upgr
 
 **Checked.** Somebody else made a real agent's writes and syncs slow, hang and fail. Slow or failing syncs cost nothing, but a write that hung or failed took the host out of the count. Now none does. One damaged byte in the file could refuse the rest of a run, so each run's part has a check. Relays whose record could not be written went on, and a killed one reads it back. Passes held through a key rotation. Only a querier's start adds a run, so a year of daily restarts of five queriers takes 58 kB. The tests of a middle relay's quotas now carry passes, and fail without those quotas. A second check found that a sweep answered during a slow write was not written until the next reply, so a restart forgot it although the disk worked. It now follows that write (`a_sweep_that_is_answered_during_a_slow_write_is_written_after_it`), and every count was still whole under the same faults.
 
-**Still open.** A relay can get a second verdict on an old sweep, and so learn whether it has changed, from an agent that has no record of it: after a lost or rolled-back disk, a restart with a failing one, a power cut during a slow sync, or going back to 0.2.0. No count changes.
+**Still open.** A relay can get a second verdict on an old sweep, and so learn whether it has changed, from an agent that has no record of it: after a lost or rolled-back disk, a restart with a failing or stalled one, a power cut during a slow sync, or going back to 0.2.0. No count changes.

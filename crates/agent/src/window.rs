@@ -24,14 +24,17 @@ pub struct WindowFile {
     /// How many writes there have been, and how many of them are on the disk.
     written: u64,
     synced: Arc<AtomicU64>,
-    /// The latest window that the writer has yet to take, with the number of that write.
-    next: Arc<Mutex<Option<(u64, Vec<u8>)>>>,
+    /// The latest window that the writer has yet to take.
+    next: Arc<Mutex<Option<Write>>>,
     wake_writer: mpsc::SyncSender<()>,
     progress: mpsc::Receiver<Progress>,
     is_writing: bool,
     is_slow: bool,
     pub longest_write: Duration,
 }
+
+/// Its number, and the window.
+type Write = (u64, Vec<u8>);
 
 enum Progress {
     Began,
