@@ -14,12 +14,16 @@ The earlier release left no marks, and nor does a leader that is resumed from a 
 
 A disk whose only newer entries were never applied cannot be told from one with an uncommitted tail. It joins, but those answers are kept first, and saved again.
 
-**Test.** `a_disk_from_before_a_restore_stays_out_and_hinders_nobody`, `a_ledger_that_is_rolled_back_on_several_disks_is_a_new_history_too`, `a_disk_from_before_a_rollback_overwrites_nothing_and_its_answers_can_be_kept` and `the_end_of_a_log_that_a_restart_went_on_without_is_no_other_history_and_is_not_lost` in `crates/ledger/tests/cluster/operating.rs`. `only_what_was_committed_makes_another_history` in `crates/ledger/src/store/tests.rs`. Those in `crates/ledger/tests/cluster/histories.rs`, where `a_querier_that_is_resumed_from_a_snapshot_of_its_memory_hides_no_answer` is expected to fail.
+**Test.** `a_disk_from_before_a_restore_stays_out_and_hinders_nobody`, `a_ledger_that_is_rolled_back_on_several_disks_is_a_new_history_too`, `a_disk_from_before_a_rollback_overwrites_nothing_and_its_answers_can_be_kept` and `the_end_of_a_log_that_a_restart_went_on_without_is_no_other_history_and_is_not_lost` in `crates/ledger/tests/cluster/operating.rs`. `only_what_was_committed_makes_another_history` in `crates/ledger/src/store/tests.rs`. Those in `crates/ledger/tests/cluster/histories.rs`, where `a_querier_that_is_resumed_from_a_snapshot_of_its_memory_hides_no_answer` is expected to fail, and `a_querier_that_was_only_paused_makes_a_majority` is its twin.
 
 **Cost.** An operator must empty or rename that disk. Until then, a restart of all the queriers waits. A new leader commits one more entry before it serves. There is a new table, with a row for each term, and one more request between queriers. A querier that cannot tell whose history it holds repairs no peer's answers.
 
-**Checked.** Two attacks on the origin worked, and are mended (`a_replacement_from_before_a_restore_…`, `a_ledger_that_starts_again_from_one_old_disk_…`). Later, three more did, and are mended too: a rollback that left no marks, a newer disk that turned up during the first survey, and the kept end of a log whose key had been used again. No honest disk was taken for another history while queriers went back and forth between releases, with empty and old disks.
+**Checked.** Two attacks on the origin worked, and are mended (`a_replacement_from_before_a_restore_…`, `a_ledger_that_starts_again_from_one_old_disk_…`). Later, three more did, and are mended too: a rollback that left no marks, a newer disk that turned up during the first survey, and the kept end of a log whose key had been used again. No honest disk was taken for another history while queriers went back and forth between releases, with empty and old disks. The comparison of places and the voiding of surveys were later read for false alarms and for ways round them. None was found, and no new test was run against them.
 
-**What is left, and why.** A resumed process does not know that it has started, so it makes no survey. If its peers' clocks have moved on, they could tell it that it was away, and it could then survey as after a restart. That would make every pause of a whole machine cost what a restart does, and would need a check before each vote. It has not been tried. If a majority is resumed together, nothing can help: they see exactly what they would if the others had just failed, and then they must carry on. Without marks, a disk that differs only in changes shows only while the others' logs still reach back to the rollback, or if its position is higher than theirs.
+**Why no fix is possible.** Take five queriers, with 4 and 5 cut off, and stop the machine of 1 at some moment. In one run it stays paused, 2 and 3 fail, the cut heals, and 1 goes on. In the other a snapshot is taken at that moment, 1 runs on and saves an answer with 2 and 3, they fail, the cut heals, and the snapshot is resumed. Queriers 1, 4 and 5 have the same memory, disks, clocks and messages in both. In the first they are a majority that has forgotten nothing, and must carry on. In the second they must wait.
+
+The fix that was sketched here has peers' clocks tell a querier that it was away, so that it surveys as after a restart. It was judged and not built. It fires in both runs, so an ordinary pause with two queriers down would stop saving until all five were back. Nor is it sound: a hypervisor may move the guest's clocks on when it resumes it, and a snapshot may fall between the check and the vote. Only the hypervisor knows which run it is, and some say so with a generation ID. That could not be tested without virtual machines.
+
+Without marks, a disk that differs only in changes shows only while the others' logs still reach back to the rollback, or if its position is higher than theirs.
 
 **Still open.** A querier that is resumed from a snapshot of its memory votes as if it had forgotten nothing. If the other holders of a newer answer are out of reach just then, that answer can be lost, so restore disks and start queriers afresh. After such a resumption, or a rollback under the earlier release, a disk whose only newer entries are changes, such as revocations, may be overwritten without warning.
