@@ -11,7 +11,7 @@ pub struct HostMatches {
     pub monitors: Vec<MatchedMonitor>,
     /// For each question, the latest saved answer in which it matched. Newest first.
     pub answers: Vec<MatchedAnswer>,
-    /// When the oldest answer that was searched was asked.
+    /// Every answer that was asked after this has been searched, here or on an earlier page.
     pub searched_from: Option<String>,
     /// Null if no older answers are saved.
     pub next: Option<u64>,

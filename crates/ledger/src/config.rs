@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
-use crate::PeerTls;
+use crate::{Judge, PeerTls, Replay};
 
 /// The directories inside `data_dir`.
 pub const STORE: &str = "ledger";
@@ -38,6 +38,8 @@ pub struct Config {
     pub is_resumed: bool,
     /// How much of the Raft log is kept. A querier that is further behind is sent a copy instead.
     pub kept_log_entries: u64,
+    /// Says which writes may be made again after a change before them was destroyed.
+    pub judge: Judge,
 }
 
 impl Config {
@@ -63,6 +65,7 @@ impl Config {
             #[cfg(feature = "test-hooks")]
             is_resumed: false,
             kept_log_entries: 512,
+            judge: |_| Replay::IfUnchanged,
         }
     }
 

@@ -250,6 +250,12 @@ impl Ledger {
         self.node.read(move |store| saved(store.view()?)?.history(&filter)).await
     }
 
+    /// Local. When the latest of the answers beyond a page's `next` was asked. History is in the
+    /// order of saving, and an answer from a kept store is saved long after it was asked.
+    pub async fn latest_before(&self, next: u64) -> Result<Option<u64>, Unavailable> {
+        self.node.read(move |store| store.view()?.latest_before(next)).await
+    }
+
     /// Local. Up to `limit` answers in the order of saving, from the serial `first`, or from the
     /// oldest that is kept if that is later.
     pub async fn answers_from(&self, first: u64, limit: usize) -> Result<AnswerPage, Unavailable> {

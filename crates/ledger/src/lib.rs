@@ -14,6 +14,7 @@ mod consensus;
 mod damaged;
 mod fast_election;
 mod history;
+mod later_changes;
 mod leader;
 mod ledger;
 #[cfg(feature = "test-hooks")]
@@ -38,6 +39,7 @@ pub use backup::{BackupError, restore};
 pub use calls::CallError;
 pub use conditions::{require, with_conditions};
 pub use config::{Config, NodeId};
+pub use later_changes::{Judge, LaterWrite, Replay};
 pub use ledger::Ledger;
 pub use operator::Operator;
 pub use peers::PeerTls;

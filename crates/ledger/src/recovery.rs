@@ -172,7 +172,7 @@ fn judge(
         return Err(Unavailable::new(format!(
             "the disks of queriers {damaged:?} are damaged, so saved answers may be lost; restore a backup, \
              or rename the `damaged` directory in each data_dir to `kept-1` to carry on with what can be read, \
-             and then repeat the latest revocations"
+             and then check the latest revocations, and repeat any that is missing"
         )));
     }
     Ok(watermarks)

@@ -3,12 +3,13 @@
 //! The querier copies the state of a peer, and appends the rest of its old log from the damaged
 //! store's journal. If the log does not reach that far, it puts its old state together from whatever
 //! is unharmed. Either way it has a disk that it had before, and recovery goes on as after a restart.
-//! Where a change may be missing, an operator must accept that, and only the answers come back.
+//! Where a change may be missing, an operator must accept that. The answers then come back, and
+//! `later_changes.rs` sees to the other changes.
 
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{fs, io};
 
 use futures_util::StreamExt;
@@ -21,9 +22,9 @@ use crate::peers::fetch_copy;
 use crate::recovery::ask_everyone;
 use crate::retention::retention_ms;
 use crate::store::{Head, OldLog, Remains, Ruins, Serial, Store, strays};
-use crate::{NodeId, Summary, damaged};
+use crate::{NodeId, Summary, damaged, later_changes};
 
-/// In a kept store, once its answers are in the ledger. It holds the size that the store had.
+/// In a kept store, once its answers are in the ledger. It holds the stamp that the store had.
 const SAVED: &str = "answers-are-saved";
 const RETRY: Duration = Duration::from_secs(5);
 const SAVE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -36,20 +37,23 @@ pub type Disks = Vec<(Option<LogId>, NodeId)>;
 pub async fn salvage(node: &Node, searched: &mut Option<Disks>) -> io::Result<()> {
     let (remains, Ok(store)) = (*node.remains.borrow(), node.store()) else { return Ok(()) };
     let (mut replies, mut peers) = (ask_everyone(node), Disks::new());
+    let mut origins = Vec::new();
     while let Some(reply) = replies.next().await {
         let Some(other) = reply else { return Ok(()) };
         peers.push((other.last_log_id, other.id));
+        origins.extend(other.origin);
     }
     peers.sort_by(|a, b| b.cmp(a));
     let best = peers.first().and_then(|it| it.0).max(store.position().1);
     let done = || node.lifecycle.send_modify(|lifecycle| lifecycle.has_searched = true);
+    let dir = node.config.data_dir.join(DAMAGED);
     if !node.is_among_kin() {
         return Ok(());
     } else if remains.is_some_and(|it| best >= Some(it.last)) {
+        _ = spawn_blocking(move || fs::remove_file(dir.join(later_changes::NOTE))).await?;
         done();
         return Ok(());
     }
-    let dir = node.config.data_dir.join(DAMAGED);
     let path = dir.clone();
     let log = spawn_blocking(move || OldLog::of(&path)).await?.unwrap_or_default();
     let head = store.run(|store| store.view()).await?.head;
@@ -58,15 +62,22 @@ pub async fn salvage(node: &Node, searched: &mut Option<Disks>) -> io::Result<()
         tracing::warn!("taking back the newest entries from the damaged store, their last copy");
         store.run(move |store| store.resume(log)).await?;
     } else if searched.as_ref() != Some(&peers) {
-        let ruins = spawn_blocking(move || Ruins::of(&dir)).await?;
+        let path = dir.clone();
+        let ruins = spawn_blocking(move || Ruins::of(&path)).await?;
         if ruins.newest().is_some_and(|head| head.applied.max(log.last()) > best) {
             // A peer may have what the damage took.
             if copy_a_state(node, &store, &peers, |head| ruins.come_after(head)).await? {
                 store.run(|store| store.resume(OldLog::default())).await?;
             }
+            let (origin, end) =
+                (ruins.newest().and_then(|it| it.origin), remains.map(|it| it.last));
             let remains = node.remains.clone();
             let on_loss = move || _ = remains.send_replace(Some(Remains::beyond_all()));
-            store.run(move |store| ruins.rebuild(store, log, best, on_loss)).await?;
+            let is_kin = store.run(move |store| ruins.rebuild(store, log, best, on_loss)).await?;
+            let best = best.max(store.position().1);
+            if is_kin && origins.iter().all(|it| Some(*it) == origin) && end != best {
+                spawn_blocking(move || later_changes::note(&dir, best)).await??;
+            }
         }
         *searched = Some(peers);
     }
@@ -109,28 +120,34 @@ pub async fn save_strays(node: &Node) -> Infallible {
 async fn read_if_changed(node: &Node, kept: &Path) -> io::Result<()> {
     let (path, done) = (kept.to_path_buf(), kept.join(SAVED));
     let unread = spawn_blocking(move || {
-        let (size, done) = (readable_bytes(&path)?.to_string(), path.join(SAVED));
-        let is_read = fs::read_to_string(&done).is_ok_and(|read| read == size);
+        let (stamp, done) = (stamp_of(&path)?.to_string(), path.join(SAVED));
+        let is_read = fs::read_to_string(&done).is_ok_and(|read| read == stamp);
         _ = (!is_read).then(|| fs::remove_file(done));
-        io::Result::Ok((!is_read).then_some(size))
+        io::Result::Ok((!is_read).then_some(stamp))
     });
-    let Some(size) = unread.await?? else { return Ok(()) };
+    let Some(stamp) = unread.await?? else { return Ok(()) };
     let mut answers = 0;
     for store in [kept.into(), kept.join(STORE), kept.join(DAMAGED)] {
+        later_changes::repeat(node, &store).await?;
         answers += save_strays_in(node, store).await?;
     }
     tracing::info!(answers, "saved the answers that only {} had", kept.display());
-    spawn_blocking(move || fs::write(done, size)).await?
+    spawn_blocking(move || fs::write(done, stamp)).await?
 }
 
-/// Fails if a file is only out of this user's reach, which would pass for damage.
-fn readable_bytes(path: &Path) -> io::Result<u64> {
-    let size = || match path.is_dir() {
-        true => fs::read_dir(path)?.map(|file| readable_bytes(&file?.path())).sum(),
-        false if path.ends_with(SAVED) => Ok(0),
-        false => Ok(fs::File::open(path)?.metadata()?.len()),
+/// The sum of the files' sizes and dates. Fails if a file is only out of this user's reach, which
+/// would pass for damage.
+fn stamp_of(path: &Path) -> io::Result<u128> {
+    let stamp = || match path.is_dir() {
+        true => fs::read_dir(path)?.map(|file| stamp_of(&file?.path())).sum(),
+        false if path.ends_with(SAVED) || path.ends_with(later_changes::NOTE) => Ok(0),
+        false => {
+            let file = fs::File::open(path)?.metadata()?;
+            let date = file.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default();
+            Ok(u128::from(file.len()) + date.as_nanos())
+        }
     };
-    size().or_else(|it| if it.kind() == io::ErrorKind::PermissionDenied { Err(it) } else { Ok(0) })
+    stamp().or_else(|it| if it.kind() == io::ErrorKind::PermissionDenied { Err(it) } else { Ok(0) })
 }
 
 async fn save_strays_in(node: &Node, path: PathBuf) -> io::Result<u64> {
@@ -146,9 +163,11 @@ async fn save_strays_in(node: &Node, path: PathBuf) -> io::Result<u64> {
         let is_missing = |summary: &Summary, serial: Option<Serial>| {
             let store = live.upgrade().ok_or_else(|| io::Error::other("the store has closed"))?;
             let view = store.view()?;
-            // Even in another history, what has expired under that serial was no older than this.
-            let has_expired = summary.asked_at_ms < oldest_ms
-                || serial.is_some_and(|serial| serial < view.head.serials.start);
+            // Another history may have used an expired serial for a newer answer.
+            let (first, at) = (view.head.serials.start, summary.asked_at_ms);
+            let has_expired = at < oldest_ms
+                || (serial.is_some_and(|serial| serial < first)
+                    && view.asked_at_ms(first).is_none_or(|oldest_held| at <= oldest_held));
             Ok(!has_expired && !view.has_answer(&summary.id)?)
         };
         strays(&path, is_missing, |stray| sender.blocking_send(stray).map_err(io::Error::other))?;

@@ -344,11 +344,12 @@ pub fn ledger_config(config: &QuerierConfig) -> Result<tallyproof_ledger::Config
     let numbered = || (1..).zip(&config.peers);
     let (id, _) = (numbered().find(|(_, peer)| peer.name == config.name))
         .context("`peers` must list this querier too")?;
-    Ok(tallyproof_ledger::Config::new(
+    let settings = tallyproof_ledger::Config::new(
         id,
         config.data_dir.clone(),
         config.listen_ledger,
         numbered().map(|(id, peer)| (id, peer.ledger.clone())).collect(),
         PeerTls::from_secrets(&secrets[0], &secrets[1..]),
-    ))
+    );
+    Ok(tallyproof_ledger::Config { judge: crate::later_changes::judge, ..settings })
 }

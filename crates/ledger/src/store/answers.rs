@@ -49,6 +49,12 @@ impl View {
         (!label.summary.is_lost()).then_some(label.summary.id)
     }
 
+    /// `None` if there is no such answer yet. One that cannot be read is as old as can be.
+    pub fn asked_at_ms(&self, serial: Serial) -> Option<u64> {
+        let date = || self.label(serial).map_or(0, |label| label.summary.asked_at_ms);
+        self.head.serials.contains(&serial).then(date)
+    }
+
     pub fn packed(&self, serial: Serial) -> Result<Packed, Fault> {
         let label = self.label(serial)?;
         Ok(Packed {
@@ -74,6 +80,13 @@ impl View {
             }
         }
         Ok(HistoryPage { items, next: (next > oldest).then_some(next) })
+    }
+
+    /// The latest date among the `MAX_SCANNED` answers before this serial.
+    pub fn latest_before(&self, serial: Serial) -> Result<Option<u64>, Fault> {
+        let serials = self.head.serials.start..serial.min(self.head.serials.end);
+        let mut dates = serials.rev().take(MAX_SCANNED).map(|it| self.label(it));
+        dates.try_fold(None, |latest, label| Ok(latest.max(Some(label?.summary.asked_at_ms))))
     }
 
     pub fn answers_from(&self, first: Serial, limit: usize) -> Result<AnswerPage, Fault> {

@@ -11,10 +11,10 @@ use super::{Fault, Head, Store, View, decode, encode, keys};
 use crate::{Change, Changed, Revision, Row, Scan};
 
 /// A row for each table, whose revision is that of the table's last change.
-const REVISIONS: &str = "ledger.revisions";
+pub(super) const REVISIONS: &str = "ledger.revisions";
 /// The results of the latest changes by their random ID, which makes retries idempotent, and a ring
 /// buffer that says which ID to forget next.
-const RECEIPTS: &str = "ledger.receipts";
+pub(super) const RECEIPTS: &str = "ledger.receipts";
 const RECEIPT_RING: &str = "ledger.receipt-ring";
 const KEPT_RECEIPTS: u64 = 16_384;
 
@@ -52,6 +52,11 @@ impl View {
                 })
             })
             .collect()
+    }
+
+    /// How the change with this receipt ended, if it is among the latest.
+    pub fn receipt(&self, receipt: u128) -> Result<Option<Changed>, Fault> {
+        self.row(RECEIPTS, &format!("{receipt:x}"))?.map(|row| decode(&row.value)).transpose()
     }
 
     pub fn meets(&self, change: &Change) -> Result<bool, Fault> {
@@ -114,10 +119,10 @@ impl Store {
         receipt: u128,
         change: &Change,
     ) -> Result<Changed, Fault> {
-        let receipt = format!("{receipt:x}");
-        if let Some(earlier) = view.row(RECEIPTS, &receipt)? {
-            return decode(&earlier.value);
+        if let Some(earlier) = view.receipt(receipt)? {
+            return Ok(earlier);
         }
+        let receipt = format!("{receipt:x}");
         let revision: Revision = head.applied.map_or(0, |applied| applied.index);
         // A batch may name each key only once. The last write to a key wins.
         let mut writes = BTreeMap::new();

@@ -87,16 +87,28 @@ impl Ruins {
         self.newest().is_some_and(|it| it.origin == head.origin && it.applied >= head.applied)
     }
 
+    /// The last write to each row, where that is whole. An empty one is a deletion.
+    pub(super) fn newest_rows(&self) -> Rows {
+        let Some(head) = self.newest() else { return Rows::new() };
+        let prefix = keys::numbered(ROW, head.generation);
+        let rows = self.rows.iter().filter_map(|(key, versions)| {
+            let (number, value) = versions.last_key_value()?;
+            let value = value.as_ref().or_else(|| self.large_rows.get(key)?.get(number))?;
+            Some((Bytes::copy_from_slice(key.strip_prefix(&prefix[..])?), value.clone()))
+        });
+        rows.collect()
+    }
+
     /// Before Raft starts: brings `store` as far past `best` as can be done without losing a change.
     /// What `store` holds already fills in for the damage. If an answer is lost all the same,
-    /// `on_loss` is called before anything changes.
+    /// `on_loss` is called before anything changes. False if it holds another history.
     pub fn rebuild(
         &self,
         store: &Store,
         log: OldLog,
         best: Option<LogId>,
         on_loss: impl FnOnce(),
-    ) -> Result<(), Fault> {
+    ) -> Result<bool, Fault> {
         let view = store.view()?;
         let held = view.head.serials.clone();
         let answers = Answers::of(&self.dir, |serial| serial + 1 >= held.end);
@@ -105,7 +117,7 @@ impl Ruins {
             && ours.label.summary != theirs.label.summary
         {
             tracing::warn!("the damaged store holds another history than the other queriers");
-            return Ok(());
+            return Ok(false);
         }
         let mut states = Vec::new();
         // The log can make up for what was written after a gap.
@@ -127,7 +139,7 @@ impl Ruins {
             states.into_iter().max_by_key(|it| (it.0, std::cmp::Reverse(it.1.len())))
         else {
             tracing::error!("a change is missing from the damaged store, and no other disk has it");
-            return Ok(());
+            return Ok(true);
         };
         tracing::warn!(
             lost = lost.len(),
@@ -148,7 +160,8 @@ impl Ruins {
             copy.accept(store, Piece::Rows(rows.to_vec()))?;
         }
         copy.finish(store)?;
-        store.resume(if reach > head.applied { log } else { OldLog::default() })
+        store.resume(if reach > head.applied { log } else { OldLog::default() })?;
+        Ok(true)
     }
 
     /// The rows as they were when `head` was written, if every one of them can be found.

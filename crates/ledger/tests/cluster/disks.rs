@@ -214,7 +214,6 @@ async fn a_lost_change_needs_an_operator_and_the_answers_after_it_come_back() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a whole change was lost")]
 async fn a_lost_change_takes_no_later_change_with_it() {
     let mut cluster = Cluster::new(5).await;
     cluster.save(1, 0..1).await;
@@ -231,6 +230,88 @@ async fn a_lost_change_takes_no_later_change_with_it() {
     accept_the_loss(&cluster).await;
     await_reading(&cluster.data_dir(3).join("kept-1")).await;
     assert!(cluster.at(3).get("t", "whole").unwrap().is_some(), "a whole change was lost");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a whole row was lost")]
+async fn a_lost_change_takes_no_later_row_whose_log_entry_is_lost_too() {
+    let mut cluster = Cluster::new(3).await;
+    cluster.save(1, 0..1).await;
+    cluster.assert_all_hold(0..1).await;
+    cluster.stop(&[2]).await;
+    for key in ["destroyed", "only-a-row", "last"] {
+        cluster.at(3).change(Change::new().put("t", key, ""), long_deadline()).await.unwrap();
+        cluster.at(3).sync(long_deadline()).await.unwrap();
+    }
+    cluster.stop(&[1, 3]).await;
+    cluster.wipe(&[1]);
+    damage_every_copy(&cluster, "destroyed");
+    damage_the_journal(&cluster, "only-a-row");
+    cluster.start(&cluster.ids()).await;
+    await_reason(cluster.at(3), "kept-1").await;
+    fs::rename(cluster.data_dir(3).join("damaged"), cluster.data_dir(3).join("kept-1")).unwrap();
+    await_reading(&cluster.data_dir(3).join("kept-1")).await;
+    assert!(cluster.at(3).get("t", "last").unwrap().is_some());
+    assert!(cluster.at(3).get("t", "only-a-row").unwrap().is_some(), "a whole row was lost");
+}
+
+/// Revocations, and rows that build on each other unseen.
+fn with_judge(config: Config) -> Config {
+    let judge = |write: &LaterWrite| match (write.table, write.value) {
+        ("chain", _) => Replay::Never,
+        ("tokens", None | Some(b"revoked")) => Replay::Always,
+        ("tokens", _) if write.may_be_undone => Replay::Never,
+        _ => Replay::IfUnchanged,
+    };
+    Config { judge, ..config }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_lost_change_removals_win_and_other_changes_need_their_conditions() {
+    let mut cluster = Cluster::new(5).await;
+    let make = async |cluster: &Cluster, change| {
+        let changed = cluster.at(3).change(change, long_deadline()).await.unwrap();
+        cluster.at(3).sync(long_deadline()).await.unwrap();
+        if let Changed::Done(revision) = changed { Some(revision) } else { None }
+    };
+    let put = |table, key, value: &'static str| Change::new().put(table, key, value);
+    let tokens =
+        ["ann", "bob", "cy"].iter().fold(Change::new(), |all, it| all.put("tokens", it, ""));
+    let old = make(&cluster, tokens).await;
+    cluster.assert_all_hold(0..0).await;
+    cluster.stop(&[4, 5]).await;
+    let lost = make(&cluster, put("t", "destroyed", "").put("tokens", "ann", "rotated")).await;
+    let revoke = put("tokens", "ann", "revoked").expect("tokens", "ann", lost);
+    make(&cluster, revoke.put("t", "beside", "").append("audit", "ann")).await;
+    make(&cluster, put("t", "dependent", "").expect("tokens", "cy", old).put("chain", "2", ""))
+        .await;
+    make(&cluster, Change::new().delete("tokens", "bob").put("chain", "3", "")).await;
+    let first = make(&cluster, put("t", "twice", "1").expect("tokens", "cy", old)).await;
+    make(&cluster, put("t", "twice", "2").expect("t", "twice", first)).await;
+    make(&cluster, put("tokens", "eve", "before a gap")).await;
+    make(&cluster, put("tokens", "cy", "revoked").append("audit", "only in the log")).await;
+    // It would be made now, if its refusal were forgotten.
+    assert_eq!(
+        make(&cluster, put("tokens", "dan", "revoked").expect("t", "twice", old)).await,
+        None
+    );
+    make(&cluster, put("t", "last", "").put("tokens", "fay", "new")).await;
+    cluster.stop(&[1, 2, 3]).await;
+    cluster.wipe(&[1, 2]);
+    damage_every_copy(&cluster, "destroyed");
+    damage_the_journal(&cluster, "only in the log");
+    cluster.start_with(&cluster.ids(), with_judge).await;
+    accept_the_loss(&cluster).await;
+    await_reading(&cluster.data_dir(3).join("kept-1")).await;
+
+    cluster.at(4).sync(long_deadline()).await.unwrap();
+    let rows = |table| {
+        let rows = cluster.at(4).scan(table, Scan::default()).unwrap().into_iter();
+        Vec::from_iter(rows.map(|it| format!("{}={}", it.key, it.value.escape_ascii())))
+    };
+    assert_eq!(rows("tokens"), ["ann=revoked", "cy=revoked", "fay=new"]);
+    assert_eq!(rows("t"), ["last=", "twice=2"]);
+    assert_eq!((rows("chain").len(), rows("audit").len()), (0, 1));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,6 +1,7 @@
 //! Rollbacks that the leaders' marks do not show, and what comes back from kept stores.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::{Arc, RwLock};
 use std::time::{Duration, Instant};
@@ -125,6 +126,21 @@ async fn a_querier_that_is_resumed_from_a_snapshot_of_its_memory_hides_no_answer
     assert!(!matches!(read, Ok(None)), "a saved answer is said not to exist");
 }
 
+/// The three that are left see just what they see above, where they would have to wait.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_querier_that_was_only_paused_makes_a_majority() {
+    let mut cluster = Cluster::new(5).await;
+    cluster.save(1, 0..1).await;
+    cluster.assert_all_hold(0..1).await;
+    cluster.stop(&[1]).await;
+    cluster.cuts.separate(&[1, 2, 3], &[4, 5]);
+    cluster.stop(&[2, 3]).await;
+    cluster.cuts.heal();
+    cluster.start_with(&[1], |config| Config { is_resumed: true, ..config }).await;
+    assert_eq!(cluster.at(4).answer("id-1", long_deadline()).await.unwrap(), None);
+    cluster.save(4, 1..2).await;
+}
+
 /// The store of another ledger, with these answers.
 async fn store_with(numbers: impl IntoIterator<Item = u64>) -> (Cluster, PathBuf) {
     let mut cluster = Cluster::new(3).await;
@@ -160,4 +176,35 @@ async fn a_kept_store_is_read_again_once_more_has_been_put_into_it() {
     // This is what `mv ledger kept-1` does if that name is taken.
     fs::rename(store, kept.join("ledger")).unwrap();
     eventually("all are back", || (cluster.at(1).status().answers == 3).then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_kept_store_is_read_again_once_it_has_changed_and_kept_its_size() {
+    let ((_other, store), cluster) = tokio::join!(store_with(0..3), Cluster::new(3));
+    let (journal, kept) =
+        (fs::read(store.join("0.jnl")).unwrap(), cluster.data_dir(1).join("kept-1"));
+    // Some programs give a copy its full length first.
+    fs::File::create(store.join("0.jnl")).unwrap().set_len(journal.len() as u64).unwrap();
+    fs::rename(store, &kept).unwrap();
+    await_reading(&kept).await;
+    let file = fs::File::options().write(true).open(kept.join("0.jnl")).unwrap();
+    file.write_all_at(&journal, 0).unwrap();
+    eventually("all are back", || (cluster.at(1).status().answers == 3).then_some(())).await;
+}
+
+/// As when the queriers ran on empty disks until a backup was found.
+#[tokio::test(flavor = "multi_thread")]
+async fn new_answers_come_back_from_a_kept_store_although_their_serials_have_expired_here() {
+    let ((_other, store), cluster) = tokio::join!(store_with(6..9), Cluster::new(3));
+    cluster.save(1, 0..5).await;
+    cluster.assert_all_hold(0..5).await;
+    cluster.operator().set_retention(Some(Duration::from_secs(3600))).await.unwrap();
+    eventually("all expire", || (cluster.at(1).status().answers == 0).then_some(())).await;
+    cluster.operator().set_retention(None).await.unwrap();
+    cluster.save(1, [5]).await;
+    cluster.at(1).sync(long_deadline()).await.unwrap();
+    let kept = cluster.data_dir(1).join("kept-1");
+    fs::rename(store, &kept).unwrap();
+    await_reading(&kept).await;
+    cluster.assert_all_hold(5..9).await;
 }

@@ -21,9 +21,9 @@ use crate::refusal::Refusal;
 use crate::tables;
 
 /// By path, whether it is sensitive. A row is `false` only to override one of the defaults.
-const MARKS: &str = "sensitive-facts";
+pub const MARKS: &str = "sensitive-facts";
 /// The sensitive paths that any analyst's `where` may read.
-const SEARCHABLE: &str = "searchable-facts";
+pub const SEARCHABLE: &str = "searchable-facts";
 const DEFAULTS: [&str; 3] = ["processes.command", "osquery.*.cmdline", "osquery.*.command"];
 const MAX_MARKS: usize = 256;
 const MAX_PATH_BYTES: usize = 256;

@@ -278,18 +278,49 @@ impl Edits {
         Ok(down.map(|id| name(id).clone()).collect())
     }
 
+    /// A removal from a damaged store may have a number from a version that was lost, which is
+    /// nobody's or another's. Then this is the removal that its name calls for.
+    fn by_name(&self, registry: &Registry, pending: &Pending) -> Option<Edit> {
+        let name = &pending.subject;
+        match pending.edit {
+            Edit::RemoveAgent(id)
+                if registry.agents.get(id.index()).is_none_or(|it| it.host != *name) =>
+            {
+                let named = self.fleet.agents_named(registry, name).pop();
+                let named = named.filter(|id| registry.agents[id.index()].until.is_none());
+                Some(Edit::RemoveAgent(named.unwrap_or(AgentId(!0))))
+            }
+            Edit::RemoveRelay(id)
+                if registry.relays.get(id.index()).is_none_or(|it| it.name != *name) =>
+            {
+                Some(Edit::RemoveRelay(registry.relay_named(name).unwrap_or(RelayId(!0))))
+            }
+            _ => None,
+        }
+    }
+
     /// `down` names the relays that answer no pings.
     fn plan(
         &self,
         loaded: &LoadedRegistry,
         rows: &[Row],
-        mut waiting: Vec<Queued>,
+        queued: Vec<Queued>,
         down: Vec<String>,
     ) -> Result<Change, Refusal> {
         let registry = &*loaded.registry;
         let mut change = history::expect_newest(&self.ledger, registry)?;
-        for row in rows {
+        let joining: HashSet<_> = queued.iter().filter_map(|it| joins(&it.pending.edit)).collect();
+        let mut waiting = Vec::new();
+        for (row, mut queued) in rows.iter().zip(queued) {
+            if let Some(edit) = self.by_name(registry, &queued.pending) {
+                // The entry that it meant may be about to be made again.
+                if !still_applies(registry, &edit) && joining.contains(&queued.pending.subject) {
+                    continue;
+                }
+                queued.pending.edit = edit;
+            }
             change = change.expect(PENDING, &row.key, Some(row.revision)).delete(PENDING, &row.key);
+            waiting.push(queued);
         }
         // Revocations go first, so that a host cannot escape one by changing its name.
         waiting.sort_by_key(|row| !matches!(row.pending.edit, Edit::RemoveAgent(_)));
@@ -332,6 +363,13 @@ impl Edits {
         let unfit: BTreeSet<RelayId> = unfit.map(|(id, _)| id).collect();
         let amendment = registry.amendment_from(least_version(&self.ledger), &unfit, &batch.edits);
         Ok(history::append(spending.add_to(change), registry, &amendment))
+    }
+}
+
+fn joins(edit: &Edit) -> Option<String> {
+    match edit {
+        Edit::AddAgent { host: name, .. } | Edit::AddRelay { name, .. } => Some(name.clone()),
+        _ => None,
     }
 }
 

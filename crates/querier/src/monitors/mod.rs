@@ -10,7 +10,7 @@ mod destination;
 pub mod event_log;
 mod matches;
 pub mod outage;
-mod owners;
+pub mod owners;
 pub mod schedule;
 mod state;
 pub mod stored;

@@ -12,7 +12,7 @@ use crate::tables;
 
 /// One row, which every new monitor expects and replaces, so that racing requests cannot each take
 /// the last place.
-const NEWEST: (&str, &str) = ("monitor-quota", "newest");
+pub const NEWEST: (&str, &str) = ("monitor-quota", "newest");
 
 const MAX_MONITORS: usize = 200;
 /// The last places, which only admins can fill.

@@ -3,6 +3,7 @@
 //! Answers are not indexed by host, since one may have 400,000 matches. They are searched, newest
 //! first, for a limited time.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -39,33 +40,50 @@ impl Named {
     ) -> Result<HostMatches, Refusal> {
         let (named, shared) = (self.clone(), ledger.clone());
         let monitors = run_queued(move || named.monitors(&shared)).await?;
-        let mut found =
-            HostMatches { monitors, answers: Vec::new(), searched_from: None, next: before };
+        let (mut found, mut oldest, mut next) = (Vec::<(_, MatchedAnswer)>::new(), None, before);
         let began = Instant::now();
         loop {
-            let filter = HistoryFilter { before: found.next, limit: PAGE, ..Default::default() };
+            let filter = HistoryFilter { before: next, limit: PAGE, ..Default::default() };
             let page = ledger.history(filter).await?;
             for Keyed { summary, answer } in page.items {
                 let answer: Answer = serde_json::from_slice(&answer).map_err(unreadable)?;
-                let is_listed = found.answers.iter().any(|it| it.expression == answer.expression);
+                // An answer from a kept store is saved after newer ones.
+                let at = summary.asked_at_ms;
+                let is_same = |it: &MatchedAnswer| it.expression == answer.expression;
+                let is_listed = found.iter().any(|(listed_at, it)| is_same(it) && *listed_at >= at);
                 if !is_listed && self.is_in(ledger, &answer).await? {
-                    found.answers.push(MatchedAnswer {
+                    found.retain(|(_, it)| !is_same(it));
+                    let matched = MatchedAnswer {
                         id: summary.id,
                         expression: summary.expression,
                         asked_at: answer.asked_at.clone(),
                         asked_by: summary.asker,
                         status: answer.status,
                         count: answer.count,
-                    });
+                    };
+                    found.push((at, matched));
                 }
-                found.searched_from = Some(answer.asked_at);
+                oldest = oldest.filter(|(oldest, _)| *oldest < at).or(Some((at, answer.asked_at)));
             }
-            found.next = page.next;
-            if page.next.is_none() || found.answers.len() >= ENOUGH || began.elapsed() > SEARCH_FOR
-            {
-                return Ok(found);
+            next = page.next;
+            if next.is_none() || found.len() >= ENOUGH || began.elapsed() > SEARCH_FOR {
+                break;
             }
         }
+        let unsearched = match next {
+            Some(next) => ledger.latest_before(next).await?,
+            None => None,
+        };
+        let searched_from =
+            oldest.map(|(oldest, text)| match unsearched.filter(|it| *it > oldest) {
+                Some(ms) => {
+                    Timestamp::from_millisecond(ms as i64).unwrap_or(Timestamp::MAX).to_string()
+                }
+                None => text,
+            });
+        found.sort_by_key(|(at, _)| Reverse(*at));
+        let answers = found.into_iter().map(|(_, answer)| answer).collect();
+        Ok(HostMatches { monitors, answers, searched_from, next })
     }
 
     fn monitors(&self, ledger: &Ledger) -> Result<Vec<MatchedMonitor>, Refusal> {

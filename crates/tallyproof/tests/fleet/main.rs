@@ -11,6 +11,7 @@ mod fresh_facts;
 mod group_values;
 mod history;
 mod indicators;
+mod kept_stores;
 mod keys;
 mod membership;
 mod monitors;
