@@ -174,7 +174,10 @@ def a_lone_querier_calls_an_answer_saved(d):
 @lie("B9")
 def one_copy_differs_by_a_byte(d):
     call = d.call(
-        lambda call: call["purpose"] == "final" and call["path"].endswith("/evidence") and call["querier"] == "q3"
+        lambda call: (
+            (call["purpose"], call["querier"], call["status"]) == ("final", "q3", 200)
+            and call["path"].endswith("/evidence")
+        )
     )
     call["reply"] = d.text(d.texts[call["reply"]] + " ")
 
@@ -308,6 +311,7 @@ def an_honest_relay_is_convicted(d):
 
 @lie("D39")
 def a_lone_querier_stays_ready(d):
+    next(check.readiness_is_true(d.a))
     for status in d.a.world.events["status"]:
         status["readyz"] = status["readyz"] and 200
 
@@ -319,6 +323,7 @@ def a_reader_asks_a_question(d):
 
 @lie("D48")
 def revocations_are_not_logged(d):
+    next(iter(d.a.tokens[2]))
     d.edit_stream("audit", lambda line: "" if "token.revoke" in line else line)
 
 
@@ -335,8 +340,13 @@ def a_revoked_host_is_still_counted(d):
     run["t"] = run["t1"] = run["t"] - 15
 
 
+def first_firing(d):
+    return next(event["id"] for event in d.a.stream("events", "event") if event["type"] == "monitor.firing")
+
+
 @lie("D60")
 def a_monitor_never_fires(d):
+    first_firing(d)
     d.edit_stream("events", lambda line: "" if "monitor.firing" in line or "monitor.spread" in line else line)
 
 
@@ -356,7 +366,7 @@ def a_monitor_recovers_in_mid_outbreak(d):
 
 @lie("D62")
 def an_event_never_reaches_the_webhook(d):
-    first = next(call["id"] for call in d.a.world.events["webhook"] if "monitor.firing" in call["body"])
+    first = first_firing(d)
     d.events[:] = [event for event in d.events if event["kind"] != "webhook" or event["id"] != first]
 
 

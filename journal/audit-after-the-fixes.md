@@ -31,12 +31,14 @@ Builds and tests shared the cores throughout, at a lower priority, and the last 
 | D1, D25 | 8301, and a short run | Questions got 429 with over 3 s left, at five a second, mostly just after a change of leader. It began with the limit on work in flight. | Still seen at `fd3e600`, in 4 of 442. |
 | D1 | 8104, 8302, 8303 | [A deposed leader kept a question](bugs/new-a-deposed-leader-keeps-a-question.md), which was then not saved. | Not seen in four plays of its scene at `fd3e600`. |
 | D1 | 8101 | Witnesses were given up on with over a second left, while a second fleet shared the cores. | Not traced. |
-| D1, D16, D23, D25, D28, D67 | 8302, 8303 | Two spells, of up to 15 s, hit both fleets in the same second. Each began as other network namespaces were deleted. An agent lists its interfaces on the thread that answers, and was seen waiting there for the kernel's lock. | With nothing deleted, the same scenes and programs kept 313 of 314. |
+| D1, D16, D23, D25, D28, D67 | 8302, 8303 | Two spells, of up to 15 s, hit both fleets in the same second. Each began as other network namespaces were deleted. [Agents were waiting for a lock in the kernel.](bugs/new-a-busy-kernel-deafens-an-agent.md) | With nothing deleted, the same scenes and programs kept 313 of 314. See its file. |
 | B2, D22 | 8301, 8303 | [A querier that lagged refused a new host](bugs/new-lagging-querier-refuses-a-new-host.md), which then failed questions for a second or two. It never said no wrongly. | See its file. |
 | D63 | 8101 | The lead moved every 3 s in a dark fleet, so no monitor's check ended. | A dark fleet keeps its leader. |
 | D63 | 8301, 8302 | [Monitors took 10 s to say `suspect`](bugs/new-monitor-is-slow-to-say-suspect.md), where 7 s are allowed. | See its file. |
 | D41 | 8302 | A request that began 0.07 s before SIGTERM got no reply. The record does not show whether it had been sent in full. | Not traced, and not seen in three more plays. |
 | B2 | A short run | [An answer was dated after its reply](bugs/new-an-answer-dated-after-its-reply.md). | See its file. |
+
+A six-minute run at `0e75390` (seed 8307) played the scenes behind B2, D22, D63 and the deposed leader, and broke no row. It left out the scenes that had given 503.
 
 ## The new scenes, on `5bb9bfa`
 
@@ -64,7 +66,9 @@ The commit that adds `audit/` has the first checker, laid out anew, with one cha
 - **Only in the new scenes:** a date may be off by exactly what a querier's clock was. A querier with a full or emptied disk counts as at fault. A host may fail a costly question. A restore may lose the answers, events and changes that were confirmed after its backup began.
 
 On the history of seed 8101 the two gave the same figures in all 67 rows, before D60 was changed.
-The self-test now tells 52 lies, and all were caught in seed 8104. It used to miss up to three, which it had told inside a replay or beside a clone.
+Somebody else then compared the two, confirmed the change to D60, and tightened two places that were looser. A restore hid what earlier scenes had cost any one querier, so all five are now read back before it, which the runs above did not do. And B7's narrow questions could make up for misses among the others.
+
+All 52 lies that the self-test then told were caught in seed 8104. It used to miss up to three, which it had told inside a replay or beside a clone.
 
 ## Why it is not in CI
 
