@@ -11,3 +11,5 @@
 **Test.** `a_discovery_that_the_kernel_holds_up_does_not_hold_up_answering` in `crates/agent/src/lan.rs`. It fails if the agent waits for the result.
 
 **Cost.** One short-lived thread a minute.
+
+**Checked.** Somebody else held up every listing of the interfaces for 200 ms, so that each result came late, and ran `scripts/test-lans`. All 111 answers were right, and a host that moved was on its new LAN within a second.
