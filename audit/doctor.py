@@ -318,7 +318,9 @@ def a_lone_querier_stays_ready(d):
 
 @lie("D46")
 def a_reader_asks_a_question(d):
-    d.call(lambda call: call["purpose"] == "forbidden" and call["status"] == 403).update(status=200)
+    d.call(lambda call: (call["purpose"], call["path"], call["status"]) == ("forbidden", "/v1/queries", 403)).update(
+        status=200
+    )
 
 
 @lie("D48")
