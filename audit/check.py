@@ -377,12 +377,15 @@ def witnesses_are_valid(a):
 
 @promise("B7", "if relays hide over a fifth of the fleet, 95% of answers are suspect", may_fail=0.05)
 def a_fifth_is_flagged(a):
-    narrow = [answer for answer, hidden in a.hiding(0.2, 1) if len(hidden & answer.scope) <= 0.2 * len(answer.scope)]
-    a.remarks["B7"].append(
-        f"{sum(answer.status == 'suspect' for answer in narrow)} of the {len(narrow)} whose scope was not hidden"
-    )
+    """Answers whose scope was not hidden count too, but cannot make up for the others."""
+    broad, narrow = [], []
     for answer, hidden in a.hiding(0.2, 1):
-        yield unless(answer.status == "suspect", answer.t, lambda: f"{answer}, with {len(hidden)} hosts hidden")
+        trials = broad if len(hidden & answer.scope) > 0.2 * len(answer.scope) else narrow
+        trials.append(
+            unless(answer.status == "suspect", answer.t, lambda: f"{answer}, with {len(hidden)} hosts hidden")
+        )
+    a.remarks["B7"].append(f"{narrow.count(KEPT)} of the {len(narrow)} whose scope was not hidden")
+    return broad if len(broad) - broad.count(KEPT) > 0.05 * len(broad) else broad + narrow
 
 
 @promise("B8", "an answer is called saved only with three queriers in reach")
@@ -406,7 +409,7 @@ def reads_back_the_same(a):
         (ask.answer.id, ""): ask.event["reply"] for ask in reversed(a.asks) if ask.querier and ask.reply.get("saved")
     }
     for call, answer, part in a.reads:
-        if part in ("", "/evidence") and (call["status"] == 200 or call["purpose"] == "final"):
+        if part in ("", "/evidence") and (call["status"] == 200 or call["purpose"] in ("final", "before_restore")):
             yield unless(
                 call["status"] == 200 and first.setdefault((answer.id, part), call["reply"]) == call["reply"],
                 call["t"],
@@ -570,6 +573,30 @@ def nothing_is_lost(a):
             end,
             lambda: f"{querier} has the monitors {monitors}",
         )
+    for call, _, _ in a.reads:
+        if call["purpose"] == "before_restore":
+            yield unless(call["status"] == 200, call["t"], lambda: f"before a restore, {a.describe(call)}")
+    for call in a.calls:
+        if call["purpose"] == "before_restore" and call["path"] in ("/v1/tokens", "/v1/fleet", "/v1/monitors"):
+            lost = lost_from_table(a, call) if call["status"] == 200 else ["all of it"]
+            yield unless(not lost, call["t"], lambda: f"before a restore, {a.describe(call)}, without {some(lost)}")
+
+
+def lost_from_table(a, call):
+    """The changes that were confirmed well before this read, and that it does not show."""
+    earlier = lambda changes: {name for name, at in changes.items() if at + CHANGES_SPREAD_S < call["t"]}
+    table = a.world.json(call["reply"])
+    if call["path"] == "/v1/tokens":
+        created, _, revoked = a.tokens
+        tokens = {token["name"]: token["revoked_at"] for token in table["tokens"]}
+        return (earlier(created) - tokens.keys()) | {name for name in earlier(revoked) if not tokens.get(name)}
+    if call["path"] == "/v1/fleet":
+        enrolled, doubted, removed = a.members
+        hosts = {agent["host"] for agent in table["registry"]["agents"] if agent["until"] is None}
+        kept = {host for host in earlier(enrolled) if doubted.get(host, inf) > call["t1"]}
+        return (kept - hosts) | (earlier(removed) & hosts)
+    monitors = {monitor["name"]: monitor["where"] for monitor in table["monitors"]}
+    return {name for name, settings, _ in a.monitors if monitors.get(name) != settings["where"]}
 
 
 # Answers
@@ -1725,6 +1752,14 @@ def streams_agree(a):
                 end,
                 lambda: f"{querier} has {len(own)} lines of {name}, which differ from another's {len(lines)}",
             )
+        whole = "".join(line + "\n" for line in lines)
+        for call in a.calls:
+            if call["purpose"] == "before_restore" and call["path"].startswith(f"/v1/streams/{name}"):
+                yield unless(
+                    call["status"] == 200 and a.world.texts[call["reply"]] in whole,
+                    call["t"],
+                    lambda: f"before a restore, {a.describe(call)}, and not the lines that were there at the end",
+                )
         files = [
             a.world.texts[digest] for it in a.world.events["followed"] if it["stream"] == name for digest in it["files"]
         ]

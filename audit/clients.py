@@ -492,26 +492,16 @@ class Clients:
 
     # The end
 
-    def read_everything(self):
-        """From every querier: the streams, the tables, and every saved answer with its evidence."""
-        fleet = self.fleet
-
-        def is_quiet():
-            monitors = fleet.get("/v1/monitors").get("monitors")
-            return monitors and not any(
-                it["pending_calls"] or it["firing_since"] or it["health"] != "verified" and it["name"] != "patchy"
-                for it in monitors
-            )
-
-        wait_until(is_quiet, 90, 1)
-        time.sleep(1)
-        lengths, answers = {}, set(self.saved)
+    def read_back(self, purpose, threads):
+        """From every querier: the streams, the tables, and every saved answer with its evidence. Returns the length
+        of each stream."""
+        fleet, lengths, answers = self.fleet, {}, set(self.saved)
         for querier, (stream, token) in itertools.product(fleet.queriers, STREAMS.items()):
             lines = []
             while True:
                 after = f"&after={lines[-1]['cursor']}" if lines else ""
                 reply = fleet.call(
-                    querier, "GET", f"/v1/streams/{stream}?limit=1000{after}", token=token, purpose="final"
+                    querier, "GET", f"/v1/streams/{stream}?limit=1000{after}", token=token, purpose=purpose
                 )
                 if reply.status != 200 or not reply.raw:
                     break
@@ -523,9 +513,25 @@ class Clients:
             connection = fleet.connect(querier)
             tables = [f"/v1/{name}" for name in ("fleet", "tokens", "monitors", "quarantine", "keys")]
             for path in tables + [f"/v1/queries/{answer}{part}" for answer in answers for part in ("", "/evidence")]:
-                fleet.call(querier, "GET", path, purpose="final", connection=connection)
+                fleet.call(querier, "GET", path, purpose=purpose, connection=connection)
 
-        in_parallel(read_all, fleet.queriers)
+        in_parallel(read_all, fleet.queriers, threads)
+        return lengths
+
+    def read_everything(self):
+        """At the end, once the monitors are quiet, and with what `follow` wrote."""
+        fleet = self.fleet
+
+        def is_quiet():
+            monitors = fleet.get("/v1/monitors").get("monitors")
+            return monitors and not any(
+                it["pending_calls"] or it["firing_since"] or it["health"] != "verified" and it["name"] != "patchy"
+                for it in monitors
+            )
+
+        wait_until(is_quiet, 90, 1)
+        time.sleep(1)
+        lengths = self.read_back("final", len(fleet.queriers))
         for stream in STREAMS:
             wait_until(lambda: sum(text.count("\n") for text in self.followed(stream)) >= lengths[stream], 20)
             self.end_follower(stream)

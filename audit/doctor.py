@@ -396,6 +396,29 @@ def the_first_answer_after_a_restore_is_lost(d):
     lose(d, next(it for it in d.a.proven if it.asks and it.t > d.a.world.events["restore"][0]["t1"]))
 
 
+def before_restore(d, path):
+    return d.call(lambda call: call["purpose"] == "before_restore" and path in call["path"])
+
+
+@lie("R3", "B9")
+def a_restore_hides_one_queriers_lost_evidence(d):
+    before_restore(d, "/evidence").update(status=500, reply=d.text("{}"))
+
+
+@lie("R3")
+def a_restore_hides_one_queriers_lost_token(d):
+    call = before_restore(d, "/v1/tokens")
+    tokens = [token for token in json.loads(d.texts[call["reply"]])["tokens"] if token["name"] != "reader"]
+    call["reply"] = d.text(json.dumps({"tokens": tokens}))
+
+
+@lie("D65")
+def a_restore_hides_one_queriers_lost_line(d):
+    call = before_restore(d, "/v1/streams/answers")
+    first, _, *rest = lines_of(d.texts[call["reply"]])
+    call["reply"] = d.text("".join(line + "\n" for line in [first, *rest]))
+
+
 @lie("D66")
 def a_lost_cursor_is_accepted(d):
     d.call(lambda call: call["purpose"] == "lost_cursor").update(status=200)

@@ -873,6 +873,8 @@ def every_disk_is_lost_and_a_backup_is_restored(s):
     fleet.enrolled(fleet.enrol_host(leaver))
     leaver.start()
     with clients.without_admins():
+        # The restore would hide what earlier faults cost any one querier. One thread leaves the load undisturbed.
+        clients.read_back("before_restore", 1)
         end(clients.take_followers())  # Or they would rightly stop, at a line that is lost.
         try:
             backup_at = time.time()
