@@ -102,9 +102,14 @@ def a_host_goes_by_facts_that_it_no_longer_has(d):
     answer = d.good_ask(
         lambda ask: ask.body["where"] == '"worm" in alerts' and ask.t > d.a.world.events["settled"][0]["t"] + 30
     ).answer
-    host = next(
-        host for host in answer.hosts_in("no_match") if len(d.a.world.facts_of(host, answer.t - 30, answer.t + 5)) == 1
-    )
+
+    def is_steady(host):
+        """A host that is new, or that has had a lease, would not keep the planted facts."""
+        held = d.a.world.facts_of(host, answer.t - 30, answer.t + 5)
+        is_old = d.a.world.facts_of(host, answer.t - 30, answer.t - 30)
+        return len(held) == 1 and is_old and "lease_ends" not in held[0]
+
+    host = next(filter(is_steady, sorted(answer.hosts_in("no_match"))))
     d.add(
         dict(
             kind="facts",

@@ -295,3 +295,18 @@ Somebody who had written none of it checked these.
 |---|---|
 | `an_agent_that_is_killed_never_gives_a_second_verdict` | It took for granted that this machine writes within 250 ms, after which a reply may leave first. It now asserts that the record came before the reply, or else that the reply was held for the disk, and kills the agent once the record is there. The rest is the same. It passes with every write held up for 700 ms. |
 | `a_reply_waits_until_its_sweep_would_outlast_a_power_cut_...` | The same assertions, with no limit on the real write. So it shows on any machine that the write comes before the reply. |
+
+## The audit, as it came into the project (`937d01d` to `d164aa3`)
+
+Somebody who had written none of it compared `audit/` with the first list and checker, by their syntax trees. No promise was dropped or weakened, no limit was raised, and no old scene or load was softened. Two things were looser, and are mended.
+
+| Difference | Verdict |
+|---|---|
+| The scene that restores a backup | **Was looser.** It empties all five disks, so the reads at the end could not show what earlier scenes had cost any one querier. Everything is now read from all five before the backup too, for R3, B9 and D65. That has been played once, alone. |
+| B7 counts questions about a store that was not hidden | **Was looser,** since they also enlarged the 5% that may miss. They can no longer make up for the others. |
+| D60 counts silent matches | Right. D61 says that a host that has matched counts until it says no, so the old check contradicted the list. The host must truly have matched in the 10 s before it was last heard, which is the age that its facts may have. A monitor that fires one host too soon is still caught. |
+| Wrong dates, full disks, costly questions, and what a restore may lose | Each excuse needs an event or a question that only a new scene makes. A date must be off by exactly what a querier's clock was, which is hours. |
+| Old disks are renewed after a restore or a replacement | Needed, since an earlier disk is then rightly refused. |
+
+On seed 8301, which has only the old scenes, both checkers gave the same figures in every old row but B7, which has four more trials. The first checker cannot judge the later records, since it knows no wrong clock or restore.
+Eleven new lies were all caught, and three of them joined the self-test. The self-test missed one of its 52, because it could plant facts on a host that would not keep them. It now picks a steady host.
