@@ -13,5 +13,8 @@ Slower retries alone left the link full for 20 s. Making receipts wait a whole r
 
 **Test.** `a_store_of_thousands_on_dsl_is_asked_no_more_than_its_link_carries` in `crates/lab/src/simulator/load.rs`. `a_store_of_thousands_does_not_say_hello_all_at_once` and `relays_do_not_swamp_a_large_store_...` in `crates/protocol/tests/fleet/overload.rs`.
 
-**Cost.** In a store of over 512 hosts a lost hello is retried later: within 5 s at 3,000 hosts. A fleet that is mostly one such store refuses some questions even at 50 a minute, when they come close together.
+**Cost.** In a store of over 512 hosts a lost hello is retried later: within 5 s at 3,000 hosts. An agent there that restarts just after another run gave notice keeps silent for three times that much longer. A fleet that is mostly one such store refuses some questions even at 50 a minute, when they come close together.
 The window does not shrink for a store that is under half the fleet's parts, so there only its relays hold back.
+
+**Checked.** The leader still took 2 s of silence to show that a host's other agent was dead, though in such a store that one may need longer to reach a relay. A clone could then have been let in. The leader now allows for three slow retries.
+`hosts_of_a_crowded_store_reach_a_relay_within_the_time_that_is_allowed_for_it` shows that 2 s is too little and that the new time is enough, but no test has a real clone in such a store. The first reproduction, at 50 questions a minute, was not run again.

@@ -17,4 +17,6 @@ We found nothing unbounded by reading: the ledger's cache and memtables may take
 
 **Cost.** A host that comes back alone in a silent store can take 3 s longer to be found.
 
+**Checked.** Both tests of a stalled machine still pass with the changes that the check of [bug 1](01-collapse.md) led to. Nothing was run at full size.
+
 **Still open.** The half hour at 600 questions a minute on 400,000 agents has not been run again, so it is likely but not shown that the spells of `suspect` are gone.

@@ -15,7 +15,9 @@ mod replay_window;
 mod tuning;
 pub mod wire;
 
-pub use agent::{Agent, MissingKeys, Subnet, SweepCache, key_check, says_hello_within};
+pub use agent::{
+    Agent, MissingKeys, Subnet, SweepCache, crowd_delay, key_check, says_hello_within,
+};
 pub use node::{Datagram, MAX_DATAGRAM_BYTES, Node, Outbox, Time};
 pub use querier::{
     Collected, Cores, EarlierMatches, Event, FlowHealth, Gaps, Health, LastHeard, Load, Overloaded,

@@ -233,3 +233,15 @@ fn only_the_next_leader_sweeps_for_the_open_questions_of_a_killed_leader() {
     let elections = metric(&rig, others[0], "ledger_term") - term;
     assert!(sweepers <= elections, "{sweepers} swept, after {elections} elections");
 }
+
+#[test]
+fn the_other_queriers_copy_the_leaders_pace() {
+    let rig = Rig::with_inventory(&[]);
+    eventually("all have the pace that a sweep has led to", || {
+        let paces = || Vec::from_iter((0..5).map(|it| metric(&rig, it, "pace_hosts_per_second")));
+        rig.client().ask_at(0, "n < 7", None).ok();
+        thread::sleep(Duration::from_secs(2));
+        let paces = paces();
+        paces[0] != 1_500_000 && paces.iter().all(|&it| it == paces[0])
+    });
+}

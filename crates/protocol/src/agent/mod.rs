@@ -16,6 +16,7 @@ use tallyproof_question::Host;
 use tallyproof_registry::{Credentials, MAX_PATHS, PublicKey, RelayId, SecretKey};
 use tallyproof_sketch::{GroupValue, Opening, Receipt, Serial, Verdict, Verdicts, Witness};
 
+pub use self::uplink::crowd_delay;
 use self::{
     allowance::Allowance,
     cache::OpenedSweep,

@@ -19,6 +19,17 @@ const SLOWEST_RETRY: Duration = Duration::from_secs(10);
 /// first few go in one copy, and the retries are spread over this long for each seat.
 const CROWD: u32 = 512;
 const RETRY_PER_SEAT: Duration = Duration::from_millis(2);
+const SINGLE_HELLOS: u8 = 3;
+
+fn retry_spread(seats: u32) -> Duration {
+    (RETRY_PER_SEAT * seats.saturating_sub(CROWD)).min(SLOWEST_RETRY)
+}
+
+/// How much longer a host can take to reach its relays, in a store with this many seats.
+pub fn crowd_delay(seats: u32) -> Duration {
+    let least = if seats > CROWD { 2 * FIRST_RETRY } else { Duration::ZERO };
+    retry_spread(seats).max(least) * SINGLE_HELLOS.into()
+}
 
 /// At 20% loss, this many hellos go unanswered by chance about once in 100 million.
 const UNANSWERED_WHEN_DOWN: u8 = 5;
@@ -93,13 +104,13 @@ impl Uplink {
         out: &mut Outbox,
     ) {
         let hello = FromAgent::Hello { keepalive_s, segment, freshness: Some(self.freshness) };
-        let copies = if seats > CROWD && self.unanswered < 3 { 1 } else { TUNING.copies };
+        let copies =
+            if seats > CROWD && self.unanswered < SINGLE_HELLOS { 1 } else { TUNING.copies };
         self.send(agent, &hello, copies, out);
         let pause = FIRST_RETRY.mul_f64(1.5_f64.powi(self.tries.min(16).into()));
         self.hello_at = now + pause.min(SLOWEST_RETRY).mul_f64(rng.random_range(0.75..1.25));
         if seats > CROWD {
-            let spread = (RETRY_PER_SEAT * (seats - CROWD)).min(SLOWEST_RETRY);
-            self.hello_at = self.hello_at.max(now + spread.mul_f64(rng.random()));
+            self.hello_at = self.hello_at.max(now + retry_spread(seats).mul_f64(rng.random()));
         }
         (self.unanswered, self.tries) =
             (self.unanswered.saturating_add(1), self.tries.saturating_add(1));

@@ -41,6 +41,8 @@ pub struct FlowHealth {
 pub struct Load {
     /// How long nearly all stores take to bring most of their receipts. Sweeps start this far apart.
     pub sweep_time: Duration,
+    /// How fast a sweep would start its flows.
+    pub hosts_per_s: f64,
     pub sweeps_started: u32,
     pub open_sweeps: usize,
     pub waiting_questions: usize,
@@ -98,6 +100,7 @@ impl Querier {
     pub fn load(&self) -> Load {
         Load {
             sweep_time: self.schedule.sweep_time(),
+            hosts_per_s: self.fleet.pace.hosts_per_s,
             sweeps_started: self.next_serial.number,
             open_sweeps: self.sweeps.len(),
             waiting_questions: self.queue.len(),

@@ -398,8 +398,13 @@ impl Querier {
         collected.gaps = Gaps { top_relays, stores };
         collected.is_poor |=
             top_relays > 0 && (unsigned > 0 || sweep.awaited().is_empty() && stores > 0);
+        let slowest_store = sweep.slowest_store(query);
+        let (lacks_hosts, lacks_witnesses) = collected.spoilers();
+        let is_refused = sweep.judge(now, (index, lacks_hosts, lacks_witnesses), &mut self.fleet);
+        let topology = &sweep.receipts.topology;
         match collected.is_poor {
-            true if sweep.is_crowded() => {}
+            // If a small load is too much, the fault may well be in this querier's own link.
+            true if sweep.is_crowded() && sweep.load > pace::SMALL_LOAD => {}
             true => self.fleet.shortfalls.note_poor(now, collected.lacking),
             // The hosts that it did not wait for may never come.
             false if pings::weigh(topology, unheard, 0).1 => {}
@@ -409,10 +414,9 @@ impl Querier {
         (collected.proofs, collected.suspected_forgers, collected.suspected_relays) =
             Accusations::new(topology, &self.fleet, &sweep.reports.proofs)
                 .for_evidence(&topology.registry);
-        if let Some(store) = sweep.slowest_store(query) {
+        if let Some(store) = slowest_store {
             *self.fleet.waited_for.entry(store).or_default() += 1;
         }
-        let is_refused = sweep.judge(now, (index, collected.is_spoiled()), &mut self.fleet);
         // No relay is then to blame for the witnesses that are missing.
         let withheld = if is_refused { Vec::new() } else { withheld };
         self.earlier.remember_open(&mut sweep.queries[index], withheld, &sweep.receipts);
@@ -459,12 +463,12 @@ impl Node for Querier {
     fn wake(&mut self, now: Time, out: &mut Outbox) {
         while self.wake_at().is_some_and(|due| due <= now) {
             // The time that a sweep needs may have grown since these were queued.
-            let needed = self.time_needed().saturating_sub(2 * TUNING.queueing);
-            self.events.extend(self.queue.take_late(now, needed).map(Event::Refused));
+            let (needed, slack) = (self.time_needed(), 2 * TUNING.queueing);
+            self.events.extend(self.queue.take_late(now, (needed, slack)).map(Event::Refused));
             if self.next_start().is_some_and(|start| start <= now) {
                 self.start_sweep(now);
             }
-            let needed = self.time_needed();
+            let needed = (self.time_needed(), Duration::ZERO);
             self.events.extend(self.queue.take_late(now, needed).map(Event::Refused));
             for _ in 0..self.sweeps.len() {
                 let mut sweep = self.sweeps.remove(0);

@@ -23,6 +23,10 @@ const REPEAT_COST: f64 = 4.0;
 /// A further query costs mostly its witnesses, which are about as much work as this many hosts.
 const QUERY_COST: usize = 33_000;
 
+/// The slowest pace starts this much work in half a second. A fleet that is late with less in flight
+/// is most likely late for some other reason, so the load is blamed only once an answer shows it.
+pub const SMALL_LOAD: f64 = 12_000.0;
+
 /// However slow the pace, a sweep may carry this many queries.
 const LEAST_WIDTH: usize = 16;
 
@@ -32,7 +36,7 @@ const WIDTH_WHILE_BEHIND: usize = 8;
 /// The other queriers copy the leader's, so that the next leader is as careful as the last.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pace {
-    hosts_per_s: f64,
+    pub(super) hosts_per_s: f64,
     /// The most queries in a sweep, whatever the pace.
     widest: usize,
     is_behind: bool,
@@ -61,8 +65,12 @@ impl Pace {
 
     /// The same beside other sweeps that have this much work. A lone sweep may always have one.
     pub fn width_beside(&self, hosts: usize, in_flight: f64) -> usize {
-        let fits = |it: &usize| self.window.is_none_or(|all| in_flight + work(hosts, *it) <= all);
+        let fits = |it: &usize| self.has_room(in_flight + work(hosts, *it));
         (1..=self.width(hosts)).rfind(fits).unwrap_or(usize::from(in_flight == 0.0))
+    }
+
+    pub fn has_room(&self, load: f64) -> bool {
+        self.window.is_none_or(|it| load <= it)
     }
 
     pub fn is_limited(&self) -> bool {
@@ -88,7 +96,7 @@ impl Pace {
         let (modest, own) = (modest_load(hosts), work(hosts, queries));
         let window = match self.window {
             Some(it) if it < modest => Some(it + own / if is_late { 4.0 } else { 1.0 }),
-            it if is_late && load > modest => {
+            it if is_late && load > modest.max(SMALL_LOAD) => {
                 Some((it.unwrap_or(load).min(load) - own / 10.0).max(modest))
             }
             it => it.map(|it| it + own / 5.0),

@@ -97,6 +97,10 @@ impl Queue {
         self.0.iter().map(Vec::len).sum()
     }
 
+    pub fn fits_one_sweep(&self) -> bool {
+        self.0.len() <= 1
+    }
+
     /// How many queries they make, since those that are alike share one.
     fn queries(&self) -> usize {
         self.0.iter().flatten().map(Request::key).collect::<BTreeSet<_>>().len()
@@ -166,8 +170,13 @@ impl Queue {
         self.0.iter().flatten().map(|request| request.last_start(needed)).min()
     }
 
-    pub fn take_late(&mut self, now: Time, needed: Duration) -> impl Iterator<Item = Ticket> {
-        let is_late = |it: &mut Request| it.last_start(needed) <= now;
+    /// Takes those that should have started at least `slack` ago.
+    pub fn take_late(
+        &mut self,
+        now: Time,
+        (needed, slack): (Duration, Duration),
+    ) -> impl Iterator<Item = Ticket> {
+        let is_late = |it: &mut Request| it.last_start(needed) + slack <= now;
         let late = Vec::from_iter(self.0.iter_mut().flat_map(|it| it.extract_if(.., is_late)));
         self.0.retain(|batch| !batch.is_empty());
         late.into_iter().flat_map(Request::into_tickets)

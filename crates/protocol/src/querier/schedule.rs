@@ -11,7 +11,7 @@ use tallyproof_sketch::{AskOptions, Wording};
 
 use super::{
     Querier,
-    pace::{Pace, work},
+    pace::{Pace, SMALL_LOAD, work},
     queue::{Request, Ticket},
     scope::Scope,
     sweep::{OpenSweep, Strain},
@@ -46,7 +46,7 @@ pub struct Schedule {
     busy: Vec<(u32, bool)>,
     /// Whether the last to finish was kept busy by late stores. They may share a machine that is behind.
     was_slow: bool,
-    /// The work of each sweep that has yet to be answered, by its serial number.
+    /// The work of each sweep that the fleet has yet to get through, by its serial number.
     in_flight: Vec<(u32, f64)>,
     /// When the work in flight was last cut. Sweeps that began earlier say nothing of the new limit.
     cut_at: Option<Time>,
@@ -82,7 +82,7 @@ impl Schedule {
         let is_current = self.cut_at.is_none_or(|at| at < sweep.started_at);
         let is_overloaded = sweep.strain == Strain::Overloaded;
         // A lone query is no load that could be shed.
-        if is_current && is_overloaded && sweep.is_shared() {
+        if is_current && sweep.is_too_much() && sweep.is_shared() {
             self.cut_at = Some(now);
             pace.cut(hosts, sweep.load);
         }
@@ -103,12 +103,12 @@ impl Schedule {
         let longest = if pace.is_behind() { LONGEST_WHILE_BEHIND } else { MAX_QUEUE_WAIT };
         let is_done = || elapsed >= longest || !sweep.is_busy() || sweep.is_over(now);
         // An overloaded fleet has to get through the sweep, even if that is too late for its answers.
-        let has_left = || sweep.is_answered() && (!is_overloaded || is_done());
+        let has_left = || !sweep.is_working(now) && (!is_overloaded || is_done());
         if let Some(at) = self.in_flight.iter().position(|it| it.0 == number).filter(|_| has_left())
         {
             self.in_flight.remove(at);
-            if is_current && !is_overloaded && !sweep.is_silent() {
-                pace.adjust((hosts, sweep.queries.len()), sweep.load, sweep.strain == Strain::Late);
+            if is_current && !sweep.is_too_much() && !sweep.is_silent() {
+                pace.adjust((hosts, sweep.queries.len()), sweep.load, sweep.strain >= Strain::Late);
             }
         }
         let at = self.busy.iter().position(|it| it.0 == number);
@@ -180,7 +180,12 @@ impl Querier {
         // Sweeps that have been answered hold no lone question for so long that it would be refused.
         let is_alone = self.queue.len() == 1 && self.sweeps.iter().all(OpenSweep::is_answered);
         let at_last = self.queue.next_late(self.time_needed()).filter(|_| is_alone);
-        self.next_turn().or(at_last)
+        // Nor is a small load held back for long, unless it has proved too much.
+        let load = self.schedule.load() + work(self.topology.hosts.len(), self.queue.len());
+        let is_small =
+            load <= SMALL_LOAD && self.fleet.pace.has_room(load) && self.queue.fits_one_sweep();
+        let soon = self.queue.next_late(self.time_needed() + TUNING.longest_outage);
+        self.next_turn().or(at_last).into_iter().chain(soon.filter(|_| is_small)).min()
     }
 
     fn next_turn(&self) -> Option<Time> {
@@ -231,7 +236,7 @@ impl Querier {
         let hosts = sweep.receipts.topology.hosts.len();
         self.schedule.in_flight.push((serial.number, work(hosts, sweep.queries.len())));
         self.sweeps.push(sweep);
-        let open = Vec::from_iter(self.sweeps.iter_mut().filter(|it| !it.is_answered()));
+        let open = Vec::from_iter(self.sweeps.iter_mut().filter(|it| it.is_working(now)));
         // An idle sweep gives no reason to refuse a question.
         let asked =
             open.iter().filter(|it| it.queries.iter().any(|it| !it.request.callers.is_empty()));

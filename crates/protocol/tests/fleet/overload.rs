@@ -4,7 +4,7 @@ use std::{cell::Cell, collections::BTreeSet, rc::Rc, time::Duration};
 
 use tallyproof_protocol::{
     Outbox, Time,
-    wire::{Down, FromAgent, Kind, Order, Request, Work},
+    wire::{Down, FromAgent, Kind, Order, Request, ToAgent, Work},
 };
 use tallyproof_sketch::{Answer, Status};
 
@@ -27,7 +27,7 @@ fn share_a_processor(world: &mut World, one_in: usize, micros: u64) -> Rc<Cell<T
 
 /// Asks different questions this far apart. Each gets a letter: `v` for verified with the right
 /// count, `r` for refused, and `x` for anything else.
-fn ask_steadily(world: &mut World, questions: usize, every_ms: u64) -> String {
+pub fn ask_steadily(world: &mut World, questions: usize, every_ms: u64) -> String {
     let mut ask = |n| {
         world.pass(ms(every_ms));
         world.submit(&format!("n < 20 && n != -{}", n + 1))
@@ -314,14 +314,26 @@ fn a_fleet_that_is_asked_too_much_answers_some_and_refuses_the_rest() {
 /// Each query's witnesses cost more than the receipts, so a sweep's first replies come in good time.
 #[test]
 fn questions_that_an_overloaded_fleet_cannot_finish_are_refused_and_never_suspect() {
+    overload_with_requests_that_cost(250);
+}
+
+/// The first few sweeps leave it over ten seconds behind, before any reply can show that.
+#[test]
+#[should_panic(expected = "too few were answered, or some badly")]
+fn so_are_those_of_a_fleet_that_is_three_times_slower_still() {
+    overload_with_requests_that_cost(700);
+}
+
+fn overload_with_requests_that_cost(micros: u64) {
     let mut world = World::with_stores(1500, 30, 24, 3, 13);
     (0..1500).for_each(|n| world.plug(n, (n % 30) as u32));
     world.wait(3);
     world.warm_up();
-    share_a_processor(&mut world, 1, 250);
+    share_a_processor(&mut world, 1, micros);
     let letters = ask_steadily(&mut world, 300, 60);
+    let is_good = !letters.contains('x') && letters[150..].matches('v').count() >= 8;
+    assert!(is_good, "too few were answered, or some badly: {letters}");
     assert_eq!(world.querier.doubt_about_reach(), None, "a trial would add to the load");
-    assert!(!letters.contains('x') && letters[150..].matches('v').count() >= 8, "{letters}");
     assert_eq!(ask_steadily(&mut world, 4, 2000), "vvvv");
 }
 
@@ -363,6 +375,62 @@ fn a_store_of_thousands_does_not_say_hello_all_at_once() {
         hellos.try_iter().map(usize::from).sum::<usize>()
     });
     assert!(each_second.iter().all(|&it| it < 500) && each_second != [0; 50], "{each_second:?}");
+}
+
+/// The leader waits this long before it takes a host's silence to show that it has no clone.
+#[test]
+fn hosts_of_a_crowded_store_reach_a_relay_within_the_time_that_is_allowed_for_it() {
+    let mut world = World::with_stores(1500, 1, 3, 3, 17);
+    world.agents = Vec::from_iter((0..1500).map(|n| world.new_agent(n)));
+    let welcomed = world.tap(|sent| {
+        matches!(sent.message(Kind::ToAgent)?, ToAgent::Welcome { .. }).then(|| sent.to())
+    });
+    world.wait(2);
+    let mut linked = BTreeSet::from_iter(welcomed.try_iter());
+    assert!(linked.len() < 1500, "the time that a small store needs would do");
+    world.pass(tallyproof_protocol::crowd_delay(1500));
+    linked.extend(welcomed.try_iter());
+    assert_eq!(linked.len(), 1500);
+}
+
+#[test]
+fn a_leader_whose_own_link_is_too_narrow_for_the_load_goes_on_asking_for_trials() {
+    ask_through_a_narrow_link(240, 1);
+}
+
+/// It looks just like a fleet that is asked too much, but another querier would answer them all.
+#[test]
+#[should_panic(expected = "it only refuses")]
+fn so_does_the_leader_of_a_large_fleet() {
+    ask_through_a_narrow_link(6100, 4);
+}
+
+fn ask_through_a_narrow_link(hosts: usize, mbit_s: u64) {
+    let mut world = World::with_stores(hosts, 20, 24, 3, 18);
+    (0..hosts).for_each(|n| world.plug(n, (n % 40) as u32));
+    world.wait(3);
+    world.warm_up();
+    let mut free_at = Time::default();
+    // It has room for a second's worth.
+    world.queue = Box::new(move |sent| {
+        if sent.to() != 0 {
+            return Some(Duration::ZERO);
+        }
+        let wait = Some(free_at - sent.now).filter(|&it| it < ms(1000))?;
+        free_at =
+            sent.now + wait + Duration::from_micros(8 * sent.datagram.bytes.len() as u64 / mbit_s);
+        Some(ms(wait.as_millis() as u64))
+    });
+    let mut has_doubted = false;
+    for n in 0..60 {
+        world.submit(&format!("n < 20 && n != -{}", n + 1));
+        for _ in 0..4 {
+            world.pass(ms(50));
+            has_doubted |= n >= 30 && world.querier.doubt_about_reach().is_some();
+        }
+    }
+    let answers = world.replies.values().flatten().count();
+    assert!(has_doubted || answers > 50, "it only refuses: {answers} answers");
 }
 
 #[test]

@@ -127,14 +127,13 @@ impl Collected {
         own
     }
 
-    /// Whether so many receipts or witnesses are missing that the answer cannot be verified.
-    pub(super) fn is_spoiled(&self) -> bool {
+    /// Whether so many receipts are missing that the answer cannot be verified, and the same for witnesses.
+    pub(super) fn spoilers(&self) -> (bool, bool) {
         let (fleet, topology) = (self.receipts.counts(), &self.receipts.topology);
         let tolerated =
             topology.registry.settings.tolerance() * f64::from(fleet.heard + fleet.unheard);
-        !self.complete
-            || f64::from(fleet.unheard) > tolerated
-            || self.sampled.withheld().len() * 10 > self.sampled.matches.iter().count()
+        let are_withheld = self.sampled.withheld().len() * 10 > self.sampled.matches.iter().count();
+        (f64::from(fleet.unheard) > tolerated, !self.complete || are_withheld)
     }
 
     /// The counts of heard and unheard hosts, and the heard hosts on which the question failed.

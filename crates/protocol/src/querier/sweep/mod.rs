@@ -122,6 +122,10 @@ pub struct OpenSweep {
     pub strain: Strain,
     /// Whether any answer has lacked too much to be verified.
     is_spoiled: bool,
+    /// The same, for a caller who was in no hurry.
+    has_failed: bool,
+    /// Whether hosts that are running were too late, which mere silence does not show.
+    is_swamped: bool,
     /// The most work that has been in flight while it was, its own included.
     pub load: f64,
     /// Whether its queries were told to answer at once, or the querier was frozen. Neither is the fleet's doing.
@@ -190,6 +194,8 @@ impl OpenSweep {
             late_replies: LateReplies::default(),
             strain: Strain::None,
             is_spoiled: false,
+            has_failed: false,
+            is_swamped: false,
             load: 0.0,
             is_cut_short: false,
             flows,

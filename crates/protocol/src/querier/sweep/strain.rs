@@ -7,12 +7,12 @@ use std::{collections::BTreeSet, time::Duration};
 
 use tallyproof_registry::AgentId;
 
-use super::{Flow, OpenSweep};
+use super::{Flow, OpenQuery, OpenSweep};
 use crate::{
     Time,
     querier::{
         fleet_state::FleetState,
-        pace::{Pace, work},
+        pace::{Pace, SMALL_LOAD, work},
     },
     tuning::TUNING,
 };
@@ -36,6 +36,8 @@ pub enum Strain {
 #[derive(Default)]
 pub struct LateReplies {
     hosts: usize,
+    /// Those of them that were later than a whole outage.
+    last_hosts: usize,
     witnesses: usize,
     all_witnesses: usize,
 }
@@ -43,6 +45,7 @@ pub struct LateReplies {
 impl LateReplies {
     pub fn take_receipts(&mut self, now: Time, flow: &Flow, hosts: usize) {
         self.hosts += if flow.lateness(now) > TUNING.longest_outage / 2 { hosts } else { 0 };
+        self.last_hosts += if flow.lateness(now) > TUNING.longest_outage { hosts } else { 0 };
     }
 
     pub fn take_witness(&mut self, now: Time, flow: &Flow) {
@@ -60,9 +63,10 @@ impl OpenSweep {
     pub fn judge(
         &mut self,
         now: Time,
-        (index, is_spoiled): (usize, bool),
+        (index, lacks_hosts, lacks_witnesses): (usize, bool, bool),
         fleet: &mut FleetState,
     ) -> bool {
+        let is_spoiled = lacks_hosts || lacks_witnesses;
         self.is_spoiled |= is_spoiled;
         fleet.fails_alone &= self.is_spoiled || !self.is_answered();
         // A caller in a hurry has only itself to blame.
@@ -70,6 +74,11 @@ impl OpenSweep {
             return false;
         }
         fleet.fails_alone |= !self.is_shared();
+        let request = &self.queries[index].request;
+        if request.deadline - request.asked_at > 2 * TUNING.longest_outage {
+            self.has_failed = true;
+            self.is_swamped |= lacks_witnesses;
+        }
         if self.strain == Strain::Late {
             self.strain = Strain::Overloaded;
         }
@@ -79,7 +88,28 @@ impl OpenSweep {
     /// Whether the load explains what it lacks. A trial would then only add to the load, and would
     /// prove nothing by hearing more.
     pub fn is_crowded(&self) -> bool {
-        self.strain >= Strain::Late && self.is_shared()
+        self.strain >= Strain::Late && self.is_shared() && self.could_be_too_much()
+    }
+
+    /// Whether the fleet is overloaded, and less work in flight is likely to help.
+    pub fn is_too_much(&self) -> bool {
+        self.strain == Strain::Overloaded && self.could_be_too_much()
+    }
+
+    fn could_be_too_much(&self) -> bool {
+        self.load > SMALL_LOAD || (self.has_failed && self.is_swamped)
+    }
+
+    /// Whether it has work left for the fleet. It has none if it only waits for a few silent hosts.
+    pub fn is_working(&self, now: Time) -> bool {
+        let lacks_witnesses = |it: &OpenQuery| {
+            !it.is_answered && (it.unsigned_matches() > 0 || !it.has_enough_others(|_| false))
+        };
+        !self.is_answered()
+            && (now < self.usually_done_at
+                || self.strain > Strain::None
+                || self.is_busy()
+                || self.queries.iter().any(lacks_witnesses))
     }
 
     /// Whether more than one query has been in flight.
@@ -113,9 +143,10 @@ impl OpenSweep {
         if self.is_cut_short {
             return;
         }
-        let LateReplies { hosts, witnesses, all_witnesses } = self.late_replies;
-        let are_many = hosts as f64 > MANY_HOSTS * self.receipts.topology.hosts.len() as f64
-            || witnesses as f64 > MANY_WITNESSES * all_witnesses as f64;
+        let LateReplies { hosts, last_hosts, witnesses, all_witnesses } = self.late_replies;
+        let many_hosts = MANY_HOSTS * self.receipts.topology.hosts.len() as f64;
+        let are_many =
+            hosts as f64 > many_hosts || witnesses as f64 > MANY_WITNESSES * all_witnesses as f64;
         let are_most_later = |limit: Duration| {
             let delays = self.flows.iter().filter_map(|it| it.delay_so_far(now));
             let (late, all) =
@@ -123,10 +154,11 @@ impl OpenSweep {
             late * 2 > all
         };
         // A fleet that has just been overloaded may be too far behind to show anything.
-        let is_still_behind = pace.was_overloaded() && self.heard == 0;
-        if is_still_behind && are_most_later(TUNING.longest_outage * 2 / 3)
-            || are_many && are_most_later(TUNING.longest_outage / 3)
-        {
+        let is_still_behind = pace.was_overloaded()
+            && self.heard == 0
+            && are_most_later(TUNING.longest_outage * 2 / 3);
+        self.is_swamped |= is_still_behind || last_hosts as f64 > many_hosts;
+        if is_still_behind || are_many && are_most_later(TUNING.longest_outage / 3) {
             self.strain = Strain::Overloaded;
         } else if self.was_behind
             || witnesses * 4 > all_witnesses

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tallyproof_api::clones::{CloneReport, ListedClone, REPORT_EVERY_S};
 use tallyproof_api::notice::{LISTENING_LAPSES, longest_retry};
 use tallyproof_ledger::{Change, Changed, Ledger, Revision, Scan};
-use tallyproof_protocol::{Collected, LastHeard, says_hello_within};
+use tallyproof_protocol::{Collected, LastHeard, crowd_delay, says_hello_within};
 use tallyproof_registry::{AgentEntry, AgentId, PublicKey, Registry};
 
 use self::listening::Listening;
@@ -133,6 +133,8 @@ impl Clones {
     pub async fn listen(&self, newcomer: Newcomer, has_answered: bool) -> Result<Finding, Refusal> {
         let (agent, registry) = (newcomer.agent, self.fleet.registry());
         let relinks_within = says_hello_within(registry.settings.keepalive_s);
+        let store = registry.agents.get(agent.index()).map(|it| it.store);
+        let in_crowd = crowd_delay(store.map_or(0, |it| registry.stores[it.index()].seats));
         let heard = move |last: &LastHeard| {
             let was_asked = registry.agents.get(agent.index())?.counts_in(last.registry_version);
             was_asked.then(|| !last.silent.contains_key(&agent))
@@ -146,7 +148,7 @@ impl Clones {
         }
         let relinked =
             has_answered.then(|| self.listening().first_asked(newcomer, now) + relinks_within);
-        let other_started = self.notices.seen(agent).max(relinked).unwrap_or(now);
+        let other_started = self.notices.seen(agent).max(relinked).unwrap_or(now) + in_crowd;
         let finding = self.listening().judge(newcomer, other_started, swept, now);
         self.save_newcomers().await?;
         self.forget_unjudged(newcomer);

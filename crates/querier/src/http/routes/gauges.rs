@@ -64,6 +64,8 @@ pub async fn render(app: &AppState) -> String {
             "How long nearly all stores take to bring most of their receipts.",
             state.sweep_time,
         );
+        let help = "How fast a sweep would start here. Followers copy it from the leader.";
+        gauge("pace_hosts_per_second", help, state.hosts_per_s as u64);
         gauge("sweeps_started", "Sweeps since this querier started.", state.sweeps_started.into());
         gauge("open_sweeps", "Sweeps in progress here.", state.open_sweeps as u64);
         gauge(

@@ -1,0 +1,82 @@
+//! A few questions a second are all answered, however slow or silent the fleet is for other reasons.
+
+use crate::{
+    overload::ask_steadily,
+    world::{World, ms},
+};
+
+/// A small fleet whose machines have just been busy with something else, for two seconds.
+fn just_slowed(seed: u64) -> (World, String) {
+    let mut world = World::with_stores(240, 20, 24, 3, seed);
+    world.warm_up();
+    let ends_at = world.now + ms(2000);
+    world.queue = Box::new(move |sent| {
+        Some(ms(if sent.now < ends_at && sent.request().is_some() { 800 } else { 0 }))
+    });
+    let letters = ask_steadily(&mut world, 15, 200);
+    (world, letters)
+}
+
+#[test]
+fn a_slow_spell_that_spoils_no_answer_has_no_question_refused() {
+    for seed in 0..3 {
+        assert_eq!(just_slowed(seed).1, "v".repeat(15));
+    }
+}
+
+#[test]
+fn nor_has_a_fleet_that_stays_slow() {
+    let mut world = World::with_stores(240, 20, 24, 3, 3);
+    world.warm_up();
+    world.slow_down(0..20, 700);
+    assert_eq!(ask_steadily(&mut world, 50, 200), "v".repeat(50));
+}
+
+#[test]
+fn nor_has_one_whose_hosts_then_mostly_stop() {
+    let (mut world, _) = just_slowed(4);
+    world.unplug(|n| n >= 48);
+    assert_eq!(ask_steadily(&mut world, 30, 200), "x".repeat(30));
+}
+
+#[test]
+fn nor_has_a_new_leader_that_copies_the_pace_of_a_slow_fleet() {
+    let mut world = World::with_stores(240, 20, 24, 3, 5);
+    world.warm_up();
+    world.slow_down(0..20, 700);
+    ask_steadily(&mut world, 6, 200);
+    let pace = world.querier.pace();
+    world.restart_querier(9);
+    world.querier.set_pace(pace);
+    assert_eq!(ask_steadily(&mut world, 10, 50), "v".repeat(10));
+}
+
+/// Each count is so small that its answer waits 1.5 s for the host that has just died.
+#[test]
+fn sweeps_that_only_wait_for_a_dead_host_leave_room_for_others() {
+    let mut world = World::with_stores(1500, 30, 24, 3, 6);
+    world.warm_up();
+    let mut pace = world.querier.pace();
+    pace.cut(1500, 3000.0);
+    pace.follow(1, false);
+    world.querier.set_pace(pace);
+    world.unplug(|n| n == 1000);
+    let (asked_at, sweeps) = (world.now, world.sweeps.len());
+    (0..2).for_each(|n| _ = world.submit(&format!("n == {n}")));
+    world.pass(ms(1200));
+    assert!(world.replies.len() < 2, "nothing waits");
+    assert_eq!(world.sweeps.len() - sweeps, 2, "after {:?}", world.now - asked_at);
+}
+
+/// Three stores are hidden and the rest are late, as if the questions were too many.
+#[test]
+fn hiding_that_looks_like_overload_is_soon_flagged_in_every_answer() {
+    for (seed, late_ms) in [(7, 500), (8, 900)] {
+        let mut world = World::new(600, 12, 3, seed);
+        world.warm_up();
+        world.slow_down(0..12, late_ms);
+        world.unplug(|n| n % 12 < 3);
+        let letters = ask_steadily(&mut world, 100, 200);
+        assert!(!letters.contains('v') && letters.ends_with(&"x".repeat(40)), "{letters}");
+    }
+}
