@@ -310,3 +310,14 @@ Somebody who had written none of it compared `audit/` with the first list and ch
 
 On seed 8301, which has only the old scenes, both checkers gave the same figures in every old row but B7, which has four more trials. The first checker cannot judge the later records, since it knows no wrong clock or restore.
 Eleven new lies were all caught, and three of them joined the self-test. The self-test missed one of its 52, because it could plant facts on a host that would not keep them. It now picks a steady host.
+
+## Four more that checks of the fixes changed
+
+Somebody who had written none of them read these.
+
+| Test | Verdict |
+|---|---|
+| `an_agent_that_is_killed_...` | It kills the agent at once, as before, unless the record is missing and the reply took 24 ms or more. Then it is looser, so on a busy machine only `a_reply_waits_until_its_sweep_...` shows the order. |
+| `the_other_queriers_leave_the_sweeping_...` | As strict. It still needs a round in which the others swept nothing, and excuses only logged trials in the rounds before it. |
+| `only_the_next_leader_sweeps_...` | Was looser, since a trial from before the questions could excuse a sweep. It now discounts only those since. |
+| `the_match_of_a_copy_that_reaches_no_querier_...` | As strict. Its old set-up is now a test that passes, and it is expected to fail on a harder one. |

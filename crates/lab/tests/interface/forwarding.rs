@@ -222,14 +222,16 @@ fn every_querier_answers_when_the_leader_loses_the_relays_while_it_collects() {
 fn only_the_next_leader_sweeps_for_the_open_questions_of_a_killed_leader() {
     let rig = Rig::with_inventory(&["--delay-ms", "75"]);
     let (leader, others) = leader(&rig);
+    let earlier_trials = Vec::from_iter(others.iter().map(|&it| trials(&rig, it)));
     let sweeps = || others.iter().map(|&it| metric(&rig, it, "sweeps_started"));
     let (term, before) = (metric(&rig, others[0], "ledger_term"), Vec::from_iter(sweeps()));
     thread::scope(|scope| {
         ask_until_it_sweeps(&rig, &others, || _ = scope.spawn(|| each_answers(&rig, &others)));
         rig.fault(&["kill", &leader]);
     });
-    let rises = sweeps().zip(before).map(|(after, before)| after - before).zip(&others);
-    let sweepers = rises.filter(|&(rise, &it)| rise > trials(&rig, it)).count() as u64;
+    let rises = sweeps().zip(before).map(|(after, before)| after - before);
+    let on_trial = others.iter().zip(earlier_trials).map(|(&it, before)| trials(&rig, it) - before);
+    let sweepers = rises.zip(on_trial).filter(|(rise, on_trial)| rise > on_trial).count() as u64;
     let elections = metric(&rig, others[0], "ledger_term") - term;
     assert!(sweepers <= elections, "{sweepers} swept, after {elections} elections");
 }
