@@ -5,7 +5,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 
 | | Bug | State | Checked |
 |--:|---|---|---|
-| 1 | [At 400,000 agents an honest fleet falls into a storm of repeats](01-collapse.md) | fixed | no |
+| 1 | [At 400,000 agents an honest fleet falls into a storm of repeats](01-collapse.md) | partly fixed | yes |
 | 2 | [Replacing a querier under its old DNS name splits the ledger](02-replacement-under-the-same-name.md) | fixed | yes |
 | 3 | [One wrong clock makes retention delete a new answer, or stops retention](03-one-clock-decides-retention.md) | fixed | yes |
 | 4 | [A disk from before a restore is accepted, and can replace the ledger](04-disk-from-before-a-restore.md) | partly fixed | yes |
@@ -80,18 +80,19 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 | 73 | [A frozen leader spoils a whole burst](73-frozen-leader-spoils-a-burst.md) | fixed | yes |
 | 74 | [A leader that reaches less than the others keeps the lead, or blames the hosts before it gives way](74-a-leader-that-hears-less.md) | partly fixed | yes |
 | 75 | [Honest relays are named, in three ways](75-honest-relays-named.md) | fixed | yes |
-| 76 | [Relays swamp a large store on DSL](76-relays-swamp-a-narrow-store.md) | fixed | no |
+| 76 | [Relays swamp a large store on DSL](76-relays-swamp-a-narrow-store.md) | fixed | yes |
 | 77 | [A question waits so long that its sweep cannot finish](77-no-time-left-for-the-sweep.md) | fixed | yes |
 | 78 | [Going from eight relays to nine, or back, silences the fleet](78-ninth-relay.md) | fixed | yes |
 | 79 | [24 of 7,500 fresh simulator seeds fail](79-failing-seeds.md) | partly fixed | yes |
-| 80 | [Half an hour at 600 a minute had spells of `suspect`](80-spells-under-long-load.md) | partly fixed | no |
+| 80 | [Half an hour at 600 a minute had spells of `suspect`](80-spells-under-long-load.md) | partly fixed | yes |
 | 81 | [Two tests failed once, the fuzzer's harness overflows, `scripts/idle-agent` fails, and SIGHUP ends a querier](81-tests-and-scripts.md) | fixed | yes |
-|  | [An agent is deaf while another program deletes network interfaces](new-a-busy-kernel-deafens-an-agent.md) | fixed | no |
+|  | [An agent is deaf while another program deletes network interfaces](new-a-busy-kernel-deafens-an-agent.md) | fixed | yes |
 |  | [A question waits at a deposed leader that never hears of its successor](new-a-deposed-leader-keeps-a-question.md) | fixed | no |
-|  | [A new leader takes a host that has just come back for away](new-a-trial-forgets-returns.md) | fixed | no |
+|  | [A new leader takes a host that has just come back for away](new-a-trial-forgets-returns.md) | fixed | yes |
 |  | [A stall dates an answer after its reply](new-an-answer-dated-after-its-reply.md) | fixed | no |
 |  | [A crash at the first boot leaves the queriers waiting for an operator](new-half-made-store.md) | fixed | yes |
 |  | [A querier that lags calls a new host a stranger](new-lagging-querier-refuses-a-new-host.md) | fixed | no |
-|  | [A monitor rests before it confirms that hosts are hidden](new-monitor-is-slow-to-say-suspect.md) | fixed | no |
+|  | [Answers from a kept store make a host's search claim too much](new-late-answers-overstate-a-search.md) | fixed | no |
+|  | [A monitor rests before it confirms that hosts are hidden](new-monitor-is-slow-to-say-suspect.md) | fixed | yes |
 |  | [An agent keeps a retired key on its disk](new-retired-key-on-the-disk.md) | fixed | yes |
 |  | [The guide's steps for replacing keys fail](new-steps-for-replacing-keys.md) | fixed | yes |
