@@ -34,6 +34,18 @@ fn a_caller_in_a_hurry_does_not_cut_short_another_who_asks_the_same() {
     }
 }
 
+/// Its sweep cannot wait for the other, so it starts at the very moment that it would be refused.
+#[test]
+fn a_caller_in_a_hurry_is_not_refused_because_another_sweep_is_under_way() {
+    let mut world = fleet(3);
+    world.warm_up();
+    world.submit("n < 10").unwrap();
+    world.tick();
+    let hurried = world.submit_within("n < 20", HURRIED).unwrap();
+    world.pass(HURRIED);
+    assert!(world.replies[&hurried].is_some(), "it was refused");
+}
+
 /// The store's receipts come one by one, as over a narrow link, and its last three hosts match.
 #[test]
 fn a_caller_in_a_hurry_does_not_make_its_sweep_give_up_on_a_store_that_is_making_progress() {

@@ -66,18 +66,43 @@ async fn save_changes(
     };
     let new = overlay.read(|it| it.earlier_matches().clone()).await?;
     let now = new.clone();
-    let differences = move || {
-        let row = |(expression, asked): (&str, Option<_>)| {
-            (blake3::hash(expression.as_bytes()).to_hex(), asked.map(tables::pack))
-        };
-        Vec::from_iter(new.changes_since(&old).into_iter().map(row))
-    };
-    for rows in run_blocking(differences).await.chunks(ROWS_PER_CHANGE) {
-        let change = rows.iter().fold(Change::new(), |change, (key, asked)| match asked {
-            Some(asked) => change.put(EARLIER_MATCHES, key, asked.clone()),
-            None => change.delete(EARLIER_MATCHES, key),
-        });
+    for change in run_blocking(move || changes(&old, &new)).await {
         ledger.change(change, ledger_deadline()).await?;
     }
     Ok(now)
+}
+
+fn changes(old: &EarlierMatches, new: &EarlierMatches) -> Vec<Change> {
+    let write = |change: Change, &(expression, asked): &(&str, Option<_>)| {
+        let key = blake3::hash(expression.as_bytes()).to_hex();
+        match asked {
+            Some(asked) => change.put(EARLIER_MATCHES, &key, tables::pack(asked)),
+            None => change.delete(EARLIER_MATCHES, &key),
+        }
+    };
+    let rows = Vec::from_iter(new.changes_since(old));
+    rows.chunks(ROWS_PER_CHANGE).map(|rows| rows.iter().fold(Change::new(), write)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The ledger refuses a larger change.
+    const MAX_CHANGE_BYTES: usize = 48 << 20;
+
+    #[test]
+    fn a_memory_that_is_too_large_for_one_change_is_saved_in_several() {
+        // As many hosts as a question's three lists hold, in an order that does not compress.
+        let hosts = || Vec::from_iter((0..8192).map(|_| rand::random_range(0..400_000_u32)));
+        let [matches, spoiled, excused] = [hosts(), hosts(), hosts()];
+        let asked = |n| {
+            let asked = (format!("n == {n}"), 0, &matches, &[0_u32][..], 0, &spoiled, &excused, 0);
+            postcard::from_bytes(&postcard::to_stdvec(&asked).unwrap()).unwrap()
+        };
+        let changes = changes(&EarlierMatches::default(), &(0..1024).map(asked).collect());
+        let sizes = Vec::from_iter(changes.iter().map(|it| postcard::to_stdvec(it).unwrap().len()));
+        assert!(sizes.iter().sum::<usize>() > MAX_CHANGE_BYTES, "{sizes:?}");
+        assert!(sizes.iter().all(|&it| it < MAX_CHANGE_BYTES / 2), "{sizes:?}");
+    }
 }

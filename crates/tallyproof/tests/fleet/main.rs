@@ -12,6 +12,7 @@ mod group_values;
 mod history;
 mod indicators;
 mod kept_stores;
+mod key_procedures;
 mod keys;
 mod membership;
 mod monitors;

@@ -9,7 +9,7 @@ use std::sync::Mutex;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde_json::{Value, json};
 use tallyproof_agent::AgentConfig;
 use tallyproof_api::client::{Client, ClientConfig};
@@ -94,7 +94,13 @@ impl Rig {
     }
 
     pub fn signal(&self, name: &str, signal: Signal) {
-        kill_process(Pid::from_child(&self.processes[name]), signal).unwrap();
+        let pid = Pid::from_child(&self.processes[name]);
+        kill_process(pid, signal).unwrap();
+        if signal == Signal::STOP {
+            // Its other threads run on until the one that was given the signal has had the CPU.
+            let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            waitid(WaitId::Pid(pid), options).unwrap();
+        }
     }
 
     /// Returns whether it exited with success.
