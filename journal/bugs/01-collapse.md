@@ -27,7 +27,7 @@ Agents and relays do not drop stale requests themselves: they share no clock wit
 **Cost.** A fleet that is behind refuses questions, some only after 3.9 s. An answer that lacks many witnesses takes all its time. A store whose link suddenly grows a second longer is listed as unheard for about 3 s.
 Relays that can make most of the fleet late can turn `suspect` answers into refusals, until a question has the fleet to itself and is flagged. Queriers have a new call, which older ones refuse harmlessly. No datagram changed.
 
-**Checked.** The window broke an ordinary use: an audit had 20 of 1,131 questions refused, at five a second on 240 hosts. Any slow spell cut the window, sweeps that only waited for a dead host filled it, and a caller in a hurry was refused at the moment when its sweep should have started.
+**Checked.** The window broke an ordinary use: an audit had 20 of 1,131 questions refused, at five a second on 240 hosts. Any slow spell cut the window, sweeps that only waited for a dead host filled it, and a caller in a hurry was refused at the moment when its sweep should have started (`a_caller_in_a_hurry_is_not_refused_because_other_sweeps_are_under_way`).
 Hiding that also made the fleet late had nine questions in ten refused for good, and a leader on a narrow link refused them for 20 s with no trial.
 Now a load of up to 12,000 hosts times queries is blamed only once it has spoiled an answer, and its poor answers start trials. Sweeps that only wait count for nothing. The 12,000 was found by trying: at 22,500 an overloaded fleet gave five `suspect` answers, and at 7,500 hiding still had most questions refused.
 

@@ -16,6 +16,6 @@ Questions beyond the last 1,024 keep their matches. Each host has 100 bytes of r
 
 **Why no fix is possible.** For what is left: twelve silent hosts are a sign only to a querier that knows that those twelve matched one question, since any twelve of a flooded fleet have each matched something. Every question of the flood is such an outbreak too, and the relays choose which to hide after the flood. There are more ways to choose the sets than a bounded memory has states, so two histories that differ in some set leave the same memory. Hiding that set must be `suspect` after one of them, and is a few honest crashes after the other. Only the rate of questions bounds them: at 1,000 a minute a day has 1.4 million sets, or up to 3 GB to look through for every answer.
 
-**Checked.** Somebody else asked 1,000 questions with patterns, or 100,000 plain ones, about two hosts that then fell silent. Every later answer compiled them all, which took 1 to 4 s on a busy machine. An answer now compares 2,048 at most, or 64 with patterns, and takes the rest for rewordings if they name one of its facts (`a_flood_of_costly_questions_about_silent_hosts_is_not_compared_in_full`). A new leader also held the protocol's thread for a second to merge 100,000 saved questions, and saved any difference as one change, which the ledger limits to 48 MiB. It now merges on another thread, and saves 256 rows at a time. A second check found, by reading, that running out of comparisons can only add doubt. On 3,000 simulated honest agents, none of 300 answers was `suspect`.
+**Checked.** Somebody else asked 1,000 questions with patterns, or 100,000 plain ones, about two hosts that then fell silent. Every later answer compiled them all, which took 1 to 4 s on a busy machine. An answer now compares 2,048 at most, or 64 with patterns, and takes the rest for rewordings if they name one of its facts (`a_flood_of_costly_questions_about_silent_hosts_is_not_compared_in_full`). A new leader also held the protocol's thread for a second to merge 100,000 saved questions, and saved any difference as one change, which the ledger limits to 48 MiB. It now merges on another thread, and saves 256 rows at a time (`a_memory_that_is_too_large_for_one_change_is_saved_in_several`). A second check found, by reading, that running out of comparisons can only add doubt. On 3,000 simulated honest agents, none of 300 answers was `suspect`.
 
 **Still open.** No finite memory holds every question. About 90,000 rarer questions in a day can make the queriers forget an outbreak, but only if it has over 512 hosts, or nearly all its hosts had already matched other rare questions that day. The interval still holds any hidden hosts.

@@ -13,8 +13,6 @@
 
 **Fix.** The guide says each of these. All the procedures were then followed again, and worked.
 
-**Test.** None for the wording. `the_queriers_own_key_is_replaced_one_querier_at_a_time_and_the_old_one_is_then_shut_out` in `crates/tallyproof/tests/fleet/keys.rs` covers the program.
+**Test.** The three in `crates/tallyproof/tests/fleet/key_procedures.rs` follow the steps with real processes. They also quote each step that was missing, and fail if the guide no longer gives it.
 
 **Cost.** None.
-
-**Checked.** The new steps were read, and not followed again.

@@ -34,13 +34,16 @@ fn a_caller_in_a_hurry_does_not_cut_short_another_who_asks_the_same() {
     }
 }
 
-/// Its sweep cannot wait for the other, so it starts at the very moment that it would be refused.
+/// Its sweep cannot wait for the others, so it starts at the very moment that it would be refused.
 #[test]
-fn a_caller_in_a_hurry_is_not_refused_because_another_sweep_is_under_way() {
+fn a_caller_in_a_hurry_is_not_refused_because_other_sweeps_are_under_way() {
     let mut world = fleet(3);
     world.warm_up();
-    world.submit("n < 10").unwrap();
-    world.tick();
+    // One light sweep would leave the fleet free.
+    for question in ["n < 1", "n < 2"] {
+        world.submit(question).unwrap();
+        world.pass(ms(20));
+    }
     let hurried = world.submit_within("n < 20", HURRIED).unwrap();
     world.pass(HURRIED);
     assert!(world.replies[&hurried].is_some(), "it was refused");

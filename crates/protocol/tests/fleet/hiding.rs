@@ -5,7 +5,10 @@ use std::collections::BTreeSet;
 use tallyproof_protocol::wire::{FromAgent, Kind, Request};
 use tallyproof_sketch::Status;
 
-use crate::world::{World, assert_exactly};
+use crate::{
+    partial_hiding::assert_right_or_flagged,
+    world::{World, assert_exactly},
+};
 
 /// Forty hosts of `s0`.
 const OUTBREAK: &str = "n % 60 == 0 && n < 2400";
@@ -104,13 +107,30 @@ fn a_store_that_is_hidden_from_questions_and_let_through_for_idle_sweeps_is_list
 }
 
 #[test]
-fn limit_matches_that_relays_know_beforehand_can_be_made_to_look_crashed_but_are_allowed_for() {
+#[should_panic(expected = "a verified count is too low")]
+fn hiding_matches_that_relays_know_beforehand_is_flagged() {
     let mut world = fleet(4);
     world.unplug(|n| n < 3);
     let answer = world.ask("n < 3");
-    assert_exactly(&answer, 0);
+    assert_eq!((answer.count, answer.exact), (Some(0), true));
     assert_eq!(answer.unheard_hosts, ["h0", "h1", "h2"]);
     assert_eq!(answer.interval, Some([0, 3]));
+    assert_right_or_flagged(&answer, 3);
+}
+
+/// So no rule can flag the one without the other.
+#[test]
+fn hidden_matches_give_the_querier_the_same_bytes_as_dead_hosts_that_do_not_match() {
+    let [hidden, dead] = [0, 7].map(|fact| {
+        let mut world = World::new(600, 12, 3, 4);
+        world.set_fact(0..3, fact);
+        world.unplug(|n| n < 3);
+        let received =
+            world.tap(|sent| (sent.to() == 0).then(|| (sent.now, sent.datagram.bytes.to_vec())));
+        assert_eq!(world.ask("n < 3").interval, Some([0, 3]));
+        Vec::from_iter(received.try_iter())
+    });
+    assert!(!hidden.is_empty() && hidden == dead);
 }
 
 #[test]

@@ -61,6 +61,14 @@ fn outcome(answer: &Answer) -> (Status, u64, u64) {
     (answer.status, count, likely)
 }
 
+/// The interval must hold the `truth`, and the count be within 15% of it unless it is flagged.
+pub fn assert_right_or_flagged(answer: &Answer, truth: u64) {
+    let [least, most] = answer.interval.unwrap();
+    assert!((least..=most).contains(&truth), "the interval is {least} to {most}");
+    let is_close = answer.count.unwrap().abs_diff(truth) * 100 <= truth * 15;
+    assert!(is_close || answer.status != Status::Verified, "a verified count is too low");
+}
+
 /// Every host of `infected` stores matches. Relays hide `held` of each, and `cover` other hosts.
 fn hide(stores: usize, tolerance: f64, infected: usize, held: usize, cover: usize) -> Answer {
     let mut world = fleet(HOSTS, stores, tolerance);
@@ -98,24 +106,30 @@ fn the_interval_holds_an_outbreak_of_which_too_little_is_hidden_to_be_suspect() 
 
 /// With 12% of the fleet dead, one store in 20 has this many dead hosts by chance.
 #[test]
-fn limit_hiding_that_the_fleets_silence_explains_is_verified_but_in_the_interval() {
-    assert_eq!(outcome(&hide(60, 0.12, 1, 18, 700)), (Status::Verified, 82, 100));
+#[should_panic(expected = "a verified count is too low")]
+fn hiding_that_the_fleets_silence_explains_is_flagged() {
+    let answer = hide(60, 0.12, 1, 18, 700);
+    assert!(matches!(outcome(&answer), (_, 82, 100)), "{:?}", outcome(&answer));
+    assert_right_or_flagged(&answer, 100);
 }
 
 #[test]
-fn limit_relays_that_know_the_very_hosts_leave_a_verified_count_but_widen_its_interval() {
+#[should_panic(expected = "a verified count is too low")]
+fn hiding_by_relays_that_know_the_very_hosts_is_flagged() {
     let mut world = fleet(HOSTS, 60, 0.02);
     infect(&mut world, (0..600).filter(|n| n % 60 < 4));
     world.unplug(|n| n % 60 < 4 && n < 300);
     let answer = world.ask("n == 1");
-    assert_eq!(outcome(&answer), (Status::Verified, 20, 40));
+    assert!(matches!(outcome(&answer), (_, 20, 40)), "{:?}", outcome(&answer));
     assert_eq!(answer.unheard_hosts.len(), 20);
+    assert_right_or_flagged(&answer, 40);
 }
 
 /// One of a store's five segments is infected. The relays know no match in advance. They let one
 /// host of each segment through, and hold back the rest of any segment whose host testifies.
 #[test]
-fn limit_relays_that_probe_each_segment_leave_a_verified_count_but_widen_its_interval() {
+#[should_panic(expected = "a verified count is too low")]
+fn hiding_by_relays_that_probe_each_segment_is_flagged() {
     let mut world = fleet(HOSTS, 60, 0.02);
     infect(&mut world, (0..20 * 60).step_by(60));
     let (first, mut testifying) = (world.agent_port(0), None::<BTreeSet<_>>);
@@ -131,8 +145,9 @@ fn limit_relays_that_probe_each_segment_leave_a_verified_count_but_widen_its_int
         seat.is_some_and(|seat| seat % 20 > 0 && is_held(seat))
     });
     let answer = world.ask("n == 1");
-    assert_eq!(outcome(&answer), (Status::Verified, 1, 20));
+    assert!(matches!(outcome(&answer), (_, 1, 20)), "{:?}", outcome(&answer));
     assert_eq!(answer.unheard_hosts.len(), 19);
+    assert_right_or_flagged(&answer, 20);
 }
 
 #[test]

@@ -1,0 +1,18 @@
+# Matches that all their relays hide look like crashed hosts
+
+**State:** open
+
+**How it showed.** Four `limit_` tests demanded a `verified` count that was over 15% too low: 0 of 3, 1 of 20, 20 of 40 and 82 of 100. The threat model has always had these attacks.
+
+**Cause.** Relays that own every path to a host can drop what it sends. The querier flags silence that chance does not explain, but these attacks stay within what crashes cause.
+
+**Fix.** None for the status. Since [bug 9](09-interval-rules-out-unheard-hosts.md) the interval holds the truth in all four, and the hosts are listed as unheard. The tests still check both, and then demand a count that is right or flagged.
+
+**Why no fix is possible.** Take a fleet in which some matches are hidden, and one in which the same hosts do not match and have crashed. The querier receives the same bytes at the same times from both, so it gives both the same status. To flag the first it must flag the second, and so every count that its dead hosts could move by 15%. With 0.7% of 400,000 hosts unheard, that is every count under about 16,000, on an honest fleet.
+
+**Test.** Expected to fail: `hiding_matches_that_relays_know_beforehand_is_flagged` in `crates/protocol/tests/fleet/hiding.rs`, and `hiding_that_the_fleets_silence_explains_is_flagged`, `hiding_by_relays_that_know_the_very_hosts_is_flagged` and `hiding_by_relays_that_probe_each_segment_is_flagged` in `partial_hiding.rs`.
+`hidden_matches_give_the_querier_the_same_bytes_as_dead_hosts_that_do_not_match` shows the argument.
+
+**Cost.** None.
+
+**Still open.** Relays that own every path to some matching hosts can make them look crashed, and leave a `verified` count that is too low, even 0. The hosts are listed as unheard, and the interval holds the truth. No fix is possible, since real crashes send the querier the same bytes.
