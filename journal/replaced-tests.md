@@ -330,3 +330,18 @@ Nobody else has checked these yet.
 |---|---|
 | `limit_matches_that_relays_know_beforehand_...`, `limit_hiding_that_the_fleets_silence_explains_...`, `limit_relays_that_know_the_very_hosts_...`, `limit_relays_that_probe_each_segment_...` | They are now `hiding_..._is_flagged`, and [expected to fail](bugs/new-hidden-hosts-look-crashed.md). The attacks, seeds and other assertions are the same, and any other failure still fails them. Only the demand for `verified` became one for a count that is right or flagged. |
 | Every test in `crates/tallyproof/tests/fleet/` that freezes a node | The rig now returns once all the node's threads have stopped, as the lab's does. On a busy machine they could go on answering after the signal. No assertion or limit changed. |
+
+## The slow write, checked again
+
+Somebody who had written none of `355fcee` checked it, and broke the code on purpose.
+
+| Test or change | Verdict |
+|---|---|
+| `a_reply_waits_until_its_sweep_...` | As strict about the order. It fails if the gate opens before the sync, and if a reply does not wait for the write. But nothing showed any more that the real limit is not zero, so `a_reply_waits_for_a_slow_write_for_a_quarter_of_a_second` does. |
+| The fix in `window.rs` | Sound. Its test fails if a sweep is passed over during a slow write. The gate's four tests passed 30 times in a row, and with every write held up for 700 ms. By reading, a disk that takes just under the limit for every write is always waited for, so its host answers only four sweeps a second. |
+
+The same person then changed this one, so it needs another check.
+
+| Test | Change |
+|---|---|
+| `an_agent_that_is_killed_never_gives_a_second_verdict` | Its steps and assertions are the first ones again: the agent is killed at once, with no excuse. An agent then waited for a write without limit, which is now a setting, `longest_write_ms`, and the test's agent has it. With every write held up for 700 ms the test passes, and it fails if the agent waits only 250 ms. |

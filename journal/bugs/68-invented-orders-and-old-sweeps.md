@@ -17,6 +17,6 @@ A sweep is dropped early only once 16 later ones of its own run are open.
 **Why no fix is possible.** That holds only in part. An agent whose disk has no record of a sweep is in the same state whether it answered it or never got it, and it must answer in the second case. A querier could name the present sweep when the agent starts, which would narrow this to hosts whose HTTPS is blocked. That was not built. A fresh nonce in every receipt would hide the second verdict, but takes 64 bits where a verdict takes two.
 A sweep from before passes looks like one from a querier that has yet to be upgraded. A relay that has missed it passes on invented orders for its 6 s, once, until the fleet key is rotated.
 
-**Checked.** Somebody else made a real agent's writes and syncs slow, hang and fail. Slow or failing syncs cost nothing, but a write that hung or failed took the host out of the count. Now none does. One damaged byte in the file could refuse the rest of a run, so each run's part has a check. Relays whose record could not be written went on, and a killed one reads it back. Passes held through a key rotation. Only a querier's start adds a run, so a year of daily restarts of five queriers takes 58 kB. The tests of a middle relay's quotas now carry passes, and fail without those quotas. A second check found that a sweep answered during a slow write was not written until the next reply, so a restart forgot it although the disk worked. It now follows that write (`a_sweep_that_is_answered_during_a_slow_write_is_written_after_it`), and every count was still whole under the same faults.
+**Checked.** Somebody else made a real agent's writes and syncs slow, hang and fail. Slow or failing syncs cost nothing, but a write that hung or failed took the host out of the count. Now none does. One damaged byte in the file could refuse the rest of a run, so each run's part has a check. Relays whose record could not be written went on, and a killed one reads it back. Passes held through a key rotation. Only a querier's start adds a run, so a year of daily restarts of five queriers takes 58 kB. The tests of a middle relay's quotas now carry passes, and fail without those quotas. A second check found that a sweep answered during a slow write was not written until the next reply, so a restart forgot it although the disk worked. It now follows that write (`a_sweep_that_is_answered_during_a_slow_write_is_written_after_it`), and every count was still whole under the same faults. A third found that [other writes](new-a-hung-disk-stalls-a-relay.md) could still stall a relay or an agent.
 
 **Still open.** A relay can get a second verdict on an old sweep, and so learn whether it has changed, from an agent that has no record of it: after a lost or rolled-back disk, a restart with a failing or stalled one, a power cut during a slow sync, or going back to 0.2.0. No count changes.

@@ -28,6 +28,9 @@ pub struct AgentConfig {
     /// port.
     #[serde(default = "default_lan_port")]
     pub lan_port: u16,
+    /// How long a reply waits for its sweep to be written, before it leaves unrecorded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub longest_write_ms: Option<u32>,
     /// The queriers' URLs, for check-ins, notices and indicators.
     pub queriers: Vec<String>,
     pub ca_cert: PathBuf,

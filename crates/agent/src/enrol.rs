@@ -107,6 +107,7 @@ pub fn first_config(
         udp_offload: tallyproof_net::DEFAULT_OFFLOAD,
         lan: true,
         lan_port: default_lan_port(),
+        longest_write_ms: None,
         queriers: fleet.url.clone(),
         ca_cert: "ca.pem".into(),
         facts: Default::default(),

@@ -113,17 +113,20 @@ mod tests {
 
     use super::*;
     use crate::platform::overwrite;
+    use crate::window::LONGEST_WRITE;
+
+    const HOUR: Duration = Duration::from_secs(3600);
 
     #[test]
     fn a_reply_waits_until_its_sweep_would_outlast_a_power_cut_but_not_for_a_slow_disk() {
         let directory = tempfile::tempdir().unwrap();
         let ((finish, disk), (tell, told)) = (mpsc::channel(), mpsc::channel());
         let sync = move |_: &_| disk.recv().map_err(std::io::Error::other);
-        let window =
-            WindowFile::open_with(directory.path(), overwrite, sync, move || _ = tell.send(()));
-        let (mut gate, start) = (Gate::new(window.unwrap()), Time::default());
         // Only the sync is slow here, whatever this machine's disk does.
-        gate.window.longest_write = Duration::from_secs(3600);
+        let window = WindowFile::open_with(directory.path(), HOUR, overwrite, sync, move || {
+            _ = tell.send(())
+        });
+        let (mut gate, start) = (Gate::new(window.unwrap()), Time::default());
         let hold = |gate: &mut Gate, window: &[u8]| {
             let mut replies = Outbox::default();
             replies.push(([127, 0, 0, 1], 1).into(), b"receipt", 1);
@@ -143,7 +146,12 @@ mod tests {
         let many_runs = vec![7; 10_000];
         hold(&mut gate, &many_runs);
         assert_eq!((sent(&mut gate, start), sent(&mut gate, start + LONGEST_SYNC)), (0, 1));
-        assert!(WindowFile::open(directory.path(), || {}).unwrap().saved().starts_with(&many_runs));
+        assert!(
+            WindowFile::open(directory.path(), HOUR, || {})
+                .unwrap()
+                .saved()
+                .starts_with(&many_runs)
+        );
     }
 
     #[test]
@@ -154,10 +162,26 @@ mod tests {
             Ok(())
         };
         let directory = tempfile::tempdir().unwrap();
-        let mut window = WindowFile::open_with(directory.path(), write, |_| Ok(()), || {}).unwrap();
+        let mut window =
+            WindowFile::open_with(directory.path(), LONGEST_WRITE, write, |_| Ok(()), || {})
+                .unwrap();
         (1..=3).for_each(|sweep| window.save(vec![sweep]));
         drop((finish, window));
         assert_eq!(Vec::from_iter(told), [0, 3]);
+    }
+
+    #[test]
+    fn a_reply_waits_for_a_slow_write_for_a_quarter_of_a_second() {
+        let (directory, (_never, disk)) = (tempfile::tempdir().unwrap(), mpsc::channel::<()>());
+        let write = move |_: &_, window: &[u8]| {
+            _ = (window[0] == 1).then(|| disk.recv());
+            Ok(())
+        };
+        let start = Instant::now();
+        let window =
+            WindowFile::open_with(directory.path(), LONGEST_WRITE, write, |_| Ok(()), || {});
+        Gate::new(window.unwrap()).hold(Time::default(), vec![1], Outbox::default());
+        assert!(start.elapsed() >= Duration::from_millis(250));
     }
 
     #[test]
@@ -168,7 +192,8 @@ mod tests {
                 _ = hangs.then(|| disk.recv());
                 Err(std::io::ErrorKind::ReadOnlyFilesystem.into())
             };
-            let window = WindowFile::open_with(directory.path(), write, |_| Ok(()), || {});
+            let window =
+                WindowFile::open_with(directory.path(), LONGEST_WRITE, write, |_| Ok(()), || {});
             let (mut gate, mut out) = (Gate::new(window.unwrap()), Outbox::default());
             for sweep in 1..=3 {
                 let mut replies = Outbox::default();

@@ -3,11 +3,13 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tallyproof_api::clones::Sign;
 use tallyproof_api::identity::Identity;
 use tallyproof_daemon::background_fetch::Caller;
+use tallyproof_daemon::saver::{LAST_WAIT, Saver};
 use tallyproof_daemon::stop::Stop;
 use tallyproof_files as files;
 use tallyproof_net::{Driver, UdpLink, Waker};
@@ -25,7 +27,7 @@ use crate::machine::Machine;
 use crate::notices::Notices;
 use crate::standing_by::{enrolled_at, stand_by};
 use crate::store_config::StoreConfigUpdater;
-use crate::window::WindowFile;
+use crate::window::{LONGEST_WRITE, WindowFile};
 use crate::{first_boot, identity};
 
 /// Why an agent is no longer answering.
@@ -52,10 +54,10 @@ pub fn run_until(config: AgentConfig, stop: impl FnOnce(&Waker) -> io::Result<St
     link.set_offload(config.udp_offload);
     let stop = stop(&link.waker())?;
     let (waker, mut driver) = (link.waker(), Driver::new(LanLink::new(link, &config)));
-    let mut has_answered = false;
+    let (mut has_answered, saver) = (false, Saver::default());
     while !stop.requested() {
         let own = (identity.clone(), std::mem::take(&mut has_answered));
-        match answer_as(own, &config, &key, &mut driver, &waker, &stop)? {
+        match answer_as(own, &config, &key, &mut driver, (&waker, &stop), &saver)? {
             Ended::Stopped => {}
             Ended::Changed(next) => {
                 (has_answered, identity) = (next.is_same_agent(&identity), *next)
@@ -74,6 +76,7 @@ pub fn run_until(config: AgentConfig, stop: impl FnOnce(&Waker) -> io::Result<St
             }
         }
     }
+    saver.wait(LAST_WAIT);
     Ok(())
 }
 
@@ -82,10 +85,11 @@ fn answer_as(
     config: &AgentConfig,
     key: &SecretKey,
     driver: &mut Driver<LanLink>,
-    waker: &Waker,
-    stop: &Stop,
+    (waker, stop): (&Waker, &Stop),
+    saver: &Saver,
 ) -> Result<Ended> {
-    let mut updater = StoreConfigUpdater::new(config, key, identity.clone(), waker.clone());
+    let mut updater =
+        StoreConfigUpdater::new(config, key, identity.clone(), waker.clone(), saver.clone());
     let Identity { host, store, region, credentials, .. } = identity;
     let mut notices = Notices::new(config, key, &credentials, has_answered);
     let machine = Machine::read(&config.facts.root);
@@ -110,7 +114,9 @@ fn answer_as(
     };
 
     let on_synced = waker.clone();
-    let window = WindowFile::open(&config.data_dir, move || on_synced.wake())
+    let longest =
+        config.longest_write_ms.map_or(LONGEST_WRITE, |it| Duration::from_millis(it.into()));
+    let window = WindowFile::open(&config.data_dir, longest, move || on_synced.wake())
         .context("cannot start a thread")?;
     if !notices.switch_on(stop) {
         return Ok(Ended::IsClone(Sign::HeardElsewhere, updater.caller().clone().into()));

@@ -11,6 +11,7 @@ use tallyproof_api::rollout::own_build;
 use tallyproof_daemon::background_fetch::{
     BackgroundFetch, Caller, Fetched, Replaced, get_or_ask_back_in,
 };
+use tallyproof_daemon::saver::Saver;
 use tallyproof_files as files;
 use tallyproof_net::Waker;
 use tallyproof_presence::{Period, Routine};
@@ -35,6 +36,8 @@ const AT_ONCE: Duration = Duration::from_millis(100);
 /// Relays may lie about new keys or addresses, so after a check-in that brought nothing, the agent
 /// does not act on such claims for at least this long.
 const RELAY_CLAIM_BACKOFF: Duration = Duration::from_secs(10);
+/// A healthy disk has a new identity before it is used. The sweeps wait no longer for any other.
+const SAVED_WITHIN: Duration = Duration::from_millis(100);
 
 pub struct StoreConfigUpdater {
     fetcher: BackgroundFetch<CheckIn>,
@@ -42,6 +45,7 @@ pub struct StoreConfigUpdater {
     /// Why the latest request was made.
     reasons: Reasons,
     path: PathBuf,
+    saver: Saver,
     identity: Identity,
     /// Whether the saved identity lacks the older of two sets of keys.
     is_retirement_saved: bool,
@@ -65,7 +69,13 @@ struct Reasons {
 }
 
 impl StoreConfigUpdater {
-    pub fn new(config: &AgentConfig, key: &SecretKey, identity: Identity, waker: Waker) -> Self {
+    pub fn new(
+        config: &AgentConfig,
+        key: &SecretKey,
+        identity: Identity,
+        waker: Waker,
+        saver: Saver,
+    ) -> Self {
         let caller = Caller {
             member: Member::Agent(identity.credentials.agent),
             key: key.clone(),
@@ -82,6 +92,7 @@ impl StoreConfigUpdater {
             routine: Routine::new(Instant::now(), period, &mut rand::rng()),
             reasons: Reasons::default(),
             path,
+            saver,
             identity,
             is_retirement_saved: false,
             unlinked_since: None,
@@ -193,7 +204,8 @@ impl StoreConfigUpdater {
 
     fn save(&self, identity: &Identity) {
         let json = serde_json::to_vec(identity).expect("an identity always encodes");
-        files::write_secret(&self.path, &json).unwrap_or_else(|e| tracing::warn!("{e:#}"));
+        self.saver.save(&self.path, json, files::write_secret);
+        self.saver.wait(SAVED_WITHIN);
     }
 
     /// Sets the time of the next check-in, after one that got this reply or failed. Whatever else

@@ -15,7 +15,7 @@ use crate::platform::{open_private, overwrite};
 const SPARE_BYTES: usize = 2048;
 
 /// A write that takes longer is not waited for, nor is the next.
-const LONGEST_WRITE: Duration = Duration::from_millis(250);
+pub const LONGEST_WRITE: Duration = Duration::from_millis(250);
 
 /// The file is overwritten in place, so a killed process leaves each run's part either old or new.
 /// One thread writes it and another syncs it, so that no disk keeps the host out of a count.
@@ -30,7 +30,7 @@ pub struct WindowFile {
     progress: mpsc::Receiver<Progress>,
     is_writing: bool,
     is_slow: bool,
-    pub longest_write: Duration,
+    longest_write: Duration,
 }
 
 /// Its number, and the window.
@@ -43,12 +43,17 @@ enum Progress {
 
 impl WindowFile {
     /// `on_synced` is called after each sync.
-    pub fn open(data_dir: &Path, on_synced: impl Fn() + Send + 'static) -> io::Result<Self> {
-        Self::open_with(data_dir, overwrite, File::sync_data, on_synced)
+    pub fn open(
+        data_dir: &Path,
+        longest_write: Duration,
+        on_synced: impl Fn() + Send + 'static,
+    ) -> io::Result<Self> {
+        Self::open_with(data_dir, longest_write, overwrite, File::sync_data, on_synced)
     }
 
     pub fn open_with(
         data_dir: &Path,
+        longest_write: Duration,
         write: impl Fn(&File, &[u8]) -> io::Result<()> + Send + 'static,
         sync: impl Fn(&File) -> io::Result<()> + Send + 'static,
         on_synced: impl Fn() + Send + 'static,
@@ -87,7 +92,7 @@ impl WindowFile {
                 _ = file.filter(|_| number > 0).map(|file| to_sync.send((number, file)));
             }
         })?;
-        let ((written, is_writing, is_slow), longest_write) = (Default::default(), LONGEST_WRITE);
+        let (written, is_writing, is_slow) = Default::default();
         let mut window = Self {
             saved,
             written,

@@ -1,5 +1,5 @@
-//! What the agent's and the relay's services share: options, logs, signals, enrolment, and requests
-//! to the queriers that do not stall their one thread.
+//! What the agent's and the relay's services share: options, logs, signals, enrolment, and the writes
+//! and requests to the queriers that do not stall their one thread.
 
 pub mod background_fetch;
 pub mod cli;
@@ -7,4 +7,5 @@ pub mod enrol;
 mod log_queue;
 pub mod logging;
 mod platform;
+pub mod saver;
 pub mod stop;

@@ -11,6 +11,7 @@ use tallyproof_api::enrolment::{
 use tallyproof_daemon::background_fetch::{
     BackgroundFetch, Caller, Fetched, ShutOut, get_or_ask_back_in,
 };
+use tallyproof_daemon::saver::Saver;
 use tallyproof_files as files;
 use tallyproof_net::Waker;
 use tallyproof_protocol::Relay;
@@ -37,6 +38,7 @@ pub struct RelayViewUpdater {
     /// `None` for a relay that was enrolled by the first release.
     readmission: Option<Readmission<RelayApplication>>,
     path: PathBuf,
+    saver: Saver,
     saved_version: u32,
     save_after: Instant,
     unknown_key_after: Instant,
@@ -53,7 +55,13 @@ pub fn load(config: &RelayConfig) -> Result<RelayView> {
 }
 
 impl RelayViewUpdater {
-    pub fn new(config: &RelayConfig, key: &SecretKey, view: &RelayView, waker: Waker) -> Self {
+    pub fn new(
+        config: &RelayConfig,
+        key: &SecretKey,
+        view: &RelayView,
+        waker: Waker,
+        saver: Saver,
+    ) -> Self {
         let caller = Caller {
             member: Member::Relay(view.relay),
             key: key.clone(),
@@ -65,6 +73,7 @@ impl RelayViewUpdater {
             fetcher: BackgroundFetch::new(caller, waker, SPREAD),
             readmission: readmission.ok().and_then(|json| serde_json::from_slice(&json).ok()),
             path: path(config),
+            saver,
             saved_version: view.version,
             save_after: Instant::now(),
             unknown_key_after: Instant::now(),
@@ -116,7 +125,7 @@ impl RelayViewUpdater {
         if view.version > self.saved_version {
             let bytes = view.to_bytes();
             let checked = [blake3::hash(&bytes).as_bytes(), &bytes[..]].concat();
-            files::write(&self.path, &checked).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+            self.saver.save(&self.path, checked, files::write);
             self.saved_version = view.version;
             self.save_after = Instant::now() + SAVE_AT_MOST_EVERY;
         }

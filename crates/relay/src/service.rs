@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use tallyproof_daemon::saver::{LAST_WAIT, Saver};
 use tallyproof_daemon::stop::Stop;
 use tallyproof_files as files;
 use tallyproof_net::{Driver, Link, UdpLink};
@@ -42,7 +43,8 @@ pub fn run<L: Link, N: RelayNode>(
         .with_context(|| format!("cannot listen on UDP {}", config.listen_udp))?;
     link.set_offload(config.udp_offload);
     let stop = Stop::on_signal(&link.waker())?;
-    let mut updater = RelayViewUpdater::new(&config, &key, &view, link.waker());
+    let saver = Saver::default();
+    let mut updater = RelayViewUpdater::new(&config, &key, &view, link.waker(), saver.clone());
     let mut driver = Driver::new(wrap_link(link));
 
     let mut relay = Relay::new(key.clone(), view.clone(), rand::random());
@@ -67,25 +69,26 @@ pub fn run<L: Link, N: RelayNode>(
         updater.update(node.relay());
         window.update(node.relay());
         if Instant::now() >= save_at {
-            let changed = save_addresses(node.relay(), &addresses, &mut saved);
+            let changed = save_addresses(node.relay(), &addresses, &mut saved, &saver);
             pause = if changed { SHORTEST_PAUSE } else { LONGEST_PAUSE.min(pause * 2) };
             save_at = Instant::now() + pause;
         }
     }
-    save_addresses(node.relay(), &addresses, &mut saved);
-    window.close(node.relay());
+    save_addresses(node.relay(), &addresses, &mut saved, &saver);
+    window.close(node.relay(), &saver);
     updater.save(node.relay().view());
+    if !saver.wait(LAST_WAIT) {
+        tracing::warn!("the disk is not finishing its writes, so a restart will take longer");
+    }
     Ok(())
 }
 
 /// Saves the agents' addresses if they have changed, and returns whether they had.
-fn save_addresses(relay: &Relay, path: &Path, saved: &mut Vec<u8>) -> bool {
+fn save_addresses(relay: &Relay, path: &Path, saved: &mut Vec<u8>, saver: &Saver) -> bool {
     let bytes = postcard::to_stdvec(&relay.contacts()).expect("addresses always encode");
     let changed = bytes != *saved;
     if changed {
-        if let Err(error) = files::write(path, &bytes) {
-            tracing::warn!("{error:#}; a restart will take longer to find its agents");
-        }
+        saver.save(path, bytes.clone(), files::write);
         *saved = bytes;
     }
     changed

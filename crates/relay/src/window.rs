@@ -7,6 +7,8 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
+use tallyproof_daemon::saver::Saver;
 use tallyproof_protocol::Relay;
 
 const SAVE_EVERY: Duration = Duration::from_secs(1);
@@ -41,10 +43,10 @@ impl WindowFile {
         }
     }
 
-    pub fn close(self, relay: &Relay) {
-        if let Err(error) = write(&self.path, &relay.replay_window()) {
-            tracing::warn!("cannot write {}: {error}", self.path.display());
-        }
+    pub fn close(self, relay: &Relay, saver: &Saver) {
+        saver.save(&self.path, relay.replay_window(), |path, window| {
+            write(path, window).with_context(|| format!("cannot write {}", path.display()))
+        });
     }
 }
 

@@ -6,7 +6,7 @@ use std::process::Command;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::rig::Rig;
+use crate::rig::{Rig, eventually};
 
 fn shell(rig: &Rig, script: &str) -> bool {
     let mut shell = Command::new("sh");
@@ -85,4 +85,31 @@ fn enrolment_syncs_each_config_and_certificate() {
             rig.run(enrol);
         }
     }
+}
+
+/// Opening a pipe that nobody reads never ends.
+#[test]
+fn a_relay_whose_writes_hang_still_relays_and_stops() {
+    let mut rig = Rig::start(3, 1, 1);
+    rig.stop("r0", Signal::TERM);
+    assert!(shell(&rig, "cd r0/data && mkfifo contacts.bin.partial newest-chart.bin.partial"));
+    rig.launch("r0");
+    rig.add(&["h1".into()]);
+    rig.await_hosts(0, 2);
+    assert!(rig.stop("r0", Signal::TERM));
+}
+
+#[test]
+fn a_host_that_cannot_finish_saving_new_keys_is_counted() {
+    let mut rig = Rig::start(3, 1, 1);
+    rig.stop("h0", Signal::TERM);
+    assert!(shell(&rig, "mkfifo h0/data/identity.json.partial"));
+    rig.launch("h0");
+    rig.run(&["keys", "rotate", "--no-wait"]);
+    let log = rig.path("h0.log");
+    eventually("it has the keys", || {
+        fs::read_to_string(&log).unwrap().contains("keys have changed")
+    });
+    rig.await_hosts(0, 1);
+    assert!(rig.stop("h0", Signal::TERM));
 }

@@ -5,6 +5,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
+use tallyproof_agent::AgentConfig;
 use tallyproof_api::identity::Identity;
 use tallyproof_protocol::wire::{
     Frame, FromAgent, Kind, LinkKey, Request, SignedSweep, Sweep, ToAgent,
@@ -97,17 +98,17 @@ fn read_key(rig: &Rig, path: &str) -> SecretKey {
 
 #[test]
 fn an_agent_that_is_killed_never_gives_a_second_verdict() {
-    let mut rig = Rig::start(3, 3, 1);
+    let mut rig = Rig::start(3, 3, 0);
+    rig.enrol_all(&["h0".into()]);
+    // This machine's disk is not to pass for one that has hung, however busy it is.
+    let (path, longest_write_ms) = (rig.path("h0/agent.toml"), Some(u32::MAX));
+    AgentConfig { longest_write_ms, ..AgentConfig::load(&path).unwrap() }.save(&path).unwrap();
+    rig.launch("h0");
+    (0..3).for_each(|querier| rig.await_hosts(querier, 1));
     let relay = HostileRelay::new(&mut rig);
     let [first, second, third] = [0, 1, 2].map(|number| relay.sweep(&rig, number));
-    let (agent, asked) = (relay.greeted(None), Instant::now());
+    let agent = relay.greeted(None);
     assert_eq!(relay.first_answered(agent, &[&first]), 0);
-
-    // A reply leaves before its record only after the whole wait for a slow disk.
-    let (waited, path) = (asked.elapsed(), rig.path("h0/data/replay-window"));
-    let is_recorded = || fs::read(&path).unwrap().chunks_exact(32).any(|run| run[1..5] == [7; 4]);
-    assert!(is_recorded() || waited >= Duration::from_millis(24), "it left before its record");
-    eventually("the sweep is recorded", is_recorded);
 
     rig.stop("h0", Signal::KILL);
     rig.launch("h0");
