@@ -8,12 +8,15 @@
 
 **Fix.** A parent passes each such report up as rejected, with the route down to its sender. If it is signed, it convicts its signer. If not, the sender is named as an unproven forger, once routes that share no relay above it agree, as for droppers.
 The querier looks at one report for each route, and no decoy can take that turn. One of a host that it does not know takes none. A genuine one of a host that is not on the route counts as a forgery, if the accused relay signed it. A child cannot call its own report rejected, and its accusations of its children have turns of their own.
+A relay reports only the seats that it was asked for, and a seat keeps its host. So a report of an unknown host, like one that is too long, counts against its maker at once. A relay that only passed it on may be ahead of the querier, and is blamed only if the host is still unknown after a sync with the ledger.
 A first attempt named only top relays. A second passed up one rejected report of each child, which a forger could spend on a harmless one.
 
-**Test.** `crates/protocol/tests/fleet/forgers.rs`, which has the decoys, and also shows that one relay cannot get its children or its parent named. `a_relay_that_invents_a_witness_of_a_host_that_never_enrolled_is_named` is expected to fail.
+**Test.** `crates/protocol/tests/fleet/forgers.rs`, which has the decoys, and also shows that one relay cannot get its children or its parent named. `relays_that_are_ahead_of_the_querier_are_not_named_for_a_new_host` guards the honest ones. `a_relay_that_forges_only_after_using_up_its_quota_is_named` is expected to fail.
 
-**Cost.** A new kind of reply, which travels in datagrams of its own since relays of 0.2.0 drop it. Evidence gains `suspected_forgers` when there are any, and `verify` of 0.2.0 refuses that evidence. Two hostile parents can now get an honest relay named as an unproven forger, as they already could as a dropper.
+**Cost.** A new kind of reply, which travels in datagrams of its own since relays of 0.2.0 drop it. Evidence gains `suspected_forgers` when there are any, and `verify` of 0.2.0 refuses that evidence. Two hostile parents can now get an honest relay named as an unproven forger, as they already could as a dropper. So can a stolen agent that a restore forgot, if its seat is given out again and its relay has yet to hear of that.
+
+**Why no fix is possible.** For forgeries beyond the quota. A parent can tell a false report only by checking its signature, and a relay can sign any number of true ones, by regrouping its witnesses. So whatever a parent checks, a forger can send more, and among those that go unread a false one looks like a true one. Checking all would let one child use up its parent. The excess itself cannot be the offence, since an honest child exceeds the quota of a parent that has restarted in the middle of a sweep. Such a forgery reaches no querier.
 
 **Checked.** Somebody else found that a relay with one stolen agent could get its honest parent named, while that parent had another version of the registry than those above it. That is fixed. Rejected reports use the same quota as other reports, so by reading they let a child send no more than before. A second check read that fix and ran the forgers' tests, and found nothing more.
 
-**Still open.** A relay is not named for a witness of a host that never enrolled, which the querier takes for a new host, or for forgeries that it sends after using up its quota. Neither is ever counted.
+**Still open.** A relay is not named for forgeries that it sends after using up its quota, which its parent drops unread. Nor is one that invents a host in another relay's name, until the querier has run for 90 s, or a second for each relay if that is more. Neither is ever counted.

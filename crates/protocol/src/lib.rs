@@ -21,7 +21,8 @@ pub use agent::{
 pub use node::{Datagram, MAX_DATAGRAM_BYTES, Node, Outbox, Time};
 pub use querier::{
     Collected, Cores, EarlierMatches, Event, FlowHealth, Gaps, Health, LastHeard, Load, Overloaded,
-    Pace, Querier, ReachDoubt, Scope, Scoping, TRIAL_QUESTION, Ticket, TooCostly, Topology,
+    Pace, Querier, ReachDoubt, Scope, Scoping, Strangers, TRIAL_QUESTION, Ticket, TooCostly,
+    Topology,
 };
 pub use relay::{Contact, Relay};
 pub use replay_window::is_same_run;

@@ -40,7 +40,7 @@ use crate::fleet::restore::Renewal;
 use crate::fleet::rollout::Rollout;
 use crate::fleet::rotation::Rotator;
 use crate::fleet::store_list::StoreLists;
-use crate::fleet::{history, quarantine, relay_addresses, turned_away};
+use crate::fleet::{history, quarantine, relay_addresses, strangers, turned_away};
 use crate::http::connections::Connections;
 use crate::http::routes;
 use crate::http::server::Server;
@@ -262,6 +262,7 @@ impl Core {
         tokio::spawn(leases.clone().follow_sweeps(self.overlay(), findings.back_on));
         tokio::spawn(quarantine::record(self.ledger(), self.fleet(), self.name(), findings.proofs));
         tokio::spawn(quarantine::enforce(self.ledger(), self.overlay()));
+        tokio::spawn(strangers::judge(self.ledger(), self.fleet(), self.overlay()));
         (leases, presence)
     }
 

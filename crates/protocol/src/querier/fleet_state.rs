@@ -12,7 +12,7 @@ use tallyproof_sketch::Proof;
 
 use super::{
     Topology,
-    blame::{CutOffStores, Droppers, Forgers},
+    blame::{CutOffStores, Droppers, Forgers, Strangers},
     pace::Pace,
     pings::{Pings, Shortfalls},
     sweep::{Absences, OpenSweep, Presence, Strain, next_round_trip},
@@ -38,6 +38,8 @@ const SWEEPS_TO_TRUST: u8 = 10;
 pub struct FleetState {
     pub indicators: IndicatorHint,
     pub definitions: Definitions,
+    /// The ledger's latest term in which this querier has known a leader.
+    pub term: Option<u64>,
     pub last_heard: LastHeard,
     /// When the sweep behind `last_heard` began, if it was this querier's own. Its date may be wrong.
     pub own_sweep: Option<Time>,
@@ -70,6 +72,7 @@ pub struct FleetState {
     pub pace: Pace,
     pub droppers: Droppers,
     pub forgers: Forgers,
+    pub strangers: Strangers,
     pub cut_off_stores: CutOffStores,
     pub pings: Pings,
     pub shortfalls: Shortfalls,

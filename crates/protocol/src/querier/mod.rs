@@ -20,7 +20,7 @@ mod topology;
 use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use tallyproof_registry::{AgentId, Bytes, QuerierId, RelayId};
+use tallyproof_registry::{AgentId, Bytes, QuerierId, Registry, RelayId};
 use tallyproof_sketch::{AskOptions, Proof, Serial, Statement};
 
 use self::{
@@ -32,7 +32,7 @@ use self::{
     sweep::OpenSweep,
 };
 pub use self::{
-    blame::EarlierMatches,
+    blame::{EarlierMatches, Strangers},
     cores::Cores,
     coverage::Collected,
     fleet_state::LastHeard,
@@ -220,6 +220,11 @@ impl Querier {
             (!is_watching && self.fleet.pings.is_deaf()).then_some((due, (now, unix_ms)));
     }
 
+    /// Later sweeps carry the ledger's term, by which relays tell them from recordings.
+    pub fn set_term(&mut self, term: u64) {
+        self.fleet.term = self.fleet.term.max(Some(term));
+    }
+
     /// Tells relays to fetch this version of the registry, ahead of [`Self::set_topology`].
     pub fn announce(&self, registry_version: u32, out: &mut Outbox) {
         let message = Down::Announcement(Announcement::new(&self.topology.key, registry_version));
@@ -247,6 +252,17 @@ impl Querier {
     pub fn set_quarantine(&mut self, proofs: Vec<Proof>) {
         self.fleet.quarantined.keys().for_each(|&relay| self.fleet.droppers.forget(relay));
         self.fleet.quarantined = proofs.into_iter().map(|proof| (proof.relay(), proof)).collect();
+    }
+
+    /// The reports that only a current registry can judge, since relays may have a newer one.
+    pub fn strangers(&self) -> Strangers {
+        self.fleet.strangers.clone()
+    }
+
+    /// `current` must have every host and relay that had enrolled when `strangers` were read. Without
+    /// one, nobody is blamed.
+    pub fn judge_strangers(&mut self, now: Time, strangers: Strangers, current: Option<&Registry>) {
+        self.fleet.forgers.update(now, self.fleet.strangers.judge(strangers, current));
     }
 
     /// Announces this indicator list in every later sweep. If the list is new, the next idle sweep
@@ -336,6 +352,7 @@ impl Querier {
         let known = sweep.reports.proofs.len();
         sweep.check_replies(now, &mut self.fleet, &self.cores);
         self.fleet.forgers.update(now, std::mem::take(&mut sweep.reports.forgeries));
+        self.fleet.strangers.take_from(&mut sweep.reports.strangers);
         sweep.tick(now, &self.fleet, (&mut self.rng, &self.cores), out);
         self.events.extend(sweep.reports.proofs[known..].iter().cloned().map(Event::Proven));
         if sweep.shortfall.is_some() {

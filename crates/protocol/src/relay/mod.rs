@@ -240,14 +240,26 @@ impl Relay {
         {
             self.sweeps.remove(at);
         }
-        let is_of_run = |other| is_same_run(other, signed.sweep.serial);
+        let (serial, has_term) = (signed.sweep.serial, signed.term().is_some());
+        self.sweeps.push_back(RelayedSweep::new(now, signed, order_key));
+        self.mark_past();
+        let is_of_run = |other| is_same_run(other, serial);
         let is_live = self.last_answered.is_some_and(is_of_run);
         let others = self.sweeps.iter().filter(|it| !is_live || is_of_run(it.signed.sweep.serial));
-        let unanswered = others.filter(|it| !it.is_answered && !it.jobs.is_empty()).count();
-        self.sweeps.push_back_mut(RelayedSweep::new(now, signed, order_key)).is_doubted =
-            unanswered >= UNANSWERED_WHEN_DOUBTED;
+        let rivals = others.filter(|it| !it.is_past && (it.term.is_some() || !has_term));
+        let unanswered = rivals.filter(|it| !it.is_answered && !it.jobs.is_empty()).count();
+        self.sweeps.back_mut()?.is_doubted = unanswered >= UNANSWERED_WHEN_DOUBTED;
         self.forget_earlier();
         Some(self.sweeps.len() - 1)
+    }
+
+    /// No sweep is refused for its age, so a wrong order costs time only while a store is short of it.
+    fn mark_past(&mut self) -> Option<()> {
+        let newest =
+            self.sweeps.iter().filter(|it| it.term.is_some()).max_by_key(|it| it.rank())?;
+        let past = Vec::from_iter(self.sweeps.iter().map(|it| it.is_long_before(newest)));
+        self.sweeps.iter_mut().zip(past).for_each(|(it, is_past)| it.is_past = is_past);
+        Some(())
     }
 
     fn take_orders(
@@ -404,7 +416,8 @@ impl Node for Relay {
         );
         // Those that may be recordings go last, and take turns, so that a real one is soon answered.
         due.sort_by_key(|it| {
-            it.is_doubted.then_some((it.requests, Reverse(it.signed.sweep.serial.number)))
+            let turn = (it.requests, Reverse(it.signed.sweep.serial.number));
+            (it.is_past, it.is_doubted.then_some(turn))
         });
         for sweep in due {
             let (mut replies, before) = (Vec::new(), out.iter().len());
@@ -413,6 +426,7 @@ impl Node for Relay {
                     return true;
                 }
                 let Some((part, budget)) = self.stores.part(job.part) else { return false };
+                job.is_doubted |= sweep.is_past;
                 let (key, view, sweep) = (&self.key, &self.view, &sweep.signed);
                 replies.extend(job.wake(&mut Context { now, key, view, sweep, part, budget }, out));
                 true

@@ -12,6 +12,7 @@ use super::{
 };
 use crate::{
     Outbox, Time,
+    replay_window::is_far_behind,
     wire::{
         Content, Down, Kind, LinkKey, MAX_COPIES, Mac, Order, Reply, Route, SignedSweep, Up, Work,
         split_to_fit,
@@ -31,6 +32,9 @@ pub struct RelayedSweep {
     pub is_answered: bool,
     /// Whether it followed so many unanswered sweeps that it may be a recording.
     pub is_doubted: bool,
+    pub term: Option<u16>,
+    /// Whether the queriers have signed a sweep that is much newer. It then gets only what is left.
+    pub is_past: bool,
     /// How many its jobs have sent to hosts.
     pub requests: usize,
     /// The MACs of the orders accepted from each parent. `seen` has the MACs of the children's
@@ -64,6 +68,8 @@ impl RelayedSweep {
     pub fn new(now: Time, signed: SignedSweep, order_key: LinkKey) -> Self {
         let (jobs, orders, seen, verified, rejected, quotas, replies) = Default::default();
         Self {
+            term: signed.term(),
+            is_past: false,
             signed,
             order_key,
             arrived_at: now,
@@ -80,6 +86,22 @@ impl RelayedSweep {
             replies,
             send_at: None,
             jobs_at: None,
+        }
+    }
+
+    /// Orders the sweeps that have a term. A restore may lower the term, but raises the version.
+    pub fn rank(&self) -> Option<(u32, u16, u32)> {
+        let sweep = &self.signed.sweep;
+        Some((sweep.registry_version, self.term?, sweep.serial.number))
+    }
+
+    /// Whether this must have ended before `newest` began, or else is of a leader that was deposed.
+    pub fn is_long_before(&self, newest: &Self) -> bool {
+        let (own, other) = (&self.signed.sweep, &newest.signed.sweep);
+        match self.term {
+            Some(_) => self.term != newest.term || is_far_behind(own.serial, other.serial),
+            // A querier of an earlier release may be leading.
+            None => own.registry_version < other.registry_version,
         }
     }
 

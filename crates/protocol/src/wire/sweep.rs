@@ -87,24 +87,27 @@ impl Sweep {
     }
 
     pub fn sign(self, fleet: &SecretKey) -> SignedSweep {
-        self.sign_with(fleet, &[], false)
+        self.sign_with(fleet, &[], false, None)
     }
 
     /// `moved` follows the sweep, unless the questions leave no room for it. `has_passes` is signed,
-    /// so that no top relay can claim that the querier is of a release without them.
+    /// so that no top relay can claim that the querier is of a release without them. `term` is the
+    /// ledger's, if the querier knows it.
     pub fn sign_with(
         self,
         fleet: &SecretKey,
         moved: &[MovedStore],
         has_passes: bool,
+        term: Option<u16>,
     ) -> SignedSweep {
         let mut bytes = postcard::to_stdvec(&self).expect("a sweep always encodes");
         let has_room = self.questions.len() + MovedStore::MAX_BYTES <= questions::MAX_PACKED_BYTES;
         let moved = if has_room { moved } else { &[] };
-        if has_passes || !moved.is_empty() {
+        if has_passes || term.is_some() || !moved.is_empty() {
             bytes = postcard::to_extend(moved, bytes).expect("numbers always encode");
         }
-        bytes.extend(has_passes.then_some(1));
+        bytes.extend((has_passes || term.is_some()).then_some(u8::from(has_passes)));
+        bytes.extend(term.into_iter().flat_map(u16::to_be_bytes));
         bytes.extend(fleet.sign(&[DOMAIN, &bytes].concat()).0);
         SignedSweep { sweep: self, digest: Bytes(blake3::hash(&bytes).into()), bytes }
     }
@@ -126,6 +129,13 @@ impl SignedSweep {
     /// Whether each order over three relays has a [pass](super::Order::pass).
     pub fn has_passes(&self) -> bool {
         postcard::from_bytes::<(Vec<MovedStore>, bool)>(self.appended()).is_ok_and(|it| it.1)
+    }
+
+    /// The ledger's term when the sweep was made, modulo 65,536. Earlier releases do not say.
+    pub fn term(&self) -> Option<u16> {
+        let (_, _, term): (Vec<MovedStore>, bool, _) =
+            postcard::from_bytes(self.appended()).ok()?;
+        Some(u16::from_be_bytes(term))
     }
 
     fn appended(&self) -> &[u8] {
@@ -205,7 +215,7 @@ mod tests {
         let mut sweep = sweep(&["true"]);
         sweep.questions = vec![0; questions::MAX_PACKED_BYTES];
         (sweep.serial.number, sweep.registry_version) = (u32::MAX, u32::MAX);
-        let sweep = sweep.sign_with(&SecretKey::from_seed([3; 32]), &[], true);
+        let sweep = sweep.sign_with(&SecretKey::from_seed([3; 32]), &[], true, Some(u16::MAX));
         let seats = (0..=255).step_by(2).collect();
         let requests = [(0, WitnessRequest { queries: !0, token: Bytes([0; 8]) }); 256];
         let witnesses = split_requests(&requests, &sweep).map(|it| Work::Witnesses(it.into()));

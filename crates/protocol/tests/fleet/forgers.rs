@@ -1,12 +1,14 @@
 //! A relay that invents witnesses is named, and no other is.
 
-use tallyproof_protocol::wire::{Content, Kind, Reply, Up};
-use tallyproof_registry::{AgentId, Bytes, Edit, RelayId, RelayViews};
+use std::collections::BTreeSet;
+
+use tallyproof_protocol::wire::{Content, Kind, Reply, Up, WITNESSES_PER_REPORT};
+use tallyproof_registry::{AgentId, Bytes, Edit, Registry, RelayId, RelayViews, StoreId};
 use tallyproof_sketch::{NamedRelay, Offence, Report, Witness};
 
 use crate::{
     interception::{matching_witness, report},
-    world::{World, ms, port},
+    world::{World, key, ms, port},
 };
 
 /// The relay passes on all that it should. Beside each report it sends one that `forge` has made.
@@ -199,9 +201,7 @@ fn a_child_cannot_get_its_parent_named_with_a_report_that_only_the_parent_can_ch
     }
 }
 
-/// The querier takes it for a host that has just enrolled.
 #[test]
-#[should_panic(expected = "it was never named")]
 fn a_relay_that_invents_a_witness_of_a_host_that_never_enrolled_is_named() {
     let mut world = World::new(1200, 150, 3, 72);
     world.corrupt(&[world.store_relays(0)[0]], |_, mut reply| {
@@ -212,5 +212,101 @@ fn a_relay_that_invents_a_witness_of_a_host_that_never_enrolled_is_named() {
         [reply, genuine]
     });
     let is_named = (0..10).any(|_| !world.ask("n < 300").named_relays.is_empty());
+    assert!(is_named, "it was never named");
+}
+
+/// Asks ten times, and after each has the querier judge strangers by `current`.
+fn named_by(world: &mut World, current: &Registry) -> BTreeSet<String> {
+    let ask = |_| {
+        let named = world.ask("n < 300").named_relays;
+        world.querier.judge_strangers(world.now, world.querier.strangers(), Some(current));
+        named.into_iter().map(|it| it.relay)
+    };
+    (0..10).flat_map(ask).collect()
+}
+
+#[test]
+fn a_relay_that_invents_a_host_in_the_name_of_another_relay_is_named() {
+    for layers_up in 1..=2 {
+        let mut world = World::new(1200, 150, 3, 72);
+        let registry = world.registry.clone();
+        let parent = |relay: RelayId, _| registry.relays[relay.index()].parents[0];
+        let forger = (0..layers_up).fold(world.store_relays(0)[0], parent);
+        world.corrupt(&[forger], |_, mut reply| {
+            let genuine = reply.clone();
+            if let Content::Witnesses { report, .. } = &mut reply.content {
+                report.witnesses[0].agent = AgentId(1200);
+            }
+            [reply, genuine]
+        });
+        assert_eq!(named_by(&mut world, &registry), [format!("r{}", forger.0)].into());
+    }
+}
+
+/// The relays above the forger have the new host's key, so they find its signature valid.
+#[test]
+fn relays_that_are_ahead_of_the_querier_are_not_named_for_a_new_host() {
+    for layers_ahead in 1..=3 {
+        let mut world = World::new(1200, 150, 3, 72);
+        let (forger, mut newer) = (world.store_relays(0)[0], (*world.registry).clone());
+        newer.add_agent("new".into(), "west".into(), StoreId(0), key(9999).public());
+        let (views, mut ahead) = (RelayViews::new(&newer), world.store_relays(0));
+        for _ in 0..layers_ahead {
+            ahead.iter().for_each(|&it| world.relays[it.index()].update(views.of(it)));
+            ahead = ahead.iter().flat_map(|it| newer.relays[it.index()].parents.clone()).collect();
+        }
+        assert_eq!(named_by(&mut world, &newer), [].into());
+
+        let registry = newer.clone();
+        world.corrupt(&[forger], move |sweep, reply| {
+            let (seal, signature) = (Bytes([0; 16]).into(), Bytes([1; 64]));
+            let witness = Witness { agent: AgentId(1200), seal, signature };
+            let report = report(&registry, (sweep, 0), forger, &[witness]);
+            [Reply { content: Content::Witnesses { query: 0, report }, ..reply.clone() }, reply]
+        });
+        let named = named_by(&mut world, &newer);
+        assert!(named.iter().all(|it| *it == format!("r{}", forger.0)), "{named:?}");
+        assert_eq!(named.len(), usize::from(layers_ahead != 2), "{layers_ahead} layers ahead");
+    }
+}
+
+#[test]
+fn a_relay_that_invents_more_witnesses_than_a_report_may_have_is_named() {
+    let mut world = World::new(1200, 150, 3, 72);
+    let (forger, registry) = (world.store_relays(0)[0], world.registry.clone());
+    world.corrupt(&[forger], move |sweep, reply| {
+        let (seal, signature) = (Bytes([0; 16]).into(), Bytes([1; 64]));
+        let witnesses = [Witness { agent: AgentId(0), seal, signature }; WITNESSES_PER_REPORT + 1];
+        let report = report(&registry, (sweep, 0), forger, &witnesses);
+        [Reply { content: Content::Witnesses { query: 0, report }, ..reply }]
+    });
+    let is_forger = |it: &NamedRelay| {
+        (&it.relay, it.offence) == (&format!("r{}", forger.0), Offence::ForgedWitness)
+    };
+    assert!((0..10).any(|_| world.ask("n < 300").named_relays.iter().any(is_forger)));
+}
+
+/// Its parents no longer read what it sends, so the forgery reaches no querier.
+#[test]
+#[should_panic(expected = "it was never named")]
+fn a_relay_that_forges_only_after_using_up_its_quota_is_named() {
+    let mut world = World::new(1200, 150, 3, 72);
+    let forger = world.store_relays(0)[0];
+    world.loss = 0.0;
+    world.corrupt(&[forger], |_, reply| {
+        let Content::Witnesses { query, report } = reply.content.clone() else {
+            return vec![reply];
+        };
+        let report = Report { signature: Bytes([1; 64]), ..report };
+        let forged = Reply { content: Content::Witnesses { query, report }, ..reply.clone() };
+        (0..=255).map(|round| Reply { round, ..reply.clone() }).chain([forged]).collect()
+    });
+    let is_forgery = |it: &Reply| matches!(&it.content, Content::Witnesses { report, .. } if report.signature == Bytes([1; 64]));
+    world.queue = Box::new(move |sent| {
+        let up = sent.message::<Up<'_>>(Kind::FromChild).filter(|_| sent.from == port(forger));
+        Some(ms(if up.is_some_and(|it| it.replies.iter().any(is_forgery)) { 15 } else { 0 }))
+    });
+    let is_forger = |it: &NamedRelay| it.offence == Offence::ForgedWitness;
+    let is_named = (0..10).any(|_| world.ask("n < 300").named_relays.iter().any(is_forger));
     assert!(is_named, "it was never named");
 }

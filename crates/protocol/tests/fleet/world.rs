@@ -48,6 +48,7 @@ pub struct World {
     /// By port, the segment that each agent is really on.
     pub segments: BTreeMap<usize, u32>,
     in_flight: BTreeMap<Time, Vec<(usize, usize, Vec<u8>)>>,
+    term: u64,
     cache: SweepCache,
     rng: StdRng,
 }
@@ -118,6 +119,7 @@ impl World {
             replies: BTreeMap::new(),
             segments: BTreeMap::new(),
             in_flight: BTreeMap::new(),
+            term: 0,
             cache: SweepCache::default(),
             rng: StdRng::seed_from_u64(seed),
         };
@@ -151,9 +153,12 @@ impl World {
         self.start_new_agents();
     }
 
+    /// It leads in a new term.
     pub fn restart_querier(&mut self, seed: u8) {
         let topology = Topology::new(&key(0), self.registry.clone(), None);
         self.querier = Querier::new(QuerierId(0), topology.into(), [seed; 32]);
+        self.term += 1;
+        self.querier.set_term(self.term);
     }
 
     /// They keep only what they save: their agents' addresses.

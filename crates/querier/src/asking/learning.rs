@@ -24,7 +24,11 @@ pub async fn follow(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>) {
     fleet.settled().await;
     let (mut leaders, mut newest, mut was_leader) = (ledger.watch_leader(), None, false);
     loop {
-        let is_leader = ledger.is_leader();
+        let (is_leader, status) = (ledger.is_leader(), ledger.status());
+        // The term of a querier that is cut off may be one that nobody won.
+        if status.leader.is_some() && status.ready {
+            overlay.tell(move |querier, _, _| querier.set_term(status.term)).await;
+        }
         overlay.tell(move |querier, now, _| querier.set_watching(now, unix_ms(), is_leader)).await;
         if !(is_leader && was_leader)
             && let Err(refusal) = learn(&ledger, &overlay, &mut newest).await

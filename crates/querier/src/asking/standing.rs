@@ -185,6 +185,7 @@ impl Standing {
             .tell(move |querier, _, _| querier.set_switched_off(off.borrow().clone()))
             .await;
         if leads {
+            self.overlay.tell(move |querier, _, _| querier.set_term(term)).await;
             self.reign().term = Some(term);
         }
         Ok(Known { least_version, absent, ..Known::default() })

@@ -19,5 +19,6 @@ pub mod restore;
 pub mod rollout;
 pub mod rotation;
 pub mod store_list;
+pub mod strangers;
 pub mod token_uses;
 pub mod turned_away;

@@ -18,6 +18,10 @@ use crate::tables::AMENDMENTS;
 /// A relay that is more versions behind than this is sent its whole relay view.
 const TOPOLOGY_INDEXES_KEPT: usize = 16;
 
+/// The rate at which all relays together poll for a new relay view.
+const VIEW_CHECKS_PER_S: u32 = 3;
+const LOOK_AT_MOST_EVERY_S: u32 = 30;
+
 pub struct Fleet {
     ledger: Ledger,
     /// To sign anything, use [`LoadedRegistry::secrets`], which follow rotations.
@@ -163,6 +167,11 @@ impl Fleet {
             run_blocking(move || (registry.version, registry.to_signed_json(&key).into()));
         document.insert(rendered.await).1.clone()
     }
+}
+
+/// About how often each relay asks whether there is a newer view.
+pub fn view_checked_every_s(registry: &Registry) -> u32 {
+    (registry.relays.len() as u32 / VIEW_CHECKS_PER_S).max(LOOK_AT_MOST_EVERY_S)
 }
 
 fn key_start(key: &PublicKey) -> [u8; 8] {

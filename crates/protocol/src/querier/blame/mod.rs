@@ -8,4 +8,4 @@ mod saved_matches;
 
 pub use cut_off_stores::CutOffStores;
 pub use earlier_matches::{EarlierMatches, Missing, Present};
-pub use relays::{Accusations, Droppers, FAILURES_TO_NAME, Forgers};
+pub use relays::{Accusations, Droppers, FAILURES_TO_NAME, Forgers, Strangers};

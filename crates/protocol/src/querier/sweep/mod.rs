@@ -154,6 +154,7 @@ impl OpenSweep {
             key,
             &fleet.moved_stores(&topology.registry, serial.number),
             topology.has_middle_layer(),
+            fleet.term.map(|it| it as u16),
         );
         let last_moment = requests.iter().map(Request::last_moment).max().unwrap_or(now);
         let unix_ms = requests.first().map_or(0, |it| it.unix_ms_at(now));

@@ -8,7 +8,7 @@ use tallyproof_sketch::{Proof, Report, Witness};
 use super::{OpenQuery, Receipts};
 use crate::{
     Time,
-    querier::{Cores, Topology, topology::Place},
+    querier::{Cores, Strangers, Topology, topology::Place},
     wire::{Route, WITNESSES_PER_REPORT},
 };
 
@@ -26,8 +26,10 @@ pub struct Reports {
     /// Relays whose reports are not looked at again in this sweep.
     ignored: BTreeSet<RelayId>,
     pub proofs: Vec<Proof>,
-    /// The routes down to relays that have sent a report with a false signature.
+    /// The routes down to relays that have sent a report with a false signature, or one that they
+    /// cannot have been ordered to make.
     pub forgeries: Vec<Route>,
+    pub strangers: Strangers,
     /// By top relay and length, the routes of the rejected reports that have been examined.
     examined: BTreeMap<(RelayId, usize), BTreeSet<Route>>,
     /// By relay, whether it has brought a valid witness.
@@ -42,22 +44,49 @@ impl Reports {
             ignored,
             proofs,
             forgeries,
+            strangers: Strangers::default(),
             examined,
             crossed: vec![false; registry.relays.len()],
         }
     }
 
-    /// Queues a report for `check`, unless it is malformed. Relays may have a newer registry, so a
-    /// report that names an unknown agent or relay is dropped without blame.
+    /// Queues a report for `check`, unless it is malformed.
     pub fn push(&mut self, query: usize, route: Route, report: Report, topology: &Topology) {
-        let registry = &topology.registry;
-        let is_sound = route.last() == Some(&report.relay)
-            && report.relay.index() < registry.relays.len()
-            && report.witnesses.iter().all(|it| it.agent.index() < registry.agents.len())
+        let is_sound = self.is_possible((&route, 1), &report, &topology.registry)
+            && route.last() == Some(&report.relay)
             && (1..=WITNESSES_PER_REPORT).contains(&report.witnesses.len());
         if is_sound && !self.is_ignored(&route) {
             self.unchecked.entry(query).or_default().push((route, report));
         }
+    }
+
+    /// Whether the sweep's orders can have brought this report. If not, it notes whom to blame.
+    ///
+    /// A relay reports only the seats that it was asked for, and a seat keeps its host in every
+    /// version. So a newer registry does not excuse the report's maker. It may excuse the relay that
+    /// passed the report on as genuine, which is the last of the route's first `layers`.
+    fn is_possible(
+        &mut self,
+        (route, layers): (&Route, usize),
+        report: &Report,
+        registry: &Registry,
+    ) -> bool {
+        let agent = report.witnesses.iter().map(|it| it.agent).max().unwrap_or(AgentId(0));
+        let is_known =
+            agent.index() < registry.agents.len() && report.relay.index() < registry.relays.len();
+        let is_own = route.last() == Some(&report.relay);
+        let is_too_long = is_own && report.witnesses.len() > WITNESSES_PER_REPORT;
+        if is_known && !is_too_long {
+            return true;
+        }
+        if is_own && is_linked(route, registry) {
+            self.forgeries.push(route.clone());
+        }
+        if !is_known {
+            self.strangers
+                .note(route.iter().copied().take(layers).collect(), (agent, report.relay));
+        }
+        false
     }
 
     /// Looks at a report that a relay has rejected. It convicts its signer, or else it counts against
@@ -71,17 +100,11 @@ impl Reports {
         topology: &Topology,
     ) -> Option<()> {
         let registry = &topology.registry;
-        let is_link = |hop: &[RelayId]| {
-            registry.relays.get(hop[1].index()).is_some_and(|it| it.parents.contains(&hop[0]))
-        };
+        is_linked(&route, registry).then_some(())?;
+        self.is_possible((&route, route.len()), &report, registry).then_some(())?;
         let signer = registry.relays.get(report.relay.index())?;
-        let is_known = report.witnesses.iter().all(|it| it.agent.index() < registry.agents.len());
-        let is_sound = is_known
-            && report.witnesses.len() <= WITNESSES_PER_REPORT
-            && route.windows(2).all(is_link);
         let examined = self.examined.entry((route[0], route.len())).or_default();
-        (is_sound && examined.len() < MAX_EXAMINED && examined.insert(route.clone()))
-            .then_some(())?;
+        (examined.len() < MAX_EXAMINED && examined.insert(route.clone())).then_some(())?;
         let is_signed =
             report.is_signed_by(&signer.key, &query.digest, |it| registry.agent_key(it));
         let is_elsewhere =
@@ -172,6 +195,12 @@ impl Reports {
     fn is_ignored(&self, route: &Route) -> bool {
         route.iter().any(|relay| self.ignored.contains(relay))
     }
+}
+
+fn is_linked(route: &Route, registry: &Registry) -> bool {
+    route.windows(2).all(|hop| {
+        registry.relays.get(hop[1].index()).is_some_and(|it| it.parents.contains(&hop[0]))
+    })
 }
 
 /// Stops at the first batch with an invalid witness. Returns how many reports came before it, and

@@ -30,9 +30,6 @@ use crate::http::downloads::Downloads;
 use crate::overlay::Overlay;
 use crate::refusal::Refusal;
 
-/// The rate at which all relays together poll for a new relay view.
-const VIEW_CHECKS_PER_S: u32 = 3;
-const LOOK_AT_MOST_EVERY_S: u32 = 30;
 /// The retry delay for a node whose registry version is newer than ours. That lasts only until this
 /// querier catches up or, after a restore, publishes a newer version.
 const WHEN_AHEAD_S: u32 = 5;
@@ -96,8 +93,7 @@ pub async fn relay_view(
     }
     let version = fleet.current().await.version;
     let newest = fleet.newest();
-    let usual_s =
-        (newest.registry.relays.len() as u32 / VIEW_CHECKS_PER_S).max(LOOK_AT_MOST_EVERY_S);
+    let usual_s = crate::fleet::registry::view_checked_every_s(&newest.registry);
     let usual_s =
         new_relays::try_out(&overlay, &edits, &newest.registry, relay).await.unwrap_or(usual_s);
     let again_in_s = if have > version { WHEN_AHEAD_S } else { usual_s };
