@@ -322,7 +322,7 @@ Somebody who had written none of them read these.
 | `only_the_next_leader_sweeps_...` | Was looser, since a trial from before the questions could excuse a sweep. It now discounts only those since. |
 | `the_match_of_a_copy_that_reaches_no_querier_...` | As strict. Its old set-up is now a test that passes, and it is expected to fail on a harder one. |
 
-## Limits that demanded a wrong count, and the rig's freeze
+## Limits that demanded a wrong count, and races in the rigs
 
 Nobody else has checked these yet.
 
@@ -330,6 +330,8 @@ Nobody else has checked these yet.
 |---|---|
 | `limit_matches_that_relays_know_beforehand_...`, `limit_hiding_that_the_fleets_silence_explains_...`, `limit_relays_that_know_the_very_hosts_...`, `limit_relays_that_probe_each_segment_...` | They are now `hiding_..._is_flagged`, and [expected to fail](bugs/new-hidden-hosts-look-crashed.md). The attacks, seeds and other assertions are the same, and any other failure still fails them. Only the demand for `verified` became one for a count that is right or flagged. |
 | Every test in `crates/tallyproof/tests/fleet/` that freezes a node | The rig now returns once all the node's threads have stopped, as the lab's does. On a busy machine they could go on answering after the signal. No assertion or limit changed. |
+| `many_open_calls_end_once_a_silent_leader_has_a_successor` | Its 300 calls begin ten at a time. On two busy cores it once failed before its fault, since not all the calls came to run. All 300 are still open at the cut, and the assertions are the same. |
+| The ledger's tests that keep a copy of a disk | The copy has the same bytes, and keeps the journal's hole. The suite writes 1.3 GB where it wrote 3.4 GB, on a disk whose stalls of 2 s count as faults. |
 
 ## The slow write, checked again
 

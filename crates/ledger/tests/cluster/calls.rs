@@ -169,7 +169,12 @@ async fn many_open_calls_end_once_a_silent_leader_has_a_successor() {
             std::future::pending()
         }
     });
-    let call = |_| cluster.at(follower).call_leader(Bytes::new(), long_deadline());
+    // They begin ten at a time, since all their handshakes at once can cost the leader its place.
+    let call = async |number: usize| {
+        let is_due = || (started.load(SeqCst) + 10 > number).then_some(());
+        eventually("the earlier calls run", is_due).await;
+        cluster.at(follower).call_leader(Bytes::new(), long_deadline()).await
+    };
     let freeze = async {
         eventually("all calls run", || (started.load(SeqCst) == CALLS).then_some(())).await;
         cluster.cuts.separate(&[leader], &cluster.all_but(&[leader]));

@@ -264,6 +264,16 @@ fn copy_dir(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
     for path in fs::read_dir(from).unwrap().map(|entry| entry.unwrap().path()) {
         let copy = to.join(path.file_name().unwrap());
-        if path.is_dir() { copy_dir(&path, &copy) } else { _ = fs::copy(path, copy).unwrap() }
+        if path.is_dir() { copy_dir(&path, &copy) } else { copy_file(&path, &copy) }
     }
+}
+
+/// A journal ends in a hole of 64 MB. Writing those out would hold up the other tests' syncs.
+fn copy_file(from: &Path, to: &Path) {
+    const ZEROS: [u8; 4096] = [0; 4096];
+    let bytes = fs::read(from).unwrap();
+    let holes = bytes.rchunks(ZEROS.len()).take_while(|it| **it == ZEROS).count();
+    fs::write(to, &bytes[..bytes.len() - holes * ZEROS.len()]).unwrap();
+    fs::File::options().write(true).open(to).unwrap().set_len(bytes.len() as u64).unwrap();
+    fs::set_permissions(to, fs::metadata(from).unwrap().permissions()).unwrap();
 }
