@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
-use crate::{Judge, PeerTls, Replay};
+use crate::{Describe, Judge, PeerTls, Replay};
 
 /// The directories inside `data_dir`.
 pub const STORE: &str = "ledger";
@@ -40,6 +40,7 @@ pub struct Config {
     pub kept_log_entries: u64,
     /// Says which writes may be made again after a change before them was destroyed.
     pub judge: Judge,
+    pub describe: Describe,
 }
 
 impl Config {
@@ -66,6 +67,7 @@ impl Config {
             is_resumed: false,
             kept_log_entries: 512,
             judge: |_| Replay::IfUnchanged,
+            describe: |_| None,
         }
     }
 

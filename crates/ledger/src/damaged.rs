@@ -73,6 +73,11 @@ pub fn kept_in(dir: &Path) -> Vec<PathBuf> {
     named.map(|it| it.path()).filter(|path| path.is_dir()).collect()
 }
 
+/// Where a store may be, since an operator may have moved one into a directory that existed.
+pub fn stores_in(kept: &Path) -> [PathBuf; 3] {
+    [kept.into(), kept.join(STORE), kept.join(DAMAGED)]
+}
+
 fn keep(store: &Path, kind: &str) -> io::Result<()> {
     let mut names = (1..).map(|number| store.with_file_name(format!("{kind}-{number}")));
     let name: PathBuf = names.find(|name| !name.exists()).expect("the names never end");

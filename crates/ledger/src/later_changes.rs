@@ -1,39 +1,51 @@
 //! The whole changes that follow a destroyed one in a damaged store.
 //!
 //! Once an operator has accepted the loss they are proposed again, in order. One that cannot be made
-//! as it was still takes away what it took away: removal wins.
+//! as it was still takes away what it took away: removal wins. No querier serves until that is done.
 
-use std::collections::HashMap;
-use std::path::Path;
+use std::cell::Cell;
+use std::collections::{BTreeSet, HashMap};
+use std::convert::Infallible;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
+use bytes::Bytes;
+use futures_util::StreamExt;
 use tokio::task::spawn_blocking;
 
-use crate::consensus::{Command, LogId, Outcome};
+use crate::config::DAMAGED;
+use crate::consensus::{Command, LEASE, LogId};
 use crate::node::Node;
+use crate::recovery::ask_everyone;
 use crate::retention::SETTINGS;
-use crate::store::{Fault, Later, Logged, View};
+use crate::store::{Fault, Later, LaterChange, View};
 use crate::tables::Write;
-use crate::{Change, Changed, Revision, Unavailable};
+use crate::{Change, Changed, NodeId, Revision, Scan, Unavailable, damaged};
 
 /// In a damaged store, until its later changes have been made. It holds where the ledger goes on
 /// without that store. No other store has it, so a history that was given up changes nothing.
 pub const NOTE: &str = "changes-to-repeat";
+/// Takes its place, with a line for each change that is left to the operator.
+pub const LEFT: &str = "changes-to-make-by-hand";
+/// A row for each change that was made again, by its ID. It is empty unless a part was left out.
+pub const REPEATED: &str = "ledger.repeated";
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// What may be done with a write, if a change before it was destroyed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Replay {
-    /// It takes something away, so it is made even if the rest of its change is not.
+    /// It takes something away, or is sound by itself. It is made even if the rest of its change is not.
     Always,
     /// With its whole change, if what that expects still holds and its rows have not changed since.
     IfUnchanged,
+    /// The same, and also with any write of its change that is made `Always`. So are appends.
+    Along,
     /// It may build on what was destroyed, although its change does not say so.
     Never,
-    /// It records a removal, which this other write makes again.
-    Instead { table: &'static str, key: String, value: Vec<u8> },
+    /// It records removals, which these other tables, keys and values make again.
+    Instead(Vec<(&'static str, String, Vec<u8>)>),
 }
 
 /// A write from a damaged store.
@@ -47,48 +59,115 @@ pub struct LaterWrite<'a> {
     pub present: Option<&'a [u8]>,
     /// Whether a destroyed change may come after it, and so may have taken back what it gave.
     pub may_be_undone: bool,
+    /// If not, its change is known only by the rows that are left of it.
+    pub is_logged: bool,
+    /// Whether the damaged store ended with a row as its change had left it.
+    pub is_last: bool,
+    /// The tables that its change writes to.
+    pub beside: &'a BTreeSet<&'a str>,
+    /// What a table holds now under a key, or else in its last row.
+    pub look_up: &'a dyn Fn(&str, Option<&str>) -> Option<Bytes>,
 }
 
 pub type Judge = fn(&LaterWrite) -> Replay;
+/// What to tell the operator of this write, if its change is not made in full.
+pub type Describe = fn(&LaterWrite) -> Option<String>;
 
 /// Notes that the ledger has what this store holds up to `best`, and lacks the rest.
 pub fn note(store: &Path, best: Option<LogId>) -> io::Result<()> {
-    let partial = store.join(NOTE).with_extension("new");
-    fs::write(&partial, postcard::to_stdvec(&best).map_err(io::Error::other)?)?;
+    write_whole(store, NOTE, &postcard::to_stdvec(&best).map_err(io::Error::other)?)
+}
+
+fn write_whole(store: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
+    let partial = store.join(name).with_extension("new");
+    fs::write(&partial, bytes)?;
     fs::File::open(&partial)?.sync_all()?;
-    fs::rename(partial, store.join(NOTE))?;
+    fs::rename(partial, store.join(name))?;
     fs::File::open(store)?.sync_all()
 }
 
-/// It may be cut short and run again, or run by two queriers: a change keeps its receipt.
-pub async fn repeat(node: &Node, store: &Path) -> io::Result<()> {
-    let path = store.to_path_buf();
-    let read = spawn_blocking(move || {
-        let best: Option<LogId> = postcard::from_bytes(&fs::read(path.join(NOTE)).ok()?).ok()?;
-        Some((best, Later::of(&path, best)))
-    });
-    let Some((best, Later { logged, rows })) = read.await? else { return Ok(()) };
-    let mut revisions = Revisions { shared: best.map_or(0, |it| it.index), new: HashMap::new() };
-    let (mut whole, mut in_part) = (0, 0);
-    for logged in logged {
-        let was = logged.revision;
-        let made = repeat_whole(node, &logged, &revisions).await.map_err(io::Error::other);
-        if let Some(revision) = made? {
-            revisions.new.insert(was, revision);
-            whole += 1;
-        } else if let Some(revision) =
-            remove(node, logged.change.writes).await.map_err(io::Error::other)?
-        {
-            revisions.new.insert(was, revision);
-            in_part += 1;
+/// The stores that have a note. They may be renamed meanwhile, but only in the order of looking.
+async fn noted(node: &Node) -> Vec<PathBuf> {
+    let dir = node.config.data_dir.clone();
+    let look = move || {
+        let has_note = |store: &PathBuf| store.join(NOTE).exists();
+        let set_aside = Some(dir.join(DAMAGED)).filter(has_note);
+        let kept = damaged::kept_in(&dir).into_iter().flat_map(|it| damaged::stores_in(&it));
+        set_aside.into_iter().chain(kept.filter(has_note)).collect()
+    };
+    spawn_blocking(look).await.unwrap_or_default()
+}
+
+/// Has every querier wait for this one, if it has changes to repeat.
+pub async fn announce(node: &Node) {
+    if !noted(node).await.is_empty() {
+        node.set_repeating(node.config.id, true);
+    }
+}
+
+/// Stops waiting for the queriers that have finished, once their changes are here. Without a leader
+/// it asks too, since the others go on only when all know whom to wait for.
+pub async fn follow(node: &Node) -> Infallible {
+    loop {
+        let awaited = node.repeaters();
+        if !awaited.is_empty() || node.leader.borrow().is_none() {
+            let mut replies = ask_everyone(node);
+            while let Some(reply) = replies.next().await {
+                if let Some(peer) = reply.filter(|it| awaited.contains(&it.id) && !it.repeats())
+                    && node.sync(Instant::now() + 2 * LEASE).await.is_ok()
+                {
+                    node.set_repeating(peer.id, false);
+                }
+            }
         }
+        tokio::time::sleep(if awaited.is_empty() { LEASE } else { LEASE / 6 }).await;
     }
-    for write in rows {
-        in_part += u64::from(remove(node, vec![write]).await.map_err(io::Error::other)?.is_some());
+}
+
+pub fn reason_to_wait(repeaters: &[NodeId]) -> Option<String> {
+    let id = repeaters.first()?;
+    Some(format!(
+        "querier {id} has yet to repeat the changes in its damaged store, which may be revocations"
+    ))
+}
+
+/// It may be cut short and run again, or run by two queriers: each change is made once.
+pub async fn repeat(node: &Node) -> io::Result<()> {
+    for store in noted(node).await {
+        node.set_repeating(node.config.id, true);
+        repeat_from(node, store).await?;
     }
-    tracing::warn!(whole, in_part, "repeated the later changes in {}", store.display());
-    let store = store.to_path_buf();
+    node.set_repeating(node.config.id, false);
+    Ok(())
+}
+
+async fn repeat_from(node: &Node, store: PathBuf) -> io::Result<()> {
+    let path = store.clone();
+    let read = spawn_blocking(move || {
+        let note = fs::read(path.join(NOTE))?;
+        let best: Option<LogId> = postcard::from_bytes(&note).map_err(io::Error::other)?;
+        io::Result::Ok((best, Later::of(&path, best)))
+    });
+    let (best, Later { changes, deletions }) = read.await??;
+    node.sync(Instant::now() + TIMEOUT).await.map_err(io::Error::other)?;
+    let shared = best.map_or(0, |it| it.index);
+    let (mut revisions, mut left) =
+        (Arc::new(Revisions { shared, new: HashMap::new() }), Vec::new());
+    for later in changes.into_iter().chain(deletions) {
+        let was = later.revision;
+        let made = repeat_one(node, Arc::new(later), &revisions).await;
+        let (revision, lines) = made.map_err(io::Error::other)?;
+        Arc::make_mut(&mut revisions).new.extend(was.zip(revision));
+        left.extend(lines);
+    }
+    tracing::warn!(
+        repeated = revisions.new.len(),
+        left = left.len(),
+        "repeated the later changes of a damaged store; those that are left are in {}",
+        store.join(LEFT).display()
+    );
     spawn_blocking(move || {
+        write_whole(&store, LEFT, String::from_iter(left).as_bytes())?;
         fs::remove_file(store.join(NOTE))?;
         fs::File::open(store)?.sync_all()
     })
@@ -96,6 +175,7 @@ pub async fn repeat(node: &Node, store: &Path) -> io::Result<()> {
 }
 
 /// After `shared`, the damaged store and the ledger use the same revisions for other changes.
+#[derive(Clone)]
 struct Revisions {
     shared: Revision,
     /// Of the changes that have been made again, by the revisions that they had.
@@ -110,100 +190,154 @@ impl Revisions {
     fn is_from_the_store(&self, revision: Revision) -> bool {
         revision <= self.shared || self.new.values().any(|it| *it == revision)
     }
+
+    /// What `change` expected, unless that was a write which has not been made again.
+    fn expectations(&self, change: &Change) -> Option<Change> {
+        change.expected.iter().try_fold(Change::new(), |all, (table, key, was)| {
+            let now = was.map_or(Some(None), |was| self.translate(was).map(Some))?;
+            Some(all.expect(table, key, now))
+        })
+    }
 }
 
-/// A write, what may be done with it, and the revision of its row now.
-type Judged = (Write, Replay, Option<Revision>);
+enum Step {
+    Propose(Change),
+    /// With the new revision, if anything was made, and the lines for the operator.
+    Done(Option<Revision>, Vec<String>),
+}
 
-async fn judge(
+async fn repeat_one(
     node: &Node,
-    writes: &[Write],
-    may_be_undone: bool,
-) -> Result<Vec<Judged>, Unavailable> {
-    let (judge, writes) = (node.config.judge, writes.to_vec());
-    let one = move |view: &View, write: &Write| -> Result<Judged, Fault> {
+    later: Arc<LaterChange>,
+    revisions: &Arc<Revisions>,
+) -> Result<(Option<Revision>, Vec<String>), Unavailable> {
+    let rules = (node.config.judge, node.config.describe);
+    loop {
+        let (later, revisions) = (later.clone(), revisions.clone());
+        match node.read(move |store| next_step(&store.view()?, &later, &revisions, rules)).await? {
+            Step::Done(revision, lines) => return Ok((revision, lines)),
+            Step::Propose(change) => {
+                let deadline = Instant::now() + TIMEOUT;
+                node.write(Command::change(change)?, deadline).await?;
+                node.sync(deadline).await?;
+            }
+        }
+    }
+}
+
+fn next_step(
+    view: &View,
+    later: &LaterChange,
+    revisions: &Revisions,
+    rules: (Judge, Describe),
+) -> Result<Step, Fault> {
+    if let Some(Changed::Done(revision)) = view.receipt(later.id)? {
+        return Ok(Step::Done(Some(revision), Vec::new()));
+    }
+    let (id, (judged, lines)) = (format!("{:x}", later.id), judge(view, later, rules)?);
+    let lines = |end: &str| lines.iter().map(|line| format!("{line}{end}\n")).collect();
+    if let Some(row) = view.row(REPEATED, &id)? {
+        let left = if row.value.is_empty() { Vec::new() } else { lines(" (in part)") };
+        return Ok(Step::Done(Some(row.revision), left));
+    }
+
+    let is_unchanged = |it: &Judged| {
+        !matches!(it.replay, Replay::Never | Replay::Instead(_))
+            && it.present.is_none_or(|it| revisions.is_from_the_store(it))
+    };
+    // A record is not made without its deed, which may be a deletion that has left no row.
+    let is_known = later.is_logged || judged.iter().any(|it| it.write.key.is_some());
+    let mut whole = revisions
+        .expectations(&later.change)
+        .filter(|_| is_known && later.revision.is_some() && judged.iter().all(is_unchanged));
+    if !whole.as_ref().map_or(Ok(true), |expected| view.meets(expected))? {
+        whole = None;
+    }
+    let (is_whole, mut again, mut is_in_part) = (whole.is_some(), whole.unwrap_or_default(), false);
+    let any_is_made = is_whole || judged.iter().any(|it| it.replay == Replay::Always);
+    for Judged { write, replay, present } in judged {
+        match replay {
+            Replay::Instead(others) => {
+                is_in_part = true;
+                again = others.into_iter().fold(again, |all, it| all.put(it.0, &it.1, it.2));
+            }
+            Replay::Always | Replay::Along if any_is_made => again = with(again, write, present),
+            Replay::IfUnchanged if is_whole => again = with(again, write, present),
+            _ => is_in_part = true,
+        }
+    }
+    if again.writes.is_empty() {
+        return Ok(Step::Done(None, lines("")));
+    }
+    let mark = if is_in_part { "in part" } else { "" };
+    Ok(Step::Propose(again.expect(REPEATED, &id, None).put(REPEATED, &id, mark)))
+}
+
+struct Judged<'a> {
+    write: &'a Write,
+    replay: Replay,
+    /// The revision of its row now.
+    present: Option<Revision>,
+}
+
+/// Also returns how the change is described.
+fn judge<'a>(
+    view: &View,
+    later: &'a LaterChange,
+    (judge, describe): (Judge, Describe),
+) -> Result<(Vec<Judged<'a>>, Vec<String>), Fault> {
+    let &LaterChange { may_be_undone, is_logged, is_last, ref change, .. } = later;
+    let writes = &change.writes;
+    let (beside, fault) = (&writes.iter().map(|it| it.table.as_str()).collect(), Cell::new(None));
+    let look_up = &|table: &str, key: Option<&str>| {
+        let last = Scan { reverse: true, limit: 1, ..Scan::default() };
+        let row = key.map_or_else(|| Ok(view.scan(table, &last)?.pop()), |it| view.row(table, it));
+        Some(row.map_err(|it| fault.set(Some(it))).ok()??.value)
+    };
+    let (mut judged, mut lines) = (Vec::new(), Vec::new());
+    for write in writes {
         let (table, key) = (write.table.as_str(), write.key.as_deref());
         let row = key.map(|key| view.row(table, key)).transpose()?.flatten();
         let (value, present) = (write.value.as_deref(), row.as_ref().map(|it| &it.value[..]));
+        let shown = LaterWrite {
+            table,
+            key,
+            value,
+            present,
+            may_be_undone,
+            is_logged,
+            is_last,
+            beside,
+            look_up,
+        };
         let replay = match table {
-            SETTINGS => Replay::IfUnchanged,
+            _ if later.revision.is_none() && present.is_none() => Replay::Never,
+            SETTINGS => judge_retention(&shown),
             _ if table.starts_with("ledger.") => Replay::Never,
-            _ => match judge(&LaterWrite { table, key, value, present, may_be_undone }) {
-                Replay::Instead { table, key, value } => {
-                    let present = view.row(table, &key)?.map(|it| it.revision);
-                    let write =
-                        Write { table: table.into(), key: Some(key), value: Some(value.into()) };
-                    return Ok((write, Replay::Always, present));
-                }
-                Replay::Always if value == present => Replay::IfUnchanged,
+            _ => match judge(&shown) {
+                Replay::IfUnchanged if key.is_none() => Replay::Along,
                 replay => replay,
             },
         };
-        Ok((write.clone(), replay, row.map(|it| it.revision)))
-    };
-    node.read(move |store| {
-        let view = store.view()?;
-        writes.iter().map(|write| one(&view, write)).collect()
-    })
-    .await
+        lines.extend(describe(&shown));
+        judged.push(Judged { write, replay, present: row.map(|it| it.revision) });
+    }
+    fault.into_inner().map_or(Ok((judged, lines)), Err)
 }
 
-async fn repeat_whole(
-    node: &Node,
-    &Logged { receipt, ref change, may_be_undone, .. }: &Logged,
-    revisions: &Revisions,
-) -> Result<Option<Revision>, Unavailable> {
-    if let Some(earlier) = node.read(move |store| store.view()?.receipt(receipt)).await? {
-        return Ok(revision(earlier));
-    }
-    let mut again = Change::new();
-    for (table, key, was) in &change.expected {
-        match was.map(|was| revisions.translate(was)) {
-            Some(None) => return Ok(None),
-            expected => again = again.expect(table, key, expected.flatten()),
-        }
-    }
-    for (write, replay, present) in judge(node, &change.writes, may_be_undone).await? {
-        if replay == Replay::Never || present.is_some_and(|it| !revisions.is_from_the_store(it)) {
-            return Ok(None);
-        }
-        again = with(again, write, present);
-    }
-    commit(node, Command::Change { receipt, change: Arc::new(again) }).await
-}
-
-/// Makes the writes that take something away, with the appends that record them.
-async fn remove(node: &Node, writes: Vec<Write>) -> Result<Option<Revision>, Unavailable> {
-    loop {
-        let mut judged = judge(node, &writes, true).await?;
-        if judged.iter().all(|(_, replay, _)| *replay != Replay::Always) {
-            return Ok(None);
-        }
-        judged.retain(|(write, replay, _)| {
-            *replay == Replay::Always || (*replay == Replay::IfUnchanged && write.key.is_none())
-        });
-        let add = |change, (write, _, present)| with(change, write, present);
-        let change = Command::change(judged.into_iter().fold(Change::new(), add))?;
-        if let Some(revision) = commit(node, change).await? {
-            return Ok(Some(revision));
-        }
+/// Where there is doubt, answers are kept for the longer time.
+fn judge_retention(write: &LaterWrite) -> Replay {
+    let period = |row: Option<&[u8]>| str::from_utf8(row?).ok()?.parse::<u64>().ok();
+    match [write.value, write.present].map(|row| period(row).unwrap_or(u64::MAX)) {
+        [new, old] if new >= old => Replay::Always,
+        _ if write.may_be_undone => Replay::Never,
+        _ => Replay::IfUnchanged,
     }
 }
 
 /// Adds a write that is made only if its row is still as it was judged.
-fn with(mut change: Change, write: Write, present: Option<Revision>) -> Change {
+fn with(mut change: Change, write: &Write, present: Option<Revision>) -> Change {
     change.expected.extend(write.key.clone().map(|key| (write.table.clone(), key, present)));
-    change.writes.push(write);
+    change.writes.push(write.clone());
     change
-}
-
-async fn commit(node: &Node, command: Command) -> Result<Option<Revision>, Unavailable> {
-    let deadline = Instant::now() + TIMEOUT;
-    let outcome = node.write(command, deadline).await?;
-    node.sync(deadline).await?;
-    Ok(if let Outcome::Changed(changed) = outcome { revision(changed) } else { None })
-}
-
-fn revision(changed: Changed) -> Option<Revision> {
-    if let Changed::Done(revision) = changed { Some(revision) } else { None }
 }

@@ -11,6 +11,7 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout_at;
 
 use crate::consensus::{Command, Outcome};
+use crate::later_changes::REPEATED;
 use crate::leader::{COPIES, too_few_disks};
 use crate::node::{Handler, Node};
 use crate::record::Packed;
@@ -106,7 +107,12 @@ impl Ledger {
 
     /// Local. [`Status::caught_up`], without reading the disk.
     pub fn is_caught_up(&self) -> bool {
-        self.node.lifecycle.borrow().caught_up
+        self.node.is_caught_up()
+    }
+
+    /// Local. The revision of the last change that was made again from a damaged store, or 0.
+    pub fn last_repeated(&self) -> Revision {
+        *self.watch(REPEATED).borrow()
     }
 
     /// Local. A name for this history, if it began with a backup that was restored here.

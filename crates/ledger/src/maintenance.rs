@@ -71,7 +71,8 @@ async fn keep_in_touch(node: &Node) -> Infallible {
         }
         node.leader_lacks_copies.store(lacks_copies, Relaxed);
         clocks_ms.push(node.config.unix_ms());
-        if node.leads()
+        // A change that is still to be repeated may keep answers for longer.
+        if (node.leads() && node.is_caught_up())
             && let Some(now_ms) = agreed_time_ms(clocks_ms, node.config.majority())
             && let Err(reason) = expire(node, now_ms).await
         {

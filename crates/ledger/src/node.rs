@@ -1,5 +1,6 @@
 //! What the parts of one querier's ledger share.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
@@ -20,7 +21,7 @@ use crate::peers::{Peers, Reply, Request};
 use crate::retention::retention_ms;
 use crate::store::{Fault, Line, Machine, Place, Remains, Serial, Store, View};
 use crate::tables::Watches;
-use crate::{Config, NodeId, Status, Unavailable};
+use crate::{Config, NodeId, Status, Unavailable, later_changes};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_READS: usize = 128;
@@ -53,6 +54,8 @@ pub struct Node {
     reads: Arc<Semaphore>,
     /// Of the damaged store that was there when the present one was opened.
     pub remains: watch::Sender<Option<Remains>>,
+    /// The queriers that have yet to repeat the changes in a damaged store. All wait for them.
+    repeaters: watch::Sender<BTreeSet<NodeId>>,
     /// Whether this process has ever caught up. Unlike [`Lifecycle::caught_up`], it stays true.
     pub has_served: AtomicBool,
     /// Whether the leader, when last asked, was in touch with too few to save an answer.
@@ -114,6 +117,7 @@ impl Node {
             hung: Default::default(),
             reads: Arc::new(Semaphore::new(MAX_READS)),
             remains: watch::Sender::new(None),
+            repeaters: watch::Sender::default(),
             has_served: AtomicBool::new(false),
             leader_lacks_copies: AtomicBool::new(false),
             marking: Default::default(),
@@ -194,6 +198,22 @@ impl Node {
         self.lifecycle.send_modify(|lifecycle| lifecycle.answers_to_copy = answers);
     }
 
+    pub fn repeaters(&self) -> Vec<NodeId> {
+        self.repeaters.borrow().iter().copied().collect()
+    }
+
+    pub fn set_repeating(&self, id: NodeId, repeats: bool) {
+        let set = |all: &mut BTreeSet<_>| if repeats { all.insert(id) } else { all.remove(&id) };
+        if self.repeaters.send_if_modified(set) {
+            self.lifecycle.send_modify(|_| {});
+        }
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        let caught_up = self.lifecycle.borrow().caught_up;
+        caught_up && self.repeaters.borrow().is_empty()
+    }
+
     pub fn peer_status(&self) -> Result<PeerStatus, Unavailable> {
         if let Some(peer_status) = &self.lifecycle.borrow().last_peer_status {
             return Ok(PeerStatus { unix_ms: self.config.unix_ms(), ..peer_status.clone() });
@@ -220,6 +240,7 @@ impl Node {
             remains: Appended(*self.remains.borrow()),
             has_line: Appended(Some(true)),
             is_searching: Appended(Some(!lifecycle.has_searched)),
+            repeaters: Appended(Some(self.repeaters())),
             line: Box::default(),
         })
     }
@@ -227,9 +248,13 @@ impl Node {
     pub async fn line(&self, places: Vec<Place>) -> Result<Line, Unavailable> {
         let pledged = self.lifecycle.borrow().pledged;
         let awaits = self.raft_and_watermark().map_or(pledged, |(_, watermark)| Some(watermark));
-        let read = |store: &Arc<Store>| {
+        let read = move |store: &Arc<Store>| {
             let view = store.view()?;
             let mut line = view.line()?;
+            // An earlier release could not read such a place, and asks about none.
+            if places.iter().any(Place::is_in_tables) {
+                line.add(view.samples(view.last_in_tables()?));
+            }
             line.add(view.samples(places));
             Ok(line)
         };
@@ -258,6 +283,7 @@ impl Node {
         let lost = head.lost.0.iter().flatten().filter(|it| shown.contains(it)).count();
         let (leader, is_replaced) = (*self.leader.borrow(), self.peers.replaced_by().is_some());
         let lifecycle = self.lifecycle.borrow();
+        let repeaters = self.repeaters();
         let reason = if lifecycle.raft.is_none() {
             Some(lifecycle.obstacle().reason)
         } else if lifecycle.store.as_ref().is_some_and(|store| store.is_stalled()) {
@@ -276,13 +302,15 @@ impl Node {
                 "this querier is catching up, with {} answers to go",
                 lifecycle.answers_to_copy
             ))
+        } else if !lifecycle.caught_up {
+            Some("this querier is catching up".to_string())
         } else {
-            (!lifecycle.caught_up).then(|| "this querier is catching up".to_string())
+            later_changes::reason_to_wait(&repeaters)
         };
         let store = lifecycle.store.as_ref();
         Status {
             ready: reason.is_none(),
-            caught_up: lifecycle.caught_up,
+            caught_up: lifecycle.caught_up && repeaters.is_empty(),
             reason,
             leader,
             term: store.and_then(|store| store.position().0).map_or(0, |vote| vote.leader_id.term),

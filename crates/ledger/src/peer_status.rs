@@ -33,11 +33,17 @@ pub struct PeerStatus {
     pub has_line: Appended<bool>,
     /// If it is `damaged`, whether it has yet to take back what it can.
     pub is_searching: Appended<bool>,
+    /// The queriers that, as far as it knows, have yet to repeat the changes in a damaged store.
+    pub repeaters: Appended<Vec<NodeId>>,
     #[serde(skip)]
     pub line: Box<Line>,
 }
 
 impl PeerStatus {
+    pub fn repeats(&self) -> bool {
+        self.repeaters.0.as_ref().is_some_and(|all| all.contains(&self.id))
+    }
+
     pub fn lineage(&self) -> Lineage {
         self.lineage.0.unwrap_or_default()
     }

@@ -32,7 +32,10 @@ pub async fn survey(node: &Node, started: Instant) -> Result<Watermarks, Unavail
     // Allow 10% extra for clocks that run at different rates.
     let old_votes_expired = started.elapsed() > VOTE_WINDOW + VOTE_WINDOW / 10;
     let restarts = node.peers.restarts();
-    let mut own = PeerStatus { line: node.line(Vec::new()).await?.into(), ..node.peer_status()? };
+    let mut own = PeerStatus {
+        line: node.line(vec![Place::Audited(0)]).await?.into(),
+        ..node.peer_status()?
+    };
     let places = own.line.places();
     let mut replies: FuturesUnordered<_> =
         node.config.others().map(|id| ask_with_line(node, id, places.clone())).collect();
@@ -52,6 +55,11 @@ pub async fn survey(node: &Node, started: Instant) -> Result<Watermarks, Unavail
             None => break verdict,
         }
     };
+    let is_silent = |id: &&NodeId| **id != own.id && others.iter().all(|it| it.id != **id);
+    if verdict.is_ok() && node.raft().is_err() {
+        let awaited = others.iter().flat_map(|it| it.repeaters.0.iter().flatten());
+        awaited.filter(is_silent).for_each(|id| node.set_repeating(*id, true));
+    }
     let all_are_kin = others.len() + 1 == own.members.len()
         && others.iter().all(|other| history::is_kin(other, &own, &others));
     node.lifecycle.send_modify(|lifecycle| lifecycle.all_are_kin = all_are_kin);
@@ -82,14 +90,19 @@ async fn ask(node: &Node, id: NodeId) -> Option<PeerStatus> {
     let reply = node.peers.call(id, &Request::PeerStatus, SURVEY_TIMEOUT).await;
     let Ok(Reply::PeerStatus(peer_status)) = reply else { return None };
     node.clocks.note(id, peer_status.unix_ms, node.config.unix_ms());
+    if peer_status.repeats() {
+        node.set_repeating(id, true);
+    }
     Some(peer_status)
 }
 
-async fn ask_with_line(node: &Node, id: NodeId, places: Vec<Place>) -> Option<PeerStatus> {
+async fn ask_with_line(node: &Node, id: NodeId, mut places: Vec<Place>) -> Option<PeerStatus> {
     let peer_status = ask(node, id).await?;
     if peer_status.has_line.0 != Some(true) {
         return Some(peer_status);
     }
+    // The two came with the same release.
+    places.retain(|place| !place.is_in_tables() || peer_status.repeaters.0.is_some());
     match node.peers.call(id, &Request::Line(places), SURVEY_TIMEOUT).await {
         Ok(Reply::Line(line)) => Some(PeerStatus { line: line.into(), ..peer_status }),
         _ => None,
@@ -172,8 +185,20 @@ fn judge(
         return Err(Unavailable::new(format!(
             "the disks of queriers {damaged:?} are damaged, so saved answers may be lost; restore a backup, \
              or rename the `damaged` directory in each data_dir to `kept-1` to carry on with what can be read, \
-             and then check the latest revocations, and repeat any that is missing"
+             and then check the latest revocations, and make what `changes-to-make-by-hand` there lists"
         )));
+    }
+    // One that never restarted makes no survey, and would serve as soon as there is a leader.
+    for PeerStatus { id, .. } in heard().filter(|it| it.repeats()) {
+        let is_unaware = |it: &&PeerStatus| {
+            it.line.is_running() && it.repeaters.0.as_ref().is_some_and(|all| !all.contains(id))
+        };
+        if let Some(other) = others.iter().find(is_unaware) {
+            return Err(Unavailable::new(format!(
+                "querier {} has yet to hear that querier {id} has changes to repeat",
+                other.id
+            )));
+        }
     }
     Ok(watermarks)
 }

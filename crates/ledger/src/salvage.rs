@@ -15,8 +15,9 @@ use std::{fs, io};
 use futures_util::StreamExt;
 use tokio::task::spawn_blocking;
 
-use crate::config::{DAMAGED, STORE};
+use crate::config::DAMAGED;
 use crate::consensus::{Command, LogId, Outcome};
+use crate::later_changes::{LEFT, NOTE};
 use crate::node::Node;
 use crate::peers::fetch_copy;
 use crate::recovery::ask_everyone;
@@ -50,7 +51,7 @@ pub async fn salvage(node: &Node, searched: &mut Option<Disks>) -> io::Result<()
     if !node.is_among_kin() {
         return Ok(());
     } else if remains.is_some_and(|it| best >= Some(it.last)) {
-        _ = spawn_blocking(move || fs::remove_file(dir.join(later_changes::NOTE))).await?;
+        _ = spawn_blocking(move || fs::remove_file(dir.join(NOTE))).await?;
         done();
         return Ok(());
     }
@@ -77,6 +78,7 @@ pub async fn salvage(node: &Node, searched: &mut Option<Disks>) -> io::Result<()
             let best = best.max(store.position().1);
             if is_kin && origins.iter().all(|it| Some(*it) == origin) && end != best {
                 spawn_blocking(move || later_changes::note(&dir, best)).await??;
+                later_changes::announce(node).await;
             }
         }
         *searched = Some(peers);
@@ -103,9 +105,13 @@ async fn copy_a_state(
     copied
 }
 
-/// Saves the answers that only a kept store has.
+/// Makes the changes and saves the answers that only a kept store has.
 pub async fn save_strays(node: &Node) -> Infallible {
     loop {
+        while let Err(error) = later_changes::repeat(node).await {
+            tracing::warn!(%error, "cannot repeat the changes in a damaged store yet");
+            tokio::time::sleep(RETRY).await;
+        }
         let dir = node.config.data_dir.clone();
         for kept in spawn_blocking(move || damaged::kept_in(&dir)).await.unwrap_or_default() {
             if let Err(error) = read_if_changed(node, &kept).await {
@@ -127,8 +133,7 @@ async fn read_if_changed(node: &Node, kept: &Path) -> io::Result<()> {
     });
     let Some(stamp) = unread.await?? else { return Ok(()) };
     let mut answers = 0;
-    for store in [kept.into(), kept.join(STORE), kept.join(DAMAGED)] {
-        later_changes::repeat(node, &store).await?;
+    for store in damaged::stores_in(kept) {
         answers += save_strays_in(node, store).await?;
     }
     tracing::info!(answers, "saved the answers that only {} had", kept.display());
@@ -140,7 +145,7 @@ async fn read_if_changed(node: &Node, kept: &Path) -> io::Result<()> {
 fn stamp_of(path: &Path) -> io::Result<u128> {
     let stamp = || match path.is_dir() {
         true => fs::read_dir(path)?.map(|file| stamp_of(&file?.path())).sum(),
-        false if path.ends_with(SAVED) || path.ends_with(later_changes::NOTE) => Ok(0),
+        false if [SAVED, NOTE, LEFT].iter().any(|name| path.ends_with(name)) => Ok(0),
         false => {
             let file = fs::File::open(path)?.metadata()?;
             let date = file.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default();
@@ -167,7 +172,7 @@ async fn save_strays_in(node: &Node, path: PathBuf) -> io::Result<u64> {
             let (first, at) = (view.head.serials.start, summary.asked_at_ms);
             let has_expired = at < oldest_ms
                 || (serial.is_some_and(|serial| serial < first)
-                    && view.asked_at_ms(first).is_none_or(|oldest_held| at <= oldest_held));
+                    && Some(at) <= view.head.expired_to_ms.0);
             Ok(!has_expired && !view.has_answer(&summary.id)?)
         };
         strays(&path, is_missing, |stray| sender.blocking_send(stray).map_err(io::Error::other))?;

@@ -26,7 +26,7 @@ use crate::peers::{self, Network, Reply, Request};
 use crate::recovery::{Watermarks, survey};
 use crate::salvage::salvage;
 use crate::store::{Fault, Lineage, Log, Machine, Remains, Store};
-use crate::{NodeId, Unavailable, damaged, fast_election, maintenance};
+use crate::{NodeId, Unavailable, damaged, fast_election, later_changes, maintenance};
 
 const POLL: Duration = Duration::from_millis(50);
 const DISK_RETRY: Duration = Duration::from_secs(1);
@@ -54,6 +54,7 @@ pub async fn open_store(node: &Node) -> Result<Arc<Store>, Fault> {
     let set_aside = node.config.data_dir.join(DAMAGED);
     let remains = tokio::task::spawn_blocking(move || Remains::of(&set_aside));
     node.remains.send_replace(remains.await.ok().flatten());
+    later_changes::announce(node).await;
     let has_joined = store.position().1.is_some() && store.view()?.lineage()? != Lineage::Restored;
     let origin = store.view()?.head.origin;
     node.peers.recall(has_joined, origin).await.map_err(|error| Fault::Disk(error.to_string()))?;
@@ -191,6 +192,7 @@ async fn take_part(
 
     tokio::select! {
         fault = track_leader(node, &raft) => Err(fault),
+        never = later_changes::follow(node) => match never {},
         fault = async {
             reach_watermark(node, store, started).await;
             raft.runtime_config().elect(true);

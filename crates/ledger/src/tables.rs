@@ -9,6 +9,9 @@ use tokio::sync::watch;
 
 use crate::Unavailable;
 
+/// The table that records what people did. Rows are only ever appended to it.
+pub const AUDIT: &str = "audit";
+
 const MAX_KEY_BYTES: usize = 4096;
 const MAX_CHANGE_BYTES: usize = 48 << 20;
 

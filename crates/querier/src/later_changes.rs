@@ -1,40 +1,137 @@
 //! What comes back from a damaged store after one of its changes was destroyed.
 //!
-//! Every removal does. The registry's versions do not, since each builds on the last, and nor does
-//! what refers to its entries by number or is soon learnt again.
+//! Every removal does. The registry's versions do for as long as each follows the last. After a
+//! version that is lost, only their removals and settings are made again.
 
 use serde::de::DeserializeOwned;
 use tallyproof_api::token::{FIRST_NAME, Token};
 use tallyproof_ledger::{LaterWrite, Replay};
-use tallyproof_registry::{AgentId, Edit, RelayId};
+use tallyproof_registry::{AgentId, Amendment, Edit, PublicKey, RelayId};
 
 use crate::access::sensitive::{MARKS, SEARCHABLE};
-use crate::fleet::edits::{HOST_REMOVAL, Pending, RELAY_REMOVAL, pending_key};
+use crate::fleet::bars::Barred;
+use crate::fleet::edits::{Pending, Queued, REPEATED, pending_key};
+use crate::fleet::keys::{self, Salted};
+use crate::fleet::registry::Numbered;
 use crate::monitors::owners::NEWEST;
 use crate::monitors::stored::{CHECKS, DEFINITIONS, EVENTS, MATCHES, OUTBOX, STATES};
 use crate::tables::{
-    self, AUDIT, AuditEntry, BARS, INDICATOR_DEFINITIONS, INDICATOR_VERSION, INDICATORS, PENDING,
-    QUARANTINE, QUESTIONS, SESSIONS, STORE_LIST, TOKEN_NAMES, TOKENS, VOUCHER_KEYS,
+    self, AMENDMENTS, AUDIT, AuditEntry, BARS, HARDWARE, INDICATOR_DEFINITIONS, INDICATOR_VERSION,
+    INDICATORS, KEYS, OPERATOR, PENDING, QUARANTINE, QUESTIONS, SESSIONS, STORE_LIST, TOKEN_NAMES,
+    TOKEN_USES, TOKENS, VOUCHER_KEYS,
 };
 
+const SETTINGS_CHANGE: &str = "settings.change";
+
+type NewRow = (&'static str, String, Vec<u8>);
+
 pub fn judge(write: &LaterWrite) -> Replay {
-    let is_removal = |it: Pending| matches!(it.edit, Edit::RemoveAgent(_) | Edit::RemoveRelay(_));
+    let is_of_a_version = write.beside.contains(AMENDMENTS);
     match (write.table, write.value) {
         (TOKENS, _) if ends_sooner(write) => Replay::Always,
         (SESSIONS, None) | (BARS, Some(_)) | (MARKS, Some(b"true")) => Replay::Always,
-        (PENDING, row) if read(row).is_some_and(is_removal) => Replay::Always,
-        (AUDIT, row) if write.key.is_some() && row != write.present => {
-            read(row).and_then(removal).unwrap_or(Replay::Never)
+        (SEARCHABLE, None) if write.beside.contains(MARKS) => Replay::Along,
+        (SEARCHABLE, None) => Replay::Always,
+        (KEYS, row) if read::<Salted>(row).is_some() => Replay::Always,
+        (AMENDMENTS, row) => read(row).map_or(Replay::Never, |it| version(write, it)),
+        (PENDING | KEYS, None) | (HARDWARE | TOKEN_USES, _) if is_of_a_version => Replay::Along,
+        (PENDING, row) => read(row).and_then(pending_removal).unwrap_or(Replay::Never),
+        (AUDIT, row) if !is_of_a_version => {
+            read(row).and_then(audited_removal).unwrap_or(Replay::Along)
         }
-        // No secret may come back without its revocation.
-        (TOKENS | SESSIONS, _) if write.may_be_undone => Replay::Never,
-        (TOKENS | TOKEN_NAMES | VOUCHER_KEYS | SESSIONS | AUDIT | MARKS | SEARCHABLE, _)
-        | (QUESTIONS | QUARANTINE | STORE_LIST | DEFINITIONS | STATES, _)
-        | (INDICATORS | INDICATOR_DEFINITIONS | INDICATOR_VERSION, _)
+        // Nothing may be opened again without what closed it.
+        (TOKENS | SESSIONS | MARKS | SEARCHABLE, _) if write.may_be_undone => Replay::Never,
+        (AUDIT | QUESTIONS | QUARANTINE | STORE_LIST, _) => Replay::IfUnchanged,
+        // These make sense only with the other rows of their change.
+        _ if !write.is_logged => Replay::Never,
+        (TOKENS | TOKEN_NAMES | VOUCHER_KEYS | SESSIONS | MARKS | SEARCHABLE, _)
+        | (DEFINITIONS | STATES | INDICATORS | INDICATOR_DEFINITIONS | INDICATOR_VERSION, _)
         | (MATCHES | CHECKS | EVENTS | OUTBOX, None) => Replay::IfUnchanged,
         (table, _) if table == NEWEST.0 => Replay::IfUnchanged,
         _ => Replay::Never,
     }
+}
+
+/// Its line in the audit log, unless it is made good in another way.
+pub fn describe(write: &LaterWrite) -> Option<String> {
+    if write.table == PENDING && write.is_last {
+        let Pending { by, action, subject, .. } = read(write.value)?;
+        return removal_for(&action).is_none().then(|| format!("waiting: {by} {action} {subject}"));
+    }
+    let AuditEntry { at, by, action, subject } =
+        read(write.value.filter(|_| write.table == AUDIT))?;
+    let is_made = write.beside.contains(AMENDMENTS)
+        && (removal_for(&action).is_some() || action == SETTINGS_CHANGE);
+    (!is_made && action != "session.begin").then(|| format!("{at} {by} {action} {subject}"))
+}
+
+fn version(write: &LaterWrite, amendment: Amendment) -> Replay {
+    let newest: Option<Numbered> = read((write.look_up)(AMENDMENTS, None).as_deref());
+    let has_salt = |key| (write.look_up)(KEYS, Some(&keys::row_key(&key))).is_some();
+    if newest.is_some_and(|it| amendment.follows(it.version))
+        && amendment.newest_fleet_key().is_none_or(has_salt)
+    {
+        return Replay::Always;
+    }
+    let mut rows = Vec::new();
+    // It is applied after the same removal as it was asked for, which says by whom.
+    let mut queue = |name: &str, edit, action: &str, subject: &str, key| {
+        let (by, action, subject) = (OPERATOR.into(), action.into(), subject.into());
+        rows.push(queued(&format!("made/{name}"), Pending { edit, by, action, subject }, key));
+    };
+    let mut bars = Vec::new();
+    for agent in amendment.revoked_agents() {
+        let (key, edit) = (agent.key, Edit::RemoveAgent(AgentId(!0)));
+        queue(&key.0.to_string(), edit, "host.revoke", &agent.host, Some(key));
+        bars.push(bar(Barred::Key(key)));
+    }
+    for relay in amendment.removed_relays() {
+        let edit = Edit::RemoveRelay(RelayId(!0));
+        queue(&relay.key.0.to_string(), edit, "relay.remove", &relay.name, None);
+        bars.extend([Barred::Key(relay.key), Barred::Relay(&relay.name)].map(bar));
+    }
+    if let Some(settings) = amendment.settings() {
+        queue("settings", Edit::Configure(settings), SETTINGS_CHANGE, "from a damaged store", None);
+    }
+    Replay::Instead([rows, bars].concat())
+}
+
+fn pending_removal(Queued { pending, key, .. }: Queued) -> Option<Replay> {
+    let (name, barred) = match pending.edit {
+        Edit::RemoveAgent(id) => (format!("asked/host/{}", id.0), key.map(Barred::Key)),
+        Edit::RemoveRelay(id) => {
+            (format!("asked/relay/{}", id.0), Some(Barred::Relay(&pending.subject)))
+        }
+        _ => return None,
+    };
+    let bar = barred.map(bar);
+    Some(Replay::Instead([queued(&name, pending, key)].into_iter().chain(bar).collect()))
+}
+
+/// The audit log outlasts the pending edit, and the version. It has only the name.
+fn audited_removal(AuditEntry { by, action, subject, .. }: AuditEntry) -> Option<Replay> {
+    let (name, edit) = (format!("named/{action}/{subject}"), removal_for(&action)?);
+    let bar = matches!(edit, Edit::RemoveRelay(_)).then(|| bar(Barred::Relay(&subject)));
+    let row = queued(&name, Pending { edit, by, action, subject }, None);
+    Some(Replay::Instead([row].into_iter().chain(bar).collect()))
+}
+
+/// A number that is nobody's makes the key or the name count.
+fn removal_for(action: &str) -> Option<Edit> {
+    match action {
+        "host.revoke" | "host.expire" => Some(Edit::RemoveAgent(AgentId(!0))),
+        "relay.remove" => Some(Edit::RemoveRelay(RelayId(!0))),
+        _ => None,
+    }
+}
+
+fn queued(name: &str, pending: Pending, key: Option<PublicKey>) -> NewRow {
+    (PENDING, pending_key(REPEATED, name), tables::encode(&Queued { pending, grant: None, key }))
+}
+
+/// A node that the registry has forgotten could otherwise come back by its certificate.
+fn bar(barred: Barred) -> NewRow {
+    (BARS, barred.row_key(), tables::encode(&u32::MAX))
 }
 
 /// Whether it revokes a secret, or cuts it short as a rotation does.
@@ -47,18 +144,6 @@ fn ends_sooner(write: &LaterWrite) -> bool {
         // The first secret works without a row.
         None => new.name == FIRST_NAME && new.rotated_at.is_none(),
     }
-}
-
-/// The audit log outlasts the pending edit. A number that is nobody's makes the name count.
-fn removal(AuditEntry { by, action, subject, .. }: AuditEntry) -> Option<Replay> {
-    let (kind, edit) = match action.as_str() {
-        "host.revoke" | "host.expire" => (HOST_REMOVAL, Edit::RemoveAgent(AgentId(!0))),
-        "relay.remove" => (RELAY_REMOVAL, Edit::RemoveRelay(RelayId(!0))),
-        _ => return None,
-    };
-    let key = pending_key(kind, &subject);
-    let value = tables::encode(&Pending { edit, by, action, subject });
-    Some(Replay::Instead { table: PENDING, key, value })
 }
 
 fn read<T: DeserializeOwned>(row: Option<&[u8]>) -> Option<T> {
@@ -85,7 +170,19 @@ mod tests {
         };
         let judged = |present: Option<&[u8]>, new: &[u8], may_be_undone| {
             let (table, key, value) = (TOKENS, Some("hash"), Some(new));
-            judge(&LaterWrite { table, key, value, present, may_be_undone })
+            let (is_logged, beside) = (true, &Default::default());
+            let look_up = &|_: &str, _: Option<&str>| None;
+            judge(&LaterWrite {
+                table,
+                key,
+                value,
+                present,
+                may_be_undone,
+                is_logged,
+                is_last: true,
+                beside,
+                look_up,
+            })
         };
         let (live, rotated) = (token("ann", None, false), token("ann", Some(9), false));
         let revoked = token("ann", None, true);

@@ -352,5 +352,6 @@ pub fn ledger_config(config: &QuerierConfig) -> Result<tallyproof_ledger::Config
         numbered().map(|(id, peer)| (id, peer.ledger.clone())).collect(),
         PeerTls::from_secrets(&secrets[0], &secrets[1..]),
     );
-    Ok(tallyproof_ledger::Config { judge: crate::later_changes::judge, ..settings })
+    let (judge, describe) = (crate::later_changes::judge, crate::later_changes::describe);
+    Ok(tallyproof_ledger::Config { judge, describe, ..settings })
 }

@@ -70,7 +70,7 @@ pub const INDICATOR_DEFINITIONS: &str = "indicator-definitions";
 pub const INDICATOR_VERSION: &str = "indicator-version";
 /// An empty row for each restore of the whole ledger, by the ID of the history that it began.
 pub const RESTORES: &str = "restores";
-pub const AUDIT: &str = "audit";
+pub const AUDIT: &str = tallyproof_ledger::AUDIT;
 
 /// Whoever uses a querier's key and no token. No token's name has a colon.
 pub const OPERATOR: &str = "operator:ledger";

@@ -1,6 +1,6 @@
 //! How one version of the registry becomes the next.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
@@ -68,7 +68,33 @@ pub struct Amendment {
 
 impl Amendment {
     pub fn applies_to(&self, registry: &Registry) -> bool {
-        self.after.or(self.version.checked_sub(1)) == Some(registry.version)
+        self.follows(registry.version)
+    }
+
+    pub fn follows(&self, version: u32) -> bool {
+        self.after.or(self.version.checked_sub(1)) == Some(version)
+    }
+
+    /// The entries that it ends, unless it enrols their keys again, as a move does.
+    pub fn revoked_agents(&self) -> impl Iterator<Item = &AgentEntry> {
+        let agents = self.agents.iter().map(|(_, agent)| agent);
+        let kept: HashSet<_> =
+            agents.clone().filter(|it| it.until.is_none()).map(|it| it.key).collect();
+        agents.filter(move |it| !kept.contains(&it.key))
+    }
+
+    pub fn removed_relays(&self) -> impl Iterator<Item = &RelayEntry> {
+        self.relays.iter().map(|(_, relay)| relay).filter(|it| it.removed)
+    }
+
+    /// If it changes them.
+    pub fn settings(&self) -> Option<Settings> {
+        self.settings
+    }
+
+    /// If it takes a step of a rotation.
+    pub fn newest_fleet_key(&self) -> Option<PublicKey> {
+        Some(self.rotations.as_ref()?.last()?.key)
     }
 }
 

@@ -49,10 +49,15 @@ impl View {
         (!label.summary.is_lost()).then_some(label.summary.id)
     }
 
-    /// `None` if there is no such answer yet. One that cannot be read is as old as can be.
-    pub fn asked_at_ms(&self, serial: Serial) -> Option<u64> {
-        let date = || self.label(serial).map_or(0, |label| label.summary.asked_at_ms);
-        self.head.serials.contains(&serial).then(date)
+    pub(super) fn asked_at_ms(&self, serial: Serial) -> Option<u64> {
+        Some(
+            self.head
+                .serials
+                .contains(&serial)
+                .then(|| self.label(serial).ok())??
+                .summary
+                .asked_at_ms,
+        )
     }
 
     pub fn packed(&self, serial: Serial) -> Result<Packed, Fault> {

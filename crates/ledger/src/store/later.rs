@@ -1,32 +1,37 @@
 //! The changes that a damaged store holds past a position in its log.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::Path;
 
 use bytes::Bytes;
 use openraft::{EntryPayload, LogIdOptionExt};
 
 use super::keys::{self, ENTRY};
-use super::rows::{RECEIPTS, REVISIONS};
+use super::rows::{RECEIPTS, REVISIONS, appended_by};
 use super::scraps::{Scrap, each_scrap};
-use super::{Remains, Ruins, decode};
+use super::{Remains, Ruins, decode, encode};
 use crate::consensus::{Command, Entry, LogId};
 use crate::tables::Write;
 use crate::{Change, Changed, Revision};
 
 pub struct Later {
     /// Oldest first. None is known to have been refused.
-    pub logged: Vec<Logged>,
-    /// The last write to each row that may be later, since the log is short and may be damaged too.
-    pub rows: Vec<Write>,
+    pub changes: Vec<LaterChange>,
+    /// One for each row whose last write deleted it, which may have been at any time.
+    pub deletions: Vec<LaterChange>,
 }
 
-pub struct Logged {
-    pub revision: Revision,
-    pub receipt: u128,
+pub struct LaterChange {
+    pub revision: Option<Revision>,
+    /// Its receipt, or else a hash.
+    pub id: u128,
     pub change: Change,
     /// Whether an entry after it is missing.
     pub may_be_undone: bool,
+    /// The log is short, and may be damaged too. Then a change is the rows that it was the last to write.
+    pub is_logged: bool,
+    /// Whether a row was still as it had left it.
+    pub is_last: bool,
 }
 
 impl Later {
@@ -34,7 +39,8 @@ impl Later {
         let ruins = Ruins::of(dir);
         let stored = ruins.newest_rows();
         let row = |stored: &Bytes| decode::<(Revision, Bytes)>(stored).ok();
-        let name = |table, key: &str| Bytes::from([&keys::hash(table), key.as_bytes()].concat());
+        let name =
+            |table: &str, key: &str| Bytes::from([&keys::hash(table), key.as_bytes()].concat());
 
         let mut entries = BTreeMap::new();
         each_scrap(dir, |scrap| {
@@ -62,16 +68,22 @@ impl Later {
                 continue;
             }
             may_be_undone |= next.replace(index).map_or(last, |next| Some(next - 1)) > Some(index);
-            logged.extend(change.map(|(receipt, change)| Logged {
-                revision: index,
-                receipt,
+            logged.extend(change.map(|(id, change)| LaterChange {
+                revision: Some(index),
+                id,
+                is_last: change.writes.iter().any(|write| {
+                    let found =
+                        write.key.as_ref().and_then(|key| stored.get(&name(&write.table, key)));
+                    found.and_then(row).is_some_and(|(at, _)| at == index)
+                }),
                 change,
                 may_be_undone,
+                is_logged: true,
             }));
         }
         logged.reverse();
-        logged.retain(|Logged { receipt, .. }| {
-            let result = stored.get(&name(RECEIPTS, &format!("{receipt:x}"))).and_then(row);
+        logged.retain(|LaterChange { id, .. }| {
+            let result = stored.get(&name(RECEIPTS, &format!("{id:x}"))).and_then(row);
             result.and_then(|(_, result)| decode(&result).ok()) != Some(Changed::Conflict)
         });
 
@@ -79,14 +91,40 @@ impl Later {
         let named =
             stored.keys().filter_map(|it| it.strip_prefix(&keys::hash(REVISIONS)).map(text));
         let tables: HashMap<_, _> = named.map(|table| (keys::hash(&table), table)).collect();
-        let rows = stored.iter().filter_map(|(name, stored)| {
-            let (table, key) = name.split_first_chunk()?;
-            let value = match stored.is_empty() {
-                true => None,
-                false => Some(row(stored).filter(|(at, _)| *at >= best.next_index())?.1),
-            };
-            Some(Write { table: tables.get(table)?.clone(), key: Some(text(key)), value })
-        });
-        Later { logged, rows: rows.collect() }
+        let in_log: HashSet<_> = (logged.iter())
+            .flat_map(|it| it.change.writes.iter().map(|write| (it.revision, &write.table)))
+            .collect();
+        let (mut rows, mut deletions) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for (name, stored) in &stored {
+            let Some((table, key)) = name.split_first_chunk() else { continue };
+            let (Some(table), key) = (tables.get(table), text(key)) else { continue };
+            if stored.is_empty() {
+                deletions.push(Write { table: table.clone(), key: Some(key), value: None });
+            } else if let Some((at, value)) = row(stored)
+                && at >= best.next_index()
+                && !in_log.contains(&(Some(at), table))
+            {
+                let key = (!key.starts_with(&appended_by(at))).then_some(key);
+                let write = Write { table: table.clone(), key, value: Some(value) };
+                rows.entry(at).or_default().push(write);
+            }
+        }
+        let unlogged = |revision, writes| {
+            let hash = blake3::hash(&encode(&(best, revision, &writes)));
+            let id = u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"));
+            let change = Change { expected: Vec::new(), writes };
+            LaterChange {
+                revision,
+                id,
+                change,
+                may_be_undone: true,
+                is_logged: false,
+                is_last: true,
+            }
+        };
+        logged.extend(rows.into_iter().map(|(at, writes)| unlogged(Some(at), writes)));
+        logged.sort_by_key(|it| it.revision);
+        let deletions = deletions.into_iter().map(|write| unlogged(None, vec![write])).collect();
+        Later { changes: logged, deletions }
     }
 }

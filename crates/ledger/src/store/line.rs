@@ -12,9 +12,10 @@ use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 
 use super::keys::{self, ENTRY};
+use super::rows::{REVISIONS, appended_by};
 use super::{Fault, Serial, View, decode, encode};
 use crate::consensus::{Command, Entry, LeaderId, LogId};
-use crate::{Change, Scan};
+use crate::{AUDIT, Change, Revision, Scan};
 
 const TABLE: &str = "ledger.line";
 /// How many of the newest marks are compared.
@@ -37,6 +38,16 @@ pub enum Place {
     /// The entry with this index, once it has been applied.
     Applied(u64),
     Logged(LogId),
+    /// What the change with this revision added to the audit table, which outlasts the log.
+    Audited(Revision),
+    /// The receipt of the change that came after this many others.
+    Change(u64),
+}
+
+impl Place {
+    pub fn is_in_tables(&self) -> bool {
+        matches!(self, Place::Audited(_) | Place::Change(_))
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -100,6 +111,19 @@ impl View {
         Ok(Line { marks, from, settled, applied, last_command, last, last_logged, awaits, samples })
     }
 
+    pub fn last_in_tables(&self) -> Result<[Place; 2], Fault> {
+        let audited = self.row(REVISIONS, AUDIT)?.map_or(0, |row| row.revision);
+        Ok([Place::Audited(audited), Place::Change(self.head.changes.saturating_sub(1))])
+    }
+
+    /// Empty if that change added nothing, and `None` if it is still to come.
+    fn audited(&self, revision: Revision) -> Option<String> {
+        let first = Scan { prefix: appended_by(revision), limit: 1, ..Scan::default() };
+        let rows = self.scan(AUDIT, &first).ok()?;
+        let hashes = rows.iter().map(|row| blake3::hash(&row.value).to_string());
+        (self.head.applied.index() >= Some(revision)).then(|| hashes.collect())
+    }
+
     /// Leaves out what is not here, or cannot be read.
     pub fn samples(&self, places: impl IntoIterator<Item = Place>) -> Vec<(Place, String)> {
         let entry = |index| {
@@ -112,6 +136,8 @@ impl View {
         let sample = |place| match place {
             Place::Answer(serial) => self.id_at(serial),
             Place::Applied(index) => entry(index).filter(|it| self.is_applied(it.log_id)).map(name),
+            Place::Audited(revision) => self.audited(revision),
+            Place::Change(number) => self.receipt_of(number),
             Place::Logged(at) => entry(at.index).filter(|it| it.log_id == at).map(name),
         };
         places.into_iter().filter_map(|place| Some((place, sample(place)?))).collect()
@@ -149,6 +175,10 @@ fn mark_in(entry: &Entry) -> Option<Mark> {
 impl Line {
     pub fn running(self, log_watermark: Option<LogId>) -> Line {
         Line { awaits: Some(log_watermark), ..self }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.awaits.is_some()
     }
 
     pub fn places(&self) -> Vec<Place> {

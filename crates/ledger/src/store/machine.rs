@@ -138,6 +138,8 @@ impl Store {
             }
             EntryPayload::Normal(Command::Expire { before }) => {
                 head.serials.start = (*before).clamp(head.serials.start, head.serials.end);
+                let last = head.serials.start.checked_sub(1).and_then(|it| view.asked_at_ms(it));
+                head.expired_to_ms.0 = head.expired_to_ms.0.max(last);
                 Outcome::Done
             }
         };

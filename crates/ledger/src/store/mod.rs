@@ -41,7 +41,7 @@ pub use answers::{Found, Lookup};
 pub use copy::{CopyReceiver, Piece, Pieces};
 pub use fault::Fault;
 pub use journal::{OldLog, Remains};
-pub use later::{Later, Logged};
+pub use later::{Later, LaterChange};
 pub use line::{Line, Place};
 pub use lineage::Lineage;
 pub use log::Log;
@@ -94,6 +94,8 @@ pub struct Head {
     rows_sum: Appended<u128>,
     /// The serials whose answers were destroyed.
     pub lost: Appended<Vec<Serial>>,
+    /// When an answer that has expired was asked: the latest such time that is known.
+    pub expired_to_ms: Appended<u64>,
 }
 
 /// The state at one moment.

@@ -16,7 +16,7 @@ pub(super) const REVISIONS: &str = "ledger.revisions";
 /// buffer that says which ID to forget next.
 pub(super) const RECEIPTS: &str = "ledger.receipts";
 const RECEIPT_RING: &str = "ledger.receipt-ring";
-const KEPT_RECEIPTS: u64 = 16_384;
+pub(super) const KEPT_RECEIPTS: u64 = 16_384;
 
 impl View {
     pub fn row(&self, table: &str, key: &str) -> Result<Option<Row>, Fault> {
@@ -59,6 +59,13 @@ impl View {
         self.row(RECEIPTS, &format!("{receipt:x}"))?.map(|row| decode(&row.value)).transpose()
     }
 
+    /// The receipt of the change that came after `number` others, if it is among the latest.
+    pub(super) fn receipt_of(&self, number: u64) -> Option<String> {
+        let is_kept = (1..=KEPT_RECEIPTS).contains(&self.head.changes.checked_sub(number)?);
+        let row = self.row(RECEIPT_RING, &(number % KEPT_RECEIPTS).to_string()).ok()??;
+        is_kept.then(|| String::from_utf8_lossy(&row.value).into())
+    }
+
     pub fn meets(&self, change: &Change) -> Result<bool, Fault> {
         for (table, key, revision) in &change.expected {
             if self.row(table, key)?.map(|row| row.revision) != *revision {
@@ -85,6 +92,11 @@ impl View {
     }
 }
 
+/// How the keys of the rows that this change appended begin.
+pub(super) fn appended_by(revision: Revision) -> String {
+    format!("{revision:016x}")
+}
+
 /// A row's share of the head's checksum. `name` is its key after the generation.
 pub(super) fn row_sum(name: &[u8], stored: &[u8]) -> u128 {
     if !is_summed(name) {
@@ -93,6 +105,11 @@ pub(super) fn row_sum(name: &[u8], stored: &[u8]) -> u128 {
     let mut hasher = blake3::Hasher::new();
     let hash = hasher.update(&(name.len() as u64).to_le_bytes()).update(name).update(stored);
     u128::from_le_bytes(*hash.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+/// Whether this row may hold an older value than it should, although the checksum is right.
+pub(super) fn may_be_stale(name: &[u8], head: &Head) -> bool {
+    head.changes > KEPT_RECEIPTS && name.starts_with(&keys::hash(RECEIPT_RING))
 }
 
 /// Receipts matter for seconds, so rows are whole without them.
@@ -134,8 +151,8 @@ impl Store {
         if view.meets(change)? {
             result = Changed::Done(revision);
             for (position, write) in change.writes.iter().enumerate() {
-                let key =
-                    write.key.clone().unwrap_or_else(|| format!("{revision:016x}{position:08x}"));
+                let appended = || format!("{}{position:08x}", appended_by(revision));
+                let key = write.key.clone().unwrap_or_else(appended);
                 set(&write.table, &key, write.value.clone());
                 set(REVISIONS, &write.table, Some(Bytes::new()));
             }

@@ -14,7 +14,7 @@ use openraft::EntryPayload;
 use serde::de::DeserializeOwned;
 
 use super::keys::{self, ANSWER, ENTRY, EVIDENCE, LABEL, ROW};
-use super::rows::row_sum;
+use super::rows::{may_be_stale, row_sum};
 use super::scraps::{Scrap, each_scrap};
 use super::{CopyReceiver, Fault, Head, OldLog, Piece, Remains, Serial, Store, View, decode};
 use crate::consensus::{Command, Entry, LogId};
@@ -196,7 +196,7 @@ impl Ruins {
                 // A pointer whose value is lost needs a stand-in too.
                 offer(&key, value, newest == Some(&None));
             })?;
-            rows.retain(|_, value| !value.is_empty());
+            rows.retain(|name, value| !value.is_empty() && !may_be_stale(name, head));
             let sum = rows.iter().fold(0, |sum, (name, value)| sum ^ row_sum(name, value));
             if head.rows_sum.0 == Some(sum) {
                 return Ok(Some(rows));

@@ -508,3 +508,37 @@ fn a_history_that_has_yet_to_commit_its_mark_is_seen_to_lack_an_answer() {
     let longer = line_of(&[(1, 9)], 0, marks);
     assert!(running(line_of(&[(1, 2), (2, 1)], 0, marks)).does_without(&longer));
 }
+
+/// Whether a store whose last entry is `change` is told from one that has made `later` other changes
+/// in its place, and has dropped its log. Neither has marks.
+fn shows_after(change: Change, later: u64) -> bool {
+    let ((_dir, old), (_other_dir, new)) = (fresh(), fresh());
+    apply(&old, &Command::change(change).unwrap());
+    for index in 1..=later {
+        let command = Command::change(Change::new().put("t", "k", "later")).unwrap();
+        let log_id = LogId::new(Vote::new(2, 1).leader_id, index);
+        new.apply(&Entry { log_id, payload: EntryPayload::Normal(command) }).unwrap();
+    }
+    let views = [old, new].map(|store| store.view().unwrap());
+    let places = views.each_ref().map(|it| it.last_in_tables().unwrap()).concat();
+    let [old, new] = views.map(|view| {
+        let mut line = view.line().unwrap();
+        line.add(view.samples(places.clone()));
+        line
+    });
+    old.has_parted_from(&new)
+}
+
+#[test]
+fn an_audited_change_of_another_history_shows_for_ever_and_any_other_while_receipts_last() {
+    let change = || Change::new().put("t", "k", "v");
+    assert!(shows_after(change().append(crate::AUDIT, "ann"), rows::KEPT_RECEIPTS + 1));
+    assert!(shows_after(change(), rows::KEPT_RECEIPTS));
+}
+
+#[test]
+#[should_panic(expected = "it passes for an old disk")]
+fn any_change_of_another_history_shows_for_ever() {
+    let shows = shows_after(Change::new().put("t", "k", "v"), rows::KEPT_RECEIPTS + 1);
+    assert!(shows, "it passes for an old disk");
+}

@@ -233,7 +233,6 @@ async fn a_lost_change_takes_no_later_change_with_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a whole row was lost")]
 async fn a_lost_change_takes_no_later_row_whose_log_entry_is_lost_too() {
     let mut cluster = Cluster::new(3).await;
     cluster.save(1, 0..1).await;
@@ -311,7 +310,79 @@ async fn after_a_lost_change_removals_win_and_other_changes_need_their_condition
     };
     assert_eq!(rows("tokens"), ["ann=revoked", "cy=revoked", "fay=new"]);
     assert_eq!(rows("t"), ["last=", "twice=2"]);
-    assert_eq!((rows("chain").len(), rows("audit").len()), (0, 1));
+    assert_eq!((rows("chain").len(), rows("audit").len()), (0, 2));
+}
+
+/// Querier 3 alone has a destroyed change and these later ones, and waits for an operator. Queriers
+/// 4 and 5 were cut off, and have never stopped.
+async fn cluster_with_later_changes(
+    later: impl IntoIterator<Item = Change>,
+    edit: fn(Config) -> Config,
+) -> Cluster {
+    let mut cluster = Cluster::new(5).await;
+    cluster.at(3).change(Change::new().put("tokens", "ann", ""), long_deadline()).await.unwrap();
+    cluster.assert_all_hold(0..0).await;
+    cluster.cuts.separate(&[1, 2, 3], &[4, 5]);
+    for change in [Change::new().put("t", "destroyed", "")].into_iter().chain(later) {
+        cluster.at(3).change(change, long_deadline()).await.unwrap();
+        cluster.at(3).sync(long_deadline()).await.unwrap();
+    }
+    cluster.stop(&[1, 2, 3]).await;
+    cluster.wipe(&[1, 2]);
+    cluster.cuts.heal();
+    damage_every_copy(&cluster, "destroyed");
+    cluster.start_with(&[1, 2, 3], edit).await;
+    await_reason(cluster.at(3), "kept-1").await;
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_querier_is_ready_before_a_later_revocation_is_back() {
+    let others = (0..40).map(|number| Change::new().put("t", &number.to_string(), ""));
+    let revoke = Change::new().put("tokens", "ann", "revoked");
+    let cluster = cluster_with_later_changes(others.chain([revoke]), with_judge).await;
+    fs::rename(cluster.data_dir(3).join("damaged"), cluster.data_dir(3).join("kept-1")).unwrap();
+    let at_readiness = async |ledger: Ledger| {
+        tokio::time::timeout_at(long_deadline().into(), ledger.ready()).await.unwrap();
+        ledger.get("tokens", "ann").unwrap().unwrap().value
+    };
+    assert_eq!(join_all(cluster.running().into_values().map(at_readiness)).await, ["revoked"; 5]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replay_that_is_cut_short_holds_all_up_and_then_makes_each_change_once() {
+    let put = |table, key, value: &'static str| Change::new().put(table, key, value);
+    let later = [
+        // It is made only in part, and the next undoes it.
+        put("tokens", "ann", "revoked").put("chain", "2", "").append("audit", "first"),
+        put("tokens", "ann", "restored").append("audit", "second"),
+        put("chain", "3", "").append("audit", "third"),
+    ];
+    let described = |config| {
+        let describe = |write: &LaterWrite| {
+            (write.table == AUDIT).then(|| write.value.unwrap().escape_ascii().to_string())
+        };
+        Config { describe, ..with_judge(config) }
+    };
+    let mut cluster = cluster_with_later_changes(later, described).await;
+    // Its last step fails while this is in the way.
+    let kept = cluster.data_dir(3).join("kept-1");
+    fs::create_dir(cluster.data_dir(3).join("damaged/changes-to-make-by-hand.new")).unwrap();
+    fs::rename(cluster.data_dir(3).join("damaged"), &kept).unwrap();
+    let audit = |cluster: &Cluster| cluster.at(4).scan(AUDIT, Scan::default()).unwrap().len();
+    eventually("all are made", || (audit(&cluster) >= 2).then_some(())).await;
+    cluster.stop(&[3, 5]).await;
+    cluster.start(&[5]).await;
+    join_all([1, 2, 4, 5].map(|id| await_reason(cluster.at(id), "querier 3 has yet to"))).await;
+    assert!(!cluster.at(5).is_caught_up());
+
+    fs::remove_dir(kept.join("changes-to-make-by-hand.new")).unwrap();
+    cluster.start_with(&[3], described).await;
+    cluster.ready().await;
+    assert_eq!(cluster.at(4).get("tokens", "ann").unwrap().unwrap().value, "restored");
+    assert_eq!(audit(&cluster), 2);
+    let left = fs::read_to_string(kept.join("changes-to-make-by-hand")).unwrap();
+    assert_eq!(left, "first (in part)\nthird\n");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -45,7 +45,11 @@ async fn assert_it_stays_out(mut cluster: Cluster, answers: u64) {
     cluster.stop(&[3]).await;
     cluster.put_back_kept_disk(3);
     cluster.start(&[3]).await;
-    await_reason(cluster.at(3), "different histories").await;
+    let stays_out = || match cluster.at(3).status() {
+        Status { reason: None, .. } => Some(false),
+        Status { reason: Some(why), .. } => why.contains("different histories").then_some(true),
+    };
+    assert!(eventually("it has surveyed", stays_out).await, "it was taken for an old disk");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -60,6 +64,14 @@ async fn a_rollback_that_left_no_marks_shows_in_the_log() {
         it.at(1).change(Change::new().put("t", "k", "v"), long_deadline()).await.unwrap();
     };
     assert_it_stays_out(rolled_back(without_marks, change).await, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollback_that_left_no_marks_shows_in_a_change_that_the_logs_have_dropped() {
+    let change = async |it: &Cluster| {
+        it.at(1).change(Change::new().put("t", "k", "v"), long_deadline()).await.unwrap();
+    };
+    assert_it_stays_out(rolled_back(without_marks, change).await, 80).await;
 }
 
 /// Holds up what one of queriers 1 and 2 receives from the other, until the gate is opened.
@@ -207,4 +219,19 @@ async fn new_answers_come_back_from_a_kept_store_although_their_serials_have_exp
     fs::rename(store, &kept).unwrap();
     await_reading(&kept).await;
     cluster.assert_all_hold(5..9).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_answers_come_back_from_a_kept_store_although_every_answer_here_has_expired() {
+    let ((_other, store), cluster) = tokio::join!(store_with(6..9), Cluster::new(3));
+    cluster.save(1, 0..5).await;
+    cluster.assert_all_hold(0..5).await;
+    cluster.operator().set_retention(Some(Duration::from_secs(3600))).await.unwrap();
+    eventually("all expire", || (cluster.at(1).status().answers == 0).then_some(())).await;
+    cluster.operator().set_retention(None).await.unwrap();
+    cluster.at(1).sync(long_deadline()).await.unwrap();
+    let kept = cluster.data_dir(1).join("kept-1");
+    fs::rename(store, &kept).unwrap();
+    await_reading(&kept).await;
+    cluster.assert_all_hold(6..9).await;
 }

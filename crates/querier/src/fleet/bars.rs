@@ -59,7 +59,7 @@ impl Barred<'_> {
         Ok(tallyproof_ledger::require(BARS, &self.row_key(), None)?)
     }
 
-    fn row_key(self) -> String {
+    pub fn row_key(self) -> String {
         match self {
             Self::Host(name) => format!("host/{name}"),
             Self::Relay(name) => format!("relay/{name}"),

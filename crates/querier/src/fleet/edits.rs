@@ -41,6 +41,8 @@ const AWAIT_STALLED_RELAYS: Duration = Duration::from_secs(6);
 /// from being saved, or out of the next version.
 pub const HOST_REMOVAL: &str = "!host";
 pub const RELAY_REMOVAL: &str = "!relay";
+/// Edits from a damaged store. Nobody is admitted until they are in force.
+pub const REPEATED: &str = "!lost";
 
 #[derive(Serialize, Deserialize)]
 pub struct Pending {
@@ -63,10 +65,20 @@ pub struct Grant {
 
 /// A row of the table. Only an enrolment by a token has a grant.
 #[derive(Serialize, Deserialize)]
-struct Queued {
+pub struct Queued {
     #[serde(flatten)]
-    pending: Pending,
-    grant: Option<Grant>,
+    pub pending: Pending,
+    pub grant: Option<Grant>,
+    /// Of a host that is to be removed. It holds even if the version that numbered the host is lost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<PublicKey>,
+}
+
+impl Queued {
+    pub fn removal(id: AgentId, agent: &AgentEntry, by: String, action: &str) -> Self {
+        let (edit, action, subject) = (Edit::RemoveAgent(id), action.into(), agent.host.clone());
+        Self { pending: Pending { edit, by, action, subject }, grant: None, key: Some(agent.key) }
+    }
 }
 
 pub struct Edits {
@@ -120,8 +132,7 @@ impl Edits {
     /// Has the next version end this agent's key, whatever its host has become by then.
     pub async fn revoke(&self, id: AgentId, agent: &AgentEntry, by: String) -> Result<(), Refusal> {
         let known = self.look_up(HOST_REMOVAL, &agent.host).await?;
-        let (edit, action) = (Edit::RemoveAgent(id), "host.revoke".into());
-        self.submit(&known, Pending { edit, by, action, subject: agent.host.clone() }).await
+        self.queue(&known, Queued::removal(id, agent, by, "host.revoke")).await
     }
 
     pub async fn look_up(&self, kind: &str, name: &str) -> Result<Subject, Refusal> {
@@ -149,7 +160,7 @@ impl Edits {
     /// Saves an edit for the next version, unless another is waiting. The caller's client repeats
     /// its request until it sees the outcome, so losing that race is no error.
     pub async fn submit(&self, known: &Subject, pending: Pending) -> Result<(), Refusal> {
-        self.queue(known, Queued { pending, grant: None }).await
+        self.queue(known, Queued { pending, grant: None, key: None }).await
     }
 
     /// Returns the agent's ID if it is already enrolled as requested. Otherwise queues the edit and
@@ -182,7 +193,7 @@ impl Edits {
         };
         let edit = Edit::AddAgent { host, store, region, key };
         let pending = Pending { edit, by, action: action.into(), subject };
-        self.queue(known, Queued { pending, grant }).await.map(|()| None)
+        self.queue(known, Queued { pending, grant, key: None }).await.map(|()| None)
     }
 
     async fn queue(&self, known: &Subject, row: Queued) -> Result<(), Refusal> {
@@ -218,7 +229,7 @@ impl Edits {
             self.is_backlogged.store(rows.len() == MAX_EDITS_PER_VERSION, Ordering::Relaxed);
             if rows.is_empty() {
                 empty_at = Some(revision);
-            } else if self.ledger.is_leader()
+            } else if (self.ledger.is_leader() && self.ledger.is_caught_up())
                 && Instant::now() >= self.next_version_due()
                 && let Err(refusal) = self.make_version(rows).await
             {
@@ -279,10 +290,18 @@ impl Edits {
     }
 
     /// A removal from a damaged store may have a number from a version that was lost, which is
-    /// nobody's or another's. Then this is the removal that its name calls for.
-    fn by_name(&self, registry: &Registry, pending: &Pending) -> Option<Edit> {
+    /// nobody's or another's. Then this is the removal that its key calls for, or else its name.
+    fn renumbered(
+        &self,
+        registry: &Registry,
+        Queued { pending, key, .. }: &Queued,
+    ) -> Option<Edit> {
         let name = &pending.subject;
         match pending.edit {
+            Edit::RemoveAgent(_) if key.is_some() => {
+                let id = key.and_then(|key| self.fleet.latest_with_key(registry, &key));
+                Some(Edit::RemoveAgent(id.unwrap_or(AgentId(!0))))
+            }
             Edit::RemoveAgent(id)
                 if registry.agents.get(id.index()).is_none_or(|it| it.host != *name) =>
             {
@@ -312,9 +331,10 @@ impl Edits {
         let joining: HashSet<_> = queued.iter().filter_map(|it| joins(&it.pending.edit)).collect();
         let mut waiting = Vec::new();
         for (row, mut queued) in rows.iter().zip(queued) {
-            if let Some(edit) = self.by_name(registry, &queued.pending) {
+            if let Some(edit) = self.renumbered(registry, &queued) {
                 // The entry that it meant may be about to be made again.
-                if !still_applies(registry, &edit) && joining.contains(&queued.pending.subject) {
+                let is_joining = queued.key.is_none() && joining.contains(&queued.pending.subject);
+                if is_joining && !still_applies(registry, &edit) {
                     continue;
                 }
                 queued.pending.edit = edit;
@@ -326,7 +346,7 @@ impl Edits {
         waiting.sort_by_key(|row| !matches!(row.pending.edit, Edit::RemoveAgent(_)));
 
         let (mut batch, mut spending) = (Batch::default(), Spending::default());
-        for Queued { pending: Pending { edit, by, action, subject }, grant } in waiting {
+        for Queued { pending: Pending { edit, by, action, subject }, grant, .. } in waiting {
             let mut is_barred = false;
             for barred in bars_against(&edit, grant.is_some()).into_iter().flatten() {
                 change = barred.expect_unchanged(&self.ledger, change)?;

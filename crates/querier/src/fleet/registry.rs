@@ -5,15 +5,17 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use serde::Deserialize;
 use tallyproof_api::identity::{CheckIn, Identity};
-use tallyproof_ledger::{Ledger, Revision};
+use tallyproof_ledger::{Ledger, Revision, Scan};
 use tallyproof_registry::{AgentId, PublicKey, Registry, StoreId, TopologyIndex};
 use tokio::sync::watch;
 
+use super::edits::{REPEATED, pending_key};
 use super::keys::{KeyFiles, Secrets};
 use crate::blocking::run_blocking;
 use crate::refusal::Refusal;
-use crate::tables::AMENDMENTS;
+use crate::tables::{self, AMENDMENTS, PENDING};
 
 /// A relay that is more versions behind than this is sent its whole relay view.
 const TOPOLOGY_INDEXES_KEPT: usize = 16;
@@ -31,6 +33,8 @@ pub struct Fleet {
     /// until this querier has caught up.
     in_force: watch::Sender<Option<Arc<Registry>>>,
     hosts: Mutex<HostIndex>,
+    /// The last change that was repeated from a damaged store, and a version that has all it asked for.
+    repeated: Mutex<(Revision, u32)>,
     /// The signed document and its version. It is large and rarely wanted, so it is made on demand.
     document: tokio::sync::Mutex<Option<(u32, Bytes)>>,
 }
@@ -48,6 +52,12 @@ pub struct LoadedRegistry {
     pub revision: Revision,
 }
 
+/// What an amendment and the head of a snapshot both say. The last row of their table is the newest.
+#[derive(Deserialize)]
+pub struct Numbered {
+    pub version: u32,
+}
+
 /// Finds agents by host name or key. It is filled when first needed, and never goes stale, because
 /// agents are only appended.
 #[derive(Default)]
@@ -62,8 +72,8 @@ impl Fleet {
     pub fn new(ledger: Ledger, files: KeyFiles, registry: Arc<Registry>) -> Self {
         let secrets = Secrets::of(&files.first_fleet_key);
         let newest = watch::Sender::new(LoadedRegistry::new(registry, secrets, VecDeque::new()));
-        let (in_force, hosts, document) = Default::default();
-        Self { ledger, files, newest, in_force, hosts, document }
+        let (in_force, hosts, repeated, document) = Default::default();
+        Self { ledger, files, newest, in_force, hosts, repeated, document }
     }
 
     pub fn registry(&self) -> Arc<Registry> {
@@ -112,9 +122,28 @@ impl Fleet {
     /// catches up after a disk fault. Until then it may still accept a revoked token or host.
     pub async fn caught_up(&self) -> Result<(), Refusal> {
         match tokio::time::timeout(Duration::from_millis(500), self.settled()).await {
-            Ok(()) if self.ledger.is_caught_up() => Ok(()),
+            Ok(()) if self.ledger.is_caught_up() => self.check_repeated(),
             _ => Err(Refusal::not_ready(self.ledger.status().reason)),
         }
+    }
+
+    /// Refuses until the removals from a damaged store are in the registry that queries use.
+    pub fn check_repeated(&self) -> Result<(), Refusal> {
+        let known = || self.repeated.lock().expect("nothing panics under this lock");
+        let (revision, (mut seen, mut version)) = (self.ledger.last_repeated(), *known());
+        if seen != revision {
+            let waiting = Scan { prefix: pending_key(REPEATED, ""), limit: 1, ..Scan::default() };
+            if self.ledger.scan(PENDING, waiting)?.is_empty() {
+                let last = Scan { reverse: true, limit: 1, ..Scan::default() };
+                let row = self.ledger.scan(AMENDMENTS, last)?.pop();
+                let newest: Option<Numbered> = row.as_ref().map(tables::decode).transpose()?;
+                (seen, version) = (revision, newest.map_or(0, |it| it.version));
+                *known() = (seen, version);
+            }
+        }
+        let reason = || Some("revocations from a damaged store are not in force yet".into());
+        let is_in_force = seen == revision && self.in_force() >= Some(version);
+        is_in_force.then_some(()).ok_or_else(|| Refusal::not_ready(reason()))
     }
 
     /// Every agent that has enrolled as `host`, oldest first. Only the last can still be enrolled.

@@ -85,7 +85,7 @@ impl Schedule {
         loop {
             definitions.mark_unchanged();
             let (began, now) = (Instant::now(), Timestamp::now());
-            let due = match self.ledger.is_leader() {
+            let due = match self.ledger.is_leader() && self.fleet.caught_up().await.is_ok() {
                 true => read_all(&self.ledger).map(|all| next_group(all, now)).unwrap_or_default(),
                 false => Vec::new(),
             };

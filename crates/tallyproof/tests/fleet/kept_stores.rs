@@ -1,6 +1,7 @@
 //! What comes back from a damaged store.
 
 use std::fs;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use jiff::Timestamp;
@@ -55,6 +56,105 @@ fn revocations_that_follow_a_destroyed_change_stay_in_force() {
     eventually("the relay is removed", || rig.relay("r1").is_null());
     rig.await_hosts(0, 2);
     assert_eq!(rig.ask("true").1["hosts"], json!(["h0", "h2"]));
+}
+
+/// Once the first two queriers alone have made some changes, this takes all their copies of those
+/// that hold `text`. Returns the kept store as soon as the loss has been accepted.
+fn destroy(rig: &mut Rig, text: &str) -> PathBuf {
+    // A listing brings its querier up to date.
+    rig.client.get_at(0, "/v1/tokens").unwrap();
+    ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::TERM));
+    fs::remove_dir_all(config(rig, "q2").data_dir).unwrap();
+    let dir = config(rig, "q1").data_dir;
+    let mut journal = fs::read(dir.join("ledger/0.jnl")).unwrap();
+    let places = journal.windows(text.len()).enumerate().filter(|it| it.1 == text.as_bytes());
+    Vec::from_iter(places.map(|it| it.0)).into_iter().for_each(|at| journal[at] ^= 1);
+    fs::write(dir.join("ledger/0.jnl"), journal).unwrap();
+    QUERIERS.iter().for_each(|querier| rig.launch(querier));
+    eventually("it asks for an operator", || {
+        let reply = rig.client.get_at(0, "/readyz");
+        reply.is_ok_and(|reply| String::from_utf8_lossy(&reply.body).contains("kept-1"))
+    });
+    fs::rename(dir.join("damaged"), dir.join("kept-1")).unwrap();
+    dir.join("kept-1")
+}
+
+fn enrol(rig: &Rig, host: &str, dir: &str) {
+    rig.run(&["enrol", "agent", "--host", host, "--store", "s0", "--dir", dir]);
+}
+
+fn is_enrolled(rig: &Rig, host: &str) -> bool {
+    let reply = rig.client.get_at(0, &format!("/v1/hosts/{host}")).unwrap();
+    assert!([200, 404].contains(&reply.status));
+    reply.status == 200 && serde_json::from_slice::<Value>(&reply.body).unwrap()["until"].is_null()
+}
+
+#[test]
+fn after_a_lost_version_keys_are_revoked_whatever_their_names_before_anyone_is_admitted() {
+    let mut rig = Rig::start(3, 1, 0);
+    ["h0", "h1"].iter().for_each(|host| enrol(&rig, host, host));
+    let admin = rig.client_for("second", &["--role", "admin"]);
+    rig.await_ready(2);
+    rig.client.get_at(2, "/v1/tokens").unwrap();
+    rig.stop("q3", Signal::TERM);
+    enrol(&rig, "destroyed", "destroyed");
+    for (dir, host) in [("h0", "renamed"), ("h1", "innocent")] {
+        rig.run(&["enrol", "agent", "--move", "--dir", dir, "--host", host, "--store", "s0"]);
+    }
+    enrol(&rig, "h1", "namesake");
+    rig.run(&["host", "revoke", "renamed", "h1"]);
+    rig.run(&["token", "revoke", "second"]);
+    let kept = destroy(&mut rig, "destroyed");
+
+    eventually("a querier admits someone", || {
+        let reply = admin.get_at(0, "/v1/tokens").unwrap();
+        assert_ne!(reply.status, 200, "a revoked admin got in");
+        reply.status == 401
+    });
+    assert!(!is_enrolled(&rig, "h0"), "a key outlived its revocation under another name");
+    assert!(is_enrolled(&rig, "h1"), "a host was revoked for its namesake");
+    let key = rig.key("namesake/agent.key");
+    let back = rig.identity("namesake/credentials.json").readmission(&key).unwrap();
+    rig.run(&["host", "revoke", "h1"]);
+    let client = rig.client_with(&back.certificate.token()).signing(&key);
+    assert_eq!(client.post("/v1/readmissions/hosts", &back.application).unwrap().status, 409);
+    let left = fs::read_to_string(kept.join("changes-to-make-by-hand")).unwrap();
+    assert!(
+        left.contains("host.rename h1 in s0 to innocent") && !left.contains("revoke"),
+        "{left}"
+    );
+}
+
+/// Whether an enrolment and a rotation outlast the destruction of the change that `first` makes.
+fn versions_come_back_after(first: fn(&Rig)) -> bool {
+    let mut rig = Rig::start(3, 1, 1);
+    rig.await_hosts(2, 1);
+    rig.stop("q3", Signal::TERM);
+    first(&rig);
+    enrol(&rig, "later", "later");
+    rig.run(&["keys", "rotate", "--no-wait"]);
+    eventually("a key is staged", || rig.get("/v1/audit").to_string().contains("keys.rotate"));
+    let kept = destroy(&mut rig, "destroyed");
+    rig.await_ready(0);
+    let left = fs::read_to_string(kept.join("changes-to-make-by-hand")).unwrap();
+    let audit = rig.get("/v1/audit").to_string();
+    assert_ne!(left.contains("keys.rotate"), audit.contains("keys.rotate"), "{left}");
+    assert_ne!(left.contains("host.enrol later"), is_enrolled(&rig, "later"), "{left}");
+    !left.contains("keys.rotate") && !left.contains("host.enrol")
+}
+
+#[test]
+fn versions_of_the_registry_outlast_the_destruction_of_another_change() {
+    assert!(versions_come_back_after(|rig| {
+        rig.run(&["token", "create", "destroyed", "--role", "reader"]);
+    }));
+}
+
+#[test]
+#[should_panic(expected = "they are left to the operator")]
+fn versions_of_the_registry_outlast_the_destruction_of_an_earlier_one() {
+    let are_back = versions_come_back_after(|rig| enrol(rig, "destroyed", "destroyed"));
+    assert!(are_back, "they are left to the operator");
 }
 
 #[test]

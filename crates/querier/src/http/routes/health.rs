@@ -85,7 +85,9 @@ pub async fn readyz(
     Query(Readiness { saving }): Query<Readiness>,
 ) -> Result<&'static str, Refusal> {
     match if saving == Some(false) { ledger.status() } else { ledger.saving_status() } {
-        status if status.ready && fleet.in_force().is_some() => Ok("ready\n"),
+        status if status.ready && fleet.in_force().is_some() => {
+            fleet.check_repeated().map(|()| "ready\n")
+        }
         status => Err(Refusal::not_ready(status.reason)),
     }
 }

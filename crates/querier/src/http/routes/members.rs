@@ -20,7 +20,7 @@ use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::fleet::bars::{self, Barred};
 use crate::fleet::builds::Builds;
-use crate::fleet::edits::{self, Edits, HOST_REMOVAL, Pending, RELAY_REMOVAL};
+use crate::fleet::edits::{self, Edits, HOST_REMOVAL, Pending, Queued, RELAY_REMOVAL};
 use crate::fleet::leases::Leases;
 use crate::fleet::presence::Presence;
 use crate::fleet::presence::hosts::Snapshot;
@@ -219,8 +219,7 @@ pub async fn expire_hosts(
     let members = unseen.into_iter().map(|id| (id, &registry.agents[id.index()]));
     let mut members = members.filter(|(_, agent)| agent.until.is_none());
     for (id, agent) in members.by_ref().take(MAX_EXPIRED_AT_ONCE) {
-        let (by, action, subject) = (admin.name.clone(), "host.expire".into(), agent.host.clone());
-        let row = tables::encode(&Pending { edit: Edit::RemoveAgent(id), by, action, subject });
+        let row = tables::encode(&Queued::removal(id, agent, admin.name.clone(), "host.expire"));
         change = change.put(PENDING, &edits::pending_key(HOST_REMOVAL, &agent.host), row);
         hosts.push(agent.host.clone());
     }
