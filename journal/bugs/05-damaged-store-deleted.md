@@ -11,14 +11,20 @@
 1. If its log follows a peer's state, the querier copies that state and appends the log.
 2. Otherwise it reads every batch of the journal, block of a table and large value whose own checksum holds, and fills in from a peer. The state's head now has a checksum of all rows. Rows are used only if they match it, so no revocation can go missing unseen. It tries the newest head, and the last before each gap in the journal, from which the log can take over.
 3. If an answer is destroyed and the rows are whole, all else comes back, and the queriers wait until an operator accepts the loss. An empty record keeps the answer's serial.
-4. If a change is destroyed, they wait too. Once an operator accepts that, the ledger goes on from the last state that is whole. The later changes in the kept log are proposed again, in order, and then every whole answer. A change is made whole if what it expected still holds and nobody has written its rows since. Otherwise only its removals are made, so removal wins. Removals are also taken from whole rows, where the log is damaged or too short.
+4. If a change is destroyed, they wait too. Once an operator accepts that, the ledger goes on from the last state that is whole. The later changes are proposed again, in order, and then every whole answer. A change is made whole if what it expected still holds and nobody has written its rows since. Otherwise only its removals are made, so removal wins. One whose log entry is gone is put together from its rows. Each leaves a row that keeps it from being made twice, and the operator gets a list of the rest.
 
-The querier says which writes are removals: revoked tokens, secrets that a rotation cut short, ended sessions, bars, sensitive marks, and removed hosts and relays. Those two go by name if their number is from a lost version. No token or session comes back if a gap follows it in the log, since that may have been its revocation. Registry versions never come back, since each builds on the last. Putting a blank in the log in place of the destroyed entry was rejected for that reason, and because two disks could then differ under one log position.
+Until then no querier is ready. The holder says so in its status, the others pass that on, and a survey ends only once every running querier has heard it. The API and the monitors also wait until removed hosts and relays are out of the registry that queries use.
 
-**Test.** `a_last_copy_comes_back_although_an_entry_before_it_is_lost`, `an_answer_that_is_lost_for_good_takes_no_other_answer_and_no_change_with_it`, `a_lost_change_needs_an_operator_and_the_answers_after_it_come_back` and the five around them in `crates/ledger/tests/cluster/disks.rs`, with `a_lost_change_takes_no_later_change_with_it` and `after_a_lost_change_removals_win_…`. There `a_lost_change_takes_no_later_row_whose_log_entry_is_lost_too` is expected to fail. `revocations_that_follow_a_destroyed_change_stay_in_force` in `crates/tallyproof/tests/fleet/kept_stores.rs` uses real processes. No test has a removal wait for its host to be enrolled again. `a_store_comes_back_exactly_or_not_at_all_whatever_the_damage` in `crates/ledger/src/store/tests.rs` flips a bit in each kind of file of a store whose log is too short. 36 of 40 came back exactly, and the other losses were noticed.
+The querier says which writes are removals: revoked tokens, secrets that a rotation cut short, ended sessions, bars, sensitive marks, and removed hosts and relays. Hosts go by key, and are barred. No token, session or unmarking comes back if a gap follows it in the log, since that may have taken it back. Versions of the registry come back for as long as each follows the last, and after that only their removals and settings. Putting a blank in the log in place of the destroyed entry was rejected, because two disks could then differ under one log position.
 
-**Cost.** The queriers wait for an operator if a last copy is destroyed. A kept store takes room, and is read through once, or a few times if changes are repeated. Those get new revisions. A revocation holds even if the admin who made it was in the destroyed change, which may leave no admin. An answer that was reported as not saved may turn up from it. A change reads each row that it replaces. The head and a querier's status have more fields, which earlier releases ignore, and there is one more request. A store that only the earlier release wrote has no checksum of its rows, so it needs its log or an operator. `scraps.rs` depends on the formats of `fjall` 3.1.
+**Test.** `a_last_copy_comes_back_although_an_entry_before_it_is_lost`, `an_answer_that_is_lost_for_good_takes_no_other_answer_and_no_change_with_it`, `a_lost_change_needs_an_operator_and_the_answers_after_it_come_back` and the five around them in `crates/ledger/tests/cluster/disks.rs`, with `a_lost_change_takes_no_later_change_with_it` and `after_a_lost_change_removals_win_…`. Also there are `a_lost_change_takes_no_later_row_whose_log_entry_is_lost_too`, `no_querier_is_ready_before_a_later_revocation_is_back` and `a_replay_that_is_cut_short_…`. Those in `crates/tallyproof/tests/fleet/kept_stores.rs` use real processes, and there `versions_of_the_registry_outlast_the_destruction_of_an_earlier_one` is expected to fail. No test has a removal wait for its host to be enrolled again. `a_store_comes_back_exactly_or_not_at_all_whatever_the_damage` in `crates/ledger/src/store/tests.rs` flips a bit in each kind of file of a store whose log is too short. 36 of 40 came back exactly, and the other losses were noticed.
 
-**Checked.** Three attacks worked, and are mended. A store whose last entry was the damaged one claimed to end before it (`a_damaged_store_is_not_said_to_end_before_…`). A kept store brought back answers that retention had deleted (`a_kept_store_brings_back_nothing_…`). And one that was still being copied in, or was moved into a `kept-1` that existed, was called saved without being read (`a_kept_store_is_read_again_…`). A store of 30,000 answers, with up to 3,000 spoilt places in each file, gave no panic and no wrong evidence. The worst took 150 s to search, since the rows are tried at each gap, and ten times that damage was not waited for. Two of those mends were then broken, and are mended. New answers passed for expired if the ledger had expired others under their serials (`new_answers_come_back_from_a_kept_store_…`), so their dates count too, unless the ledger holds no answer at all. And a store that changed and kept its size was not read again (`a_kept_store_is_read_again_once_it_has_changed_…`). The mend of reused keys was read, and nothing was found. The repeating of changes has had no independent check.
+**Cost.** The queriers wait for an operator if a last copy is destroyed. A kept store takes room, and is read through once, or a few times if changes are repeated. Those get new revisions, and no querier serves meanwhile, or while their holder is down. A revocation holds even if the admin who made it was in the destroyed change, which may leave no admin. An answer that was reported as not saved may turn up from it. A change reads each row that it replaces. The head and a querier's status have more fields, which earlier releases ignore, and there is one more request. A store that only the earlier release wrote has no checksum of its rows, so it needs its log or an operator. `scraps.rs` depends on the formats of `fjall` 3.1.
 
-**Still open.** If damage destroys the last copy of a change and an operator accepts that, later revocations come back only once the kept store has been read, shortly after the queriers are ready. Later enrolments, renamings, settings and fleet key rotations must be repeated, and so must revoking a host under a name that was lost, and any change other than a removal whose log entry is gone.
+**Checked.** Three attacks worked, and are mended. A store whose last entry was the damaged one claimed to end before it (`a_damaged_store_is_not_said_to_end_before_…`). A kept store brought back answers that retention had deleted (`a_kept_store_brings_back_nothing_…`). And one that was still being copied in, or was moved into a `kept-1` that existed, was called saved without being read (`a_kept_store_is_read_again_…`). A store of 30,000 answers, with up to 3,000 spoilt places in each file, gave no panic and no wrong evidence. The worst took 150 s to search, since the rows are tried at each gap, and ten times that damage was not waited for. Two of those mends were then broken, and are mended. New answers passed for expired if the ledger had expired others under their serials (`new_answers_come_back_from_a_kept_store_…`), so their dates count too. That still lost them if the ledger held no older answer, so the head now keeps the date of the last that expired (`…_although_every_answer_here_has_expired`). And a store that changed and kept its size was not read again (`a_kept_store_is_read_again_once_it_has_changed_…`). The mend of reused keys was read, and nothing was found.
+
+The repeating of changes was then attacked by somebody who had not written it, and broke. A host that had been renamed outlived its revocation (`after_a_lost_version_keys_are_revoked_…`, which also has a namesake that must stay, and a revoked key that must not return by its certificate). A replay that ran twice made a removal again after a later change had undone it (`a_replay_that_is_cut_short_…`). Reading found three more, which are mended and have no test of their own: a fact stayed searchable if its mark was made in part, a fact was unmarked although a destroyed change may have marked it again, and answers could expire before a longer retention was back. An admin token that was revoked after the destroyed change stayed revoked. These mends have had no second check.
+
+**Why no fix is possible.** A destroyed change may have been anything, so two stores that differ only in it look alike. A version of the registry names hosts by number, and is only what differs from the version before, so it cannot be rebuilt without that one. A token before a gap may have been revoked in it. More could be guessed from names, but enrolled hosts come back by their certificates anyway.
+
+**Still open.** If damage destroys the last copy of a change and an operator accepts that, some later changes must be made again by hand, and a file lists them. Those are enrolments, moves and fleet key rotations after a destroyed version of the registry, and tokens, monitors and the like that relied on a destroyed change or lost their log entry. The destroyed change itself may have been a revocation.

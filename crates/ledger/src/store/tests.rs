@@ -514,7 +514,10 @@ fn a_history_that_has_yet_to_commit_its_mark_is_seen_to_lack_an_answer() {
 fn shows_after(change: Change, later: u64) -> bool {
     let ((_dir, old), (_other_dir, new)) = (fresh(), fresh());
     apply(&old, &Command::change(change).unwrap());
-    for index in 1..=later {
+    // Those in between make no difference.
+    for index in [1, later] {
+        let head = Head { changes: index - 1, ..new.view().unwrap().head };
+        new.state.insert(keys::HEAD, encode(&head)).unwrap();
         let command = Command::change(Change::new().put("t", "k", "later")).unwrap();
         let log_id = LogId::new(Vote::new(2, 1).leader_id, index);
         new.apply(&Entry { log_id, payload: EntryPayload::Normal(command) }).unwrap();
