@@ -61,7 +61,7 @@ pub struct LaterWrite<'a> {
     pub may_be_undone: bool,
     /// If not, its change is known only by the rows that are left of it.
     pub is_logged: bool,
-    /// Whether the damaged store ended with a row as its change had left it.
+    /// Whether the damaged store ended with the row as this left it.
     pub is_last: bool,
     /// The tables that its change writes to.
     pub beside: &'a BTreeSet<&'a str>,
@@ -286,7 +286,7 @@ fn judge<'a>(
     later: &'a LaterChange,
     (judge, describe): (Judge, Describe),
 ) -> Result<(Vec<Judged<'a>>, Vec<String>), Fault> {
-    let &LaterChange { may_be_undone, is_logged, is_last, ref change, .. } = later;
+    let &LaterChange { may_be_undone, is_logged, ref change, .. } = later;
     let writes = &change.writes;
     let (beside, fault) = (&writes.iter().map(|it| it.table.as_str()).collect(), Cell::new(None));
     let look_up = &|table: &str, key: Option<&str>| {
@@ -295,7 +295,7 @@ fn judge<'a>(
         Some(row.map_err(|it| fault.set(Some(it))).ok()??.value)
     };
     let (mut judged, mut lines) = (Vec::new(), Vec::new());
-    for write in writes {
+    for (write, &is_last) in writes.iter().zip(&later.is_last) {
         let (table, key) = (write.table.as_str(), write.key.as_deref());
         let row = key.map(|key| view.row(table, key)).transpose()?.flatten();
         let (value, present) = (write.value.as_deref(), row.as_ref().map(|it| &it.value[..]));

@@ -30,8 +30,8 @@ pub struct LaterChange {
     pub may_be_undone: bool,
     /// The log is short, and may be damaged too. Then a change is the rows that it was the last to write.
     pub is_logged: bool,
-    /// Whether a row was still as it had left it.
-    pub is_last: bool,
+    /// For each write, whether it was the last to its row.
+    pub is_last: Vec<bool>,
 }
 
 impl Later {
@@ -68,17 +68,25 @@ impl Later {
                 continue;
             }
             may_be_undone |= next.replace(index).map_or(last, |next| Some(next - 1)) > Some(index);
-            logged.extend(change.map(|(id, change)| LaterChange {
-                revision: Some(index),
-                id,
-                is_last: change.writes.iter().any(|write| {
-                    let found =
-                        write.key.as_ref().and_then(|key| stored.get(&name(&write.table, key)));
-                    found.and_then(row).is_some_and(|(at, _)| at == index)
-                }),
-                change,
-                may_be_undone,
-                is_logged: true,
+            logged.extend(change.map(|(id, change)| {
+                LaterChange {
+                    revision: Some(index),
+                    id,
+                    is_last: change
+                        .writes
+                        .iter()
+                        .map(|write| {
+                            let found = write
+                                .key
+                                .as_ref()
+                                .and_then(|key| stored.get(&name(&write.table, key)));
+                            found.and_then(row).is_some_and(|(at, _)| at == index)
+                        })
+                        .collect(),
+                    change,
+                    may_be_undone,
+                    is_logged: true,
+                }
             }));
         }
         logged.reverse();
@@ -109,18 +117,12 @@ impl Later {
                 rows.entry(at).or_default().push(write);
             }
         }
-        let unlogged = |revision, writes| {
+        let unlogged = |revision, writes: Vec<_>| {
             let hash = blake3::hash(&encode(&(best, revision, &writes)));
             let id = u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"));
+            let is_last = vec![true; writes.len()];
             let change = Change { expected: Vec::new(), writes };
-            LaterChange {
-                revision,
-                id,
-                change,
-                may_be_undone: true,
-                is_logged: false,
-                is_last: true,
-            }
+            LaterChange { revision, id, change, may_be_undone: true, is_logged: false, is_last }
         };
         logged.extend(rows.into_iter().map(|(at, writes)| unlogged(Some(at), writes)));
         logged.sort_by_key(|it| it.revision);
