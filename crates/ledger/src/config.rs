@@ -41,6 +41,8 @@ pub struct Config {
     /// Says which writes may be made again after a change before them was destroyed.
     pub judge: Judge,
     pub describe: Describe,
+    /// The tables that give answers their meaning. They are copied with those of a kept store.
+    pub tables_of_answers: &'static [&'static str],
 }
 
 impl Config {
@@ -68,6 +70,7 @@ impl Config {
             kept_log_entries: 512,
             judge: |_| Replay::IfUnchanged,
             describe: |_| None,
+            tables_of_answers: &[],
         }
     }
 

@@ -18,9 +18,9 @@ use crate::record::Packed;
 use crate::store::{Fault, Lineage, Lookup, Store, View};
 use crate::tables::check_key;
 use crate::{
-    AnswerPage, CallError, Change, Changed, Config, HistoryFilter, HistoryPage, Keyed, NodeId,
-    OpenError, Record, Revision, Row, Saved, Scan, Status, Unavailable, calls, conditions, peers,
-    recovery, supervisor,
+    AnswerPage, CallError, Change, Changed, Config, HistoryFilter, HistoryPage, KeptRows, Keyed,
+    NodeId, OpenError, Record, Revision, Row, Saved, Scan, Status, Unavailable, calls, conditions,
+    kept_rows, peers, recovery, supervisor,
 };
 
 const HISTORY_SYNC: Duration = Duration::from_millis(300);
@@ -237,6 +237,17 @@ impl Ledger {
         deadline: Instant,
     ) -> Result<Option<Bytes>, Unavailable> {
         Ok(self.find(Lookup::Evidence { id: id.into() }, deadline).await?.map(|found| found.answer))
+    }
+
+    /// Local. If this answer came from a kept store, the name of the rows that came with it.
+    pub fn kept_with(&self, answer: &str) -> Result<Option<String>, Unavailable> {
+        let row = self.get(kept_rows::SETS, answer)?;
+        Ok(row.map(|row| String::from_utf8_lossy(&row.value).into()))
+    }
+
+    /// Local. See [`Config::tables_of_answers`].
+    pub async fn kept_rows(&self, name: String) -> Result<KeptRows, Unavailable> {
+        self.node.read(move |store| kept_rows::read(&store.view()?, &name)).await
     }
 
     /// What is saved under an idempotency key. With a deadline of now, it looks only locally.

@@ -23,7 +23,7 @@ use crate::peers::fetch_copy;
 use crate::recovery::ask_everyone;
 use crate::retention::retention_ms;
 use crate::store::{Head, OldLog, Remains, Ruins, Serial, Store, strays};
-use crate::{NodeId, Summary, damaged, later_changes};
+use crate::{NodeId, Summary, damaged, kept_rows, later_changes};
 
 /// In a kept store, once its answers are in the ledger. It holds the stamp that the store had.
 const SAVED: &str = "answers-are-saved";
@@ -164,6 +164,7 @@ async fn save_strays_in(node: &Node, path: PathBuf) -> io::Result<u64> {
     let live = Arc::downgrade(&store);
     drop(store);
     let (sender, mut found) = tokio::sync::mpsc::channel(1);
+    let kept = path.clone();
     let search = spawn_blocking(move || {
         let is_missing = |summary: &Summary, serial: Option<Serial>| {
             let store = live.upgrade().ok_or_else(|| io::Error::other("the store has closed"))?;
@@ -182,8 +183,14 @@ async fn save_strays_in(node: &Node, path: PathBuf) -> io::Result<u64> {
         let command = Command::Save(Arc::new(packed));
         node.write(command, Instant::now() + SAVE_TIMEOUT).await.map_err(io::Error::other)
     };
-    let mut answers = 0;
+    let (mut answers, mut set) = (0, None);
     while let Some((mut packed, may_be_confirmed)) = found.recv().await {
+        if answers == 0 {
+            set = kept_rows::save(node, kept.clone()).await?;
+        }
+        if let Some(set) = &set {
+            kept_rows::attach(node, set, &packed.label.summary.id).await?;
+        }
         // Its key may have been used again since.
         if save(packed.clone()).await? != Outcome::Done && may_be_confirmed {
             packed.label.key = None;

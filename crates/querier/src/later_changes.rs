@@ -10,15 +10,15 @@ use tallyproof_registry::{AgentId, Amendment, Edit, PublicKey, RelayId};
 
 use crate::access::sensitive::{MARKS, SEARCHABLE};
 use crate::fleet::bars::Barred;
-use crate::fleet::edits::{Pending, Queued, REPEATED, pending_key};
+use crate::fleet::edits::{Pending, Queued};
 use crate::fleet::keys::{self, Salted};
 use crate::fleet::registry::Numbered;
 use crate::monitors::owners::NEWEST;
 use crate::monitors::stored::{CHECKS, DEFINITIONS, EVENTS, MATCHES, OUTBOX, STATES};
 use crate::tables::{
     self, AMENDMENTS, AUDIT, AuditEntry, BARS, HARDWARE, INDICATOR_DEFINITIONS, INDICATOR_VERSION,
-    INDICATORS, KEYS, OPERATOR, PENDING, QUARANTINE, QUESTIONS, SESSIONS, STORE_LIST, TOKEN_NAMES,
-    TOKEN_USES, TOKENS, VOUCHER_KEYS,
+    INDICATORS, KEYS, OPERATOR, PENDING, QUARANTINE, QUESTIONS, REPEATED, SESSIONS, STORE_LIST,
+    TOKEN_NAMES, TOKEN_USES, TOKENS, VOUCHER_KEYS,
 };
 
 const SETTINGS_CHANGE: &str = "settings.change";
@@ -126,7 +126,7 @@ fn removal_for(action: &str) -> Option<Edit> {
 }
 
 fn queued(name: &str, pending: Pending, key: Option<PublicKey>) -> NewRow {
-    (PENDING, pending_key(REPEATED, name), tables::encode(&Queued { pending, grant: None, key }))
+    (PENDING, format!("{REPEATED}{name}"), tables::encode(&Queued { pending, grant: None, key }))
 }
 
 /// A node that the registry has forgotten could otherwise come back by its certificate.

@@ -116,7 +116,7 @@ async fn serve<L: Link>(
     let (overlay, findings) =
         Overlay::start((id, config.sweep_threads()), topology.clone(), link, wrap_link)?;
     let (config, overlay) = (Arc::new(config), Arc::new(overlay));
-    let fleet = Arc::new(Fleet::new(ledger.clone(), keys, registry));
+    let fleet = Arc::new(Fleet::new(ledger.clone(), keys, registry, config.registry_file.clone()));
     let core = Core { config, ledger, fleet, overlay, metrics: Arc::new(Metrics::new()) };
 
     tokio::spawn(crate::tables::audit_restore(core.ledger()));
@@ -352,6 +352,8 @@ pub fn ledger_config(config: &QuerierConfig) -> Result<tallyproof_ledger::Config
         numbered().map(|(id, peer)| (id, peer.ledger.clone())).collect(),
         PeerTls::from_secrets(&secrets[0], &secrets[1..]),
     );
+    let tables_of_answers =
+        &[crate::tables::AMENDMENTS, crate::tables::SNAPSHOTS, crate::tables::KEYS];
     let (judge, describe) = (crate::later_changes::judge, crate::later_changes::describe);
-    Ok(tallyproof_ledger::Config { judge, describe, ..settings })
+    Ok(tallyproof_ledger::Config { judge, describe, tables_of_answers, ..settings })
 }

@@ -40,6 +40,8 @@ pub const AMENDMENTS: &str = "amendments";
 pub const SNAPSHOTS: &str = "registry-snapshots";
 /// Edits that are waiting for the next version, by what they are about.
 pub const PENDING: &str = "pending-edits";
+/// How the keys of those from a damaged store begin. Nobody is admitted until they are in force.
+pub const REPEATED: &str = "!lost/";
 /// The salt of each fleet key that is accepted, by its public half. See [`crate::fleet::keys`].
 pub const KEYS: &str = "keys";
 /// The `HOST:PORT` of each relay that is given by name. See [`crate::fleet::relay_addresses`].

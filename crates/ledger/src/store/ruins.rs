@@ -19,7 +19,7 @@ use super::scraps::{Scrap, each_scrap};
 use super::{CopyReceiver, Fault, Head, OldLog, Piece, Remains, Serial, Store, View, decode};
 use crate::consensus::{Command, Entry, LogId};
 use crate::record::{Compressed, Label, Packed};
-use crate::{Revision, Summary};
+use crate::{KeptRows, Revision, Summary};
 
 const ROWS_PER_PIECE: usize = 1000;
 
@@ -95,6 +95,17 @@ impl Ruins {
             let (number, value) = versions.last_key_value()?;
             let value = value.as_ref().or_else(|| self.large_rows.get(key)?.get(number))?;
             Some((Bytes::copy_from_slice(key.strip_prefix(&prefix[..])?), value.clone()))
+        });
+        rows.collect()
+    }
+
+    /// The rows of these tables that are whole.
+    pub fn rows_in(&self, tables: &[&str]) -> KeptRows {
+        let rows = self.newest_rows().into_iter().filter_map(|(name, stored)| {
+            let (hash, key) = name.split_first_chunk()?;
+            let table = tables.iter().find(|table| keys::hash(table) == *hash)?;
+            let (_, value): (Revision, Bytes) = decode(&stored).ok()?;
+            Some(((table.to_string(), String::from_utf8_lossy(key).into()), value))
         });
         rows.collect()
     }

@@ -55,7 +55,9 @@ async fn learn(
     let mut seen = HashSet::new();
     unread.retain(|summary| seen.insert((summary.expression.clone(), summary.count)));
     for summary in unread.into_iter().rev() {
-        if let Some(json) = ledger.evidence(&summary.id, ledger_deadline()).await?
+        // One from a kept store is old, and its hosts may have other numbers now.
+        if ledger.kept_with(&summary.id)?.is_none()
+            && let Some(json) = ledger.evidence(&summary.id, ledger_deadline()).await?
             && let Ok(Evidence { statement, .. }) =
                 run_queued(move || serde_json::from_slice(&json)).await
         {

@@ -41,8 +41,6 @@ const AWAIT_STALLED_RELAYS: Duration = Duration::from_secs(6);
 /// from being saved, or out of the next version.
 pub const HOST_REMOVAL: &str = "!host";
 pub const RELAY_REMOVAL: &str = "!relay";
-/// Edits from a damaged store. Nobody is admitted until they are in force.
-pub const REPEATED: &str = "!lost";
 
 #[derive(Serialize, Deserialize)]
 pub struct Pending {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan};
+use tallyproof_ledger::{Change, KeptRows, Ledger, Revision, Row, Scan};
 use tallyproof_registry::{Amendment, Bytes, Registry};
 
 use super::registry::Fleet;
@@ -58,6 +58,27 @@ pub fn replay(ledger: &Ledger, mut registry: Arc<Registry>) -> Result<Arc<Regist
             Arc::make_mut(&mut registry).amend(amendment);
         }
     }
+}
+
+/// The newest version that the rows of a kept store lead to, from the fleet's `first`.
+pub fn of_kept(rows: &KeptRows, first: Registry) -> Option<Registry> {
+    let row = |key: &str| rows.get(&(AMENDMENTS.into(), key.into()));
+    let mut registry = first;
+    if let Some(head) = row(HEAD) {
+        let head: Head = serde_json::from_slice(head).ok()?;
+        let prefix = key(head.version);
+        let pieces =
+            rows.iter().filter(|((table, key), _)| table == SNAPSHOTS && key.starts_with(&prefix));
+        let bytes = Vec::from_iter(pieces.flat_map(|(_, piece)| piece.iter().copied()));
+        let snapshot =
+            Registry::from_bytes(&bytes).ok().filter(|_| blake3::hash(&bytes) == head.hash.0);
+        registry = snapshot.filter(|it| it.fleet_key == registry.fleet_key)?;
+    }
+    let next = |version| serde_json::from_slice::<Amendment>(row(&key(version + 1))?).ok();
+    while let Some(amendment) = next(registry.version).filter(|it| it.applies_to(&registry)) {
+        registry.amend(amendment);
+    }
+    Some(registry)
 }
 
 /// A change that can be made only while `registry` is the newest version.

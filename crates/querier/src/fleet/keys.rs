@@ -62,11 +62,19 @@ impl KeyFiles {
     }
 
     pub fn secrets(&self, ledger: &Ledger, registry: &Registry) -> Result<Secrets, Refusal> {
+        self.secrets_from(|key| tables::get(ledger, KEYS, key), registry)
+    }
+
+    pub fn secrets_from(
+        &self,
+        read_row: impl Fn(&str) -> Result<Option<Salted>, Refusal>,
+        registry: &Registry,
+    ) -> Result<Secrets, Refusal> {
         let find = |public: PublicKey| {
             if public == self.first_fleet_key.public() {
                 return Ok(self.first_fleet_key.clone());
             }
-            let row: Option<Salted> = tables::get(ledger, KEYS, &row_key(&public))?;
+            let row = read_row(&row_key(&public))?;
             let row = row.ok_or_else(|| Refusal::unavailable("the keys have just changed"))?;
             let mut candidates = self.querier_keys.iter().map(|key| salted(key, &row.salt));
             candidates.find(|key| key.public() == public).ok_or_else(|| {

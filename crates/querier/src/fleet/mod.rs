@@ -8,6 +8,7 @@ pub mod enroller;
 pub mod enrolment_request;
 mod hardware;
 pub mod history;
+mod kept;
 pub mod keys;
 pub mod leases;
 pub mod new_relays;

@@ -1,6 +1,7 @@
 //! The registry, as this querier knows it.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -8,14 +9,13 @@ use bytes::Bytes;
 use serde::Deserialize;
 use tallyproof_api::identity::{CheckIn, Identity};
 use tallyproof_ledger::{Ledger, Revision, Scan};
-use tallyproof_registry::{AgentId, PublicKey, Registry, StoreId, TopologyIndex};
+use tallyproof_registry::{AgentId, PublicKey, Registry, SecretKey, StoreId, TopologyIndex};
 use tokio::sync::watch;
 
-use super::edits::{REPEATED, pending_key};
 use super::keys::{KeyFiles, Secrets};
 use crate::blocking::run_blocking;
 use crate::refusal::Refusal;
-use crate::tables::{self, AMENDMENTS, PENDING};
+use crate::tables::{self, AMENDMENTS, PENDING, REPEATED};
 
 /// A relay that is more versions behind than this is sent its whole relay view.
 const TOPOLOGY_INDEXES_KEPT: usize = 16;
@@ -25,7 +25,7 @@ const VIEW_CHECKS_PER_S: u32 = 3;
 const LOOK_AT_MOST_EVERY_S: u32 = 30;
 
 pub struct Fleet {
-    ledger: Ledger,
+    pub(super) ledger: Ledger,
     /// To sign anything, use [`LoadedRegistry::secrets`], which follow rotations.
     pub files: KeyFiles,
     newest: watch::Sender<LoadedRegistry>,
@@ -37,6 +37,17 @@ pub struct Fleet {
     repeated: Mutex<(Revision, u32)>,
     /// The signed document and its version. It is large and rarely wanted, so it is made on demand.
     document: tokio::sync::Mutex<Option<(u32, Bytes)>>,
+    pub(super) registry_file: PathBuf,
+    /// The last that was wanted, with the name of its rows.
+    pub(super) kept: tokio::sync::Mutex<Option<(String, Option<KeptRegistry>)>>,
+}
+
+/// The registry of a kept store, in which hosts may have other numbers than they have now.
+#[derive(Clone)]
+pub struct KeptRegistry {
+    pub registry: Arc<Registry>,
+    /// The key that was in force, if it can still be derived.
+    pub key: Option<SecretKey>,
 }
 
 /// A version of the registry, and what is worked out from it once.
@@ -69,11 +80,16 @@ struct HostIndex {
 }
 
 impl Fleet {
-    pub fn new(ledger: Ledger, files: KeyFiles, registry: Arc<Registry>) -> Self {
+    pub fn new(
+        ledger: Ledger,
+        files: KeyFiles,
+        registry: Arc<Registry>,
+        registry_file: PathBuf,
+    ) -> Self {
         let secrets = Secrets::of(&files.first_fleet_key);
         let newest = watch::Sender::new(LoadedRegistry::new(registry, secrets, VecDeque::new()));
-        let (in_force, hosts, repeated, document) = Default::default();
-        Self { ledger, files, newest, in_force, hosts, repeated, document }
+        let (in_force, hosts, repeated, document, kept) = Default::default();
+        Self { ledger, files, newest, in_force, hosts, repeated, document, registry_file, kept }
     }
 
     pub fn registry(&self) -> Arc<Registry> {
@@ -132,7 +148,7 @@ impl Fleet {
         let known = || self.repeated.lock().expect("nothing panics under this lock");
         let (revision, (mut seen, mut version)) = (self.ledger.last_repeated(), *known());
         if seen != revision {
-            let waiting = Scan { prefix: pending_key(REPEATED, ""), limit: 1, ..Scan::default() };
+            let waiting = Scan { prefix: REPEATED.into(), limit: 1, ..Scan::default() };
             if self.ledger.scan(PENDING, waiting)?.is_empty() {
                 let last = Scan { reverse: true, limit: 1, ..Scan::default() };
                 let row = self.ledger.scan(AMENDMENTS, last)?.pop();

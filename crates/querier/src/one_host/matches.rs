@@ -15,6 +15,7 @@ use tallyproof_sketch::{AgentSet, Answer, HostLists};
 
 use crate::blocking::run_queued;
 use crate::deadlines::ledger_deadline;
+use crate::fleet::registry::{Fleet, KeptRegistry};
 use crate::monitors::stored::{self, MATCHES, Stored};
 use crate::refusal::Refusal;
 use crate::tables;
@@ -30,6 +31,7 @@ pub struct Named {
     pub host: String,
     pub agents: Vec<AgentId>,
     pub registry: Arc<Registry>,
+    pub fleet: Arc<Fleet>,
 }
 
 impl Named {
@@ -113,9 +115,17 @@ impl Named {
         }
         // It may have expired since it was listed.
         let evidence = ledger.evidence(&answer.id.to_string(), ledger_deadline()).await?;
-        let (Some(evidence), named) = (evidence, self.clone()) else { return Ok(false) };
-        let search =
-            move || HostLists::from_evidence(&evidence)?.has_match(&named.registry, &named.agents);
+        let (Some(evidence), mut named) = (evidence, self.clone()) else { return Ok(false) };
+        let kept = self.fleet.kept_with(&answer.id.to_string()).await?;
+        let search = move || {
+            if let Some(KeptRegistry { registry, .. }) = kept {
+                let numbered = (0..).map(AgentId).zip(&registry.agents);
+                named.agents =
+                    numbered.filter(|it| it.1.host == named.host).map(|it| it.0).collect();
+                named.registry = registry;
+            }
+            HostLists::from_evidence(&evidence)?.has_match(&named.registry, &named.agents)
+        };
         run_queued(search).await.map_err(unreadable)
     }
 }

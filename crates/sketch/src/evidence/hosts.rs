@@ -92,7 +92,10 @@ impl HostLists {
     pub fn has_match(&self, registry: &Registry, agents: &[AgentId]) -> Result<bool, Rejection> {
         Ok(match &self.0 {
             AnyEvidence::Present(it) => {
-                agents.iter().any(|&id| it.statement.hosts.matched.contains(id))
+                // A number that a lost version gave out may since have gone to another host.
+                let version = it.statement.registry_version;
+                let was_asked = |id: AgentId| registry.agents[id.index()].counts_in(version);
+                agents.iter().any(|&id| it.statement.hosts.matched.contains(id) && was_asked(id))
             }
             AnyEvidence::Old(it) => (it.hosts(registry, HostState::Matched)?)
                 .is_some_and(|list| list.agents.iter().any(|id| agents.contains(id))),

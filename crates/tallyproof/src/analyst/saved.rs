@@ -214,7 +214,10 @@ impl Evidence {
         let download = |path: &str| with_progress("Downloading", || client.get(path))?.success();
         let evidence = download(&format!("/v1/queries/{}/evidence", escaped(&self.id)))?;
         if let Some(file) = &self.fleet {
-            files::write(file, &download("/v1/fleet")?.body)?;
+            files::write(
+                file,
+                &download(&format!("/v1/fleet?answer={}", escaped(&self.id)))?.body,
+            )?;
         }
         match &self.output {
             Some(file) => files::write(file, &evidence.body),

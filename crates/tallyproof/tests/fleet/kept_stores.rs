@@ -1,7 +1,7 @@
 //! What comes back from a damaged store.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use jiff::Timestamp;
@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use tallyproof_ledger::{Ledger, Record, Summary};
 use tallyproof_querier::config::QuerierConfig;
 
+use crate::restore;
 use crate::rig::{Rig, eventually};
 
 const QUERIERS: [&str; 3] = ["q1", "q2", "q3"];
@@ -58,6 +59,13 @@ fn revocations_that_follow_a_destroyed_change_stay_in_force() {
     assert_eq!(rig.ask("true").1["hosts"], json!(["h0", "h2"]));
 }
 
+fn spoil(store: &Path, text: &str) {
+    let mut journal = fs::read(store.join("0.jnl")).unwrap();
+    let places = journal.windows(text.len()).enumerate().filter(|it| it.1 == text.as_bytes());
+    Vec::from_iter(places.map(|it| it.0)).into_iter().for_each(|at| journal[at] ^= 1);
+    fs::write(store.join("0.jnl"), journal).unwrap();
+}
+
 /// Once the first two queriers alone have made some changes, this takes all their copies of those
 /// that hold `text`. Returns the kept store as soon as the loss has been accepted.
 fn destroy(rig: &mut Rig, text: &str) -> PathBuf {
@@ -66,10 +74,7 @@ fn destroy(rig: &mut Rig, text: &str) -> PathBuf {
     ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::TERM));
     fs::remove_dir_all(config(rig, "q2").data_dir).unwrap();
     let dir = config(rig, "q1").data_dir;
-    let mut journal = fs::read(dir.join("ledger/0.jnl")).unwrap();
-    let places = journal.windows(text.len()).enumerate().filter(|it| it.1 == text.as_bytes());
-    Vec::from_iter(places.map(|it| it.0)).into_iter().for_each(|at| journal[at] ^= 1);
-    fs::write(dir.join("ledger/0.jnl"), journal).unwrap();
+    spoil(&dir.join("ledger"), text);
     QUERIERS.iter().for_each(|querier| rig.launch(querier));
     eventually("it asks for an operator", || {
         let reply = rig.client.get_at(0, "/readyz");
@@ -155,6 +160,52 @@ fn versions_of_the_registry_outlast_the_destruction_of_another_change() {
 fn versions_of_the_registry_outlast_the_destruction_of_an_earlier_one() {
     let are_back = versions_come_back_after(|rig| enrol(rig, "destroyed", "destroyed"));
     assert!(are_back, "they are left to the operator");
+}
+
+/// Restores the backup, which lacks `h1`, and keeps the first querier's store.
+fn give_up_the_history(rig: &mut Rig, damage: impl Fn(&Path)) {
+    rig.stop("h1", Signal::KILL);
+    rig.stop("q1", Signal::TERM);
+    let dir = config(rig, "q1").data_dir;
+    fs::rename(dir.join("ledger"), rig.path("given-up")).unwrap();
+    damage(&rig.path("given-up"));
+    rig.launch("q1");
+    restore::restore(rig);
+    enrol(rig, "takes-its-number", "other");
+    fs::rename(rig.path("given-up"), dir.join("kept-1")).unwrap();
+    eventually("it has been read", || dir.join("kept-1/answers-are-saved").exists());
+}
+
+fn verifies(rig: &Rig, id: &str) -> bool {
+    rig.run(&["answer", "evidence", id, "-o", "evidence.json", "--fleet", "registry.json"]);
+    let mut verify = rig.command(&["verify", "evidence.json", "--fleet", "registry.json"]);
+    verify.output().unwrap().status.success()
+}
+
+#[test]
+fn an_answer_from_a_history_that_was_given_up_keeps_its_hosts_and_its_evidence() {
+    let mut rig = Rig::start(3, 1, 1);
+    restore::ledger(&rig, "backup");
+    rig.add(&["h1".into()]);
+    rig.await_hosts(0, 2);
+    let answer = rig.ask("true").1;
+    let id = answer["id"].as_str().unwrap();
+    give_up_the_history(&mut rig, |_| {});
+    assert_eq!(rig.get(&format!("/v1/queries/{id}/hosts?state=matched"))["hosts"], answer["hosts"]);
+    assert!(verifies(&rig, id));
+}
+
+#[test]
+#[should_panic(expected = "its evidence is rejected")]
+fn an_answer_outlasts_the_destruction_of_its_registry() {
+    let mut rig = Rig::start(3, 1, 1);
+    restore::ledger(&rig, "backup");
+    rig.add(&["h1".into()]);
+    rig.await_hosts(0, 2);
+    let answer = rig.ask("true").1;
+    let key = rig.get("/v1/hosts/h1")["key"].as_str().unwrap().to_owned();
+    give_up_the_history(&mut rig, |store| spoil(store, &key));
+    assert!(verifies(&rig, answer["id"].as_str().unwrap()), "its evidence is rejected");
 }
 
 #[test]

@@ -17,13 +17,21 @@ use super::extract::{Admin, Path, Query, Reader};
 use super::members::unknown;
 use super::replies::json_bytes;
 use crate::asking::sweeper::Sweeper;
+use crate::blocking::run_queued;
 use crate::deadlines::ledger_deadline;
 use crate::fleet::presence::Presence;
 use crate::fleet::quarantine::{self, Quarantined};
-use crate::fleet::registry::Fleet;
+use crate::fleet::registry::{Fleet, KeptRegistry};
 use crate::fleet::relay_addresses::DnsNames;
 use crate::refusal::Refusal;
 use crate::tables::{self, QUARANTINE};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct WhichRegistry {
+    /// An answer's ID. One that came back from a kept store needs the registry of that store.
+    answer: Option<String>,
+}
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -121,11 +129,20 @@ pub struct Lifted {
 /// Download the signed registry
 ///
 /// What `tallyproof verify` needs. It checks the evidence of every earlier version too.
-#[utoipa::path(get, path = "/v1/fleet", tag = "fleet",
+#[utoipa::path(get, path = "/v1/fleet", tag = "fleet", params(WhichRegistry),
     responses((status = 200, description = "The registry, at about 200 bytes a host.",
         body = Object)))]
-pub async fn registry(State(fleet): State<Arc<Fleet>>, _: Reader) -> Response {
-    json_bytes(fleet.document().await)
+pub async fn registry(
+    State(fleet): State<Arc<Fleet>>,
+    _: Reader,
+    Query(WhichRegistry { answer }): Query<WhichRegistry>,
+) -> Result<Response, Refusal> {
+    if let Some(answer) = answer
+        && let Some(KeptRegistry { registry, key: Some(key) }) = fleet.kept_with(&answer).await?
+    {
+        return Ok(json_bytes(run_queued(move || registry.to_signed_json(&key).into()).await));
+    }
+    Ok(json_bytes(fleet.document().await))
 }
 
 /// List relays and their state

@@ -41,13 +41,14 @@ pub struct Older {
 pub async fn matches(
     State(ledger): State<Ledger>,
     State(edits): State<Arc<Edits>>,
+    State(fleet): State<Arc<Fleet>>,
     _: Reader,
     Path(host): Path,
     Query(Older { before }): Query<Older>,
 ) -> Result<Json<HostMatches>, Refusal> {
     let known = edits.look_up("host", &host).await?;
     known.agents.last().ok_or_else(|| unknown("host", &host))?;
-    let named = Named { host, agents: known.agents, registry: known.registry };
+    let named = Named { host, agents: known.agents, registry: known.registry, fleet };
     named.matches(&ledger, before).await.map(Json)
 }
 
