@@ -51,8 +51,7 @@ impl TokenStore {
     /// This querier's copy may lag. So whatever the request goes on to change commits only if the
     /// token's row is still as it was read here.
     pub async fn authenticate(&self, secret: &str) -> Result<Token, Refusal> {
-        let (hash, is_session) = (token::hash(secret), token::is_session(secret));
-        let table = if is_session { SESSIONS } else { TOKENS };
+        let (table, hash) = row_of(secret);
         let look = || self.look_up(table, &hash);
         let mut found = look()?;
         if found.is_none() && token::is_well_formed(secret) {
@@ -65,17 +64,28 @@ impl TokenStore {
             found = look()?;
         }
         let (found, revision) = found.unzip();
+        let token = self.if_valid(secret, found)?;
+        tallyproof_ledger::require(table, &hash, revision.flatten())?;
+        Ok(token)
+    }
+
+    /// Refuses a secret that [`Self::authenticate`] let in, if this querier has since learned better.
+    pub fn confirm(&self, secret: &str) -> Result<(), Refusal> {
+        let (table, hash) = row_of(secret);
+        // A disk that has failed meanwhile has nothing new to say.
+        let Ok(found) = self.look_up(table, &hash) else { return Ok(()) };
+        self.if_valid(secret, found.map(|(token, _)| token)).map(drop)
+    }
+
+    fn if_valid(&self, secret: &str, found: Option<Token>) -> Result<Token, Refusal> {
         let problem = match found {
-            Some(token) if token.revoked_at.is_none() && !token.has_expired() => {
-                tallyproof_ledger::require(table, &hash, revision.flatten())?;
-                return Ok(token);
-            }
-            _ if is_session => {
+            Some(token) if token.revoked_at.is_none() && !token.has_expired() => return Ok(token),
+            _ if token::is_session(secret) => {
                 return Err(Refusal::unauthorized("your session has ended: sign on again"));
             }
             None => "this token is not one of this fleet's",
             Some(Token { revoked_at: Some(_), .. }) => "this token has been revoked",
-            Some(token) if self.newest_hash(&token.name)? != Some(hash) => {
+            Some(token) if self.newest_hash(&token.name)? != Some(token::hash(secret)) => {
                 "this token has been rotated"
             }
             Some(_) => "this token has expired",
@@ -258,6 +268,10 @@ fn with_newest(change: Change, secret: &str, token: &Token) -> Change {
 
 fn with_voucher_key(change: Change, secret: &str) -> Change {
     change.put(VOUCHER_KEYS, &voucher_key(secret), tables::encode(&token::hash(secret)))
+}
+
+fn row_of(secret: &str) -> (&'static str, String) {
+    (if token::is_session(secret) { SESSIONS } else { TOKENS }, token::hash(secret))
 }
 
 fn voucher_key(secret: &str) -> String {

@@ -24,8 +24,7 @@ struct Held {
 }
 
 pub async fn limit(State(callers): State<Arc<Callers>>, request: Request, next: Next) -> Response {
-    let is_question = request.method() == Method::POST && request.uri().path() == "/v1/queries";
-    let lane = if is_question { Lane::Questions } else { Lane::Other };
+    let lane = if is_question(&request) { Lane::Questions } else { Lane::Other };
     // Any other request may have changed something, so its reply must not be lost.
     let is_read = request.method() == Method::GET;
     match Visit::run(callers, lane, next.run(request)).await {
@@ -38,6 +37,10 @@ pub async fn limit(State(callers): State<Arc<Callers>>, request: Request, next: 
                 .into_response()
         }
     }
+}
+
+pub fn is_question(request: &Request) -> bool {
+    request.method() == Method::POST && request.uri().path() == "/v1/queries"
 }
 
 /// The same body, which counts against the caller until its last byte is sent or its connection closes.

@@ -1,6 +1,9 @@
 use std::fs;
 use std::net::SocketAddr;
+use std::thread;
+use std::time::Duration;
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use tallyproof_api::client::{Client, ClientConfig};
 use tallyproof_querier::config::QuerierConfig;
@@ -138,7 +141,7 @@ fn only_whoever_named_a_question_or_an_admin_changes_it() {
 
 /// Restarts `q3` behind a proxy. Once that is dropped, it can call the others, but hears of no change.
 fn proxy_to_q3(rig: &mut Rig) -> tokio::runtime::Runtime {
-    rig.stop("q3", rustix::process::Signal::KILL);
+    rig.stop("q3", Signal::KILL);
     let path = rig.path("fleet/q3/querier.toml");
     let front = QuerierConfig::load(&path).unwrap().listen_ledger;
     let back = SocketAddr::new(front.ip(), free_port());
@@ -179,6 +182,34 @@ fn a_revoked_token_changes_nothing_through_a_querier_that_lags() {
     ];
     assert!(replies.into_iter().all(|reply| matches!(reply.unwrap().status, 401 | 503)));
     assert!(!rig.run(&["token", "list"]).contains("back"));
+}
+
+#[test]
+fn a_revoked_token_learns_nothing_new_from_a_querier_that_catches_up_during_its_request() {
+    let mut rig = Rig::start(3, 3, 1);
+    // So that a question takes longer than catching up does.
+    rig.stop("h0", Signal::KILL);
+    for (at, path) in ["/v1/audit", "/v1/streams/audit", "/v1/queries"].into_iter().enumerate() {
+        let name = format!("leaver-{at}");
+        let leaver = rig.client_for(&name, &["--role", "admin"]);
+        eventually("q3 knows the token", || leaver.get_at(2, "/v1/whoami").unwrap().status == 200);
+        rig.signal("q3", Signal::STOP);
+        let revoke = || rig.client.delete(&format!("/v1/tokens/{name}")).unwrap();
+        eventually("it is revoked", || revoke().status == 204);
+
+        let reply = thread::scope(|scope| {
+            let request = scope.spawn(|| match path {
+                "/v1/queries" => leaver.ask_at(2, "true", None),
+                _ => leaver.get_at(2, path),
+            });
+            thread::sleep(Duration::from_millis(200));
+            rig.signal("q3", Signal::CONT);
+            request.join().unwrap().unwrap()
+        });
+        let body = String::from_utf8_lossy(&reply.body);
+        let is_new = body.contains(r#""saved":true"#) || body.matches("token.revoke").count() > at;
+        assert!(!is_new, "{path}: {body}");
+    }
 }
 
 #[test]

@@ -1,11 +1,13 @@
 //! Who is calling and what they sent, with every mistake turned into a [`Refusal`].
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
-use axum::extract::{self, FromRequest, FromRequestParts, Request};
+use axum::extract::{self, FromRequest, FromRequestParts, Request, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use tallyproof_api::enrolment::Certificate;
@@ -13,9 +15,11 @@ use tallyproof_api::signed_request::RequestSignature;
 use tallyproof_api::token::{Role, Token};
 
 use super::replies::catch_up;
+use crate::access::tokens::TokenStore;
 use crate::callers::{self, Limits};
 use crate::freshness;
 use crate::http::connections::{Connection, Owner};
+use crate::http::shares::is_question;
 use crate::http::state::AppState;
 pub use crate::names::check_name;
 use crate::refusal::Refusal;
@@ -54,6 +58,10 @@ role!(NewRelay, Role::Relay);
 #[derive(Clone, Copy)]
 pub struct Received(pub Instant);
 
+/// The secret of the token or session that was let in, if any.
+#[derive(Clone, Default)]
+struct Admitted(Arc<OnceLock<String>>);
+
 /// A certificate, which the handler must check against the application that comes with it.
 pub struct Claimed(pub Certificate);
 
@@ -81,10 +89,29 @@ pub fn vouch(parts: &Parts, owner: Owner) {
     }
 }
 
+/// A querier may let a revoked token in by its old copy, and then catch up to serve it. So a reply
+/// is held against what the querier knows by then. A change has conditions for that instead.
+pub async fn confirm_caller(
+    State(tokens): State<Arc<TokenStore>>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    let admitted = Admitted::default();
+    if request.method() == Method::GET || is_question(&request) {
+        request.extensions_mut().insert(admitted.clone());
+    }
+    let response = next.run(request).await;
+    let confirmed = admitted.0.get().map_or(Ok(()), |secret| tokens.confirm(secret));
+    confirmed.map(|()| response).into_response()
+}
+
 async fn authorize(parts: &Parts, app: &AppState, needed: Role) -> Result<Token, Refusal> {
     let secret = bearer(&parts.headers)?;
     app.fleet.caught_up().await?;
     let token = app.tokens.authenticate(secret).await?;
+    if let Some(Admitted(admitted)) = parts.extensions.get() {
+        admitted.get_or_init(|| secret.into());
+    }
     vouch(parts, Owner::Token(token.name.clone()));
     let limits = if token.role == Role::Admin { Limits::ADMIN } else { Limits::TOKEN };
     if let Err(refusal) =

@@ -69,6 +69,7 @@ pub fn router(state: AppState) -> Router {
         .layer(from_fn(async |request: Request, next: Next| {
             with_conditions(next.run(request)).await
         }))
+        .layer(from_fn_with_state(state.tokens.clone(), extract::confirm_caller))
         .route("/openapi.json", get(async || json_bytes(document)))
         .merge(console::routes(&state.config.peers))
         .fallback(async || Refusal::not_found("there is no such route: see /openapi.json"))

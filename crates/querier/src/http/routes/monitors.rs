@@ -5,13 +5,13 @@ use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use serde::Deserialize;
 use tallyproof_api::monitor::{Monitor, MonitorHistory, Monitors, NewMonitor};
 use tallyproof_ledger::Ledger;
 use utoipa::IntoParams;
 
-use super::extract::{Admin, Analyst, Body, Path, Query, Reader, check_name};
+use super::extract::{Admin, Analyst, Body, Path, Query, Reader, bearer, check_name};
 use super::replies::catch_up;
 use crate::access::sensitive;
 use crate::access::tokens::TokenStore;
@@ -115,12 +115,15 @@ pub async fn history(
 pub async fn test(
     State(ledger): State<Ledger>,
     State(webhooks): State<Arc<Webhooks>>,
+    State(tokens): State<Arc<TokenStore>>,
     Admin(admin): Admin,
+    headers: HeaderMap,
     Path(name): Path,
 ) -> Result<StatusCode, Refusal> {
     check_name(NAME, &name)?;
     // An old copy could name an earlier webhook. The call needs the rest of the time.
     ledger.sync(Instant::now() + Duration::from_millis(600)).await?;
+    tokens.confirm(bearer(&headers)?)?;
     webhooks.test(&ledger, &admin.name, &name).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -17,9 +17,10 @@ use tallyproof_question::Question;
 use tallyproof_sketch::{Answer, AskOptions};
 use utoipa::{IntoParams, ToSchema};
 
-use super::extract::{Analyst, Body, Path, Query, Reader, Received};
+use super::extract::{Analyst, Body, Path, Query, Reader, Received, bearer};
 use super::replies::{catch_up, json_bytes};
 use crate::access::sensitive::{self, Hidden};
+use crate::access::tokens::TokenStore;
 use crate::asking::pipeline::{self, Pipeline};
 use crate::blocking::run_blocking;
 use crate::callers;
@@ -98,8 +99,10 @@ pub struct Explain {
     params(Explain, ("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1, max_length = 255,
         description = "A repeat by the same token, at any querier, returns the answer saved under this key. If the key cannot be checked, or the answer cannot be saved, the reply is 503.")),
     responses((status = 200, description = "The answer. Look at `status` and `saved`.", body = ExplainedAnswer)))]
+#[expect(clippy::too_many_arguments, reason = "a handler names each part that it calls")]
 pub async fn ask(
     State(ledger): State<Ledger>,
+    State(tokens): State<Arc<TokenStore>>,
     State(pipeline): State<Arc<Pipeline>>,
     Extension(Received(received)): Extension<Received>,
     Analyst(token): Analyst,
@@ -124,7 +127,20 @@ pub async fn ask(
         received,
         deadline: received + timeout.clamp(LEAST_TIMEOUT, REPLY_WITHIN),
     };
-    let answered = tokio::spawn(callers::charged(pipeline.answer(request))).await;
+    let (secret, deadline) = (bearer(&headers)?, request.deadline);
+    let mut answering = tokio::spawn(callers::charged(pipeline.answer(request)));
+    // This querier's copy may lack a revocation. The question does not wait to find out.
+    let confirmed = async {
+        ledger.sync(deadline).await.ok();
+        tokens.confirm(secret)
+    };
+    let answered = tokio::select! {
+        answered = &mut answering => answered,
+        Err(refusal) = confirmed => {
+            answering.abort();
+            return Err(refusal);
+        }
+    };
     let answer = answered.map_err(|_| Refusal::unavailable("this querier is stopping"))??;
     explain.add_to(answer).map(json_bytes)
 }
