@@ -132,15 +132,20 @@ groups:
         annotations:
           summary: Questions are being refused because too many are in flight.
 
+      # These two go by the queriers that are ready, or by all if none is. Two of three are not
+      # ready, since they cannot save answers, but they still check monitors.
       - alert: TallyproofMonitorFiring
-        expr: max by (monitor) (tallyproof_monitor_firing and on (instance) tallyproof_ready == 1) == 1
+        expr: |
+          max by (monitor) (tallyproof_monitor_firing
+            and on (instance) tallyproof_ready == scalar(max(tallyproof_ready))) == 1
         labels: {severity: page}
         annotations:
           summary: "More hosts match than {{ $labels.monitor }} allows. Run `tallyproof monitor show {{ $labels.monitor }}`."
 
       - alert: TallyproofMonitorBlind
         expr: |
-          max by (monitor) (tallyproof_monitor_healthy) == 0
+          max by (monitor) (tallyproof_monitor_healthy
+            and on (instance) tallyproof_ready == scalar(max(tallyproof_ready))) == 0
             or time() - max by (monitor) (tallyproof_monitor_last_check_timestamp_seconds)
               > 2 * max by (monitor) (tallyproof_monitor_period_seconds) + 60
         for: 5m

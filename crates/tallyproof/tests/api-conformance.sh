@@ -31,3 +31,4 @@ schemathesis run $url/openapi.json --tls-verify fleet/ca.pem --header "$header" 
 
 curl -fsS --cacert fleet/ca.pem -H "$header" $url/metrics | promtool check metrics
 promtool check rules "$alerts"
+promtool test rules "${alerts%.yml}.test.yml"

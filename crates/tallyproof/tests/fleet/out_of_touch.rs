@@ -70,3 +70,17 @@ fn hosts_that_opened_while_there_was_no_majority_do_not_pass_for_switched_off() 
         rig.get("/v1/hosts?state=switched_off")["hosts"] == json!([])
     });
 }
+
+/// The alert rules take the least that any querier reports, so one old 0 would silence them.
+#[test]
+fn a_querier_that_is_out_of_touch_has_no_gauges_of_who_is_missing() {
+    let mut rig = Rig::start(3, 3, 1);
+    let gauges = |rig: &Rig| {
+        let metrics = String::from_utf8(rig.client.get_at(2, "/metrics").unwrap().body).unwrap();
+        ["cut_off_stores", "silent_stores", "down_relays", "cut_off_hosts", "switched_off_hosts"]
+            .map(|name| metrics.contains(&format!("tallyproof_{name} ")))
+    };
+    eventually("it has them", || gauges(&rig) == [true; 5]);
+    ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    eventually("it has none", || gauges(&rig) == [false; 5]);
+}

@@ -40,13 +40,17 @@ pub async fn render(app: &AppState) -> String {
     let fleet = app.fleet.registry();
     gauge("registry_version", "The newest registry here.", fleet.version.into());
     gauge("registered_hosts", "Hosts that count.", fleet.registered_in(fleet.version).into());
-    let switched_off = app.leases.switched_off().borrow().len() as u64;
-    gauge("switched_off_hosts", "Hosts whose notice of switching off is in force.", switched_off);
     let cloned = app.clones.list().chunk_by(|a, b| a.0 == b.0).count() as u64;
     gauge("cloned_hosts", "Hosts whose key is in use on another machine.", cloned);
-    let hosts = |state| app.presence.silences().in_state(state).count() as u64;
-    gauge("away_hosts", "Silent hosts that have stopped checking in.", hosts(State::Away));
-    gauge("cut_off_hosts", "Silent hosts that still check in.", hosts(State::CutOff));
+    // Figures that may be old are left out, since an old 0 would say that nobody is missing.
+    let is_in_touch = app.ledger.status().ready;
+    if is_in_touch {
+        let off = app.leases.switched_off().borrow().len() as u64;
+        gauge("switched_off_hosts", "Hosts whose notice of switching off is in force.", off);
+        let hosts = |state| app.presence.silences().in_state(state).count() as u64;
+        gauge("away_hosts", "Silent hosts that have stopped checking in.", hosts(State::Away));
+        gauge("cut_off_hosts", "Silent hosts that still check in.", hosts(State::CutOff));
+    }
     gauge("check_in_period_seconds", "The fleet's setting.", fleet.settings.check_in_s.into());
     let placed = fleet.placed().count() as u64;
     gauge("relays", "Relays in app.", placed);
@@ -74,7 +78,11 @@ pub async fn render(app: &AppState) -> String {
             state.waiting_questions as u64,
         );
     }
-    if let Ok(health) = app.sweeper.health().await.map(|it| app.presence.fill_in(it)) {
+    if is_in_touch
+        && let Ok(health) = app.sweeper.health().await
+        && health.is_current
+    {
+        let health = app.presence.fill_in(health);
         let help = "Hosts that the last sweep did not hear, and that are not off or away.";
         gauge("unheard_hosts", help, health.unheard_hosts.into());
         gauge("unheard_stores", "Stores with no host heard.", health.unheard_stores.len() as u64);
