@@ -38,6 +38,8 @@ def ask(expression, group_by=None, fleet_key=None):
     shown = verify(evidence, registry, fleet_key)
     asked = (answer["id"], expression, group_by and group_by.strip())
     require((evidence["id"], evidence["where"], evidence.get("group_by")) == asked, "the evidence is for another answer")
+    if "likely_interval" not in answer:  # A querier of 0.2.0 saved it.
+        shown.pop("likely_interval", None)
     for name, value in shown.items():
         require(answer[name] == value, f"the answer's {name} is {answer[name]}, but the evidence shows {value}")
     if group_by:

@@ -33,7 +33,6 @@ class SavedEvidenceTest(unittest.TestCase):
             for name in names.split():
                 evidence, answer = load(f"{folder}/{name}"), load(f"{folder}/{name}.answer")
                 result = verify(evidence, registry)
-                result.pop("likely_interval", None)
                 self.assertEqual(result, {name: answer[name] for name in {"count", "status", *result}})
                 if "group_by" in evidence:
                     check_groups(answer["groups"], group_counts(evidence, registry))

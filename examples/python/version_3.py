@@ -44,10 +44,11 @@ def result(evidence, members):
     }
     if fleet["heard"] == 0 and len(members) > not_asked:
         counts = dict.fromkeys(counts)
+    if coverage["in_unheard_stores"] >= absent(coverage["scope"]):  # Or else `interval` assumes chance too.
+        counts["likely_interval"] = [matched, matched + extra({**coverage, "in_unheard_stores": 0}, earlier)]
     return {
         **counts,
         "interval": [matched, matched + extra(coverage, earlier)],
-        "likely_interval": [matched, matched + extra({**coverage, "in_unheard_stores": 0}, earlier)],
         "status": status(evidence, len(members), matches, list(sampled.values()).count("match")),
         "exact": counts["count"] == matches and evidence["complete"] and not mostly_failed(evidence),
         "registered": len(members),

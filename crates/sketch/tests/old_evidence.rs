@@ -46,6 +46,14 @@ fn old_evidence_gives_the_answer_that_it_gave_then() {
     }
 }
 
+/// Only an answer whose `interval` allows for every absent host has a `likely_interval`.
+#[test]
+fn an_interval_that_assumed_chance_does_not_pass_for_one_that_is_certain() {
+    for name in ["round-3/none", "round-3/grouped"] {
+        assert_eq!(verify(&read(name), &registry(name)).unwrap().likely_interval, None, "{name}");
+    }
+}
+
 #[test]
 fn old_evidence_cannot_be_altered() {
     let unsigned = rejection("round-1/suspect", |it| it["silent"] = json!([]));

@@ -153,7 +153,7 @@ function row(point) {
     h("td", statusBadge(point)),
     h("td.figure", h("strong", explain.count(point))),
     h("td.figure.quiet", explain.likelyInterval(point)?.map(number).join(" to ")),
-    h("td.figure.quiet", point.interval && number(point.interval[1])),
+    h("td.figure.quiet", point.likely_interval && number(point.interval[1])),
     h(
       `td.figure.${point.silent_share ? "notable" : "quiet"}`,
       point.id && percent(point.silent_share),

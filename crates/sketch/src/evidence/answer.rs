@@ -21,6 +21,8 @@ impl Statement {
         let some = |set: &AgentSet| sorted(set.iter().take(MAX_LISTED_HOSTS).map(name));
         let breakdown = self.breakdown(registry, &sample, &tally);
         let [estimate, complement_estimate] = self.estimates(members);
+        // Evidence of 0.2.0 took some of the absent hosts for random ones.
+        let is_certain = u64::from(self.coverage.in_unheard_stores) >= self.coverage.scope.absent();
         Answer {
             id: self.id,
             expression: self.expression.clone(),
@@ -33,7 +35,7 @@ impl Statement {
             matching_receipts: counted(tally.count),
             estimate: counted(estimate),
             interval: Some(tally.interval),
-            likely_interval: Some(tally.likely_interval),
+            likely_interval: is_certain.then_some(tally.likely_interval),
             exact: is_settled && sample.witnessed == matched,
             groups_exact: breakdown.as_ref().map(|it| is_settled && it.exact),
             other_groups: breakdown.as_ref().and_then(|it| it.others),

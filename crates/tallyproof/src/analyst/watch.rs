@@ -104,7 +104,11 @@ fn line(answer: &Answer, change: &str) -> String {
         paint(display::tone(answer), format!("{:10}", explain::status(answer))),
         paint(BOLD, format!("{:>10}", display::count(answer))),
         likely.unwrap_or_default(),
-        answer.interval.map(|[_, high]| number(high)).unwrap_or_default(),
+        answer
+            .likely_interval
+            .and(answer.interval)
+            .map(|[_, high]| number(high))
+            .unwrap_or_default(),
         percent(answer.silent_share),
         percent(explain::switched_off_share(answer)),
         percent(answer.error_share),

@@ -1,0 +1,13 @@
+# An interval that assumed chance is shown as certain
+
+**State:** fixed
+
+**How it showed.** For evidence of 0.2.0, with 19 matches and 8 absent hosts, `tallyproof verify` printed "Interval: 19 to 22", the words for a range that holds whoever chose those hosts. `watch` put the upper end of a 0.2.0 querier's interval under AT MOST.
+
+**Cause.** Clients tell the two kinds of `interval` apart by whether there is a `likely_interval`. Both verifiers added one to all evidence of version 3, and `watch` did not look.
+
+**Fix.** There is a `likely_interval` only if `interval` allows for every absent host in scope. Without one, AT MOST is empty, in the console too.
+
+**Test.** `an_interval_that_assumed_chance_does_not_pass_for_one_that_is_certain` in `crates/sketch/tests/old_evidence.rs`. `examples/python/test_saved.py` no longer overlooks that field. The column has no test.
+
+**Cost.** None.
