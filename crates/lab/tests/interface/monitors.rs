@@ -267,6 +267,22 @@ fn a_firing_monitor_tells_its_new_webhook_once() {
 }
 
 #[test]
+fn a_monitor_that_gets_no_answers_tells_each_new_webhook_once() {
+    let rig = Rig::with_inventory(&["--loss", "0"]);
+    let mut body = json!({ "where": "misspelt", "every_s": 1 });
+    put(&rig, "m", body.clone());
+    await_checks(&rig, "m", 3);
+    for receiver in [Some(200); 2].map(Receiver::start) {
+        (body["webhook"], body["secret"]) = (json!(receiver.url), json!(SECRET));
+        put(&rig, "m", body.clone());
+        eventually("the webhook is called", || !receiver.events(SECRET).is_empty());
+        await_checks(&rig, "m", 3);
+        eventually("no call waits", || get(&rig, "/v1/monitors/m")["pending_calls"] == 0);
+        assert_eq!(receiver.events(SECRET), ["stopped"]);
+    }
+}
+
+#[test]
 fn a_monitor_that_is_not_being_checked_says_so_wherever_it_is_shown() {
     let rig = Rig::with_inventory(&["--loss", "0"]);
     put(&rig, "m", json!({ "where": "n < 1", "every_s": 1, "above": 5 }));

@@ -187,7 +187,7 @@ function stillFiring({ status, reason, at_most }, above) {
 }
 
 function eventsView(events) {
-  if (events.length === 0) return h("p.quiet", "It has never fired, and answers have been fine.");
+  if (events.length === 0) return h("p.quiet", "It has had no events.");
   const columns = [
     ["th", "When"],
     ["th", "Event"],

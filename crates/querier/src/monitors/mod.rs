@@ -76,7 +76,8 @@ pub async fn set(
         let is_moved = new.webhook.is_some() && definition.url() != old.definition.url();
         let delivery = old.alarm(ledger)?.and_then(|alarm| alarm.delivery);
         state.has_new_webhook |=
-            is_moved && delivery.is_some_and(|it| it.state == DeliveryState::Delivered);
+            is_moved && delivery.is_none_or(|it| it.state != DeliveryState::Pending);
+        state.owes_health |= is_moved && old.health_call(ledger)? == Some(DeliveryState::Delivered);
         if old.definition.expression != new.expression {
             // The old question's counts would mislead. Its matches stay if they are what keeps the
             // monitor firing, or rewording the question would end the alert.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use jiff::Timestamp;
-use tallyproof_api::monitor::{Delivery, Event};
+use tallyproof_api::monitor::{Delivery, DeliveryState, Event, Health};
 use tallyproof_ledger::{Change, Changed, Ledger, Revision};
 use tallyproof_sketch::{AgentSet, Answer};
 use tokio::task::JoinSet;
@@ -140,6 +140,10 @@ impl Schedule {
             change = change.put(MATCHES, name, tables::encode(&after));
         }
         let has_told = monitor.has_told(&self.ledger, &check)?;
+        if definition.webhook.is_some() && state.health != Health::Verified {
+            let call = monitor.health_call(&self.ledger)?;
+            state.owes_health |= matches!(call, None | Some(DeliveryState::Failed));
+        }
         let events = state.update(check.clone(), definition.above, has_told);
 
         let mut hosts = Vec::new();

@@ -48,6 +48,8 @@ pub struct State {
     pub last_alarm: u64,
     /// Whether the webhook has moved since it accepted that event.
     pub has_new_webhook: bool,
+    /// Whether the webhook has yet to hear of `health`.
+    pub owes_health: bool,
     /// Hosts that may have matched under 0.1.0, and have not answered since.
     pub unknown: Option<AgentSet>,
 }
@@ -111,8 +113,9 @@ impl State {
             Health::Verified => before.health() != Health::Verified,
             _ => before.health() == check.health(),
         });
-        if is_confirmed && check.health() != self.health {
-            self.health = check.health();
+        let is_owed = self.owes_health && self.health != Health::Verified;
+        if is_confirmed && (check.health() != self.health || is_owed) {
+            (self.health, self.owes_health) = (check.health(), false);
             events.push(match self.health {
                 Health::Verified => EventType::Resumed,
                 Health::Suspect => EventType::Suspect,

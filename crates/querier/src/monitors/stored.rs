@@ -2,7 +2,9 @@
 
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
-use tallyproof_api::monitor::{Check, DeliveryState, Event, Health, Monitor, NewMonitor};
+use tallyproof_api::monitor::{
+    Check, DeliveryState, Event, EventType, Health, Monitor, NewMonitor,
+};
 use tallyproof_api::token::{Role, Token};
 use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan};
 
@@ -144,6 +146,17 @@ impl Stored {
     /// The last `firing` or `spread` event, unless newer events have pushed it out.
     pub fn alarm(&self, ledger: &Ledger) -> Result<Option<Event>, Refusal> {
         tables::get(ledger, EVENTS, &numbered(&self.definition.name, self.state.last_alarm))
+    }
+
+    /// What became of the call about the last `suspect` or `stopped` event, if there was one.
+    pub fn health_call(&self, ledger: &Ledger) -> Result<Option<DeliveryState>, Refusal> {
+        for row in ledger.scan(EVENTS, Scan { reverse: true, ..rows_of(&self.definition.name) })? {
+            let Event { payload, delivery, .. } = tables::decode(&row)?;
+            if matches!(payload.kind, EventType::Suspect | EventType::Stopped) {
+                return Ok(delivery.map(|it| it.state));
+            }
+        }
+        Ok(None)
     }
 
     /// Whether the last alarm has reached the webhook or still may, and covers this check. A new

@@ -246,7 +246,10 @@ fn show(client: &Client, name: &str, limit: usize, json: bool) -> Result<()> {
 }
 
 fn state(monitor: &monitor::Monitor) -> (Style, String) {
-    let (style, words) = match (monitor.firing_since.is_some(), monitor.health) {
+    // `health` waits for a second check, but the count beside it is from the last.
+    let last = monitor.last_check.as_ref().filter(|_| monitor.health == Health::Verified);
+    let health = last.map_or(monitor.health, Check::health);
+    let (style, words) = match (monitor.firing_since.is_some(), health) {
         (true, _) if monitor.overdue => (RED, "firing, not being checked"),
         (false, _) if monitor.overdue => (YELLOW, "not being checked"),
         (true, Health::Verified) => (RED, "firing"),
@@ -289,4 +292,24 @@ fn time(at: Timestamp) -> String {
 
 fn path(name: &str) -> String {
     format!("/v1/monitors/{}", escaped(name))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_monitor_is_not_ok_while_its_last_count_may_be_low() {
+        let at = Timestamp::UNIX_EPOCH;
+        let words = ["verified", "suspect", "refused"].map(|status| {
+            let monitor = json!({
+                "name": "m", "where": "true", "every_s": 60, "above": 0, "format": "json",
+                "owner": "ann", "set_by": "ann", "set_at": at, "health": "verified",
+                "last_check": { "at": at, "status": status, "count": 0 },
+                "unconfirmed_hosts": [], "warnings": [], "pending_calls": 0,
+            });
+            state(&serde_json::from_value(monitor).unwrap()).1
+        });
+        assert_eq!(words, ["ok", "suspect", "no answers"]);
+    }
 }
