@@ -114,12 +114,6 @@ pub fn least_needed(open: impl Iterator<Item = Serial>) -> Option<usize> {
     runs.max_by_key(|run| run.len()).filter(|run| run.len() > MAX_OPEN_IN_RUN).map(|run| run[0].1)
 }
 
-/// Whether so many sweeps of its run lie between them that it must be over.
-pub fn is_far_behind(sweep: Serial, newest: Serial) -> bool {
-    is_same_run(sweep, newest)
-        && newest.number.saturating_sub(sweep.number) > MAX_OPEN_IN_RUN as u32
-}
-
 pub fn is_same_run(a: Serial, b: Serial) -> bool {
     (a.querier, a.boot) == (b.querier, b.boot)
 }

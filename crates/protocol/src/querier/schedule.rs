@@ -228,7 +228,10 @@ impl Querier {
         self.fleet.forget_returns(now, &topology);
         self.next_serial.number += 1;
         let is_light = self.fleet.pace.is_light(topology.hosts.len(), requests.len());
-        let sweep = OpenSweep::new(now, (serial, requests), topology, &self.fleet, &mut self.rng);
+        let behind = self.sweeps.iter().map(|it| serial.number - it.signed.sweep.serial.number);
+        let behind = behind.max().unwrap_or(0).try_into().unwrap_or(u8::MAX);
+        let sweep =
+            OpenSweep::new(now, (serial, behind, requests), topology, &self.fleet, &mut self.rng);
         self.schedule.started_at = now + sweep.spread;
         self.schedule.free_at =
             now + self.schedule.sweep_time.max(sweep.spread + TUNING.initial_rtt);

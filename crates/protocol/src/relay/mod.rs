@@ -240,13 +240,13 @@ impl Relay {
         {
             self.sweeps.remove(at);
         }
-        let (serial, has_term) = (signed.sweep.serial, signed.term().is_some());
+        let (serial, has_term) = (signed.sweep.serial, signed.recency().is_some());
         self.sweeps.push_back(RelayedSweep::new(now, signed, order_key));
         self.mark_past();
         let is_of_run = |other| is_same_run(other, serial);
         let is_live = self.last_answered.is_some_and(is_of_run);
         let others = self.sweeps.iter().filter(|it| !is_live || is_of_run(it.signed.sweep.serial));
-        let rivals = others.filter(|it| !it.is_past && (it.term.is_some() || !has_term));
+        let rivals = others.filter(|it| !it.is_past && (it.recency.is_some() || !has_term));
         let unanswered = rivals.filter(|it| !it.is_answered && !it.jobs.is_empty()).count();
         self.sweeps.back_mut()?.is_doubted = unanswered >= UNANSWERED_WHEN_DOUBTED;
         self.forget_earlier();
@@ -256,8 +256,8 @@ impl Relay {
     /// No sweep is refused for its age, so a wrong order costs time only while a store is short of it.
     fn mark_past(&mut self) -> Option<()> {
         let newest =
-            self.sweeps.iter().filter(|it| it.term.is_some()).max_by_key(|it| it.rank())?;
-        let past = Vec::from_iter(self.sweeps.iter().map(|it| it.is_long_before(newest)));
+            self.sweeps.iter().filter(|it| it.recency.is_some()).max_by_key(|it| it.rank())?;
+        let past = Vec::from_iter(self.sweeps.iter().map(|it| it.is_over_by(newest)));
         self.sweeps.iter_mut().zip(past).for_each(|(it, is_past)| it.is_past = is_past);
         Some(())
     }

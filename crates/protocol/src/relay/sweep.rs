@@ -12,10 +12,10 @@ use super::{
 };
 use crate::{
     Outbox, Time,
-    replay_window::is_far_behind,
+    replay_window::is_same_run,
     wire::{
-        Content, Down, Kind, LinkKey, MAX_COPIES, Mac, Order, Reply, Route, SignedSweep, Up, Work,
-        split_to_fit,
+        Content, Down, Kind, LinkKey, MAX_COPIES, Mac, Order, Recency, Reply, Route, SignedSweep,
+        Up, Work, split_to_fit,
     },
 };
 
@@ -32,8 +32,8 @@ pub struct RelayedSweep {
     pub is_answered: bool,
     /// Whether it followed so many unanswered sweeps that it may be a recording.
     pub is_doubted: bool,
-    pub term: Option<u16>,
-    /// Whether the queriers have signed a sweep that is much newer. It then gets only what is left.
+    pub recency: Option<Recency>,
+    /// Whether a newer sweep shows that it is over. It then gets only what is left.
     pub is_past: bool,
     /// How many its jobs have sent to hosts.
     pub requests: usize,
@@ -68,7 +68,7 @@ impl RelayedSweep {
     pub fn new(now: Time, signed: SignedSweep, order_key: LinkKey) -> Self {
         let (jobs, orders, seen, verified, rejected, quotas, replies) = Default::default();
         Self {
-            term: signed.term(),
+            recency: signed.recency(),
             is_past: false,
             signed,
             order_key,
@@ -92,16 +92,20 @@ impl RelayedSweep {
     /// Orders the sweeps that have a term. A restore may lower the term, but raises the version.
     pub fn rank(&self) -> Option<(u32, u16, u32)> {
         let sweep = &self.signed.sweep;
-        Some((sweep.registry_version, self.term?, sweep.serial.number))
+        Some((sweep.registry_version, self.recency?.term, sweep.serial.number))
     }
 
-    /// Whether this must have ended before `newest` began, or else is of a leader that was deposed.
-    pub fn is_long_before(&self, newest: &Self) -> bool {
+    /// Whether this had ended before `newest` began, or else is of a leader that was deposed.
+    pub fn is_over_by(&self, newest: &Self) -> bool {
         let (own, other) = (&self.signed.sweep, &newest.signed.sweep);
-        match self.term {
-            Some(_) => self.term != newest.term || is_far_behind(own.serial, other.serial),
+        match (self.recency, newest.recency) {
+            (Some(Recency { term, .. }), Some(newest)) => {
+                let behind = other.serial.number.saturating_sub(own.serial.number);
+                let has_ended = behind > newest.open_behind.into();
+                term != newest.term || (has_ended && is_same_run(own.serial, other.serial))
+            }
             // A querier of an earlier release may be leading.
-            None => own.registry_version < other.registry_version,
+            _ => own.registry_version < other.registry_version,
         }
     }
 

@@ -20,4 +20,4 @@ pub use messages::{
 pub use moved::MovedStore;
 pub use questions::{IndicatorHint, MAX_PACKED_BYTES, QuestionText};
 pub use seats::{PartId, Seats};
-pub use sweep::{SignedSweep, Sweep, SweepId};
+pub use sweep::{Recency, SignedSweep, Sweep, SweepId};

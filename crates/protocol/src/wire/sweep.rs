@@ -30,6 +30,15 @@ pub struct SignedSweep {
     pub digest: Digest,
 }
 
+/// What tells a relay which other sweeps are over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Recency {
+    /// The ledger's term, modulo 65,536.
+    pub term: u16,
+    /// How many sweeps before this one the querier's oldest open one is, up to 255.
+    pub open_behind: u8,
+}
+
 impl Sweep {
     /// Whether one sweep can carry all of these.
     pub fn can_carry(questions: &[Wording<'_>]) -> bool {
@@ -91,23 +100,24 @@ impl Sweep {
     }
 
     /// `moved` follows the sweep, unless the questions leave no room for it. `has_passes` is signed,
-    /// so that no top relay can claim that the querier is of a release without them. `term` is the
-    /// ledger's, if the querier knows it.
+    /// so that no top relay can claim that the querier is of a release without them.
     pub fn sign_with(
         self,
         fleet: &SecretKey,
         moved: &[MovedStore],
         has_passes: bool,
-        term: Option<u16>,
+        recency: Option<Recency>,
     ) -> SignedSweep {
         let mut bytes = postcard::to_stdvec(&self).expect("a sweep always encodes");
         let has_room = self.questions.len() + MovedStore::MAX_BYTES <= questions::MAX_PACKED_BYTES;
         let moved = if has_room { moved } else { &[] };
-        if has_passes || term.is_some() || !moved.is_empty() {
+        if has_passes || recency.is_some() || !moved.is_empty() {
             bytes = postcard::to_extend(moved, bytes).expect("numbers always encode");
         }
-        bytes.extend((has_passes || term.is_some()).then_some(u8::from(has_passes)));
-        bytes.extend(term.into_iter().flat_map(u16::to_be_bytes));
+        bytes.extend((has_passes || recency.is_some()).then_some(u8::from(has_passes)));
+        if let Some(Recency { term, open_behind }) = recency {
+            bytes.extend(term.to_be_bytes().into_iter().chain([open_behind]));
+        }
         bytes.extend(fleet.sign(&[DOMAIN, &bytes].concat()).0);
         SignedSweep { sweep: self, digest: Bytes(blake3::hash(&bytes).into()), bytes }
     }
@@ -131,11 +141,11 @@ impl SignedSweep {
         postcard::from_bytes::<(Vec<MovedStore>, bool)>(self.appended()).is_ok_and(|it| it.1)
     }
 
-    /// The ledger's term when the sweep was made, modulo 65,536. Earlier releases do not say.
-    pub fn term(&self) -> Option<u16> {
-        let (_, _, term): (Vec<MovedStore>, bool, _) =
+    /// Earlier releases do not say.
+    pub fn recency(&self) -> Option<Recency> {
+        let (_, _, term, open_behind): (Vec<MovedStore>, bool, _, _) =
             postcard::from_bytes(self.appended()).ok()?;
-        Some(u16::from_be_bytes(term))
+        Some(Recency { term: u16::from_be_bytes(term), open_behind })
     }
 
     fn appended(&self) -> &[u8] {
@@ -215,7 +225,12 @@ mod tests {
         let mut sweep = sweep(&["true"]);
         sweep.questions = vec![0; questions::MAX_PACKED_BYTES];
         (sweep.serial.number, sweep.registry_version) = (u32::MAX, u32::MAX);
-        let sweep = sweep.sign_with(&SecretKey::from_seed([3; 32]), &[], true, Some(u16::MAX));
+        let sweep = sweep.sign_with(
+            &SecretKey::from_seed([3; 32]),
+            &[],
+            true,
+            Some(Recency { term: u16::MAX, open_behind: u8::MAX }),
+        );
         let seats = (0..=255).step_by(2).collect();
         let requests = [(0, WitnessRequest { queries: !0, token: Bytes([0; 8]) }); 256];
         let witnesses = split_requests(&requests, &sweep).map(|it| Work::Witnesses(it.into()));

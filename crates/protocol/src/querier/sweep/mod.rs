@@ -41,7 +41,7 @@ use super::{Cores, Topology, fleet_state::FleetState, pings::weigh, queue::Reque
 use crate::{
     Outbox, Time,
     tuning::TUNING,
-    wire::{Mac, PartId, SignedSweep, Sweep},
+    wire::{Mac, PartId, Recency, SignedSweep, Sweep},
 };
 
 /// Orders that fall due within this time leave together, and share datagrams.
@@ -135,7 +135,7 @@ pub struct OpenSweep {
 impl OpenSweep {
     pub fn new(
         now: Time,
-        (serial, requests): (Serial, Vec<Request>),
+        (serial, open_behind, requests): (Serial, u8, Vec<Request>),
         topology: Arc<Topology>,
         fleet: &FleetState,
         rng: &mut impl CryptoRng,
@@ -154,7 +154,7 @@ impl OpenSweep {
             key,
             &fleet.moved_stores(&topology.registry, serial.number),
             topology.has_middle_layer(),
-            fleet.term.map(|it| it as u16),
+            fleet.term.map(|term| Recency { term: term as u16, open_behind }),
         );
         let last_moment = requests.iter().map(Request::last_moment).max().unwrap_or(now);
         let unix_ms = requests.first().map_or(0, |it| it.unix_ms_at(now));
