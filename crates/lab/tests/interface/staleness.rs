@@ -69,6 +69,25 @@ fn old_state_is_passed_over_for_current_state_and_otherwise_has_a_warning() {
 }
 
 #[test]
+fn a_look_up_by_post_is_marked_if_it_may_be_out_of_date() {
+    let rig = reworded_without_q1();
+    let client = rig.client();
+    let look_ups =
+        [("/v1/places", json!({ "hosts": ["h1"] })), ("/v1/check", json!({ "where": "n < 1" }))];
+    for (path, body) in &look_ups {
+        client.prefer(0);
+        eventually("a current reply is found", || {
+            client.post(path, body).is_ok_and(|it| it.status == 200 && !it.is_out_of_date)
+        });
+    }
+    rig.fault(&["kill", "q2", "q3", "q4", "q5"]);
+    for (path, body) in &look_ups {
+        let reply = client.post(path, body).unwrap();
+        assert_eq!((reply.status, reply.is_out_of_date), (200, true), "{path}");
+    }
+}
+
+#[test]
 fn the_answer_to_an_old_wording_is_not_passed_off_as_that_of_the_named_question() {
     let rig = reworded_without_q1();
     for words in [&["ask"][..], &["watch", "--every", "1s", "--times", "3"]] {

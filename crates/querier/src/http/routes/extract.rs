@@ -14,7 +14,7 @@ use tallyproof_api::enrolment::Certificate;
 use tallyproof_api::signed_request::RequestSignature;
 use tallyproof_api::token::{Role, Token};
 
-use super::replies::catch_up;
+use super::replies::{catch_up, is_read};
 use crate::access::tokens::TokenStore;
 use crate::callers::{self, Limits};
 use crate::freshness;
@@ -24,7 +24,7 @@ use crate::http::state::AppState;
 pub use crate::names::check_name;
 use crate::refusal::Refusal;
 
-/// Every other GET with a token first catches up with the ledger. A saved answer never changes, a
+/// Every other read with a token first catches up with the ledger. A saved answer never changes, a
 /// stream is refused unless it is current, and the rest describe this querier itself.
 const NEVER_BEHIND: [&str; 4] = ["/v1/queries/", "/v1/streams/", "/v1/status", "/metrics"];
 
@@ -124,7 +124,7 @@ async fn authorize(parts: &Parts, app: &AppState, needed: Role) -> Result<Token,
     }
     if token.role.may_act_as(needed) {
         let path = parts.uri.path();
-        if parts.method == Method::GET && !NEVER_BEHIND.iter().any(|it| path.starts_with(it)) {
+        if is_read(&parts.method, path) && !NEVER_BEHIND.iter().any(|it| path.starts_with(it)) {
             catch_up(&app.ledger).await;
         }
         return Ok(token);

@@ -46,9 +46,14 @@ pub async fn catch_up(ledger: &Ledger) {
     }
 }
 
-/// Marks the reply to a GET if it may be out of date.
+/// Whether a request only reads. Two that do are POSTs, since they need a body.
+pub fn is_read(method: &Method, path: &str) -> bool {
+    method == Method::GET || (method == Method::POST && ["/v1/check", "/v1/places"].contains(&path))
+}
+
+/// Marks the reply to a read if it may be out of date.
 pub async fn mark_if_out_of_date(request: Request, next: Next) -> Response {
-    let is_read = request.method() == Method::GET;
+    let is_read = is_read(request.method(), request.uri().path());
     let (mut response, is_current) = freshness::track(next.run(request)).await;
     if is_read && !is_current {
         response.headers_mut().insert(OUT_OF_DATE_HEADER, HeaderValue::from_static("true"));

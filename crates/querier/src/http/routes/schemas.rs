@@ -12,8 +12,9 @@ pub fn complete(mut document: OpenApi) -> OpenApi {
     document.info = Info::new("Tallyproof", env!("CARGO_PKG_VERSION"));
     document.info.description = Some(format!(
         "Ask a question of a whole fleet, and get a count that no relay can fake.\n\n\
-         The reply to a GET has the header `{OUT_OF_DATE_HEADER}: true` if the querier cannot be \
-         sure that it is current. Try the other queriers before you rely on it."
+         The reply to a GET, or from `/v1/check` or `/v1/places`, has the header \
+         `{OUT_OF_DATE_HEADER}: true` if the querier cannot be sure that it is current. \
+         Try the other queriers before you rely on it."
     ));
     let components = document.components.get_or_insert_default();
     components
