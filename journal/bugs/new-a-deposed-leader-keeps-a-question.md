@@ -11,3 +11,5 @@
 **Test.** `a_question_leaves_a_deposed_leader_that_reaches_only_the_querier_that_asked` in `crates/lab/tests/interface/forwarding.rs`.
 
 **Cost.** After an election, a slow question that the old leader could have answered may be swept twice.
+
+**Checked.** Somebody else took the fix out, and the test failed. Reading it found nothing more.

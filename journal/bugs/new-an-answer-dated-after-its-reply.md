@@ -11,3 +11,5 @@
 **Test.** `a_stall_between_reading_the_clocks_dates_no_answer_in_the_future` in `crates/querier/src/overlay.rs`.
 
 **Cost.** None.
+
+**Checked.** Somebody else swapped the two readings, and the test failed. The steady clock is read afresh there, and not taken from earlier in the turn. A wall clock that is set back during a question can still date its answer after the reply.

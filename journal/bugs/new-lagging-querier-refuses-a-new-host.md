@@ -11,3 +11,5 @@
 **Test.** `a_querier_that_may_be_behind_does_not_call_a_new_host_a_stranger` in `crates/tallyproof/tests/fleet/restore.rs`.
 
 **Cost.** A round trip to the leader for each request by an unknown node.
+
+**Checked.** Somebody else took the second look out, and the test failed. Reading it found nothing more.

@@ -11,3 +11,5 @@
 **Test.** `answers_that_come_back_late_hide_no_newer_match` in `crates/tallyproof/tests/fleet/kept_stores.rs`.
 
 **Cost.** A search that stops early reads up to 50,000 more labels, which was not timed. More late answers than that in a row could still hide a newer one from the bound.
+
+**Checked.** Somebody else took the bound out, and the test failed. Reading it found nothing more.

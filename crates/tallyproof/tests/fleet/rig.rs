@@ -223,7 +223,14 @@ impl Rig {
 
 impl Drop for Rig {
     fn drop(&mut self) {
-        for child in self.processes.values_mut() {
+        for (name, child) in &mut self.processes {
+            // A node that a signal has ended or stopped logs nothing.
+            if thread::panicking() {
+                let read = |file| fs::read_to_string(format!("/proc/{}/{file}", child.id()));
+                let (stat, waits_in) = (read("stat").unwrap_or_default(), read("wchan").ok());
+                let state = stat.split(' ').nth(2);
+                eprintln!("{name}: exit {:?}, state {state:?}, in {waits_in:?}", child.try_wait());
+            }
             child.kill().and_then(|()| child.wait()).ok();
         }
         if thread::panicking() {
