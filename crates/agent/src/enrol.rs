@@ -72,6 +72,7 @@ pub fn enrol(
         addresses: client.own_addresses(),
         hardware: machine.fingerprint(),
         voucher: None,
+        warrants: Vec::new(),
     };
     let reply = client.until_done(|client| client.post("/v1/hosts", &application))?;
     let mut identity: Identity = reply.json()?;

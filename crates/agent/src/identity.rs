@@ -30,7 +30,8 @@ pub fn load(config: &AgentConfig, key: &SecretKey) -> Result<Identity> {
             };
             is_ours && it.version() >= enrolled.version()
         });
-    Ok(Identity { voucher: enrolled.voucher, ..newer.unwrap_or(enrolled) })
+    let (voucher, warrants) = (enrolled.voucher, enrolled.warrants.clone());
+    Ok(Identity { voucher, warrants, ..newer.unwrap_or(enrolled) })
 }
 
 pub fn saved_in(config: &AgentConfig) -> PathBuf {

@@ -2,7 +2,7 @@
 //! most 3 s.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Condvar, Mutex, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -10,6 +10,7 @@ use anyhow::{Result, anyhow};
 use tallyproof_api::client::{Client, ClientConfig, Reply};
 use tallyproof_api::notice::{Notice, Notifier, Power, START_ANYWAY_AFTER, longest_retry};
 use tallyproof_daemon::stop::Stop;
+use tallyproof_protocol::{crowd_delay, says_hello_within};
 use tallyproof_registry::{Credentials, SecretKey};
 
 use crate::config::AgentConfig;
@@ -27,6 +28,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 /// For an agent that the queriers turn away.
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
+const UNPOISONED: &str = "nothing panics while holding the alarm";
 
 #[derive(Clone)]
 pub struct Notices {
@@ -35,10 +37,67 @@ pub struct Notices {
     longest_retry: Duration,
     /// Set when the queriers want to listen for another agent, while this one is answering.
     must_listen: Arc<AtomicBool>,
-    /// Since when the relays have seen this key at one address only.
-    alone_since: Instant,
-    /// By then another agent would have said hello, and so would this one after it.
-    alone_after: Duration,
+    alarm: Arc<Alarm>,
+    solitude: Solitude,
+}
+
+/// What the relays have shown of other agents with this key.
+#[derive(Clone)]
+struct Solitude {
+    /// Since when they have seen it at one address only.
+    since: Instant,
+    /// Since when the agent has been greeting them for lack of sweeps. Any other is doing so too.
+    idle_since: Option<Instant>,
+    keepalive: Duration,
+    /// The longest pause between those greetings.
+    idle_pause: Duration,
+    /// How long a hello can take to reach a relay.
+    delay: Duration,
+}
+
+impl Solitude {
+    fn new(keepalive_s: u16, seats: u32, now: Instant) -> Self {
+        Self {
+            since: now,
+            idle_since: None,
+            keepalive: Duration::from_secs(keepalive_s.into()),
+            idle_pause: says_hello_within(keepalive_s),
+            delay: LOST_HELLOS / 2 + crowd_delay(seats),
+        }
+    }
+
+    /// Whether another agent would have said hello by now, and this one after it.
+    fn is_shown(&mut self, seems_alone: bool, is_idle: bool, now: Instant) -> bool {
+        self.since = if seems_alone { self.since } else { now };
+        self.idle_since = is_idle.then(|| self.idle_since.unwrap_or(now));
+        // The sweeps ended one pause before the agent was idle.
+        let has_idled = |since| now - since >= self.idle_pause + 2 * self.delay;
+        let pause = match self.idle_since.is_some_and(has_idled) {
+            true => self.idle_pause.min(self.keepalive.mul_f64(1.1)),
+            false => self.keepalive.mul_f64(1.1),
+        };
+        now - self.since >= 2 * (pause + self.delay)
+    }
+}
+
+/// Ends the pause between two notices early. Each setting replaces the last, so that more roll calls
+/// bring no more calls.
+#[derive(Default)]
+struct Alarm(Mutex<Option<Instant>>, Condvar);
+
+impl Alarm {
+    fn set(&self, at: Instant) {
+        *self.0.lock().expect(UNPOISONED) = Some(at);
+        self.1.notify_all();
+    }
+
+    fn sleep(&self, pause: Duration) {
+        let (end, mut set) = (Instant::now() + pause, self.0.lock().expect(UNPOISONED));
+        while let Some(left) = set.unwrap_or(end).min(end).checked_duration_since(Instant::now()) {
+            set = self.1.wait_timeout(set, left).expect(UNPOISONED).0;
+        }
+        *set = None;
+    }
 }
 
 impl Notices {
@@ -51,15 +110,15 @@ impl Notices {
     ) -> Self {
         let notifier = Notifier::new(credentials.agent, key.clone());
         notifier.set_unchecked(has_answered);
-        let keepalive = Duration::from_secs(credentials.store_config.keepalive_s.into());
+        let store = &credentials.store_config;
         let (url, ca_cert) = (config.queriers.clone(), Some(config.ca_cert.clone()));
         Self {
             notifier: notifier.into(),
             queriers: ClientConfig { url, ca_cert, ..<_>::default() },
             longest_retry: longest_retry(credentials.agent.0),
             must_listen: Arc::default(),
-            alone_since: Instant::now(),
-            alone_after: keepalive.mul_f64(2.2) + LOST_HELLOS,
+            alarm: Arc::default(),
+            solitude: Solitude::new(store.keepalive_s, store.seats, Instant::now()),
         }
     }
 
@@ -88,7 +147,7 @@ impl Notices {
         }
         self.notifier.set_unchecked(true);
         self.notifier.set(Power::On);
-        self.alone_since = Instant::now();
+        self.solitude.since = Instant::now();
         true
     }
 
@@ -104,14 +163,18 @@ impl Notices {
 
     /// `has_moved` if a relay has just seen the key at another address. The original may have been
     /// frozen until now, so that counts even if the agent has seemed alone.
-    pub fn watch_relays(&mut self, has_a_link: bool, has_moved: bool) {
-        if has_moved {
-            self.notifier.set_unchecked(true);
+    pub fn watch_relays(&mut self, has_a_link: bool, has_moved: bool, is_idle: bool) {
+        let is_alone = self.solitude.is_shown(has_a_link && !has_moved, is_idle, Instant::now());
+        if has_moved || is_alone {
+            self.notifier.set_unchecked(has_moved);
         }
-        if has_moved || !has_a_link {
-            self.alone_since = Instant::now();
-        } else if self.alone_since.elapsed() >= self.alone_after {
-            self.notifier.set_unchecked(false);
+    }
+
+    /// The queriers are back, and can take the notices of all unchecked agents `within` from now.
+    pub fn answer_roll_call(&self, within: Duration) {
+        if self.may_be_a_clone() {
+            tracing::info!(?within, "the queriers are back, and ask for our notice");
+            self.alarm.set(Instant::now() + within.mul_f64(rand::random()));
         }
     }
 
@@ -143,7 +206,7 @@ impl Notices {
                     let is_refused = (400..500).contains(&status) && status != 429;
                     let longest = if is_refused { LONGEST_PAUSE } else { self.longest_retry };
                     pause = pause.min(longest);
-                    thread::sleep(pause.mul_f64(rand::random_range(0.75..1.25)));
+                    self.alarm.sleep(pause.mul_f64(rand::random_range(0.75..1.25)));
                     pause = if is_awaited { FIRST_PAUSE } else { pause * 2 };
                 }
             }
@@ -190,19 +253,55 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn an_agent_without_leave_is_unchecked_again_when_its_key_turns_up_elsewhere() {
-        let mut notices = Notices {
+    const HOUR: Duration = Duration::from_secs(3600);
+
+    fn unchecked(solitude: Solitude) -> Notices {
+        let notices = Notices {
             notifier: Notifier::new(AgentId(0), SecretKey::generate()).into(),
             queriers: ClientConfig::default(),
             longest_retry: FIRST_PAUSE,
             must_listen: Arc::default(),
-            alone_since: Instant::now(),
-            alone_after: Duration::ZERO,
+            alarm: Arc::default(),
+            solitude,
         };
         notices.notifier.set_unchecked(true);
+        notices
+    }
+
+    #[test]
+    fn a_roll_call_ends_the_pause_between_two_notices() {
+        let (notices, (sender, woken)) =
+            (unchecked(Solitude::new(100, 1, Instant::now())), mpsc::channel());
+        let alarm = notices.alarm.clone();
+        spawn(move || {
+            alarm.sleep(HOUR);
+            sender.send(()).ok();
+        });
+        notices.answer_roll_call(HOUR);
+        notices.answer_roll_call(Duration::from_millis(10));
+        woken.recv_timeout(HOUR / 60).unwrap();
+    }
+
+    #[test]
+    fn an_agent_is_alone_once_another_would_have_greeted_the_relays_and_so_sooner_without_sweeps() {
+        let start = Instant::now();
+        let alone_at = |seats, idle: std::ops::Range<u64>| {
+            let mut solitude = Solitude::new(100, seats, start);
+            let at = |second| start + Duration::from_secs(second);
+            (0..).find(|it| solitude.is_shown(true, idle.contains(it), at(*it))).unwrap()
+        };
+        let idle = [0..0, 23..45, 23..999, 100..999];
+        assert_eq!(idle.map(|it| alone_at(200, it)), [223, 223, 50, 127]);
+        // Each hello can take 30 s longer in a crowd.
+        assert_eq!([0..0, 23..999].map(|it| alone_at(6000, it)), [283, 110]);
+    }
+
+    #[test]
+    fn an_agent_without_leave_is_unchecked_again_when_its_key_turns_up_elsewhere() {
+        let solitude = Solitude { delay: Duration::ZERO, ..Solitude::new(0, 1, Instant::now()) };
+        let mut notices = unchecked(solitude);
         let unchecked = [false, true, false].map(|has_moved| {
-            notices.watch_relays(true, has_moved);
+            notices.watch_relays(true, has_moved, false);
             notices.may_be_a_clone()
         });
         assert_eq!(unchecked, [false, true, false]);

@@ -137,7 +137,10 @@ impl StoreConfigUpdater {
             self.fetcher.expedite(within, self.key_spread.max(RELAY_CLAIM_BACKOFF));
         }
         let has_moved = agent.take_moved();
-        notices.watch_relays(agent.has_a_link(), has_moved);
+        notices.watch_relays(agent.has_a_link(), has_moved, agent.is_idle());
+        if let Some(within) = agent.take_roll_call() {
+            notices.answer_roll_call(within);
+        }
         let was_missed = self.missed.look(has_moved);
         // While check-ins are failing, a stall does not cut the backoff short more than once.
         if was_missed && !self.reasons.missed {
@@ -235,7 +238,7 @@ impl StoreConfigUpdater {
         {
             *fresh = old;
         }
-        new.voucher = self.identity.voucher;
+        (new.voucher, new.warrants) = (self.identity.voucher, self.identity.warrants.clone());
         let old = std::mem::replace(&mut self.identity, new.clone());
         let (was, store_config) = (&old.credentials.store_config, &new.credentials.store_config);
         let (is_same, moved) = (new.is_same_agent(&old), store_config.relays != was.relays);

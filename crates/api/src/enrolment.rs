@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, PublicKey, RelayId, RelayView, SecretKey, Signature};
 use utoipa::ToSchema;
 
+use crate::token::Token;
+
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct AgentApplication {
     pub host: String,
@@ -41,6 +43,10 @@ pub struct AgentApplication {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub voucher: Option<Voucher>,
+    /// With the voucher, as the host was given them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<Object>)]
+    pub warrants: Vec<Warrant>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -70,6 +76,15 @@ pub struct Certificate {
 pub struct Voucher {
     pub by: PublicKey,
     signature: Signature,
+}
+
+/// An admin's signature on a token that it made or rotated, by the key that makes its vouchers. It
+/// shows the token to a restored ledger that knows only the admin's.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Warrant {
+    /// The token, as JSON.
+    token: String,
+    pub voucher: Voucher,
 }
 
 /// What a node sends when the queriers do not know it by its ID.
@@ -112,9 +127,20 @@ pub enum Member {
 
 impl AgentApplication {
     pub fn new(key: &SecretKey, host: String, store: String, region: String) -> Self {
-        let (moves, addresses, hardware, host_is_default, voucher) = Default::default();
+        let (moves, addresses, hardware, host_is_default, voucher, warrants) = Default::default();
         let key = key.public();
-        Self { host, store, region, key, moves, addresses, hardware, host_is_default, voucher }
+        Self {
+            host,
+            store,
+            region,
+            key,
+            moves,
+            addresses,
+            hardware,
+            host_is_default,
+            voucher,
+            warrants,
+        }
     }
 
     /// What a [`Certificate`] for this application covers.
@@ -166,6 +192,25 @@ impl Voucher {
 
     pub fn covers(&self, terms: &[u8]) -> bool {
         self.by.verify(terms, &self.signature)
+    }
+}
+
+impl Warrant {
+    /// `secret` is the new token's, and `by` is the admin's.
+    pub fn new(by: &str, secret: &str, token: &Token) -> Self {
+        let token = serde_json::to_string(token).expect("a token always encodes");
+        let voucher = Voucher::new(by, &Self::terms(&Voucher::key(secret).public(), &token));
+        Self { token, voucher }
+    }
+
+    /// The token, if `key` is the one that makes its vouchers.
+    pub fn token_with(&self, key: &PublicKey) -> Option<Token> {
+        self.voucher.covers(&Self::terms(key, &self.token)).then_some(())?;
+        serde_json::from_str(&self.token).ok()
+    }
+
+    fn terms(key: &PublicKey, token: &str) -> Vec<u8> {
+        [&key.0.0[..], b"tallyproof warrant v1\n", token.as_bytes()].concat()
     }
 }
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, Credentials, PublicKey, Registry, SecretKey};
 use utoipa::ToSchema;
 
-use crate::enrolment::{AgentApplication, Certificate, Readmission, Voucher};
+use crate::enrolment::{AgentApplication, Certificate, Readmission, Voucher, Warrant};
 use crate::notice::Notice;
 
 /// Where an agent asks to be taken back, after a restore has forgotten it.
@@ -24,6 +24,9 @@ pub struct Identity {
     /// The agent makes this itself, as it enrols.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub voucher: Option<Voucher>,
+    /// For the token that enrolled it, then for the admin's that made that, and so on.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warrants: Vec<Warrant>,
 }
 
 /// The reply to an agent's check-in.
@@ -56,7 +59,8 @@ impl Identity {
         let certificate = Some(Certificate::new(fleet, entry.since, &terms));
         let newer_keys = accepted.get(1).map(|newer| registry.agent_keys(newer, agent));
         let credentials = Credentials { newer_keys, ..registry.credentials(fleet, agent) };
-        Self { host, store, region, credentials, certificate, key: Some(entry.key), voucher: None }
+        let (key, voucher, warrants) = (Some(entry.key), None, Vec::new());
+        Self { host, store, region, credentials, certificate, key, voucher, warrants }
     }
 
     pub fn version(&self) -> u32 {
@@ -73,9 +77,12 @@ impl Identity {
     }
 
     pub fn readmission(&self, key: &SecretKey) -> Option<Readmission<AgentApplication>> {
-        let Self { host, store, region, certificate, voucher, .. } = self.clone();
-        let application =
-            AgentApplication { voucher, ..AgentApplication::new(key, host, store, region) };
+        let Self { host, store, region, certificate, voucher, warrants, .. } = self.clone();
+        let application = AgentApplication {
+            voucher,
+            warrants,
+            ..AgentApplication::new(key, host, store, region)
+        };
         Some(Readmission { application, certificate: certificate? })
     }
 }

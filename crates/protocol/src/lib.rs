@@ -16,7 +16,7 @@ mod tuning;
 pub mod wire;
 
 pub use agent::{
-    Agent, MissingKeys, Subnet, SweepCache, crowd_delay, key_check, says_hello_within,
+    Agent, MissingKeys, Subnet, SweepCache, crowd_delay, key_check, roll_call, says_hello_within,
 };
 pub use node::{Datagram, MAX_DATAGRAM_BYTES, Node, Outbox, Time};
 pub use querier::{

@@ -18,7 +18,7 @@ use crate::monitors::stored::{CHECKS, DEFINITIONS, EVENTS, MATCHES, OUTBOX, STAT
 use crate::tables::{
     self, AMENDMENTS, AUDIT, AuditEntry, BARS, HARDWARE, INDICATOR_DEFINITIONS, INDICATOR_VERSION,
     INDICATORS, KEYS, OPERATOR, PENDING, QUARANTINE, QUESTIONS, REPEATED, SESSIONS, STORE_LIST,
-    TOKEN_NAMES, TOKEN_USES, TOKENS, VOUCHER_KEYS,
+    TOKEN_NAMES, TOKEN_USES, TOKENS, VOUCHER_KEYS, WARRANTS,
 };
 
 const SETTINGS_CHANGE: &str = "settings.change";
@@ -44,7 +44,7 @@ pub fn judge(write: &LaterWrite) -> Replay {
         (AUDIT | QUESTIONS | QUARANTINE | STORE_LIST, _) => Replay::IfUnchanged,
         // These make sense only with the other rows of their change.
         _ if !write.is_logged => Replay::Never,
-        (TOKENS | TOKEN_NAMES | VOUCHER_KEYS | SESSIONS | MARKS | SEARCHABLE, _)
+        (TOKENS | TOKEN_NAMES | VOUCHER_KEYS | WARRANTS | SESSIONS | MARKS | SEARCHABLE, _)
         | (DEFINITIONS | STATES | INDICATORS | INDICATOR_DEFINITIONS | INDICATOR_VERSION, _)
         | (MATCHES | CHECKS | EVENTS | OUTBOX, None) => Replay::IfUnchanged,
         (table, _) if table == NEWEST.0 => Replay::IfUnchanged,

@@ -139,6 +139,7 @@ async fn serve<L: Link>(
         turned_away,
         reign: Default::default(),
     });
+    tokio::spawn(crate::asking::roll_call::after_outages(standing.clone()));
     let store_lists = Arc::new(StoreLists::new(core.ledger(), core.fleet()));
     let enroller = Arc::new(Enroller {
         ledger: core.ledger(),

@@ -18,6 +18,8 @@ pub const TOKENS: &str = "tokens";
 pub const TOKEN_NAMES: &str = "token-names";
 /// From the key that signs a token's vouchers to the token's hash.
 pub const VOUCHER_KEYS: &str = "voucher-keys";
+/// From the same key to the warrants that hosts which enrol with the token are given.
+pub const WARRANTS: &str = "warrants";
 /// By the host's key. See [`crate::fleet::turned_away`].
 pub const TURNED_AWAY: &str = "turned-away";
 /// By the token's name. See [`crate::fleet::token_uses`].

@@ -1,8 +1,8 @@
 use std::{fs, process::Command};
 
-use serde_json::json;
+use serde_json::{Value, json};
 
-use crate::rig::{Rig, TALLYPROOF, eventually};
+use crate::rig::{Rig, TALLYPROOF, eventually, lock_ports, text};
 
 #[test]
 fn a_real_agent_joins_and_is_counted_among_the_simulated_ones() {
@@ -25,6 +25,35 @@ fn a_real_agent_joins_and_is_counted_among_the_simulated_ones() {
             .for_each(|all| all.sort_by_key(|h| h.to_string()));
         (code, &answer["hosts"], &answer["registered"]) == (0, &json!(["h7", "real"]), &json!(201))
     });
+}
+
+#[test]
+fn queriers_that_come_back_to_a_large_fleet_call_on_an_agent_that_started_without_leave() {
+    let flags = ["--agents", "2100", "--queriers", "3", "--loss", "0"];
+    let rig = {
+        let _ports = lock_ports();
+        Rig::spawn(tempfile::tempdir().unwrap(), &flags).ready()
+    };
+    let stores: Value = rig.client().get("/v1/stores").unwrap().json().unwrap();
+    let store = text(&stores["stores"][0]["name"]);
+    let enrol = ["enrol", "agent", "--host", "real", "--store", store, "--dir", "real"];
+    assert!(rig.tallyproof(&enrol).status.success());
+    // It must not get through before it is called on.
+    let (config, log) = (rig.dir.path().join("real/agent.toml"), rig.dir.path().join("real.log"));
+    let elsewhere =
+        fs::read_to_string(&config).unwrap().replace("https://", "https://127.0.0.1:9/");
+    fs::write(&config, elsewhere).unwrap();
+
+    let mut agent = Command::new(&*TALLYPROOF);
+    agent.arg("agent").arg("--config").arg(config).stderr(fs::File::create(&log).unwrap());
+    let _agent = Running(agent.spawn().unwrap());
+    eventually("it answers without leave", || rig.ask("host == 'real'").1["count"] == 1);
+
+    let calls = || fs::read_to_string(&log).unwrap().matches("the queriers are back").count();
+    rig.fault(&["kill", "q1", "q2", "q3"]);
+    let before = calls();
+    rig.fault(&["start", "q1", "q2", "q3"]);
+    eventually("it is called on", || calls() > before);
 }
 
 struct Running(std::process::Child);

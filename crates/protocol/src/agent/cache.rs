@@ -1,4 +1,4 @@
-use std::{cell::RefCell, collections::VecDeque, rc::Rc};
+use std::{cell::RefCell, collections::VecDeque, rc::Rc, time::Duration};
 
 use tallyproof_question::{Host, Question};
 use tallyproof_registry::PublicKey;
@@ -15,6 +15,19 @@ const KEY_CHECK: &str = "check key ";
 /// so no host is remembered as a match and later taken for hidden.
 pub fn key_check(fleet_key: &PublicKey) -> String {
     format!("{KEY_CHECK}{}", fleet_key.0)
+}
+
+/// The prefix of a roll call, which milliseconds follow. It is not valid CEL either.
+const ROLL_CALL: &str = "roll call ";
+
+/// A question that fails on every host that may be a clone, and tells those to call the queriers
+/// at a random time `within` from now. No host matches.
+pub fn roll_call(within: Duration) -> String {
+    format!("{ROLL_CALL}{}", within.as_millis())
+}
+
+fn read_roll_call(text: &str) -> Option<Duration> {
+    Some(Duration::from_millis(text.strip_prefix(ROLL_CALL)?.parse::<u32>().ok()?.into()))
 }
 
 /// Checks, decrypts and compiles sweeps.
@@ -100,6 +113,9 @@ impl OpenedSweep {
             let holds = match question {
                 _ if !text.means(definitions)[0] => None,
                 Some(question) => question.evaluate(host).ok().filter(|&it| it || !may_be_a_clone),
+                None if read_roll_call(text.wording().expression).is_some() => {
+                    (!may_be_a_clone).then_some(false)
+                }
                 None => check_key(text.wording().expression),
             };
             holds.map_or(Verdict::Error, |it| if it { Verdict::Match } else { Verdict::NoMatch })
@@ -109,6 +125,10 @@ impl OpenedSweep {
             None => verdict(&Question::compile(text.wording().expression).ok(), text),
         };
         self.texts.iter().enumerate().map(verdict_on).collect()
+    }
+
+    pub fn roll_call(&self) -> Option<Duration> {
+        self.texts.iter().find_map(|it| read_roll_call(it.wording().expression))
     }
 
     pub fn has_groups(&self) -> bool {

@@ -7,7 +7,7 @@ mod keyring;
 mod segment;
 mod uplink;
 
-use std::{net::SocketAddr, rc::Rc, sync::Arc};
+use std::{net::SocketAddr, rc::Rc, sync::Arc, time::Duration};
 
 use constant_time_eq::constant_time_eq;
 use rand::{SeedableRng, rngs::SmallRng};
@@ -25,7 +25,7 @@ use self::{
     uplink::Uplink,
 };
 pub use self::{
-    cache::{SweepCache, key_check},
+    cache::{SweepCache, key_check, roll_call},
     keyring::MissingKeys,
     segment::Subnet,
 };
@@ -78,6 +78,7 @@ pub struct Agent {
     has_old_relays: bool,
     has_moved: bool,
     may_be_a_clone: bool,
+    roll_call: Option<Duration>,
     may_move_at: Time,
     /// The version of the registry in the latest sweep.
     swept_version: u32,
@@ -144,6 +145,7 @@ impl Agent {
             has_old_relays: false,
             has_moved: false,
             may_be_a_clone: false,
+            roll_call: None,
             may_move_at: now,
             swept_version: 0,
             swept_by: None,
@@ -207,6 +209,11 @@ impl Agent {
     /// question that it does not match.
     pub fn set_may_be_a_clone(&mut self, may_be: bool) {
         self.may_be_a_clone = may_be;
+    }
+
+    /// If a [`roll_call`] has come since the last call, the time within which to answer it.
+    pub fn take_roll_call(&mut self) -> Option<Duration> {
+        self.roll_call.take()
     }
 
     /// Whether every relay that answers has lately shown another run with this key. So one honest
@@ -441,6 +448,7 @@ impl Agent {
         (self.swept_version, self.swept_by) = (registry_version, Some(opened.signed_by));
         (self.idle_at, self.is_idle) = (next_idle(now), false);
         self.hint = std::cmp::max_by_key(self.hint, opened.hint, |hint| hint.version);
+        self.roll_call = opened.roll_call().or(self.roll_call);
         // A querier that has only just started announces no list.
         let is_other = |text: &QuestionText| text.means(self.definitions.as_deref()) != [true; 2];
         if opened.hint.version > 0 && opened.texts.iter().any(is_other) {
@@ -596,8 +604,8 @@ fn next_idle(now: Time) -> Time {
 }
 
 /// How soon an agent that gets no sweeps greets its relays.
-pub fn says_hello_within(keepalive_s: u16) -> std::time::Duration {
-    let keepalive = std::time::Duration::from_secs(keepalive_s.into());
+pub fn says_hello_within(keepalive_s: u16) -> Duration {
+    let keepalive = Duration::from_secs(keepalive_s.into());
     keepalive.mul_f64(1.1).min(next_idle(Time::default()) - Time::default()) + uplink::HELLO_SPREAD
 }
 

@@ -5,14 +5,15 @@
 use std::time::{Duration, Instant};
 
 use jiff::{SignedDuration, Timestamp};
-use tallyproof_api::enrolment::Voucher;
+use tallyproof_api::enrolment::{Voucher, Warrant};
 use tallyproof_api::token::{self, FIRST_NAME, Role, Token};
 use tallyproof_ledger::{Change, Ledger, Revision};
 use tokio::sync::Semaphore;
 
 use crate::deadlines::ledger_deadline;
+use crate::fleet::bars::{self, Barred};
 use crate::refusal::Refusal;
-use crate::tables::{self, SESSIONS, TOKEN_NAMES, TOKENS, VOUCHER_KEYS};
+use crate::tables::{self, SESSIONS, TOKEN_NAMES, TOKENS, VOUCHER_KEYS, WARRANTS};
 
 /// An unknown token may have just been created at another querier, so we sync with the leader and
 /// look again. This limits how many such syncs unauthenticated clients can cause at once.
@@ -20,6 +21,8 @@ static SECOND_LOOKS: Semaphore = Semaphore::const_new(64);
 const SECOND_LOOK: Duration = Duration::from_millis(1000);
 /// A token that rotates itself keeps its old secret this long at least, in case the reply is lost.
 const LEAST_OWN_OVERLAP_S: u32 = 300;
+/// How many admins' tokens, each made by the next, can lie between a voucher and a backup.
+const MAX_WARRANTS: usize = 8;
 const RACED: &str = "this token has just been changed by someone else: try again";
 
 pub struct TokenStore {
@@ -94,17 +97,71 @@ impl TokenStore {
     }
 
     /// The token that made this voucher, if that is still valid. It stands as in [`Self::authenticate`].
-    pub fn vouching(&self, voucher: &Voucher) -> Result<Option<Token>, Refusal> {
+    /// One that a restore has forgotten needs a warrant from an admin's that is valid too.
+    pub fn vouching(
+        &self,
+        voucher: &Voucher,
+        warrants: &[Warrant],
+    ) -> Result<Option<Token>, Refusal> {
         let hash: Option<String> =
             tables::get(&self.ledger, VOUCHER_KEYS, &voucher.by.0.to_string())?;
-        let Some(hash) = hash else { return Ok(None) };
-        match self.look_up(TOKENS, &hash)? {
-            Some((token, revision)) if token.revoked_at.is_none() && !token.has_expired() => {
-                tallyproof_ledger::require(TOKENS, &hash, revision)?;
-                Ok(Some(token))
+        let token = match (hash, warrants) {
+            (Some(hash), _) => self.relied_on(&hash)?,
+            (None, [warrant, rest @ ..]) if rest.len() < MAX_WARRANTS => {
+                let maker = self.vouching(&warrant.voucher, rest)?;
+                let maker = maker.filter(|it| it.role == Role::Admin);
+                match maker.and_then(|_| warrant.token_with(&voucher.by)) {
+                    Some(token) if !self.is_withdrawn(&token)? => Some(token),
+                    _ => None,
+                }
             }
-            _ => Ok(None),
+            (None, _) => None,
+        };
+        Ok(token.filter(|it| it.revoked_at.is_none() && !it.has_expired()))
+    }
+
+    /// Whether a secret that a restore has forgotten has since been revoked, or had a successor.
+    fn is_withdrawn(&self, token: &Token) -> Result<bool, Refusal> {
+        let (barred, named) =
+            (Barred::Token(&token.name), self.ledger.get(TOKEN_NAMES, &token.name)?);
+        if barred.refuses(&self.ledger, 0)? {
+            return Ok(true);
         }
+        barred.require_absent()?;
+        tallyproof_ledger::require(TOKEN_NAMES, &token.name, named.map(|it| it.revision))?;
+        let newest = self.newest_hash(&token.name)?.map(|it| self.relied_on(&it)).transpose()?;
+        let issued = |it: &Token| it.rotated_at.or(it.created_at);
+        let ends_it = |it: Token| it.revoked_at.is_some() || issued(&it) >= issued(token);
+        Ok(newest.flatten().is_some_and(ends_it))
+    }
+
+    /// Whatever the request goes on to change commits only if the token is still as it is read here.
+    fn relied_on(&self, hash: &str) -> Result<Option<Token>, Refusal> {
+        let (token, revision) = self.look_up(TOKENS, hash)?.unzip();
+        tallyproof_ledger::require(TOKENS, hash, revision.flatten())?;
+        Ok(token)
+    }
+
+    /// What a host that enrols with this secret keeps beside its voucher.
+    pub fn warrants(&self, secret: &str) -> Result<Vec<Warrant>, Refusal> {
+        Ok(tables::get(&self.ledger, WARRANTS, &voucher_key(secret))?.unwrap_or_default())
+    }
+
+    /// Makes a new secret the token's newest. `by` is the admin's secret, which signs a warrant
+    /// unless it is a session's, since that soon ends.
+    fn issue(&self, change: Change, by: &str, token: &Token) -> Result<(Change, String), Refusal> {
+        let secret = token::generate();
+        let change = with_newest(change, &secret, token);
+        if token::is_session(by) || !token.role.may_act_as(Role::Agent) {
+            return Ok((change, secret));
+        }
+        let mut warrants = [vec![Warrant::new(by, &secret, token)], self.warrants(by)?].concat();
+        warrants.truncate(MAX_WARRANTS);
+        let change = match self.ledger.get(VOUCHER_KEYS, &voucher_key(by))? {
+            Some(_) => change,
+            None => with_voucher_key(change, by),
+        };
+        Ok((change.put(WARRANTS, &voucher_key(&secret), tables::encode(&warrants)), secret))
     }
 
     /// For the fleet's first token, and those of earlier releases, whose secrets are seen only in use.
@@ -130,30 +187,34 @@ impl TokenStore {
         }
     }
 
-    /// Returns the secret, which is not kept.
-    pub async fn create(&self, by: &str, token: &Token) -> Result<String, Refusal> {
+    /// Returns the secret, which is not kept. `by` is the admin's name and secret.
+    pub async fn create(
+        &self,
+        (by, admins): (&str, &str),
+        token: &Token,
+    ) -> Result<String, Refusal> {
         let taken =
             format!("there has already been a token named {}: choose another name", token.name);
         if token.name == FIRST_NAME {
             return Err(Refusal::conflict(taken));
         }
-        let secret = token::generate();
         let subject = format!("{} ({})", token.name, token.rights());
         let change =
             tables::audited(by, "token.create", &subject).expect(TOKEN_NAMES, &token.name, None);
-        tables::commit(&self.ledger, with_newest(change, &secret, token), &taken).await?;
+        let (change, secret) = self.issue(change, admins, token)?;
+        tables::commit(&self.ledger, change, &taken).await?;
         Ok(secret)
     }
 
     /// Gives the token a new secret. No earlier one works for more than `overlap_s` from now.
     pub async fn rotate(
         &self,
-        by: &str,
+        (by, admins): (&str, &str),
         name: &str,
         overlap_s: u32,
         expires_at: Option<Timestamp>,
     ) -> Result<Rotated, Refusal> {
-        let secrets = self.secrets(name).await?;
+        let secrets = self.secrets(by, name).await?;
         let newest = self.newest_hash(name)?;
         let old = secrets.iter().find(|it| Some(&it.hash) == newest.as_ref());
         let old = &old.ok_or_else(|| Refusal::conflict(RACED))?.token;
@@ -184,8 +245,8 @@ impl TokenStore {
         let change = edited(tables::audited(by, "token.rotate", &subject), secrets, |old| {
             old.expires_at = Some(ends(old));
         });
-        let secret = token::generate();
-        tables::commit(&self.ledger, with_newest(change, &secret, &token), RACED).await?;
+        let (change, secret) = self.issue(change, admins, &token)?;
+        tables::commit(&self.ledger, change, RACED).await?;
         Ok(Rotated { secret, token, old_expires_at })
     }
 
@@ -195,7 +256,7 @@ impl TokenStore {
                 "a token cannot revoke itself, lest no admin be left: use another admin token";
             return Err(Refusal::conflict(reason));
         }
-        let mut secrets = self.secrets(name).await?;
+        let mut secrets = self.secrets(by, name).await?;
         secrets.retain(|it| it.token.revoked_at.is_none());
         if secrets.is_empty() {
             return Ok(());
@@ -221,15 +282,22 @@ impl TokenStore {
         Ok(tokens)
     }
 
-    /// Syncs the ledger, and returns every secret that this token has had.
-    async fn secrets(&self, name: &str) -> Result<Vec<Stored>, Refusal> {
+    /// Syncs the ledger, and returns every secret that this token has had, for `by` to end them. If it
+    /// has none, a restore may have forgotten them, so its name is barred.
+    async fn secrets(&self, by: &str, name: &str) -> Result<Vec<Stored>, Refusal> {
         self.ledger.sync(ledger_deadline()).await?;
         let mut secrets = self.stored()?;
         secrets.retain(|it| it.token.name == name);
-        if secrets.is_empty() {
-            return Err(Refusal::not_found(format!("there is no token named {name}")));
+        if !secrets.is_empty() {
+            return Ok(secrets);
         }
-        Ok(secrets)
+        let mut reason = format!("there is no token named {name}");
+        if bars::last_restore(&self.ledger)?.is_some() {
+            Barred::Token(name).impose(&self.ledger, by, 0).await?;
+            reason +=
+                ", so check the spelling. If a restore forgot it, it lets no host back in now";
+        }
+        Err(Refusal::not_found(reason))
     }
 
     fn newest_hash(&self, name: &str) -> Result<Option<String>, Refusal> {

@@ -58,6 +58,7 @@ pub struct Reign {
     term: Option<u64>,
     /// When this querier last saw the ledger at work.
     worked_at: Option<Instant>,
+    first_worked_at: Option<Instant>,
     /// When the last outage ended, and by when every agent has repeated its notice.
     settling: Option<(Instant, Instant)>,
     /// When the last outage ended, even if there was no lease to doubt.
@@ -127,6 +128,13 @@ impl Standing {
             timeout_at(by.into(), self.catch_up(by)).await.ok();
         }
         self.term_led()
+    }
+
+    /// When an outage may last have ended, if this querier leads.
+    pub fn leads_after_outage(&self) -> Option<Instant> {
+        self.term_led()?;
+        let reign = self.reign();
+        reign.back_at.or(reign.first_worked_at)
     }
 
     /// Run it beside a sweep. `led` is what [`Self::prepare`] returned before that began.
@@ -229,6 +237,7 @@ impl Reign {
     /// An agent that started during an outage runs with its lease in force, until it tries again.
     /// A querier that starts and has to lead cannot tell how long there was no leader.
     fn note_working(&mut self, leads: bool, now: Instant, longest_retry: Option<Duration>) {
+        self.first_worked_at.get_or_insert(now);
         let unknown = if leads { Duration::MAX } else { Duration::ZERO };
         let outage = self.worked_at.replace(now).map_or(unknown, |at| now - at);
         if outage >= START_ANYWAY_AFTER {

@@ -15,6 +15,8 @@ pub enum Barred<'a> {
     Host(&'a str),
     Relay(&'a str),
     Key(PublicKey),
+    /// Only to warrants.
+    Token(&'a str),
 }
 
 /// When the ledger was last restored, if it ever was.
@@ -32,6 +34,7 @@ impl Barred<'_> {
         let (action, subject) = match self {
             Self::Host(name) => ("host.bar", name.into()),
             Self::Relay(name) => ("relay.bar", name.into()),
+            Self::Token(name) => ("token.bar", name.into()),
             Self::Key(key) => ("key.bar", key.0.to_string()),
         };
         let change = tables::audited(by, action, &subject);
@@ -63,6 +66,7 @@ impl Barred<'_> {
         match self {
             Self::Host(name) => format!("host/{name}"),
             Self::Relay(name) => format!("relay/{name}"),
+            Self::Token(name) => format!("token/{name}"),
             Self::Key(key) => format!("key/{}", key.0),
         }
     }

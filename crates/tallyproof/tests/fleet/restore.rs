@@ -2,9 +2,11 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tallyproof_api::client::Reply;
 use tallyproof_api::enrolment::{
-    AgentApplication, Certificate, Member, Readmission, RelayApplication, Voucher,
+    AgentApplication, Certificate, Member, Readmission, RelayApplication, Voucher, Warrant,
 };
+use tallyproof_api::token::{Role, Token};
 use tallyproof_registry::{AgentId, SecretKey};
 
 use crate::rig::{Rig, eventually};
@@ -380,9 +382,91 @@ fn a_voucher_does_no_more_than_its_token_could_and_takes_no_hosts_name() {
     assert_eq!(rig.get("/v1/keys")["turned_away"], json!([]));
 }
 
-/// The backup knows neither the host nor its token, so it has nothing that a thief could not make.
+fn enrol_with(rig: &Rig, host: &str, token: &str) {
+    let mut enrol =
+        rig.command(&["enrol", "agent", "--host", host, "--store", "s0", "--dir", host]);
+    assert!(enrol.env("TALLYPROOF_TOKEN", token).output().unwrap().status.success());
+}
+
+fn ask_back_in(rig: &Rig, host: &str, change: impl FnOnce(&mut AgentApplication)) -> Reply {
+    let key = rig.key(&format!("{host}/agent.key"));
+    let mut back = rig.identity(&format!("{host}/credentials.json")).readmission(&key).unwrap();
+    change(&mut back.application);
+    let client = rig.client_with(&back.certificate.token()).signing(&key);
+    client.post("/v1/readmissions/hosts", &back.application).unwrap()
+}
+
+#[test]
+fn a_token_that_a_restore_forgot_vouches_only_while_it_and_the_admins_who_made_it_stand() {
+    let mut rig = Rig::start(3, 1, 1);
+    let create = |rig: &Rig, by: &str, name: &str, options: &[&str]| {
+        let mut create = rig.command(&[&["token", "create", name, "--role"], options].concat());
+        let output = create.env("TALLYPROOF_TOKEN", by).output().unwrap();
+        assert!(output.status.success());
+        String::from_utf8(output.stdout).unwrap().trim().to_owned()
+    };
+    let [kept, gone] =
+        ["kept", "gone"].map(|it| rig.run(&["token", "create", it, "--role", "admin"]));
+    let plain = create(&rig, &kept, "plain", &["agent", "--stores", "s1"]);
+    create(&rig, &kept, "renewed", &["agent"]);
+    ledger(&rig, "backup");
+    let [heir, fired] = ["heir", "fired"].map(|it| create(&rig, &kept, it, &["admin"]));
+    let makers = [
+        ("back", &heir),
+        ("orphan", &gone),
+        ("waif", &fired),
+        ("stolen", &kept),
+        ("swapped", &kept),
+        ("twin", &kept),
+    ];
+    for (name, by) in makers {
+        enrol_with(&rig, name, &create(&rig, by, name, &["agent"]));
+    }
+    enrol_with(&rig, "fresh", &rig.run(&["token", "rotate", "renewed"]));
+    restore(&mut rig);
+    rig.run(&["token", "revoke", "gone"]);
+    for [verb, name] in [["revoke", "fired"], ["revoke", "stolen"], ["rotate", "swapped"]] {
+        assert!(rig.refusal(&["token", verb, name]).contains("it lets no host back in now"));
+    }
+    create(&rig, &kept, "twin", &["agent"]);
+    rig.run(&["keys", "rotate", "--no-wait"]);
+    eventually("the old key is retired", || rig.get("/v1/keys")["state"] == "settled");
+
+    for host in ["orphan", "waif", "stolen", "swapped", "twin"] {
+        assert_eq!(ask_back_in(&rig, host, |_| {}).status, 401, "{host}");
+    }
+    // A warrant from a token that is no admin's, and one that is for another token.
+    let invented = Warrant::new(&plain, "secret", &Token::new("invented".into(), Role::Agent));
+    for warrants in [vec![invented], rig.identity("back/credentials.json").warrants] {
+        let forge = |it: &mut AgentApplication| {
+            (it.voucher, it.warrants) = (Some(Voucher::new("secret", &it.terms())), warrants);
+        };
+        assert_eq!(ask_back_in(&rig, "stolen", forge).status, 401);
+    }
+    for host in ["back", "fresh"] {
+        crate::clones::configure(&rig, host, |it| it.facts.indicators.enabled = false);
+        rig.launch(host);
+    }
+    rig.await_hosts(0, 3);
+}
+
+/// A thief of the old fleet key who has found the expired token could send the very same request.
 #[test]
 #[should_panic(expected = "has been retired")]
+fn a_host_that_enrolled_since_the_backup_outlasts_a_rotation_after_its_token_has_ended() {
+    let mut rig = Rig::start(3, 1, 0);
+    let token = rig.run(&["token", "create", "brief", "--role", "agent"]);
+    ledger(&rig, "backup");
+    enrol_with(&rig, "h0", &token);
+    restore(&mut rig);
+    rig.run(&["token", "rotate", "brief"]);
+    rig.run(&["keys", "rotate"]);
+    let reply = ask_back_in(&rig, "h0", |_| {});
+    drop(rig);
+    reply.success().unwrap();
+}
+
+#[test]
 fn a_host_that_enrolled_with_a_token_from_after_the_backup_outlasts_a_rotation_too() {
     let mut rig = Rig::start(3, 1, 0);
     ledger(&rig, "backup");

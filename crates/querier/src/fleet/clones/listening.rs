@@ -104,7 +104,7 @@ impl Listening {
         match swept.filter(|&(began, _)| Some(began) >= self.took_over) {
             Some((began, true)) if began > first => return Finding::HeardElsewhere,
             Some((began, false)) if began > other_started + LINKS_WITHIN => {}
-            _ if now < first + LONGEST_WAIT => return Finding::NotYetKnown,
+            _ if now < first.max(other_started) + LONGEST_WAIT => return Finding::NotYetKnown,
             _ => {}
         }
         // It is about to answer, and its own receipts must not count against it.
@@ -189,6 +189,18 @@ mod tests {
         let listening = &mut Listening::default();
         let alone_at = (100..200).step_by(2).find(|&now_s| judge(listening, None, now_s) == Alone);
         assert_eq!(alone_at, Some(100 + LONGEST_WAIT.as_secs()));
+    }
+
+    #[test]
+    fn the_wait_for_a_sweep_begins_only_once_the_other_agent_has_had_time_to_link() {
+        let listening = &mut Listening::default();
+        // In a crowded store it links at 154 s, and the sweeps before and after are 14 s apart.
+        let mut judge = |now_s: u64| {
+            let swept = if now_s < 166 { (at(now_s.min(152)), false) } else { (at(166), true) };
+            listening.judge(NEWCOMER, at(154), Some(swept), at(now_s))
+        };
+        let finding = (100..200).step_by(2).map(&mut judge).find(|it| *it != NotYetKnown);
+        assert_eq!(finding, Some(HeardElsewhere));
     }
 
     #[test]

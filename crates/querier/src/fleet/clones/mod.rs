@@ -146,9 +146,9 @@ impl Clones {
         if has_answered || self.unjudged().has_asked_before(newcomer, now - ONE_REQUEST) {
             self.listening().displaced(newcomer, now);
         }
-        let relinked =
-            has_answered.then(|| self.listening().first_asked(newcomer, now) + relinks_within);
-        let other_started = self.notices.seen(agent).max(relinked).unwrap_or(now) + in_crowd;
+        let first = self.listening().first_asked(newcomer, now);
+        let relinked = has_answered.then(|| first + relinks_within);
+        let other_started = self.notices.seen(agent).max(relinked).unwrap_or(first) + in_crowd;
         let finding = self.listening().judge(newcomer, other_started, swept, now);
         self.save_newcomers().await?;
         self.forget_unjudged(newcomer);

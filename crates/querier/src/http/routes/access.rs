@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tallyproof_api::token::{Limits, Role, Token};
 use tallyproof_ledger::{Ledger, Scan};
 use utoipa::{IntoParams, ToSchema};
 
-use super::extract::{Admin, Body, Path, Query, Reader, check_name};
+use super::extract::{Admin, Body, Path, Query, Reader, bearer, check_name};
 use crate::access::tokens::{self, TokenStore};
 use crate::deadlines::ledger_deadline;
 use crate::fleet::store_list::StoreLists;
@@ -118,6 +118,7 @@ pub async fn create_token(
     State(store_lists): State<Arc<StoreLists>>,
     State(tokens): State<Arc<TokenStore>>,
     Admin(admin): Admin,
+    headers: HeaderMap,
     Body(new): Body<NewToken>,
 ) -> Result<(StatusCode, Json<CreatedToken>), Refusal> {
     check_name("a token's name", &new.name)?;
@@ -142,7 +143,7 @@ pub async fn create_token(
         expires_at: new.expires_in_s.map(from_now),
         ..Token::new(new.name, new.role)
     };
-    let token = tokens.create(&admin.name, &details).await?;
+    let token = tokens.create((&admin.name, bearer(&headers)?), &details).await?;
     Ok((StatusCode::CREATED, Json(CreatedToken { token, details })))
 }
 
@@ -156,12 +157,14 @@ pub async fn rotate_token(
     State(tokens): State<Arc<TokenStore>>,
     Admin(admin): Admin,
     Path(name): Path,
+    headers: HeaderMap,
     Body(rotation): Body<TokenRotation>,
 ) -> Result<Json<RotatedToken>, Refusal> {
     check_name("a token's name", &name)?;
     let expires_at = rotation.expires_in_s.map(from_now);
+    let by = (&*admin.name, bearer(&headers)?);
     let tokens::Rotated { secret, token, old_expires_at } =
-        tokens.rotate(&admin.name, &name, rotation.overlap_s, expires_at).await?;
+        tokens.rotate(by, &name, rotation.overlap_s, expires_at).await?;
     Ok(Json(RotatedToken { new: CreatedToken { token: secret, details: token }, old_expires_at }))
 }
 

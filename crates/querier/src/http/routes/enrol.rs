@@ -8,6 +8,7 @@ use axum::response::Response;
 use tallyproof_api::enrolment::{
     AgentApplication, Certificate, Member, RelayApplication, RelayIdentity,
 };
+use tallyproof_api::identity::Identity;
 use tallyproof_api::signed_request::ENCRYPTED;
 use tallyproof_api::token::{Reimage, Role, Token};
 use tallyproof_ledger::Ledger;
@@ -57,7 +58,8 @@ pub async fn agent(
     tokens.learn_voucher_key(&signed.token).await?;
     let id = enroller.apply(token, application, connection.source, sweeper.last_sweep()).await?;
     let Some(id) = id else { return Ok(pending()) };
-    Ok(encrypted_json(key, &fleet.newest().identity(id)?))
+    let warrants = tokens.warrants(&signed.token)?;
+    Ok(encrypted_json(key, &Identity { warrants, ..fleet.newest().identity(id)? }))
 }
 
 /// Take back a host that a restore has forgotten
@@ -214,7 +216,8 @@ fn vouching(
     }
     // The edit will pass for a token's, which no bar on a name keeps out of a version.
     Barred::Host(&application.host).require_absent()?;
-    let mut token = tokens.vouching(&voucher)?.filter(|it| it.role.may_act_as(Role::Agent));
+    let token = tokens.vouching(&voucher, &application.warrants)?;
+    let mut token = token.filter(|it| it.role.may_act_as(Role::Agent));
     token.iter_mut().for_each(|it| it.limits.reimage = Reimage::Never);
     Ok(token)
 }
@@ -367,4 +370,68 @@ async fn applicant(signed: &Signed, key: PublicKey) -> Result<PublicKey, Refusal
     signed.check(key)?;
     // A readmission has no token, so it counts against its key.
     callers::enter(key.0.to_string(), Limits::NODE).await.map(|()| key)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use tallyproof_api::enrolment::{Voucher, Warrant};
+    use tallyproof_ledger::{Change, Changed, Config, PeerTls, with_conditions};
+    use tallyproof_registry::SecretKey;
+
+    use super::*;
+    use crate::deadlines::ledger_deadline;
+    use crate::tables::{self, PENDING, RESTORES};
+
+    async fn lone_ledger(directory: &std::path::Path) -> Ledger {
+        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let (peers, tls) = ([(1, address.to_string())], PeerTls::from_secrets(&[1; 32], &[]));
+        let ledger = Ledger::open(Config::new(1, directory.into(), address, peers.into(), tls));
+        let ledger = ledger.await.unwrap();
+        let restored = || Change::new().put(RESTORES, "1", tables::encode(&0));
+        while ledger.change(restored(), ledger_deadline()).await.is_err() {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+        ledger
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_revocation_that_comes_just_after_a_voucher_is_checked_keeps_its_host_out() {
+        let directory = tempfile::tempdir().unwrap();
+        let ledger = lone_ledger(directory.path()).await;
+        let tokens = TokenStore::new(ledger.clone(), tallyproof_api::token::hash("first"));
+        tokens.learn_voucher_key("first").await.unwrap();
+        let by = ("admin", "first");
+
+        for race in ["none", "host", "token", "forgotten-token"] {
+            let mut application =
+                AgentApplication::new(&SecretKey::generate(), race.into(), "s0".into(), "".into());
+            let token = Token::new(race.into(), Role::Agent);
+            let secret = match race {
+                "forgotten-token" => {
+                    application.warrants = vec![Warrant::new("first", "forgotten", &token)];
+                    "forgotten".into()
+                }
+                _ => tokens.create(by, &token).await.unwrap(),
+            };
+            application.voucher = Some(Voucher::new(&secret, &application.terms()));
+            let revoke = async {
+                match race {
+                    "none" => {}
+                    "host" => _ = Barred::Host(race).impose(&ledger, "admin", 0).await,
+                    _ => _ = tokens.revoke("admin", race).await,
+                }
+            };
+            let readmit = async {
+                assert!(vouching(&ledger, &tokens, &application).unwrap().is_some(), "{race}");
+                with_conditions(revoke).await;
+                let edit = Change::new().put(PENDING, race, tables::encode(&0));
+                ledger.change(edit, ledger_deadline()).await
+            };
+            let is_in = matches!(with_conditions(readmit).await, Ok(Changed::Done(_)));
+            assert_eq!(is_in, race == "none", "{race}");
+        }
+        ledger.shutdown().await;
+    }
 }

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use axum::extract::{self, FromRequest, FromRequestParts, Request, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, Method, StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
@@ -97,7 +97,7 @@ pub async fn confirm_caller(
     next: Next,
 ) -> Response {
     let admitted = Admitted::default();
-    if request.method() == Method::GET || is_question(&request) {
+    if is_read(request.method(), request.uri().path()) || is_question(&request) {
         request.extensions_mut().insert(admitted.clone());
     }
     let response = next.run(request).await;
