@@ -6,7 +6,7 @@
 
 **Cause.** The disk that all three queriers shared stalled for 2.4 s. The first's journal was last written as the save began. The other two wrote the mark that follows a sync 2.41 s later, within 4 ms of each other, and other programs ran meanwhile.
 The querier did not give up too soon, since that sync alone ended 5.15 s after the question. Three queriers need two syncs in a row, for the answer and then for the note that all three have it.
-What stalled the disk is not proven. Other builds and two audits were using it. The tests that ran beside it write little, and none syncs a whole disk. But a build leaves gigabytes in memory, which that machine writes out ten minutes later. While it wrote out 6 GB, single syncs took up to 1.0 s.
+What stalled the disk is not proven. Other builds and two audits were using it. The tests that ran beside it write little, and none syncs a whole disk. But a build leaves gigabytes in memory, which that machine writes out ten minutes later. While it wrote out 6 GB, single syncs took up to 1.0 s. In 40 minutes of watching, one other took 1.8 s, on a machine that was overloaded but writing little.
 
 **Fix.** `scripts/test` builds, writes everything out, and then runs the tests. `.ci/run` finishes the Windows check before them too. Another program's heavy writes can still fail a test.
 
