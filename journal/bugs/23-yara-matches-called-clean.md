@@ -18,6 +18,8 @@ Against YARA 4.2.3 and 4.5.4 together, on over 30,000 random pairs of rule and f
 
 **Checked.** The 719 files of a public rule set ran over 6,360 files from a real `/usr` and `/opt`, and none of those was undecided. Four faults were found and mended.
 - A rule with some 40 such strings could not be compiled once rewritten, so any doubt at all made the host `undecided`. One of the public files has such a rule: `a_doubt_that_changes_no_verdict_leaves_a_file_clean_however_large_the_rule`.
-- Short patterns with `\b` were looked for ten bytes at a time. That took 6 s on a library of 25 MB, of the 10 s that a file may take. Larger steps cut 91 s to 12 s over 469 MB. This has no test, since it is a matter of time.
+- Short patterns with `\b` were looked for ten bytes at a time. That took 6 s on a library of 25 MB, of the 10 s that a file may take. Larger steps cut 91 s to 12 s over 469 MB. See `a_short_pattern_gets_through_a_large_file_as_fast_as_a_long_one` in `crates/indicators/src/scanner/unsteady.rs`.
 - To YARA 4.2, `for none` always holds. Such files were clean.
 - So were those where a rule forbids an earlier one that versions evaluate differently. Both have cases in `a_file_is_undecided_where_versions_of_yara_evaluate_a_test_differently`, and are now `undecided` whenever the rest of the rule holds.
+
+A second check of those fixes missed nothing in 3,475 random pairs. Of 240 rules that were written against them, four were wrongly clean: the earlier rule stood in a loop like `for #a i in ...`, whose body is not rewritten. Such a loop is now in doubt as a whole, with more cases in the same test.

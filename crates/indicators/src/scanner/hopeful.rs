@@ -100,6 +100,12 @@ impl Rewriter<'_> {
             VariableAt { offset, .. } | ForAt { offset, .. } if follows_not => vec![offset],
             ForIn { from, to, .. } if follows_not => vec![from, to],
             Defined(it) => return self.quirk(it, true, wanted),
+            // Such a loop's body is not rewritten, since either value of it could favour a match.
+            For { selection, body: Some(body), .. } | ForIdentifiers { selection, body, .. }
+                if needs(selection).is_none() && self.holds_quirk(body, false).unwrap_or(true) =>
+            {
+                return Some("true".into());
+            }
             // To YARA 4.2 that means at least none, and to later versions exactly none.
             For { selection, body: Some(_), .. } | ForIdentifiers { selection, .. } if wanted => {
                 return match selection {

@@ -202,3 +202,53 @@ fn lazy(pattern: &Hir, is_wide: bool, is_loose: bool) -> Hir {
         _ => pattern.clone(),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use rustix::time::{ClockId, clock_gettime};
+
+    use super::*;
+
+    fn word(some_find: usize) -> Unsteady {
+        Unsteady {
+            pattern: r"\bskim\b".into(),
+            encodings: vec![false],
+            minds_words: true,
+            all_find: 4,
+            we_find: 4,
+            some_find,
+            minded: MORE | FEWER,
+            ..Unsteady::default()
+        }
+    }
+
+    #[test]
+    fn a_short_pattern_gets_through_a_large_file_as_fast_as_a_long_one() {
+        let bytes = vec![0; 8 << 20];
+        let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+        let [short, long] = [word(4), word(5000)].map(|string| {
+            let time = |_| {
+                let start = now();
+                string.look_in(&bytes, &mut Seen::default(), None).unwrap();
+                now() - start
+            };
+            (0..5).map(time).min().unwrap()
+        });
+        assert!(short < 5 * long, "{short:?} against {long:?}");
+    }
+
+    #[test]
+    fn a_match_is_found_wherever_it_lies_among_the_steps() {
+        let string = word(4);
+        for at in (LEAST_STEP_BYTES - 8..LEAST_STEP_BYTES + 8).flat_map(|it| [it, 2 * it]) {
+            for (text, is_word) in [("skim", true), ("skimp", false), ("askim", false)] {
+                let (mut bytes, mut seen) = (vec![0; 3 * LEAST_STEP_BYTES], Seen::default());
+                bytes[at..at + text.len()].copy_from_slice(text.as_bytes());
+                string.look_in(&bytes, &mut seen, None).unwrap();
+                assert_eq!(seen.found_by_all, is_word, "{text} at {at}");
+            }
+        }
+    }
+}
