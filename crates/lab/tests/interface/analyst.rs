@@ -1,6 +1,8 @@
 //! What the analyst's commands say to a person.
 
-use std::{fs, thread};
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 
 use serde_json::{Value, json};
 
@@ -88,19 +90,23 @@ fn watch_shows_a_rise_while_its_answers_are_suspect() {
     rig.fault(&["offline", "s7", "s8", "s9"]);
     let file = rig.dir.path().join("new.jsonl");
     fs::write(&file, (0..100).map(|n| host(n, json!({"n": 0}))).collect::<String>()).unwrap();
-    let output = thread::scope(|scope| {
-        let watch = ["watch", "n < 3", "--every", "3s", "--times", "4"];
-        let rig = &rig;
-        let watching = scope.spawn(move || rig.tallyproof(&watch));
-        eventually("it has its first answer", || {
-            let found = rig.client().get("/v1/queries?status=suspect").unwrap();
-            !list(&found.json::<Value>().unwrap()["answers"]).is_empty()
-        });
-        rig.fault(&["facts", file.to_str().unwrap()]);
-        watching.join().unwrap()
-    });
-    let said = String::from_utf8(output.stdout).unwrap();
-    assert_eq!(said.matches("suspect").count(), 4, "{said}");
+    let saved = || {
+        let found = rig.client().get("/v1/queries").unwrap();
+        list(&found.json::<Value>().unwrap()["answers"]).len()
+    };
+    let before = saved();
+    let mut watch = rig.command(&["watch", "n < 3", "--every", "3s", "--times", "50"]);
+    let mut watch = watch.stdout(Stdio::piped()).spawn().unwrap();
+    // A line for an answer starts with its time.
+    let lines = BufReader::new(watch.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let mut answers = lines.filter(|line| line.starts_with(|it: char| it.is_ascii_digit()));
+    let first = answers.next();
+    rig.fault(&["facts", file.to_str().unwrap()]);
+    // However long that took, only the answer that is under way can still miss it.
+    let count = (saved() - before + 2).max(4);
+    let said = Vec::from_iter(first.into_iter().chain(answers.by_ref()).take(count)).join("\n");
+    watch.kill().and_then(|()| watch.wait()).unwrap();
+    assert_eq!(said.matches("suspect").count(), count, "{said}");
     assert!(said.contains("  up") && !said.contains("down"), "{said}");
 }
 
