@@ -181,6 +181,16 @@ fn a_default_does_not_stand_in_for_a_later_file_that_is_bad() {
 }
 
 #[test]
+fn a_default_does_not_stand_in_for_a_later_link_that_cannot_be_followed() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("10-defaults.json"), r#"{"infected": false}"#).unwrap();
+    std::os::unix::fs::symlink("/nonexistent/scan", dir.path().join("20-scanner.json")).unwrap();
+    let root = "/nonexistent".into();
+    let facts = collect(&Config { root, directory: dir.path().into(), ..Config::default() });
+    assert_eq!(Value::Object(facts), json!({}));
+}
+
+#[test]
 fn a_watcher_sees_a_dropped_file_come_and_expire() {
     let dir = tempfile::tempdir().unwrap();
     let config = Config { directory: dir.path().into(), ..Config::default() };

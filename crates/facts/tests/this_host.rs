@@ -92,6 +92,14 @@ fn a_package_installed_with_rpm_is_listed() {
     output("rpm", &["--dbpath", &database, "--install", "--justdb", "--nodeps", &package]);
     let facts = collect(&Config { root: root.path().into(), ..Config::default() });
     assert_eq!(facts["packages"], json!({"demo": "2:7.10-1.el9"}));
+
+    // A record starts with its count of tags and its length, and its first tag is number 63.
+    let Ok(mut bytes) = fs::read(path("var/lib/rpm/rpmdb.sqlite")) else { return };
+    let first_tag = bytes.windows(8).position(|it| it == [0, 0, 0, 63, 0, 0, 0, 7]).unwrap();
+    bytes[first_tag - 5] += 1;
+    fs::write(path("var/lib/rpm/rpmdb.sqlite"), bytes).unwrap();
+    let facts = collect(&Config { root: root.path().into(), ..Config::default() });
+    assert_eq!(facts.get("packages"), None, "a damaged record passed for no package");
 }
 
 #[test]

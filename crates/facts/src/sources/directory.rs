@@ -50,8 +50,12 @@ fn json_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
         entries => entries?,
     };
     let mut files = entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
-    // Take regular files only, because opening a named pipe would block forever.
-    files.retain(|path| path.extension().is_some_and(|it| it == "json") && path.is_file());
+    // Take regular files only, because opening a named pipe would block forever. A link that
+    // cannot be followed stays, so that it counts as a file that cannot be read.
+    files.retain(|path| {
+        path.extension().is_some_and(|it| it == "json")
+            && path.metadata().ok().is_none_or(|it| it.is_file())
+    });
     files.sort();
     Ok(files)
 }

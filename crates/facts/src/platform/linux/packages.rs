@@ -152,9 +152,12 @@ fn rpm_files(directory: &Path) -> impl Iterator<Item = PathBuf> {
 /// What a program prints, if it succeeds.
 fn output_of(command: &mut Command) -> Result<String> {
     let program = command.get_program().to_string_lossy().into_owned();
-    let output = command.stdin(Stdio::null()).output();
+    let output = command.env("LC_ALL", "C").stdin(Stdio::null()).output();
     let output = output.with_context(|| format!("cannot run {program}; is it installed?"))?;
     let complaint = String::from_utf8_lossy(&output.stderr);
     ensure!(output.status.success(), "{program} failed ({}): {}", output.status, complaint.trim());
+    // rpm passes over a record that it cannot read, and still exits with 0.
+    let error = complaint.lines().find_map(|line| line.strip_prefix("error: "));
+    ensure!(error.is_none(), "{program} could not read everything: {}", error.unwrap_or_default());
     Ok(String::from_utf8_lossy(&output.stdout).into_owned())
 }

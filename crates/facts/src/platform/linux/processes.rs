@@ -2,12 +2,13 @@
 //!
 //! Opening two files for each of 3,000 processes takes about 100 ms. But a process must run to change
 //! its name, command or user, and its CPU clock is far cheaper to read. So only those that are new,
-//! have run or have lost their parent are described again.
+//! have run or have lost their parent are described again. Nor is `/proc` listed while the kernel hands
+//! out no pid.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Read};
-use std::os::unix::fs::DirEntryExt;
+use std::os::unix::fs::{DirEntryExt, FileExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -26,6 +27,10 @@ const STATUS_BYTES: usize = 512;
 /// The kernel keeps this much of a name.
 const NAME_BYTES: usize = 15;
 const ESRCH: i32 = 3;
+/// In one reading, while new processes end before they can be described.
+const MAX_LISTINGS: usize = 8;
+/// Pids could have gone all the way round. So one reading in this many lists them anyway.
+const LIST_EVERY: u32 = 10;
 
 pub struct Processes {
     proc: PathBuf,
@@ -36,6 +41,10 @@ pub struct Processes {
     command_bytes: usize,
     /// `known` as a fact, cached until `known` changes.
     list: Option<Fact>,
+    /// Gives the last pid that the kernel handed out.
+    last_pid_file: Option<File>,
+    /// What that said last, and for how many readings before.
+    last_pid: (Option<[u8; 16]>, u32),
 }
 
 struct Process {
@@ -57,7 +66,24 @@ impl Processes {
         let status = fs::read_to_string(proc.join("self/status")).unwrap_or_default();
         let pids = status.lines().find_map(|line| line.strip_prefix("NSpid:"));
         let shares_pids = pids.is_some_and(|pids| pids.split_whitespace().count() == 1);
-        Self { proc, shares_pids, known: BTreeMap::new(), command_bytes: 0, list: None }
+        let last_pid_file =
+            File::open(proc.join("sys/kernel/ns_last_pid")).ok().filter(|_| shares_pids);
+        let (known, command_bytes, list, last_pid) = Default::default();
+        Self { proc, shares_pids, known, command_bytes, list, last_pid_file, last_pid }
+    }
+
+    fn may_have_new_pids(&mut self) -> bool {
+        let mut text = [0; 16];
+        let now =
+            self.last_pid_file.as_ref().and_then(|it| it.read_at(&mut text, 0).ok()).map(|_| text);
+        let readings = if now.is_some() && now == self.last_pid.0 {
+            self.last_pid.1.wrapping_add(1)
+        } else {
+            0
+        };
+        self.last_pid = (now, readings);
+        // A process gets its pid a moment before it is listed, so the reading after a change looks too.
+        readings == 0 || readings % LIST_EVERY == 1
     }
 
     /// The pid and inode of every process, in order.
@@ -95,7 +121,14 @@ impl Processes {
     }
 
     fn update(&mut self) -> Result<()> {
-        let listed = self.directories().with_context(cannot_read(&self.proc))?;
+        let listed = match self.may_have_new_pids() {
+            true => self.directories().with_context(cannot_read(&self.proc))?,
+            false => self.known.iter().map(|(pid, process)| (*pid, process.inode)).collect(),
+        };
+        self.describe_all(listed)
+    }
+
+    fn describe_all(&mut self, listed: Vec<(u32, u64)>) -> Result<()> {
         ensure!(listed.len() <= MAX_PROCESSES, "there are over {MAX_PROCESSES} processes");
         let count = self.known.len();
         self.known.retain(|&pid, process| listed.binary_search(&(pid, process.inode)).is_ok());
@@ -119,8 +152,23 @@ impl Processes {
             parent.is_some_and(|pid| pid != 0 && !is_alive(pid))
         };
         asleep.retain(|&(_, _, parent)| is_orphan(parent));
-        let orphans = asleep.into_iter().map(|(pid, inode, _)| (pid, inode));
-        orphans.chain(new).try_for_each(|(pid, inode)| self.describe_again(pid, inode))
+        asleep.into_iter().try_for_each(|(pid, inode, _)| self.describe_again(pid, inode))?;
+        self.describe_new(new)
+    }
+
+    /// One that has ended since it was listed may have left its work to a child that was not.
+    fn describe_new(&mut self, mut new: Vec<(u32, u64)>) -> Result<()> {
+        for listings in 1.. {
+            new.iter().rev().try_for_each(|&(pid, inode)| self.describe_again(pid, inode))?;
+            let is_alive =
+                |(pid, _): &(u32, u64)| self.known.get(pid).is_some_and(|it| !it.is_zombie);
+            if listings == MAX_LISTINGS || new.iter().all(is_alive) {
+                break;
+            }
+            new = self.directories().with_context(cannot_read(&self.proc))?;
+            new.retain(|(pid, _)| !self.known.contains_key(pid));
+        }
+        Ok(())
     }
 }
 
@@ -130,7 +178,8 @@ impl Reader for Processes {
             self.proc.join("1/status").exists(),
             "other users' processes are hidden; add the agent to the group named by /proc's `gid=`"
         );
-        self.update().inspect_err(|_| (self.known, self.list) = Default::default())?;
+        self.update()
+            .inspect_err(|_| (self.known, self.list, self.last_pid) = Default::default())?;
         let descriptions = self.known.values().filter_map(|it| it.description.as_ref());
         let list = self.list.get_or_insert_with(|| descriptions.collect());
         Ok(Facts::from([("processes".into(), list.clone())]))
@@ -266,6 +315,39 @@ mod tests {
         }
         child.wait().unwrap();
         assert_eq!(look(&mut processes, pid), Value::Null);
+    }
+
+    #[test]
+    fn a_process_that_hands_over_to_a_child_during_a_reading_is_not_passed_over() {
+        let (mut parent, _) = shell("echo; read x; exec 3<&0; cat <&3 & echo $!");
+        let (mut processes, mut input) = (Processes::new("/".into()), parent.stdin.take().unwrap());
+        let (listed, mut child) = (processes.directories().unwrap(), String::new());
+        input.write_all(b"\n").unwrap();
+        BufReader::new(parent.stdout.as_mut().unwrap()).read_line(&mut child).unwrap();
+        parent.wait().unwrap();
+        processes.describe_all(listed).unwrap();
+        assert!(processes.known.contains_key(&child.trim().parse().unwrap()));
+    }
+
+    #[test]
+    fn proc_is_listed_twice_after_a_pid_is_handed_out_and_then_only_now_and_then() {
+        let file = tempfile::tempfile().unwrap();
+        let last_pid_file = file.try_clone().ok();
+        let mut processes = Processes { last_pid_file, ..Processes::new("/".into()) };
+        for pid in [b"41\n", b"42\n"] {
+            file.write_all_at(pid, 0).unwrap();
+            assert_eq!(
+                Vec::from_iter((0..15).filter(|_| processes.may_have_new_pids())),
+                [0, 1, 11]
+            );
+        }
+
+        // The end of a process shows without a listing.
+        let (mut child, _) = shell("echo; read x");
+        file.write_all_at(b"43\n", 0).unwrap();
+        (0..3).for_each(|_| assert_eq!(look(&mut processes, child.id())["name"], "sh"));
+        child.wait().unwrap();
+        assert_eq!(look(&mut processes, child.id()), Value::Null);
     }
 
     #[test]

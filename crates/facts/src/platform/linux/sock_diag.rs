@@ -5,7 +5,9 @@ use std::io;
 use anyhow::{Result, anyhow, bail};
 use netlink_packet_core::{NLM_F_DUMP, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
 use netlink_packet_sock_diag::SockDiagMessage;
-use netlink_packet_sock_diag::constants::{AF_INET, AF_INET6, IPPROTO_UDP};
+use netlink_packet_sock_diag::constants::{
+    AF_INET, AF_INET6, IPPROTO_TCP, IPPROTO_UDP, SOCK_DIAG_BY_FAMILY,
+};
 use netlink_packet_sock_diag::inet::{ExtensionFlags, InetRequest, SocketId, StateFlags};
 use netlink_sys::protocols::NETLINK_SOCK_DIAG;
 use netlink_sys::{Socket as Netlink, SocketAddr};
@@ -14,6 +16,8 @@ use crate::sources::sockets::Socket;
 
 /// The kernel puts no more than this in one reply.
 const REPLY_BYTES: usize = 32 << 10;
+/// An older kind of request, which the library lacks. Only its number marks the replies to it.
+const TCPDIAG_GETSOCK: u16 = 18;
 
 pub struct SockDiag(Netlink);
 
@@ -47,11 +51,21 @@ impl SockDiag {
     /// Over IPv4 and IPv6, in one state or in all.
     pub fn sockets(&self, protocol: u8, state: Option<u8>) -> Result<Vec<Found>> {
         let mut found = Vec::new();
-        for (family, socket_id) in [(AF_INET, SocketId::new_v4()), (AF_INET6, SocketId::new_v6())] {
-            let states = StateFlags::from_bits_retain(state.map_or(u32::MAX, |it| 1 << it));
-            let extensions = ExtensionFlags::empty();
-            self.send(NLM_F_DUMP, InetRequest { family, protocol, extensions, states, socket_id })?;
+        let states = || StateFlags::from_bits_retain(state.map_or(u32::MAX, |it| 1 << it));
+        if protocol == IPPROTO_TCP {
+            self.ask_for_all_tcp(states())?;
             while !self.receive(&mut found)? {}
+        } else {
+            for (family, socket_id) in
+                [(AF_INET, SocketId::new_v4()), (AF_INET6, SocketId::new_v6())]
+            {
+                let (states, extensions) = (states(), ExtensionFlags::empty());
+                self.send(
+                    NLM_F_DUMP,
+                    InetRequest { family, protocol, extensions, states, socket_id },
+                )?;
+                while !self.receive(&mut found)? {}
+            }
         }
         // A list that takes several replies can repeat a socket.
         found.sort_by_key(|it| it.id.cookie);
@@ -87,15 +101,31 @@ impl SockDiag {
         self.0.send(&bytes, 0)
     }
 
+    /// The kernel walks its whole table for each request, and this one covers both IPv4 and IPv6.
+    fn ask_for_all_tcp(&self, states: StateFlags) -> io::Result<usize> {
+        // A `nlmsghdr` and an `inet_diag_req`.
+        let mut bytes = [0; 76];
+        bytes[..4].copy_from_slice(&76_u32.to_ne_bytes());
+        bytes[4..6].copy_from_slice(&TCPDIAG_GETSOCK.to_ne_bytes());
+        bytes[6..8].copy_from_slice(&(NLM_F_REQUEST | NLM_F_DUMP).to_ne_bytes());
+        bytes[68..72].copy_from_slice(&states.bits().to_ne_bytes());
+        self.0.send(&bytes, 0)
+    }
+
     /// Reads one reply, and says whether it ends a list.
     fn receive(&self, found: &mut Vec<Found>) -> Result<bool> {
         let mut reply = Vec::with_capacity(REPLY_BYTES);
         self.0.recv(&mut reply, 0)?;
-        let mut rest = reply.as_slice();
+        let mut rest = reply.as_mut_slice();
         while !rest.is_empty() {
+            if let Some(kind) =
+                rest.get_mut(4..6).filter(|it| **it == TCPDIAG_GETSOCK.to_ne_bytes())
+            {
+                kind.copy_from_slice(&SOCK_DIAG_BY_FAMILY.to_ne_bytes());
+            }
             let message = NetlinkMessage::deserialize(rest).map_err(|error| anyhow!("{error}"))?;
             let length = (message.header.length as usize).next_multiple_of(4);
-            rest = rest.get(length..).unwrap_or_default();
+            rest = rest.get_mut(length..).unwrap_or_default();
             match message.payload {
                 NetlinkPayload::InnerMessage(SockDiagMessage::InetResponse(response)) => {
                     let it = response.header;

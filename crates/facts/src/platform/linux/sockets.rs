@@ -130,6 +130,22 @@ mod tests {
     }
 
     #[test]
+    fn one_request_lists_the_tcp_sockets_of_ipv4_and_ipv6() {
+        let Ok(kernel) = SockDiag::open() else { return };
+        for listener in ["127.0.0.1:0", "[::1]:0"].iter().flat_map(TcpListener::bind) {
+            let stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let has = |state, at: SocketAddr| {
+                // Without the kernel's module, the tables are read.
+                let found = kernel.sockets(IPPROTO_TCP, Some(state)).ok()?;
+                assert!(found.iter().all(|it| it.state == state));
+                Some(found.iter().any(|it| it.ends().local == (at.ip(), at.port())))
+            };
+            assert_ne!(has(TCP_LISTEN, listener.local_addr().unwrap()), Some(false));
+            assert_ne!(has(TCP_ESTABLISHED, stream.local_addr().unwrap()), Some(false));
+        }
+    }
+
+    #[test]
     fn a_udp_socket_is_seen_at_once_when_it_opens_takes_anothers_place_or_connects() {
         let mut sockets = Sockets::new("/".into());
         let mut lists = |at: SocketAddr| {
