@@ -6,18 +6,25 @@
 
 **Cause.** A name that had gone between the listing and the opening was taken for a deleted file.
 
-**Fix.** The scanner lists a directory in one system call, and knows each file by its inode. If a name has gone, or leads to another file, it lists the directory again. An inode that escapes 100 listings in a row, or from six directories in turn, makes the host `unreadable`, and one that is simply deleted does not. After the walk, directories that changed are listed again, up to 32 times. Path patterns and the host's own rules use the same code.
+**Fix.** The scanner lists a directory in one system call, and knows each file by its inode. If a name has gone, it lists the directory again, and after the walk it lists those that changed. If some still change, it watches all of them with inotify, and follows whatever moves until none of that has moved again. Something that is still ahead after 100 rounds makes the host `unreadable`. Path patterns and the host's own rules use the same code. So does an indicator with several plain paths, between which a file could go back and forth.
 
-That alone let a program move a file away just before each listing, and waiting until nothing changes would never clear a busy `/tmp`. So if directories still change, the scanner watches all of them with inotify, lists those once more, and follows whatever moved meanwhile from name to name. It stops when none of that has moved again. Something that is still ahead after 100 rounds makes the host `unreadable`.
+One rule covers every directory without a watch: **there must be one moment at which all of them were as they were last listed.** Those that change are listed again until they keep still together, and after 100 tries the host is `unreadable`. One directory may go on changing if the kernel lists it at one moment, since a move needs two.
 
-A real program that watched the scanner was `clean` in 2 scans of 8 before, and found in all 8 after. Atomic writes, mail queues, rotations and temporary directories at full speed stay `clean`. The first version also went to names that a file had since left, and never caught up with a mail queue. The second entered every new directory that was renamed, and gave up on a program that publishes them at full speed.
+- A time counts once it has been seen unchanged for a tick before the listing, so a file server's clock may be wrong.
+- A network or FUSE file system gets no watch, which would miss other clients. Its times are fetched past the cache.
+- On Windows an owner can set times back, so the changes that Windows reports count too.
+- Where listings give no inodes, a file was known by its name, which another could take. It is now known by both.
 
-**Test.** `a_file_that_is_renamed_all_the_time_is_never_clean` and `the_files_that_the_kernel_makes_up_are_not_searched` in `crates/tallyproof/tests/scanner.rs`. In `crates/indicators/src/scanner/walk.rs`: `a_file_that_is_always_moved_out_of_the_way_of_a_listing_is_not_passed_over`, `a_file_that_always_keeps_ahead_of_the_walk_is_a_gap` and the three about files that escape or are renamed. What is left: `a_file_that_is_always_deleted_and_written_again_elsewhere_is_not_passed_over`, which is expected to fail.
+Earlier attempts went to names that a file had since left, and never caught up with a mail queue, or entered every new directory that was renamed. Waiting for 2 s of stillness would have failed most hosts.
 
-**Cost.** One more look at each directory in a scan. On a busy host there are up to ten, and an inotify watch on each for a moment. A busy directory of 100,000 files took 4.5 s of CPU before the watches, and a quiet one 1 s.
+**Test.** In `crates/tallyproof/tests/scanner.rs`: `a_file_that_is_renamed_all_the_time_is_never_clean`, `a_file_that_is_moved_where_no_moves_are_reported_is_never_clean` (no instance, one watch, and FUSE changed from behind), `a_file_that_goes_back_and_forth_between_two_of_an_indicators_paths_is_never_clean` and `a_directory_that_never_keeps_still_is_clean_even_without_a_watch`. In `crates/indicators/src/scanner/walk.rs`: `a_file_that_always_keeps_ahead_of_the_walk_is_a_gap` and its neighbours. What is left: `a_file_that_is_always_deleted_and_written_again_elsewhere_is_not_passed_over`, which is expected to fail.
 
-**Why no fix is possible.** Take a program that deletes its file whenever the scanner comes near, and writes it again elsewhere. Take another that does just the same with a harmless temporary file. The scanner can open neither, and the kernel reports the same for both, so it must clear both hosts or neither. The second is any busy `/tmp`. A new hard link is reported just as a new file is. A file that goes from one new directory to the next before either can be watched leaves only the events of temporary directories. Watching a whole file system, or holding back a deletion, needs privileges that the agent does not have.
+The suite runs on Linux alone, so Windows was tried by hand under Wine. A file that moved every millisecond was `clean` in 8 scans of 16 before, and in 10 of 16 if it also set times back. Afterwards none of 4 and 4 was. Real Windows, NFS and SMB have not been tried.
 
-**Checked.** A path like `/opt/*/kworker` was often `clean` while the file went from one directory to another. It now follows moves too: `a_path_that_is_moved_all_the_time_among_directories_that_a_star_stands_for_is_never_clean`. A scan could also take every watch of its user, and passed over the directories that got none. It now takes half at most, and lists again until no directory without a watch has changed, or else says `unreadable`: `a_file_is_not_passed_over_where_there_are_too_few_watches`. The five busy workloads stay `clean`, for paths too. Windows and NFS had no attempt, since neither was at hand to test on. Checking a share by its times would not do, as a client caches them.
+**Cost.** Three more system calls for each directory in a scan, and each directory of a network file system is listed twice. Without watches, three directories that each changed 10 times a second stayed `clean`. At 50 times they did on a local disk, and in half of the scans on FUSE. A mail queue at full speed is `unreadable` there, and so is one directory at full speed on FUSE. The Windows agent depends on `notify`, whose licence is CC0.
 
-**Still open.** A running program that watches the scanner can hide a file by deleting it and putting it back elsewhere, or by moving it through directories that it makes during the scan. Any move will do on Windows, from another client of a network file system, where the agent can get no inotify instance, and against a path with `*` in directories that cannot be watched. Those four have had no attempt.
+**Why no fix is possible.** Take a program that deletes its file whenever the scanner comes near, and writes it again elsewhere. Take another that does just the same with a harmless temporary file. The scanner can open neither, and the kernel reports the same for both, so it must clear both hosts or neither. The second is any busy `/tmp`. A new hard link is reported just as a new file is. A file that goes from one new directory to the next before either can be watched leaves only the events of temporary directories. Watching a whole file system needs privileges that the agent does not have.
+
+Without watches the same choice goes the other way, since a move and a temporary file change two directories' times alike. A file server that keeps those times still shows a client nothing that a quiet one would not. No test shows that: it needs a mount and a move at an exact point of the scan, and the tests that have the one lack the other.
+
+**Still open.** A running program that watches the scanner can hide a file by deleting it and putting it back elsewhere, or by moving it through directories that it makes during the scan. A move can also hide it on a file server that does not keep directories' change times, and on Windows from a path whose `*` stands for over 512 directories, if their times are set back.

@@ -12,16 +12,32 @@ const MIB: u64 = 1 << 20;
 const RULE: &str = r#"rule Skimmer { strings: $a = "track2=" condition: $a }"#;
 const ENDLESS: &str = "rule Endless { condition: for all i in (0..9999999999) : \
     (for all j in (0..9999999999) : (i + j + filesize >= 0)) }";
+/// Of "abc".
+const HASH: &str = "900150983cd24fb0d6963f7d28e17f72";
+/// Each leaves the scanner without reports of moves.
+const UNWATCHED: [&str; 3] = [
+    "echo 0 >/proc/sys/user/max_inotify_instances",
+    "echo 1 >/proc/sys/user/max_inotify_watches",
+    // The test then changes the files as another client of a network file system would.
+    "bindfs --no-allow-other -o attr_timeout=60 opt opt",
+];
 
 struct Host {
     dir: TempDir,
     root: &'static str,
     limits: String,
+    /// A script that is run first, in namespaces of the scan's own.
+    set_up: Option<&'static str>,
 }
 
 impl Host {
     fn new(limits: &str) -> Self {
-        let host = Self { dir: tempfile::tempdir().unwrap(), root: ".", limits: limits.into() };
+        let host = Self {
+            dir: tempfile::tempdir().unwrap(),
+            root: ".",
+            limits: limits.into(),
+            set_up: None,
+        };
         host.plant("opt/till/receipt", "milk");
         host
     }
@@ -48,11 +64,46 @@ impl Host {
             "agent.toml",
             format!("[facts]\nroot = '{}'\n[facts.indicators]\n{}", self.root, self.limits),
         );
-        let mut command = Command::new(env!("CARGO_BIN_EXE_tallyproof"));
+        let mut command = self.command(env!("CARGO_BIN_EXE_tallyproof"));
         command.args(["indicator", "try", "--agent-config"]).arg(self.path("agent.toml"));
         let output = command.args(arguments).output().unwrap();
         let said = if output.status.success() { output.stdout } else { output.stderr };
         String::from_utf8(said).unwrap().trim().into()
+    }
+
+    fn command(&self, program: &str) -> Command {
+        let Some(set_up) = self.set_up else { return Command::new(program) };
+        let mut command = Command::new("unshare");
+        command.args([
+            "--map-root-user",
+            "--mount",
+            "--pid",
+            "--fork",
+            "--mount-proc",
+            "sh",
+            "-ec",
+        ]);
+        command.arg(format!("{set_up}; \"$0\" \"$@\"")).arg(program).current_dir(&self.dir);
+        command
+    }
+
+    /// `None` if this machine does not allow that.
+    fn after(self, set_up: &'static str) -> Option<Self> {
+        let host = Self { set_up: Some(set_up), ..self };
+        if !host.command("true").output().is_ok_and(|it| it.status.success()) {
+            eprintln!("skipped: cannot run `{set_up}` here");
+            return None;
+        }
+        Some(host)
+    }
+
+    /// Scans `count` times, while `work` is called again and again with a rising number.
+    fn scan_while(&self, count: usize, arguments: &[&str], work: impl Fn(u64)) -> Vec<String> {
+        std::thread::scope(|scope| {
+            let scans = scope.spawn(|| Vec::from_iter((0..count).map(|_| self.scan(arguments))));
+            (0..).take_while(|_| !scans.is_finished()).for_each(work);
+            scans.join().unwrap()
+        })
     }
 
     fn scan_with(&self, rule: &str) -> String {
@@ -367,6 +418,10 @@ fn a_file_is_undecided_where_versions_of_yara_evaluate_a_test_differently() {
         ("for none of them : ($)", "version"),
         ("not for any of them : ($)", "clean"),
         ("not Other", "version"),
+        ("for #a i in (1..1) : (not Other)", "version"),
+        ("not for #a i in (1..1) : (Other)", "version"),
+        ("for #a i in (1..1) : (for none of them : ($))", "version"),
+        ("for #a i in (1..1) : (i > 1)", "clean"),
         ("none of (Oth*)", "version"),
         ("not $a at @a", "clean"),
         ("$a at @b", "clean"),
@@ -479,4 +534,62 @@ fn a_file_that_is_renamed_all_the_time_is_never_clean() {
         verdicts.iter().all(|it| it.starts_with("found") || it.contains("cannot read /opt")),
         "{verdicts:?}"
     );
+}
+
+#[test]
+fn a_file_that_is_moved_where_no_moves_are_reported_is_never_clean() {
+    for host in UNWATCHED.iter().filter_map(|it| Host::new("cpu_percent = 100").after(it)) {
+        (0..40).for_each(|n| host.plant(&format!("opt/{n}/receipt"), "milk"));
+        for wanted in [["--path", "/opt/*/kworker"], ["--hash", HASH]] {
+            let place = std::cell::RefCell::new(host.path("opt/0/kworker"));
+            fs::write(&*place.borrow(), "abc").unwrap();
+            let verdicts = host.scan_while(8, &wanted, |n| {
+                let next = host.path(&format!("opt/{}/kworker", n * 17 % 40));
+                fs::rename(place.replace(next.clone()), next).unwrap();
+            });
+            fs::remove_file(place.take()).unwrap();
+            let is_right = |it: &String| it.starts_with("found") || it.contains("cannot read /opt");
+            assert!(verdicts.iter().all(is_right), "{:?} {wanted:?}: {verdicts:?}", host.set_up);
+        }
+    }
+}
+
+#[test]
+fn a_directory_that_never_keeps_still_is_clean_even_without_a_watch() {
+    for host in UNWATCHED[..2].iter().filter_map(|it| Host::new("cpu_percent = 100").after(it)) {
+        // Only these list a directory at one moment.
+        let kind = Command::new("stat").args(["-fc", "%T"]).arg(host.path("")).output().unwrap();
+        let kind = String::from_utf8(kind.stdout).unwrap();
+        if !["ext2/ext3", "xfs", "btrfs", "tmpfs"].contains(&kind.trim()) {
+            return eprintln!("skipped: the temporary directory is on {kind}");
+        }
+        for wanted in [["--path", "/opt/*/kworker"], ["--hash", HASH]] {
+            let verdicts = host.scan_while(2, &wanted, |n| {
+                let lock = host.path(&format!("opt/till/{n}"));
+                fs::write(&lock, "").and_then(|()| fs::remove_file(lock)).unwrap();
+            });
+            assert_eq!(verdicts, ["clean"; 2], "{:?} {wanted:?}", host.set_up);
+        }
+    }
+}
+
+#[test]
+fn a_file_that_goes_back_and_forth_between_two_of_an_indicators_paths_is_never_clean() {
+    let host = Host::new("cpu_percent = 100");
+    host.plant("opt/a/kworker", "");
+    host.plant("opt/b/receipt", "milk");
+    let name = |n: u64| host.path(["opt/a/kworker", "opt/b/kworker"][n as usize % 2]);
+    let wanted = ["--path", "/opt/a/kworker", "--path", "/opt/b/kworker"];
+    let verdicts = host.scan_while(40, &wanted, |n| fs::rename(name(n), name(n + 1)).unwrap());
+    let is_right = |it: &String| it.starts_with("found") || it.contains("cannot read /opt");
+    assert!(verdicts.iter().all(is_right), "{verdicts:?}");
+}
+
+#[test]
+fn a_file_that_is_renamed_all_the_time_is_no_gap_for_a_path_that_it_never_has() {
+    let host = Host::new("cpu_percent = 100");
+    host.plant("opt/till/0", "");
+    let name = |n: u64| host.path(&format!("opt/till/{n}"));
+    let rename = |n| fs::rename(name(n), name(n + 1)).unwrap();
+    assert_eq!(host.scan_while(5, &["--path", "/opt/*/kworker"], rename), ["clean"; 5]);
 }

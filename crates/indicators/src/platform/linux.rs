@@ -12,12 +12,13 @@ use std::{env, io};
 
 use anyhow::{Context, Result};
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
-use rustix::fs::{Mode, OFlags, RawDir, fstatfs, statfs};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, RawDir, StatxFlags, fstatfs, statfs, statx};
 use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::scanner::moves::{Change, Place};
+use crate::scanner::times::{FileSystem, Stamp};
 use crate::scanner::walk::{FileId, Listed};
 
 pub const NAMES_HAVE_CASE: bool = true;
@@ -32,6 +33,9 @@ const DISK_FILE_SYSTEMS: [u32; 4] = [0xef53, 0x5846_5342, 0x9123_683e, 0xf2f5_20
 /// SquashFS and EROFS.
 const READ_ONLY_FILE_SYSTEMS: [u32; 2] = [0x7371_7368, 0xe0f5_e1e2];
 const TMPFS: u32 = 0x0102_1994;
+/// overlayfs, ZFS, bcachefs, ramfs, FAT, exFAT and NTFS. Any other may be shared with other hosts.
+const OTHER_LOCAL_FILE_SYSTEMS: [u32; 7] =
+    [0x794c_7630, 0x2fc1_2fc1, 0xca45_1a4e, 0x8584_58f6, 0x4d44, 0x2011_bab0, 0x7366_746e];
 /// By now the kernel has written a change to the disk by itself.
 const WRITTEN_BACK_S: i64 = 3600;
 /// More than one name takes in a listing.
@@ -128,6 +132,28 @@ fn file_system(file: &File) -> u32 {
     fstatfs(file).map_or(0, |it| it.f_type as u32)
 }
 
+pub fn file_system_at(directory: &Path) -> FileSystem {
+    let local = [&OTHER_LOCAL_FILE_SYSTEMS[..], &READ_ONLY_FILE_SYSTEMS, &KERNEL_FILE_SYSTEMS];
+    match statfs(directory).map_or(0, |it| it.f_type as u32) {
+        kind if lists_inodes(kind) => FileSystem::Exact,
+        kind if local.iter().any(|it| it.contains(&kind)) => FileSystem::Local,
+        _ => FileSystem::Shared,
+    }
+}
+
+fn lists_inodes(kind: u32) -> bool {
+    kind == TMPFS || DISK_FILE_SYSTEMS.contains(&kind)
+}
+
+/// Of the file at `path`, whose metadata this is.
+pub fn id_at(_path: &Path, metadata: &Metadata) -> Option<FileId> {
+    id(metadata)
+}
+
+pub fn id_of(_file: &File, metadata: &Metadata) -> Option<FileId> {
+    id(metadata)
+}
+
 pub fn id(file: &Metadata) -> Option<FileId> {
     Some((file.dev(), file.ino()))
 }
@@ -146,8 +172,7 @@ pub fn list(path: &Path, expected: Option<FileId>) -> io::Result<Vec<Listed>> {
         if is_masked(path, &metadata) {
             return Err(io::Error::other("the agent's sandbox hides it"));
         }
-        let kind = file_system(&directory);
-        let has_ids = kind == TMPFS || DISK_FILE_SYSTEMS.contains(&kind);
+        let has_ids = lists_inodes(file_system(&directory));
         let (mut listed, mut bytes, capacity) = (Vec::new(), 0, buffer.capacity());
         let mut entries = RawDir::new(&directory, buffer.spare_capacity_mut());
         while let Some(entry) = entries.next().transpose()? {
@@ -167,6 +192,26 @@ pub fn list(path: &Path, expected: Option<FileId>) -> io::Result<Vec<Listed>> {
     }
 }
 
+/// Nobody can set a directory's ctime back, so it needs no help.
+pub struct Stamps;
+
+impl Stamps {
+    pub fn new(_trees: &[PathBuf]) -> Self {
+        Self
+    }
+
+    pub fn of(&mut self, directory: &Path) -> Option<Stamp> {
+        // A network file system would otherwise answer from its cache, for up to a minute.
+        let flags = AtFlags::STATX_FORCE_SYNC | AtFlags::NO_AUTOMOUNT;
+        statx(CWD, directory, flags, StatxFlags::BASIC_STATS).ok();
+        let it = fs::metadata(directory).ok()?;
+        let changed_at = Duration::new(it.ctime().max(0) as u64, it.ctime_nsec() as u32);
+        Some(Stamp { version: version(directory, &it), changed_at })
+    }
+
+    pub fn catch_up(&self) {}
+}
+
 /// For all of this user's programs together.
 pub fn max_watches() -> usize {
     let read = |path: &&str| fs::read_to_string(path).ok()?.trim().parse().ok();
@@ -184,6 +229,8 @@ impl Watches {
 
     /// Gives the number by which events name the directory, wherever it is moved.
     pub fn add(&self, directory: &Path) -> Option<i32> {
+        // The kernel would accept the watch, and report nothing that another host does.
+        (file_system_at(directory) != FileSystem::Shared).then_some(())?;
         let flags =
             WatchFlags::MOVE | WatchFlags::CREATE | WatchFlags::DELETE | WatchFlags::ONLYDIR;
         inotify::add_watch(&self.0, directory, flags).ok()

@@ -1,20 +1,27 @@
 use std::alloc::System;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File, Metadata};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::os::windows::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, UNIX_EPOCH};
-use std::{env, io};
+use std::{env, io, thread};
 
 use anyhow::{Result, anyhow};
 use cap::Cap;
+use notify::event::ModifyKind;
+use notify::{Event, EventKind, RecommendedWatcher, RecursiveMode, Watcher};
 use winsafe::{HPROCESS, co};
 
 use crate::scanner::moves::{Change, Place};
+use crate::scanner::times::{FileSystem, Stamp, TICK};
 use crate::scanner::walk::{FileId, Listed};
 
 pub const NAMES_HAVE_CASE: bool = false;
+/// Besides whole trees. Each takes 64 KiB.
+const MAX_WATCHED: usize = 512;
 
 /// Has no limit, except in a scanner.
 #[global_allocator]
@@ -91,6 +98,91 @@ pub fn open_untrusted(path: &Path, follows_link: bool) -> io::Result<File> {
     File::options().read(true).custom_flags(flags).open(path)
 }
 
+pub fn file_system_at(directory: &Path) -> FileSystem {
+    let is_shared = canonical(directory).is_ok_and(|it| {
+        let path = it.to_string_lossy();
+        path.starts_with(r"\\?\UNC\") || (path.starts_with(r"\\") && !path.starts_with(r"\\?\"))
+    });
+    if is_shared { FileSystem::Shared } else { FileSystem::Local }
+}
+
+/// Of the file at `path`, whose metadata this is.
+pub fn id_at(path: &Path, metadata: &Metadata) -> Option<FileId> {
+    id_of(&open_attributes(path)?, metadata)
+}
+
+pub fn id_of(file: &File, _metadata: &Metadata) -> Option<FileId> {
+    index(file)
+}
+
+fn index(file: &File) -> Option<FileId> {
+    let it = winapi_util::file::information(file).ok()?;
+    Some((it.volume_serial_number(), it.file_index()))
+}
+
+fn open_attributes(path: &Path) -> Option<File> {
+    let flags = co::FILE_FLAG::BACKUP_SEMANTICS.raw();
+    File::options().access_mode(0).custom_flags(flags).open(path).ok()
+}
+
+/// Whoever may write to a directory may set its times back. So a stamp also counts the changes that
+/// Windows reports. Those do not say what was moved where, as a move looks like a deletion.
+pub struct Stamps {
+    watcher: Option<RecommendedWatcher>,
+    trees: Vec<PathBuf>,
+    watched: HashSet<PathBuf>,
+    /// The directory that changed, or `None` if reports were lost.
+    reports: Receiver<Option<FileId>>,
+    counts: HashMap<Option<FileId>, u64>,
+}
+
+impl Stamps {
+    pub fn new(trees: &[PathBuf]) -> Self {
+        let (sender, reports) = mpsc::channel();
+        let report = move |event: notify::Result<Event>| match event {
+            Ok(Event { kind: EventKind::Modify(ModifyKind::Any), .. }) => {}
+            Ok(event) if !event.need_rescan() => {
+                // By its index, since a report may spell the path in another way.
+                let parent = |path: &PathBuf| index(&open_attributes(path.parent()?)?);
+                event.paths.iter().filter_map(parent).for_each(|it| _ = sender.send(Some(it)));
+            }
+            _ => _ = sender.send(None),
+        };
+        let (mut watcher, mut trees) = (notify::recommended_watcher(report).ok(), trees.to_vec());
+        trees.retain(|tree| {
+            tree.is_dir()
+                && watcher
+                    .as_mut()
+                    .is_some_and(|it| it.watch(tree, RecursiveMode::Recursive).is_ok())
+        });
+        Self { watcher, trees, watched: HashSet::new(), reports, counts: HashMap::new() }
+    }
+
+    pub fn of(&mut self, directory: &Path) -> Option<Stamp> {
+        if let Some(watcher) = &mut self.watcher
+            && !self.trees.iter().any(|it| directory.starts_with(it))
+            && self.watched.len() < MAX_WATCHED
+            && self.watched.insert(directory.into())
+        {
+            watcher.watch(directory, RecursiveMode::NonRecursive).ok();
+        }
+        self.reports.try_iter().for_each(|it| *self.counts.entry(it).or_default() += 1);
+        let metadata = fs::metadata(directory).ok()?;
+        let id = id_at(directory, &metadata);
+        let ([own, lost], (volume, index)) = (
+            [id, None].map(|it| self.counts.get(&it).copied().unwrap_or(0)),
+            id.unwrap_or_default(),
+        );
+        let changed_at = metadata.modified().ok()?.duration_since(UNIX_EPOCH).unwrap_or_default();
+        Some(Stamp { version: [volume, index, metadata.creation_time(), own, lost], changed_at })
+    }
+
+    /// Reports come through another thread.
+    pub fn catch_up(&self) {
+        thread::sleep(TICK);
+    }
+}
+
 pub fn id(_file: &Metadata) -> Option<FileId> {
     None
 }
@@ -103,7 +195,7 @@ pub fn max_watches() -> usize {
     0
 }
 
-/// Moves are not followed here.
+/// Moves are not followed here. See [`Stamps`].
 pub enum Watches {}
 
 impl Watches {

@@ -18,7 +18,7 @@ const SCANNER_VERSION: &str = "tallyproof scanner 3";
 const READ_ANYWAY: f64 = 0.02;
 /// File timestamps are coarse, so a file that changed less than this long ago could change again
 /// and keep its stamp. Such a file is not recorded.
-const SETTLED_S: i64 = 2;
+pub const SETTLED_S: i64 = 2;
 /// 20 MB on disk. Files beyond this many are read in every scan.
 const MAX_FILES: usize = 1_000_000;
 /// In place of the time of a reading, if every later write shows.

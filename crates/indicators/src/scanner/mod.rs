@@ -20,6 +20,7 @@ mod pieces;
 mod piecewise;
 mod rules;
 mod signatures;
+pub(crate) mod times;
 mod unsteady;
 pub(crate) mod walk;
 

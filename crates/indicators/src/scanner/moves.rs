@@ -32,6 +32,8 @@ pub struct Moves {
     has_lost_events: bool,
     /// Whether this round has listed a directory, which anything may have left just before.
     has_listed: bool,
+    /// Whether something unread may have got into a directory without a watch.
+    has_lost_track: bool,
 }
 
 #[derive(Default)]
@@ -66,9 +68,18 @@ impl Round {
 
 impl Moves {
     pub fn new(max_watches: usize) -> Option<Self> {
-        let watches = Watches::new()?;
+        let (watches, has_lost_track) = (Watches::new().filter(|_| max_watches > 0)?, false);
         let (paths, unwatched, trails, has_lost_events, has_listed) = Default::default();
-        Some(Self { watches, paths, max_watches, unwatched, trails, has_lost_events, has_listed })
+        Some(Self {
+            watches,
+            paths,
+            max_watches,
+            unwatched,
+            trails,
+            has_lost_events,
+            has_listed,
+            has_lost_track,
+        })
     }
 
     /// Call it before the directory is listed.
@@ -84,7 +95,7 @@ impl Moves {
     fn watch_within(&mut self, most: usize, directory: &Path) {
         self.has_listed = true;
         let Some(number) = self.watches.add(directory) else {
-            self.unwatched.insert(directory.into());
+            self.has_lost_track |= self.unwatched.insert(directory.into());
             return;
         };
         if self.paths.len() < most || self.paths.contains_key(&number) {
@@ -92,13 +103,18 @@ impl Moves {
             self.unwatched.remove(directory);
         } else {
             self.watches.remove(number);
-            self.unwatched.insert(directory.into());
+            self.has_lost_track |= self.unwatched.insert(directory.into());
         }
     }
 
     /// The directories for which there was no watch to spare.
     pub fn unwatched(&self) -> &HashSet<PathBuf> {
         &self.unwatched
+    }
+
+    /// Whether those must be checked, for what has happened since the last call.
+    pub fn take_lost_track(&mut self) -> bool {
+        mem::take(&mut self.has_lost_track) && !self.unwatched.is_empty()
     }
 
     /// Call it often, since the kernel keeps only so many events.
@@ -121,6 +137,7 @@ impl Moves {
             came.drain().filter(|it| has_listed || it.1.is_suspect).map(|it| it.0).collect();
         // The second half of a move comes by the next round, unless it went where nothing watches.
         if !left[1].is_empty() {
+            self.has_lost_track = true;
             suspects.extend(made.drain().map(|it| it.0));
         }
         left[1] = mem::take(&mut left[0]);

@@ -3,8 +3,9 @@
 //! The `glob` crate's own walk treats an unreadable directory as empty, which would make the host
 //! look clean. So only its pattern matching is used.
 
-use std::cell::{LazyCell, RefCell};
+use std::cell::RefCell;
 use std::collections::{BTreeSet, HashMap};
+use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -14,7 +15,8 @@ use glob::Pattern;
 use super::budget::Budget;
 use super::collector::Collector;
 use super::files::{MATCHING, Scope, is_gone};
-use super::moves::Moves;
+use super::moves::{Moves, Round};
+use super::times::Times;
 use super::walk::{MAX_LISTINGS, each_listed, is_listed};
 use super::{Outcome, Scan};
 use crate::indicator::name_patterns;
@@ -29,12 +31,13 @@ struct Search<'a> {
     allowed: &'a [PathBuf],
     /// The path that is looked for, as the indicator has it.
     rule: &'a str,
-    /// Only if a wildcard stands for directories, between which a match could be moved.
+    /// Unless just one name is looked for, since a match could be moved from one to another.
     watched: Option<&'a RefCell<Watched>>,
 }
 
 struct Watched {
-    moves: Moves,
+    moves: Option<Moves>,
+    times: Times,
     /// For each directory, the rules that led there, and how many of their patterns were left.
     sought: HashMap<PathBuf, BTreeSet<(String, usize)>>,
 }
@@ -50,26 +53,25 @@ pub fn search(
         scope.resolve(&path).unwrap_or(path)
     };
     let allowed: &Vec<_> = &scan.limits.name_paths.iter().map(resolve).collect();
-    let watched = LazyCell::new(|| {
-        let moves = Moves::new(platform::max_watches())?;
-        Some(RefCell::new(Watched { moves, sought: HashMap::new() }))
-    });
-    let (mut outcome, mut last_watching) = (Outcome::Clean, None);
+    let mut rules = Vec::new();
     for path in &scan.definition.paths {
-        let (top, patterns) = name_patterns(path)?;
         // A path of another platform's form cannot exist here.
-        if top.is_absolute() {
-            let watched = patterns.iter().rev().skip(1).any(is_wild).then(|| watched.as_ref());
-            let watched = watched.flatten();
-            let search = Search { scope, budget, collector, allowed, rule: path, watched };
-            outcome = outcome.then(search.under(&scope.locate(&top), &patterns));
-            last_watching = watched.map(|it| (search, it)).or(last_watching);
-        }
+        rules.extend(Some((path, name_patterns(path)?)).filter(|(_, (top, _))| top.is_absolute()));
     }
-    match last_watching {
-        Some((search, watched)) if outcome == Outcome::Clean => search.follow_moves(watched),
-        _ => Ok(outcome),
-    }
+    let has_many_names = rules.len() > 1 || rules.iter().any(|it| it.1.1.iter().any(is_wild));
+    let watched = has_many_names.then(|| {
+        let (moves, times) = (Moves::new(platform::max_watches()), Times::new(&[]));
+        RefCell::new(Watched { moves, times, sought: HashMap::new() })
+    });
+    let search = Search { scope, budget, collector, allowed, rule: "", watched: watched.as_ref() };
+    let outcome = rules.iter().fold(Outcome::Clean, |outcome, (rule, (top, patterns))| {
+        outcome.then(Search { rule, ..search }.under(&scope.locate(top), patterns))
+    });
+    let followed = match &watched {
+        Some(watched) if outcome == Outcome::Clean => search.follow_moves(watched),
+        _ => return Ok(outcome),
+    };
+    Ok(followed.err().unwrap_or(Outcome::Clean))
 }
 
 fn is_wild(pattern: &Pattern) -> bool {
@@ -78,11 +80,24 @@ fn is_wild(pattern: &Pattern) -> bool {
 
 impl Search<'_> {
     /// Looks wherever something has been moved to during the search, if a rule fits its new name.
-    fn follow_moves(&self, watched: &RefCell<Watched>) -> Result<Outcome> {
+    /// This and the next two fail with any outcome but `Clean`.
+    fn follow_moves(&self, watched: &RefCell<Watched>) -> Result<(), Outcome> {
         let mut restless = None;
+        self.search_until_still(watched)?;
         for _ in 0..MAX_LISTINGS {
-            let Some(round) = watched.borrow_mut().moves.next_round() else {
-                return Ok(Outcome::Clean);
+            let round = {
+                let Watched { moves: Some(moves), times, .. } = &mut *watched.borrow_mut() else {
+                    return Ok(());
+                };
+                match moves.next_round() {
+                    Some(round) => round,
+                    None if moves.take_lost_track()
+                        && !times.changed(|it| moves.unwatched().contains(it)).is_empty() =>
+                    {
+                        Round::LISTING
+                    }
+                    None => return Ok(()),
+                }
             };
             // A directory, and the one name in it to look at, unless events were lost.
             let places = match round.lists_changed {
@@ -92,25 +107,66 @@ impl Search<'_> {
                 ),
             };
             for (directory, name) in places {
-                let sought = watched.borrow().sought.get(&directory).cloned().unwrap_or_default();
-                for (rule, left) in &sought {
-                    let (search, all) = (Search { rule, ..*self }, name_patterns(rule)?.1);
-                    let patterns = &all[all.len() - left..];
-                    let outcome = match name {
-                        None => search.under(&directory, patterns),
-                        Some(it) if patterns[0].matches_with(&it.to_string_lossy(), MATCHING) => {
-                            search.at(&directory.join(it), &patterns[1..])
-                        }
-                        Some(_) => continue,
-                    };
-                    if outcome != Outcome::Clean || !self.budget.rest() {
-                        return Ok(outcome.then(Outcome::OutOfTime));
-                    }
+                if self.again(watched, &directory, name)? {
                     restless = Some(self.scope.shown(&directory));
                 }
             }
+            if round.lists_changed {
+                self.search_until_still(watched)?;
+            }
         }
-        Ok(restless.map_or(Outcome::Clean, Outcome::Unreadable))
+        restless.map_or(Ok(()), |it| Err(Outcome::Unreadable(it)))
+    }
+
+    /// Does that in the directories without a watch.
+    fn search_until_still(&self, watched: &RefCell<Watched>) -> Result<(), Outcome> {
+        let mut restless = PathBuf::new();
+        for _ in 0..MAX_LISTINGS {
+            let changed = {
+                let Watched { moves, times, .. } = &mut *watched.borrow_mut();
+                moves.iter_mut().for_each(|it| _ = it.take_lost_track());
+                times
+                    .next_pass(|path| moves.as_ref().is_none_or(|it| it.unwatched().contains(path)))
+            };
+            let Some(changed) = changed else { return Ok(()) };
+            for directory in changed {
+                self.again(watched, &directory, None)?;
+                restless = directory;
+            }
+        }
+        Err(Outcome::Unreadable(self.scope.shown(&restless)))
+    }
+
+    /// Searches a directory again, or only one name in it, for each rule that led there.
+    /// Says whether any of them fits that name.
+    fn again(
+        &self,
+        watched: &RefCell<Watched>,
+        directory: &Path,
+        name: Option<&OsStr>,
+    ) -> Result<bool, Outcome> {
+        // It may have given way to a link since. Its parent has then changed, and leads on from there.
+        if self.scope.resolve(directory).is_ok_and(|it| it != directory && it.parent().is_some()) {
+            return Ok(true);
+        }
+        let mut fits = false;
+        let sought = watched.borrow().sought.get(directory).cloned().unwrap_or_default();
+        for (rule, left) in &sought {
+            let all = name_patterns(rule).expect("it has been parsed before").1;
+            let (search, patterns) = (Search { rule, ..*self }, &all[all.len() - left..]);
+            let outcome = match name {
+                None => search.under(directory, patterns),
+                Some(it) if patterns[0].matches_with(&it.to_string_lossy(), MATCHING) => {
+                    search.at(&directory.join(it), &patterns[1..])
+                }
+                Some(_) => continue,
+            };
+            if outcome != Outcome::Clean || !self.budget.rest() {
+                return Err(outcome.then(Outcome::OutOfTime));
+            }
+            fits = true;
+        }
+        Ok(fits)
     }
 
     /// `directory` must be canonical, so that a symbolic link cannot lead outside the allowed
@@ -126,10 +182,17 @@ impl Search<'_> {
         if let Some(watched) = self.watched
             && metadata.as_ref().is_some_and(|it| it.is_dir())
         {
-            let Watched { moves, sought } = &mut *watched.borrow_mut();
-            moves.watch(directory);
-            moves.hear();
-            sought.entry(directory.into()).or_default().insert((self.rule.into(), patterns.len()));
+            let Watched { moves, times, sought } = &mut *watched.borrow_mut();
+            if let Some(moves) = moves {
+                moves.watch(directory);
+                moves.hear();
+            }
+            times.note(directory);
+            let sought = sought.entry(directory.into()).or_default();
+            sought.insert((self.rule.into(), patterns.len()));
+            if sought.len() > 1 {
+                times.note_steps(directory);
+            }
         }
         if !is_wild(pattern) {
             return self.at(&directory.join(pattern.as_str()), rest);

@@ -4,18 +4,19 @@
 //! and the file is known by its inode. After the walk, each directory that has changed is listed
 //! again too, for the files that were moved into it. If some never stop changing, the kernel is
 //! asked to report every move, and the files that moved are followed until they have been read.
+//! The directories for which it cannot do that must keep still: see [`Times`].
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ffi::OsString;
 use std::fs::{self, File, Metadata};
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::io::{self, ErrorKind};
 use std::iter::repeat_n;
 use std::path::{Path, PathBuf};
 
-use super::cleared::{is_settled, now_s};
 use super::files::is_gone;
 use super::moves::{Moves, Round};
+use super::times::Times;
 use crate::platform;
 
 /// A file that escapes this many listings in a row is a gap. Names that come and go are not.
@@ -42,6 +43,7 @@ pub struct Listed {
 pub struct Entry {
     pub path: PathBuf,
     pub metadata: Metadata,
+    id: Option<FileId>,
     /// A symbolic link is followed only if the config itself names it.
     is_named: bool,
 }
@@ -57,8 +59,8 @@ pub trait Visitor {
 struct Walk<'a, V> {
     visitor: &'a mut V,
     paths: &'a [PathBuf],
-    /// Each one's metadata from before it was listed, if any later change must show in that.
-    directories: BTreeMap<PathBuf, (Option<FileId>, Option<Metadata>)>,
+    directories: BTreeMap<PathBuf, Option<FileId>>,
+    times: Times,
     visited: HashSet<FileId>,
     /// The directories that each unread file has escaped from, in turn.
     escaped: BTreeMap<FileId, Vec<PathBuf>>,
@@ -82,8 +84,9 @@ fn walk_with<'a>(
     visitor: &mut impl Visitor,
 ) -> Vec<&'a Path> {
     let (directories, visited, escaped) = Default::default();
-    let (large, moves) = (Some(Vec::new()), None);
-    let mut walk = Walk { visitor, paths, directories, visited, escaped, max_bytes, large, moves };
+    let (large, moves, times) = (Some(Vec::new()), None, Times::new(paths));
+    let mut walk =
+        Walk { visitor, paths, directories, times, visited, escaped, max_bytes, large, moves };
     let absent = paths.iter().map(|it| &**it).filter(|path| !walk.at(path, None, true)).collect();
     let mut large = walk.large.take().unwrap_or_default();
     large.sort_by_key(|(_, file)| file.metadata.len());
@@ -98,6 +101,7 @@ fn walk_with<'a>(
         if again.is_empty() {
             break;
         }
+        walk.times.begin(&again);
         repeat_n(again, PASSES).for_each(|pass| walk.enter_all_again(pass));
         again = walk.changed();
     }
@@ -117,7 +121,7 @@ pub fn each_listed(
     let (mut seen, mut escaping) = (HashSet::new(), None::<HashSet<_>>);
     for _ in 0..MAX_LISTINGS {
         let mut listed = list()?;
-        let key = |it: &Listed| it.id.unwrap_or_else(|| id_by_name(it.name.as_ref()));
+        let key = |it: &Listed| it.id.unwrap_or_else(|| made_up_id(&it.name));
         if let Some(escaping) = &escaping {
             listed.retain(|it| !seen.contains(&key(it)));
             listed.sort_by_key(|it| !escaping.contains(&it.id));
@@ -142,9 +146,7 @@ impl Entry {
     pub fn open(&self) -> io::Result<(File, Metadata)> {
         let file = platform::open_untrusted(&self.path, self.is_named)?;
         let metadata = file.metadata()?;
-        if !metadata.is_file()
-            || !(self.is_named || platform::id(&metadata) == platform::id(&self.metadata))
-        {
+        if !metadata.is_file() || !(self.is_named || platform::id_of(&file, &metadata) == self.id) {
             return Err(ErrorKind::NotFound.into());
         }
         Ok((file, metadata))
@@ -154,9 +156,9 @@ impl Entry {
 impl<V: Visitor> Walk<'_, V> {
     /// This and the next two return false if what was listed at the path has gone from there.
     fn at(&mut self, path: &Path, id: Option<FileId>, is_named: bool) -> bool {
-        let key = id.unwrap_or_else(|| id_by_name(path));
         let is_known = || {
-            self.visited.contains(&key) || self.directories.get(path).is_some_and(|it| it.0 == id)
+            id.is_some_and(|it| self.visited.contains(&it))
+                || self.directories.get(path) == Some(&id)
         };
         if (self.large.is_none() && is_known()) || self.visitor.excludes(path) {
             return true;
@@ -176,9 +178,15 @@ impl<V: Visitor> Walk<'_, V> {
             return (!is_named && platform::is_kernel_state(path))
                 || self.enter(path, id, metadata);
         }
-        let file = Entry { path: path.into(), metadata, is_named };
+        if !metadata.is_file() {
+            return true;
+        }
+        let file =
+            Entry { path: path.into(), id: platform::id_at(path, &metadata), metadata, is_named };
+        // Not by its name alone, which another file may take once this one has been read.
+        let key = id.unwrap_or_else(|| made_up_id((path, file.id)));
         match &mut self.large {
-            _ if !file.metadata.is_file() => {}
+            None if self.visited.contains(&key) => {}
             Some(large) if file.metadata.len() > self.max_bytes => large.push((key, file)),
             _ => return self.visit(key, &file),
         }
@@ -193,8 +201,9 @@ impl<V: Visitor> Walk<'_, V> {
     }
 
     fn enter(&mut self, path: &Path, id: Option<FileId>, metadata: Metadata) -> bool {
-        let (opened, now_s) = (platform::id(&metadata), now_s());
+        let opened = platform::id(&metadata);
         self.moves.iter_mut().for_each(|it| it.watch(path));
+        self.times.note(path);
         let list = || platform::list(path, opened);
         let walked = each_listed(list, |Listed { name, id }| {
             let is_done = self.at(&path.join(name), *id, false);
@@ -210,8 +219,7 @@ impl<V: Visitor> Walk<'_, V> {
         });
         let is_done = walked.map_or_else(|error| self.failed(path, error), |()| true);
         if is_done {
-            self.directories
-                .insert(path.into(), (id, is_settled(&metadata, now_s).then_some(metadata)));
+            self.directories.insert(path.into(), id);
         }
         is_done
     }
@@ -225,24 +233,40 @@ impl<V: Visitor> Walk<'_, V> {
     }
 
     fn changed(&mut self) -> BTreeSet<PathBuf> {
-        let mut changed = BTreeSet::new();
-        for (path, (_, before)) in &self.directories {
-            if !self.visitor.may_go_on() {
-                return BTreeSet::new();
-            }
-            self.moves.iter_mut().for_each(Moves::hear);
-            let version = |it: &Metadata| platform::version(path, it);
-            let is_same =
-                |before| fs::metadata(path).is_ok_and(|now| version(&now) == version(before));
-            changed.extend((!before.as_ref().is_some_and(is_same)).then(|| path.clone()));
+        let (times, wants) = self.checking(true);
+        times.changed(wants)
+    }
+
+    /// Also gives a test for the directories to check. None is, once the walk has to stop.
+    fn checking(&mut self, takes_watched: bool) -> (&mut Times, impl FnMut(&Path) -> bool) {
+        let Self { times, directories, moves, visitor, .. } = self;
+        (times, move |path: &Path| {
+            let is_wanted = directories.contains_key(path)
+                && (takes_watched || moves.as_ref().is_none_or(|it| it.unwatched().contains(path)))
+                && visitor.may_go_on();
+            moves.iter_mut().filter(|_| is_wanted).for_each(Moves::hear);
+            is_wanted
+        })
+    }
+
+    /// Does that for the directories without a watch. Returns one that never keeps still.
+    fn list_until_still(&mut self) -> Option<PathBuf> {
+        let mut restless = None;
+        for _ in 0..MAX_LISTINGS {
+            self.moves.iter_mut().for_each(|it| _ = it.take_lost_track());
+            let (times, wants) = self.checking(false);
+            let changed = times.next_pass(wants)?;
+            restless = changed.first().cloned();
+            self.enter_all_again(changed);
         }
-        changed
+        restless
     }
 
     /// Returns a place from which something still escapes. `busy` is watched first, since the kernel
     /// allows only so many watches.
     fn follow_moves(&mut self, busy: &BTreeSet<PathBuf>, max_watches: usize) -> Option<PathBuf> {
-        let moves = self.moves.insert(Moves::new(max_watches)?);
+        self.moves = Moves::new(max_watches);
+        let Some(moves) = &mut self.moves else { return self.list_until_still() };
         for directory in busy.iter().chain(self.directories.keys()) {
             self.visitor.may_go_on().then_some(())?;
             moves.watch_quiet(directory);
@@ -253,6 +277,9 @@ impl<V: Visitor> Walk<'_, V> {
             if round.lists_changed {
                 let changed = self.changed();
                 self.enter_all_again(changed);
+                if let Some(restless) = self.list_until_still() {
+                    return Some(restless);
+                }
             }
             for path in &round.paths {
                 // A directory that has come back may have been away while those in it were watched.
@@ -274,9 +301,10 @@ impl<V: Visitor> Walk<'_, V> {
 
     /// A directory that is not watched shows only by its times that something went through it.
     fn has_unheard_change(&mut self) -> bool {
-        self.moves.as_ref().is_some_and(|it| !it.unwatched().is_empty())
-            && (self.changed().iter())
-                .any(|path| self.moves.as_ref().is_some_and(|it| it.unwatched().contains(path)))
+        self.moves.as_mut().is_some_and(Moves::take_lost_track) && {
+            let (times, wants) = self.checking(false);
+            !times.changed(wants).is_empty()
+        }
     }
 
     fn enter_all_again(&mut self, mut directories: BTreeSet<PathBuf>) {
@@ -287,7 +315,7 @@ impl<V: Visitor> Walk<'_, V> {
 
     /// If the directory has gone, returns its parent, where it may have another name.
     fn enter_again(&mut self, path: &Path) -> Option<PathBuf> {
-        let id = self.directories.remove(path).and_then(|it| it.0);
+        let id = self.directories.remove(path).flatten();
         let is_named = self.paths.iter().any(|it| it == path);
         (!self.at(path, id, is_named) && !is_named).then(|| path.parent().map(Path::to_owned))?
     }
@@ -300,8 +328,8 @@ pub fn is_listed(id: Option<FileId>, path: &Path, file: &Metadata) -> bool {
     })
 }
 
-fn id_by_name(name: &Path) -> FileId {
-    (u64::MAX, BuildHasherDefault::<DefaultHasher>::new().hash_one(name))
+fn made_up_id(of: impl Hash) -> FileId {
+    (u64::MAX, BuildHasherDefault::<DefaultHasher>::new().hash_one(of))
 }
 
 #[cfg(test)]
@@ -491,6 +519,25 @@ mod tests {
             let flee = |file: &Path, other: &Path, _| moved(file, other.join("file"));
             assert_eq!(walk_after_with(max_watches, flee), (false, true), "{max_watches} watches");
         }
+    }
+
+    #[test]
+    fn directories_without_a_watch_are_no_gap_if_they_keep_still_now_and_then() {
+        let dir = tempfile::tempdir().unwrap();
+        ["a", "b"].iter().for_each(|name| fs::create_dir(dir.path().join(name)).unwrap());
+        let turns = std::cell::Cell::new(0);
+        // The work outlasts the first rounds, and then pauses long before the walk would give up.
+        let work = |_: &Path| {
+            if turns.replace(turns.get() + 1) < 2 * MAX_ROUNDS * PASSES + 40 {
+                for lock in ["a/lock", "b/lock"].map(|it| dir.path().join(it)) {
+                    fs::write(&lock, "").and_then(|()| fs::remove_file(&lock)).unwrap();
+                }
+            }
+        };
+        let mut visitor =
+            Stalked(work, Reader { meddle: |_| {}, read: BTreeSet::new(), has_gap: false });
+        walk_with(0, &[dir.path().into()], 100, &mut visitor);
+        assert!(!visitor.1.has_gap);
     }
 
     #[test]
