@@ -19,7 +19,7 @@ Earlier attempts went to names that a file had since left, and never caught up w
 
 **Test.** In `crates/tallyproof/tests/scanner.rs`: `a_file_that_is_renamed_all_the_time_is_never_clean`, `a_file_that_is_moved_where_no_moves_are_reported_is_never_clean` (no instance, one watch, and FUSE changed from behind), `a_file_that_goes_back_and_forth_between_two_of_an_indicators_paths_is_never_clean` and `a_directory_that_never_keeps_still_is_clean_even_without_a_watch`. In `crates/indicators/src/scanner/walk.rs`: `a_file_that_always_keeps_ahead_of_the_walk_is_a_gap` and its neighbours. What is left: `a_file_that_is_always_deleted_and_written_again_elsewhere_is_not_passed_over`, which is expected to fail.
 
-The suite runs on Linux alone, so Windows was tried by hand under Wine. A file that moved every millisecond was `clean` in 8 scans of 16 before, and in 10 of 16 if it also set times back. Afterwards none of 4 and 4 was. Real Windows, NFS and SMB have not been tried.
+The suite runs on Linux alone, so Windows was tried by hand under Wine. A file that moved every millisecond was `clean` in 8 scans of 16 before, and in 10 of 16 if it also set times back. Afterwards none of 4 was, in either case. Real Windows, NFS and SMB have not been tried.
 
 **Cost.** Three more system calls for each directory in a scan, and each directory of a network file system is listed twice. Without watches, three directories that each changed 10 times a second stayed `clean`. At 50 times they did on a local disk, and in half of the scans on FUSE. A mail queue at full speed is `unreadable` there, and so is one directory at full speed on FUSE. The Windows agent depends on `notify`, whose licence is CC0.
 
