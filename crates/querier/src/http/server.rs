@@ -18,7 +18,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tallyproof_files as files;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio_rustls::TlsAcceptor;
 
 use super::connections::{Connection, Connections};
@@ -35,6 +35,10 @@ const MAX_UNSENT_BYTES: u32 = 64 << 10;
 const MAX_STALL: Duration = Duration::from_secs(60);
 /// Connections that the kernel holds until we accept them. A store's hosts may all call at once.
 const BACKLOG: u32 = 4096;
+/// Once the server is told to stop, a request that is on its way has this long to arrive. A new
+/// connection has yet to shake hands, and gets longer.
+const LAST_REQUEST_WITHIN: Duration = Duration::from_millis(200);
+const LAST_HANDSHAKE_WITHIN: Duration = Duration::from_secs(2);
 
 pub struct Server {
     listener: TcpListener,
@@ -62,17 +66,7 @@ impl Server {
         stop: impl Future<Output = T>,
     ) -> T {
         let (stopping, mut stop) = (watch::Sender::new(()), pin!(stop));
-        let outcome = loop {
-            let accepted = tokio::select! {
-                outcome = &mut stop => break outcome,
-                accepted = self.listener.accept() => accepted,
-            };
-            let Ok((socket, peer)) = accepted.inspect_err(|error| {
-                tracing::warn!(%error, "cannot accept a connection");
-            }) else {
-                tokio::time::sleep(Duration::from_millis(50)).await;
-                continue;
-            };
+        let start = |(socket, peer): (TcpStream, SocketAddr)| {
             let connection = Arc::new(connections.accept(peer.ip()));
             let (tls, router, stopping) = (self.tls.clone(), router.clone(), stopping.subscribe());
             tokio::spawn(async move {
@@ -83,10 +77,21 @@ impl Server {
                 }
             });
         };
-        drop(self.listener);
+        let outcome = loop {
+            let accepted = tokio::select! {
+                outcome = &mut stop => break outcome,
+                accepted = self.listener.accept() => accepted,
+            };
+            if let Err(error) = accepted.map(start) {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        waiting(self.listener).for_each(start);
         tracing::info!("stopping, once the questions in flight are answered");
         stopping.send_replace(());
-        tokio::time::timeout(REPLY_WITHIN, stopping.closed()).await.ok();
+        let longest = LAST_HANDSHAKE_WITHIN + LAST_REQUEST_WITHIN + REPLY_WITHIN;
+        tokio::time::timeout(longest, stopping.closed()).await.ok();
         outcome
     }
 }
@@ -104,15 +109,22 @@ async fn serve_requests(
     socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES).ok();
     socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(MAX_STALL)).ok();
     let (reader, writer) = socket.into_split();
+    let requested = Notify::new();
+    let mut stopped = pin!(async {
+        stopping.changed().await.ok();
+        tokio::time::timeout(LAST_HANDSHAKE_WITHIN, requested.notified()).await.ok();
+        tokio::time::sleep(LAST_REQUEST_WITHIN).await;
+    });
     let mut stream = tokio::select! {
         stream = tls.accept(tokio::io::join(reader.take(MAX_HANDSHAKE_BYTES), writer)) => stream?,
-        _ = stopping.changed() => return Ok(()),
+        () = &mut stopped => return Ok(()),
     };
     stream.get_mut().0.reader_mut().set_limit(u64::MAX);
 
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request| {
         connection.requested();
+        requested.notify_one();
         request.extensions_mut().insert(connection.clone());
         router.call(request)
     });
@@ -121,9 +133,20 @@ async fn serve_requests(
     let mut serving = pin!(http.serve_connection(TokioIo::new(stream), service));
     tokio::select! {
         ended = &mut serving => return Ok(ended?),
-        _ = stopping.changed() => serving.as_mut().graceful_shutdown(),
+        () = stopped => serving.as_mut().graceful_shutdown(),
     }
     Ok(serving.await?)
+}
+
+/// The connections that the kernel has taken for us. Closing the listener would reset them.
+fn waiting(listener: TcpListener) -> impl Iterator<Item = (TcpStream, SocketAddr)> {
+    let listener = listener.into_std().ok();
+    let accept = move || {
+        let (socket, peer) = listener.as_ref()?.accept().ok()?;
+        socket.set_nonblocking(true).ok()?;
+        Some((TcpStream::from_std(socket).ok()?, peer))
+    };
+    std::iter::from_fn(accept).take(BACKLOG as usize)
 }
 
 fn listen(address: SocketAddr) -> io::Result<TcpListener> {

@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::process::{Resource, getrlimit, setrlimit};
+use rustix::process::{Resource, Signal, getrlimit, setrlimit};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConnection, RootCertStore, StreamOwned};
@@ -87,6 +87,19 @@ fn is_open(stream: &mut Stream) -> bool {
     let rest = stream.read_to_end(&mut Vec::new());
     stream.sock.set_nonblocking(false).unwrap();
     rest.is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+}
+
+#[test]
+fn a_caller_that_connected_before_a_querier_was_told_to_stop_is_served() {
+    let rig = Rig::start(3, 0, 0);
+    let caller = Caller::new(&rig);
+    let mut accepted = caller.connect(1);
+    assert_eq!(caller.whoami(&mut caller.connect(2)), "200");
+    rig.signal("q1", Signal::STOP);
+    let mut waiting = caller.connect(3);
+    [Signal::TERM, Signal::CONT].into_iter().for_each(|it| rig.signal("q1", it));
+    eventually("it stops listening", || TcpStream::connect(caller.querier).is_err());
+    assert_eq!([&mut accepted, &mut waiting].map(|it| caller.whoami(it)), ["200", "200"]);
 }
 
 #[test]
