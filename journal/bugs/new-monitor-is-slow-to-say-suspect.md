@@ -7,9 +7,10 @@
 **Cause.** The first answers after stores fall silent now seek them for 2.8 s. The event takes two checks, and between them the monitors rested for as long as the first had taken.
 
 **Fix.** A check that sees a change of health puts its rest off until after the next, and both rests are then taken.
+That still left one period and two answers in turn, which is 7.6 s, or more behind a trial. So a healthy monitor whose period is under 5 s now asks its second question beside the first, once that has taken a second and the leader is missing hosts. The second is dropped if the first turns out healthy.
 
-**Test.** `a_rest_is_put_off_for_one_check_that_confirms_trouble_and_then_taken_in_full` in `crates/querier/src/monitors/schedule.rs`, and promise D63 of the audit.
+**Test.** `a_rest_is_put_off_for_one_check_that_confirms_trouble_and_then_taken_in_full` in `crates/querier/src/monitors/schedule.rs`, `a_frequent_monitor_confirms_that_stores_are_silent_without_waiting_for_its_first_answer` in `crates/lab/tests/interface/monitors.rs`, and promise D63 of the audit.
 
-**Cost.** Two groups of checks may run in a row. The event still takes up to one period and two answers, which is 7.6 s in that scene if both are of the slowest kind.
+**Cost.** Two groups of checks may run in a row. The two answers of such a monitor may overlap, so an outage of 3 to 4 s can now cause the event.
 
 **Checked.** Somebody else read the fix, and found nothing: a rest is put off once at most, so a monitor that flaps still leaves the fleet half of the time.

@@ -153,8 +153,9 @@ async fn serve<L: Link>(
     let builds = Arc::new(Builds::new(core.ledger()));
     tokio::spawn(builds.clone().save());
     let admission = Admission::new(core.config.max_in_flight);
-    let (sweeper, pipeline) = core.start_asking(standing, admission.clone());
-    let webhooks = core.start_monitors(pipeline.clone(), outbound);
+    let handover = Arc::new(Handover::new(core.ledger(), core.overlay()));
+    let (sweeper, pipeline) = core.start_asking(standing, handover.clone(), admission.clone());
+    let webhooks = core.start_monitors(handover, pipeline.clone(), outbound);
     let indicators = Indicators::default();
     tokio::spawn(indicators::follow(
         indicators.clone(),
@@ -270,9 +271,9 @@ impl Core {
     fn start_asking(
         &self,
         standing: Arc<Standing>,
+        handover: Arc<Handover>,
         admission: Admission,
     ) -> (Arc<Sweeper>, Arc<Pipeline>) {
-        let handover = Arc::new(Handover::new(self.ledger(), self.overlay()));
         let sweeper = Arc::new(Sweeper::new(
             self.ledger(),
             self.fleet(),
@@ -294,10 +295,16 @@ impl Core {
         (sweeper, pipeline.into())
     }
 
-    fn start_monitors(&self, pipeline: Arc<Pipeline>, outbound: Outbound) -> Arc<Webhooks> {
+    fn start_monitors(
+        &self,
+        handover: Arc<Handover>,
+        pipeline: Arc<Pipeline>,
+        outbound: Outbound,
+    ) -> Arc<Webhooks> {
         let console_url = self.config.console_url().into();
         let webhooks = Arc::new(Webhooks::new(outbound, self.metrics.clone(), console_url));
-        let schedule = Schedule::new(self.ledger(), self.fleet(), pipeline, webhooks.clone());
+        let schedule =
+            Schedule::new(self.ledger(), self.fleet(), handover, pipeline, webhooks.clone());
         tokio::spawn(Arc::new(schedule).run());
         tokio::spawn(delivery::run(self.ledger(), self.fleet(), webhooks.clone()));
         tokio::spawn(outage::run(self.ledger(), self.fleet(), webhooks.clone(), self.name()));

@@ -11,6 +11,7 @@ use std::{
 };
 
 use http::{HeaderMap, HeaderName};
+use jiff::Timestamp;
 use serde_json::{Value, json};
 use standardwebhooks::Webhook;
 
@@ -409,4 +410,29 @@ fn only_an_admin_sets_sees_or_changes_a_webhook() {
     let audit = get(&rig, "/v1/audit");
     let actions: Vec<_> = list(&audit["entries"]).iter().map(|it| &it["action"]).collect();
     assert_eq!(actions[..4], ["monitor.delete", "monitor.set", "monitor.set", "monitor.set"]);
+}
+
+/// Each answer seeks the silent stores for longer than the period. A starved leader may notice that
+/// late, so it is enough that one of a few monitors asks early.
+#[test]
+fn a_frequent_monitor_confirms_that_stores_are_silent_without_waiting_for_its_first_answer() {
+    let rig = Rig::with_inventory(&["--loss", "0"]);
+    let is_early = |round| {
+        let name = format!("m{round}");
+        rig.fault(&["heal"]);
+        eventually("every host is counted", || rig.ask("true").1["count"] == 200);
+        put(&rig, &name, json!({ "where": "n < 0", "every_s": 1 }));
+        await_checks(&rig, &name, 2);
+        rig.fault(&["offline", "s1", "s2"]);
+        eventually("it says so", || {
+            get(&rig, &format!("/v1/monitors/{name}"))["health"] == "suspect"
+        });
+        let history = get(&rig, &format!("/v1/monitors/{name}/history"));
+        let suspect = list(&history["checks"]).iter().filter(|it| it["status"] == "suspect");
+        let mut began =
+            Vec::from_iter(suspect.map(|it| text(&it["at"]).parse::<Timestamp>().unwrap()));
+        began.sort();
+        began[1].duration_since(began[0]).as_millis() < 2300
+    };
+    assert!((0..3).any(is_early));
 }

@@ -1,9 +1,11 @@
 //! The leader checks the monitors that are due, as many together as one sweep has room for.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::future::maybe_done;
 use jiff::Timestamp;
 use tallyproof_api::monitor::{Delivery, DeliveryState, Event, Health};
 use tallyproof_ledger::{Change, Changed, Ledger, Revision};
@@ -14,10 +16,11 @@ use super::event_log::{self, LoggedEvent};
 use super::matches::Matches;
 use super::stored::{
     CHECKS, DEFINITIONS, Definition, EVENTS, KEPT_CHECKS, KEPT_EVENTS, MATCHES, OUTBOX, STATES,
-    Stored, numbered, read_all,
+    Stored, numbered, read, read_all,
 };
 use super::webhook::{self, Webhooks};
 use super::{state, upgrade};
+use crate::asking::handover::{Handover, PING_EVERY};
 use crate::asking::pipeline::{self, Pipeline};
 use crate::asking::sweeper::Counted;
 use crate::blocking::run_blocking;
@@ -37,9 +40,13 @@ const ASKER: &str = "monitor:";
 const RETRY_EVERY: Duration = Duration::from_millis(500);
 const RETRY_FOR: Duration = Duration::from_secs(2);
 
+/// A check that has taken this long, while the leader is missing hosts, will probably need confirming.
+const CONFIRM_AFTER: Duration = Duration::from_secs(1);
+
 pub struct Schedule {
     ledger: Ledger,
     fleet: Arc<Fleet>,
+    handover: Arc<Handover>,
     pipeline: Arc<Pipeline>,
     webhooks: Arc<Webhooks>,
 }
@@ -73,10 +80,11 @@ impl Schedule {
     pub fn new(
         ledger: Ledger,
         fleet: Arc<Fleet>,
+        handover: Arc<Handover>,
         pipeline: Arc<Pipeline>,
         webhooks: Arc<Webhooks>,
     ) -> Self {
-        Self { ledger, fleet, pipeline, webhooks }
+        Self { ledger, fleet, handover, pipeline, webhooks }
     }
 
     pub async fn run(self: Arc<Self>) {
@@ -110,7 +118,50 @@ impl Schedule {
     }
 
     /// Returns whether it saw a change of health, which the next check has to confirm.
-    async fn check(self: Arc<Self>, mut monitor: Stored, at: Timestamp) -> Result<bool, Refusal> {
+    ///
+    /// Answers are slowest as hosts go missing, and can outlast a short period. The question that
+    /// confirms that then runs beside the first, and is dropped if the first turns out healthy.
+    async fn check(self: Arc<Self>, monitor: Stored, at: Timestamp) -> Result<bool, Refusal> {
+        let (definition, revision) = (monitor.definition.clone(), monitor.revision);
+        let is_calm = monitor.state.health == Health::Verified
+            && monitor.state.last_check.as_ref().is_some_and(|it| it.health() == Health::Verified);
+        let is_frequent = Duration::from_secs(definition.every_s.into()) < REPLY_WITHIN;
+        let mut first = pin!(self.record(monitor, at, self.collect(&definition)));
+        tokio::select! {
+            biased;
+            outcome = &mut first => return outcome,
+            () = self.hosts_go_missing(), if is_calm && is_frequent => {}
+        }
+        let (at, mut second) = (Timestamp::now(), pin!(maybe_done(self.collect(&definition))));
+        let is_unconfirmed = tokio::select! {
+            biased;
+            outcome = &mut first => outcome?,
+            () = &mut second => first.await?,
+        };
+        match read(&self.ledger, &definition.name)? {
+            Some(monitor) if is_unconfirmed && monitor.revision == revision => {
+                second.as_mut().await;
+                let counted = second.take_output().expect("it has been awaited");
+                self.record(monitor, at, async { counted }).await
+            }
+            _ => Ok(is_unconfirmed),
+        }
+    }
+
+    async fn hosts_go_missing(&self) {
+        tokio::time::sleep(CONFIRM_AFTER).await;
+        while self.handover.doubt().await.is_none() {
+            tokio::time::sleep(PING_EVERY).await;
+        }
+    }
+
+    /// Saves a check with its events. Returns whether the monitor's health is in doubt.
+    async fn record(
+        &self,
+        mut monitor: Stored,
+        at: Timestamp,
+        counted: impl Future<Output = Result<Counted, Refusal>>,
+    ) -> Result<bool, Refusal> {
         let mut change = monitor.expected_by(Change::new());
         let (definition, name) = (&monitor.definition, &monitor.definition.name);
         let saved: Option<AgentSet> = tables::get(&self.ledger, MATCHES, name)?;
@@ -122,7 +173,7 @@ impl Schedule {
             saved => saved.clone().unwrap_or_default(),
         };
         let mut state = monitor.state.clone();
-        let asked = self.ask(definition, before.clone(), state.unknown.clone());
+        let asked = async { self.compare(counted.await?, &before, state.unknown.clone()).await };
         let (mut check, counted, after) = match asked.await {
             Ok((counted, matches)) => {
                 let check = state::answered(at, &counted.answer, matches.unconfirmed);
@@ -188,18 +239,16 @@ impl Schedule {
         Ok(is_unconfirmed)
     }
 
-    async fn ask(
+    async fn compare(
         &self,
-        definition: &Definition,
-        before: AgentSet,
+        counted: Counted,
+        before: &AgentSet,
         unknown: Option<AgentSet>,
     ) -> Result<(Counted, Matches), Refusal> {
-        crate::asking::pipeline::check_is_no_request(&definition.expression)?;
-        let counted = self.collect(definition).await?;
         if !counted.is_current() {
             return Err(Refusal::unavailable("the querier that asked was out of touch"));
         }
-        let fleet = self.fleet.clone();
+        let (fleet, before) = (self.fleet.clone(), before.clone());
         run_blocking(move || {
             let matches = Matches::after(&before, unknown.as_ref(), &counted.evidence, &fleet)?;
             Ok((counted, matches))
@@ -210,6 +259,7 @@ impl Schedule {
     /// Monitors go ahead of analysts, who could otherwise crowd them out. That takes little from the
     /// analysts, since a group fits one sweep, and [`Self::run`] rests between groups.
     async fn collect(&self, definition: &Definition) -> Result<Counted, Refusal> {
+        pipeline::check_is_no_request(&definition.expression)?;
         let (name, began) = (format!("{ASKER}{}", definition.owner()), Instant::now());
         loop {
             let asker = Asker { held: 0, name: name.clone(), goes_first: true };
