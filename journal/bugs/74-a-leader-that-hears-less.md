@@ -8,11 +8,13 @@
 
 **Fix.** A poor answer goes out only after another querier has had its try. As soon as a question is late and lacks much, another querier sweeps once, on trial, and the leader gives way if that lacks under half as much. Poor answers wait for the outcome, and are then asked again, or refused with 503 if no time is left.
 A fleet that is really dark is as dark to both, so the answers stand and the lead stays. That trial vouches for later answers through a doubling pause, which ends at once if the shortfall doubles or comes back after a sound sweep. The winner of a trial takes the pause over, so relays that hide from each leader in turn move the lead ever more rarely. A leader that hears nobody at all also needs a trial before it gives way: passing the lead round a dark fleet had cut every answer short for 8 s. Only replies to a young sweep count as pongs.
-A trial also tells how many top relays and stores it lacked. A leader that has lost a store with a top relay gives way to one that lacks fewer of both, and no such trial vouches for it.
+A trial also tells how many top relays and stores it lacked. A leader that has lost a store with a top relay gives way to one that lacks fewer of both, and no such trial vouches for it. Such a store starts a trial while it is still sought, however small it is. It counts against the leader only if that has sought it since before the trial began, or a store that is merely late could move the lead.
+An open sweep takes new notices. Hosts that switched off during it had looked like the leader's fault, beside a later trial that no longer expected them.
 
 Earlier attempts fell short. Trying `false` and comparing receipts missed a link that lost only witnesses. Waiting for the trial only while a top relay was out of reach missed the narrow link, and any fault in the pause, and let answers go with a second left. Counting only shortfalls beyond the tolerance as new trouble let the trial of a dark fleet vouch for the later loss of one small store, which the audit showed. Adding witnesses to receipts one for one let the hosts that are always down in a large fleet outweigh every witness.
 
-**Test.** `a_leader_whose_links_fail_just_after_a_trial_saves_no_suspect_answer` and `a_leader_gives_way_for_one_store_although_more_hosts_than_it_has_are_down` in `crates/lab/tests/interface/forwarding.rs`. `one_poor_answer_is_a_reason_for_a_trial_while_every_ping_is_answered` and `a_querier_doubts_its_reach_well_before_it_gives_a_poor_answer` in `crates/protocol/tests/fleet/pings.rs`. `trouble_that_is_new_or_far_worse_ends_the_pause_after_a_trial` in `crates/querier/src/asking/handover.rs`, where `they_do_so_even_if_they_let_a_sweep_through_between_the_moves` shows what is left. So do `a_busy_querier_whose_link_narrows_doubts_its_reach_in_time_to_ask_again` and `it_is_a_reason_for_a_trial_while_the_store_is_still_sought` in `pings.rs`.
+**Test.** `a_leader_whose_links_fail_just_after_a_trial_saves_no_suspect_answer` and `a_leader_gives_way_for_one_store_although_more_hosts_than_it_has_are_down` in `crates/lab/tests/interface/forwarding.rs`. `one_poor_answer_is_a_reason_for_a_trial_while_every_ping_is_answered` and `a_querier_doubts_its_reach_well_before_it_gives_a_poor_answer` in `crates/protocol/tests/fleet/pings.rs`. `trouble_that_is_new_or_far_worse_ends_the_pause_after_a_trial` in `crates/querier/src/asking/handover.rs`, where `they_do_so_even_if_they_let_a_sweep_through_between_the_moves` shows what is left. So does `a_busy_querier_whose_link_narrows_doubts_its_reach_in_time_to_ask_again` in `pings.rs`.
+`it_is_a_reason_for_a_trial_while_the_store_is_still_sought` and `hosts_that_switch_off_during_a_sweep_are_no_reason_for_a_trial` in `pings.rs`.
 With real processes, 4,000 agents and the leader's link cut to 10, 30 or 60 kB/s, 35 of 52 answers in the first 8 s were `suspect` before, and none after.
 
 **Cost.** In two such runs 12 and 17 of the 52 were refused. While the first trial of a spell is on, `suspect` answers took up to 3.4 s instead of 1.7 s. Each spell of trouble costs one or two more sweeps, and as many after each pause. Two calls between queriers, which 0.2.0 ignores.
@@ -21,7 +23,7 @@ With real processes, 4,000 agents and the leader's link cut to 10, 30 or 60 kB/s
 
 **Checked.** Audits found that a leader that had lost one small store could take 7 s to give way. With as many other hosts down it never did, since no trial lacked under half as many. Counting stores and top relays mends that. With a quarter of the fleet dark, or all of it, for 12 s, every answer was `suspect` within 3.7 s and the lead stayed, also as the fleet returned.
 The narrow link was run again with the limit on work in flight of [bug 1](01-collapse.md), which holds no early trial. The leader then kept the lead for over 8 s in three of four scenes. Nearly all their questions were refused, and two answers were `suspect`. In two longer runs it gave way after about 5 and 7 s.
-An audit also saw a needless handover and a 503, when hosts switched off during a sweep and a trial that began later no longer expected them. That has no test.
-Relays can still imitate a link that fails, for each leader in turn. Keeping the pause through sound sweeps would bound that, but would bring back `suspect` answers for links that fail soon after a handover, as an audit saw. It was not built.
 
-**Still open.** A busy leader whose link narrows can take that for overload, and refuse questions for 8 s or more before it gives way. One that loses a single small store, or whose hosts switch off during a sweep, may give way only after 3 s, and then refuses that sweep's questions with 503. Relays that can hide more of the fleet than is tolerated (2% by default) from the leader alone can make the lead move again after each sweep that they let through. A question with under a second left is then refused with 503, where it would have been `suspect`. No wrong answer is given, and the log shows each move.
+**Why no fix is possible.** Relays can hide hosts from each leader in turn, and let a sweep through between the moves. Every querier then receives just what it would if each leader's link had failed in turn, and had been mended once it gave way. The audit plays that very history when it repeats a scene, and the promises need a handover each time. Any bound on the moves would save `suspect` answers there, where another querier hears every host. The relays gain little: each move takes a trial that they must let through, the question is asked again, and the new leader's first poor answers go out at once.
+
+**Still open.** A busy leader whose link narrows can take that for overload, and refuse questions for 8 s or more before it gives way. Relays that can hide 2% of the fleet, five witnesses, or a store and a top relay from the leader alone can make the lead move again after each sweep that they let through. A question with under a second left is then refused with 503, where it would have been `suspect`. No wrong answer is given, and the log shows each move.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 
-use crate::rig::{Rig, eventually, list, text};
+use crate::rig::{Rig, eventually, host, list, lock_ports, text};
 
 /// The leader's name, and the other queriers' positions.
 fn leader(rig: &Rig) -> (String, Vec<usize>) {
@@ -167,6 +167,28 @@ fn a_leader_gives_way_for_one_store_although_more_hosts_than_it_has_are_down() {
     (0..4).for_each(|_| _ = rig.ask("true"));
     leave_the_leader_one_top_relay_that_is_cut_from_a_store(&rig);
     eventually("the store is counted", || rig.ask("n % 10 == 0").1["count"] == 20);
+}
+
+/// The store is well within the tolerance. A slow election leaves no time to ask again, so it is
+/// enough that one of a few is not.
+#[test]
+fn a_leader_that_loses_one_small_store_gives_way_in_time_to_ask_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("hosts.jsonl");
+    let hosts = (0..300).filter(|&n| n % 10 != 0 || n < 20).map(|n| host(n, json!({ "n": n })));
+    std::fs::write(&path, String::from_iter(hosts)).unwrap();
+    let flags = ["--inventory", path.to_str().unwrap(), "--relays", "12", "--loss", "0"];
+    let ports = lock_ports();
+    let rig = Rig::spawn(dir, &flags).ready();
+    drop(ports);
+    let is_counted = |_| {
+        rig.fault(&["heal"]);
+        eventually("every host is counted", || rig.ask("true").1["count"] == 272);
+        (0..6).for_each(|_| _ = rig.ask("true"));
+        leave_the_leader_one_top_relay_that_is_cut_from_a_store(&rig);
+        rig.ask("n % 10 == 0").1["count"] == 2
+    };
+    assert!((0..4).any(is_counted));
 }
 
 /// A store that is really dark makes for trials that find nothing, and so for a pause.

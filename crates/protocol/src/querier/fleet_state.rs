@@ -91,6 +91,8 @@ pub struct Learned {
     pub readings: Readings,
     /// How many times the next relay has become the primary.
     moves: usize,
+    /// Until when it counts that a sweep lost the whole part.
+    lossy_until: Time,
 }
 
 /// Hosts of a part, and until when they count.
@@ -113,9 +115,9 @@ impl Lately {
 impl Default for Learned {
     /// A host that has never been heard is waited for in one sweep only.
     fn default() -> Self {
-        let (round_trip, resting, readings, moves) = Default::default();
+        let (round_trip, resting, readings, moves, lossy_until) = Default::default();
         let (missed, (slow, very_slow)) = ((0..=u8::MAX).collect(), Default::default());
-        Self { round_trip, missed, resting, slow, very_slow, readings, moves }
+        Self { round_trip, missed, resting, slow, very_slow, readings, moves, lossy_until }
     }
 }
 
@@ -200,14 +202,21 @@ impl FleetState {
         self.is_out_of_touch(now) || self.sweeps < SWEEPS_TO_TRUST / 2
     }
 
-    /// Whether it is too soon to tell, a primary has failed the part, or it has few routes in reach.
+    /// Whether it is too soon to tell, a primary has failed the part, a sweep has lately lost it, or it
+    /// has few routes in reach.
     /// Where all routes worked and all fall silent at once, no run of losses explains that.
     pub fn may_lack_routes(&self, now: Time, topology: &Topology, part: usize) -> bool {
         let works = |route: &&Route| self.is_open(route) && self.pings.is_in_reach(route[0]);
-        let all = topology.routes(part);
+        let (all, learned) = (topology.routes(part), self.learned(topology.parts[part].id));
         self.is_new(now)
-            || self.learned(topology.parts[part].id).moves > 0
+            || learned.moves > 0
+            || now < learned.lossy_until
             || all.iter().filter(works).count() * 2 < all.len()
+    }
+
+    /// Whether one of the part's routes starts at a relay that answers no pings.
+    pub fn has_lost_a_route(&self, topology: &Topology, part: usize) -> bool {
+        topology.routes(part).iter().any(|it| self.is_open(it) && !self.pings.is_in_reach(it[0]))
     }
 
     /// Whether it is too soon to tell, or several stores have some. No one stolen agent can
@@ -283,6 +292,9 @@ impl FleetState {
         for (part, primary) in sweep.failed_primaries() {
             let has_moved = self.primary(part) != primary;
             self.parts.entry(part).or_default().moves += usize::from(!has_moved);
+        }
+        for part in sweep.lost_parts() {
+            self.parts.entry(part).or_default().lossy_until = sweep.started_at + SLOW_FOR;
         }
         // Hosts that are only queued must be waited for next time, or sweeps would come faster still.
         if sweep.strain < Strain::Overloaded {

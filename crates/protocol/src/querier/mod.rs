@@ -277,7 +277,10 @@ impl Querier {
         self.fleet.definitions = definitions;
     }
 
+    /// A host stops before its notice is saved, so open sweeps take new notices too.
     pub fn set_switched_off(&mut self, agents: Arc<Vec<AgentId>>) {
+        let open = self.sweeps.iter_mut().filter(|it| !it.is_answered());
+        open.for_each(|sweep| sweep.take_notices(&agents));
         self.fleet.absences.switched_off = agents;
     }
 

@@ -42,7 +42,8 @@ pub enum ReachDoubt {
     Routes,
     /// An answer has lately lacked many receipts or witnesses.
     Shortfall,
-    /// An open question is late, and so far lacks much more than any answer has.
+    /// An open question is late, and so far lacks much more than any answer has, or a store that
+    /// has lost a route.
     Late,
 }
 
@@ -274,21 +275,26 @@ impl Querier {
         Gaps { top_relays: self.lost_top_relays(), stores: self.fleet.unheard_stores.len() }
     }
 
+    /// The same by the open sweeps that are at least this old. A younger one has had less time
+    /// than a trial that has taken so long.
+    pub fn gaps_in_open_sweeps(&self, age: Duration) -> Gaps {
+        let older = self.sweeps.iter().filter(|it| it.wake_at() - it.started_at >= age);
+        let stores = older.filter(|it| it.shortfall.is_some()).map(|it| it.lost_stores).max();
+        stores.map_or(Gaps::default(), |stores| Gaps { stores, ..self.gaps() })
+    }
+
     /// How many receipts and witnesses this querier has been missing, if another querier might get them.
     pub fn doubt_about_reach(&self) -> Option<(ReachDoubt, u32)> {
         let (topology, fleet) = (&self.topology, &self.fleet);
         let lacks_a_route = |&(store, _): &(StoreId, u32)| {
-            let routes =
-                topology.part_index(PartId { store, number: 0 }).map(|it| topology.routes(it));
-            routes
-                .into_iter()
-                .flatten()
-                .any(|it| fleet.is_open(it) && !fleet.pings.is_in_reach(it[0]))
+            let part = topology.part_index(PartId { store, number: 0 });
+            part.is_some_and(|it| fleet.has_lost_a_route(topology, it))
         };
         let poor = (fleet.shortfalls.sweeps_to_clear > 0).then_some(fleet.shortfalls.latest);
         let late = self.sweeps.iter().filter_map(|it| it.shortfall).max();
         let is_cut_off = |sweep: &&OpenSweep| {
             sweep.shortfall.is_some()
+                && sweep.is_poor
                 && sweep.strain == Strain::None
                 && sweep.receipts.unheard_stores().iter().any(lacks_a_route)
         };

@@ -202,6 +202,21 @@ fn it_outlasts_a_short_one() {
     assert_eq!(count_over_one_route_that_is_out_for(600), Some(1));
 }
 
+#[test]
+fn a_store_that_one_burst_has_cost_an_answer_outlasts_the_next() {
+    let mut world = World::with_stores(3000, 30, 120, 3, 4);
+    world.loss = 0.0;
+    world.warm_up();
+    let honest = world.primary_routes()[&0].clone();
+    let counts = [6000, 0, 2000].map(|millis| {
+        let (honest, ends_at) = (honest.clone(), world.now + ms(millis));
+        world.heal();
+        filter_orders_for_s0(&mut world, move |now, it| it.route == honest && ends_at <= now);
+        world.ask("n == 30").count
+    });
+    assert_eq!(counts, [Some(0), Some(1), Some(1)]);
+}
+
 fn count_over_one_route_that_is_out_for(millis: u64) -> Option<u64> {
     let mut world = World::with_stores(3000, 30, 120, 3, 4);
     world.loss = 0.0;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyproof_protocol::{
-    Outbox, ReachDoubt, TRIAL_QUESTION,
+    Gaps, Outbox, ReachDoubt, TRIAL_QUESTION,
     wire::{Kind, Request, Work},
 };
 use tallyproof_registry::RelayId;
@@ -186,7 +186,6 @@ fn a_small_store_that_is_lost_with_a_top_relay_begins_a_spell() {
 }
 
 #[test]
-#[should_panic(expected = "no trial can begin before the answer")]
 fn it_is_a_reason_for_a_trial_while_the_store_is_still_sought() {
     let mut world = World::with_stores(600, 60, 12, 3, 6);
     world.warm_up();
@@ -198,6 +197,37 @@ fn it_is_a_reason_for_a_trial_while_the_store_is_still_sought() {
         in_doubt += u32::from(world.querier.doubt_about_reach().is_some());
     });
     assert!(in_doubt > 300, "no trial can begin before the answer: {in_doubt} ms");
+}
+
+#[test]
+fn a_store_that_is_still_sought_counts_against_the_querier_only_with_a_lost_top_relay() {
+    for dead_tops in [0, 1] {
+        let mut world = World::with_stores(600, 60, 12, 3, 6);
+        (0..2).for_each(|_| world.warm_up());
+        world.kill(&tops(&world)[..dead_tops]);
+        world.unplug(|n| n % 60 == 0);
+        ping(&mut world);
+        world.submit("n % 60 == 0");
+        world.pass(ms(1400));
+        let gaps = [1000, 2000].map(|age| world.querier.gaps_in_open_sweeps(ms(age)));
+        assert_eq!(gaps, [Gaps { top_relays: dead_tops, stores: dead_tops }, Gaps::default()]);
+    }
+}
+
+#[test]
+fn hosts_that_switch_off_during_a_sweep_are_no_reason_for_a_trial() {
+    let mut world = World::new(1200, 12, 3, 6);
+    world.warm_up();
+    world.unplug(|n| n >= 300);
+    let (notices_at, mut in_doubt) = (world.now + ms(400), false);
+    let answer = world.ask_while("true", |world| {
+        if world.now == notices_at {
+            world.switch_off(300..1200);
+        }
+        in_doubt |= world.querier.doubt_about_reach().is_some();
+    });
+    assert_eq!((answer.status, answer.count), (Status::Verified, Some(300)));
+    assert_eq!((answer.switched_off, in_doubt), (900, false));
 }
 
 #[test]

@@ -191,9 +191,11 @@ impl Handover {
 
     /// Also forgets the last trial, if that does not vouch for the present trouble.
     pub async fn doubt(&self) -> Option<(ReachDoubt, u32)> {
-        let read = |it: &Querier| {
+        let age = self.state().last_trial.as_ref().map_or(Duration::MAX, |it| it.at.elapsed());
+        let read = move |it: &Querier| {
             let doubt = it.doubt_about_reach()?;
-            let gaps = if doubt.0 == ReachDoubt::Routes { it.gaps() } else { Gaps::default() };
+            let last = if doubt.0 == ReachDoubt::Routes { it.gaps() } else { Gaps::default() };
+            let gaps = std::cmp::max_by_key(it.gaps_in_open_sweeps(age), last, |it| it.stores);
             Some((doubt, it.spell(), gaps))
         };
         let (doubt, spell, gaps) = self.overlay.read(read).await.ok()??;
@@ -230,6 +232,11 @@ impl Handover {
         }
     }
 
+    /// Whether a trial with these gaps has shown that this querier has lost a store with a top relay.
+    pub fn has_more_gaps(&self, gaps: Gaps) -> bool {
+        gaps.are_fewer_than(self.state().gaps)
+    }
+
     /// How many of the unheard hosts were away until after the last trial began.
     pub async fn returns_since_trial(&self) -> u32 {
         let Some(began) = self.state().last_trial.as_ref().map(|it| it.at) else { return 0 };
@@ -247,7 +254,7 @@ impl Handover {
         (lacking, gaps): (u32, Gaps),
         own_lacking: u32,
     ) -> Option<Duration> {
-        let is_better = beats(lacking, own_lacking) || gaps.are_fewer_than(self.state().gaps);
+        let is_better = beats(lacking, own_lacking) || self.has_more_gaps(gaps);
         (self.ledger.is_leader() && is_better).then_some(())?;
         tracing::warn!(
             to = from,

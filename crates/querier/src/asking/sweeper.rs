@@ -256,7 +256,9 @@ impl Sweeper {
     /// unless its pings or its receipts show the fault, the leader asks the same before it gives way.
     async fn take_trial(&self, from: NodeId, lacking: u32, gaps: Gaps) -> Option<Duration> {
         let own_lacking = match self.handover.doubt().await? {
-            (ReachDoubt::Shortfall | ReachDoubt::Late, own) if beats(lacking, own) => {
+            (ReachDoubt::Shortfall | ReachDoubt::Late, own)
+                if beats(lacking, own) && !self.handover.has_more_gaps(gaps) =>
+            {
                 tokio::select! {
                     biased;
                     own = self.handover.is_outdone(lacking) => own,

@@ -308,6 +308,14 @@ impl Flow {
         self.due_at = self.due_at.max(time);
     }
 
+    /// These hosts are now known to be down.
+    pub fn excuse(&mut self, seats: Seats) {
+        self.absent |= seats;
+        self.expected -= seats;
+        self.resting -= seats;
+        self.probes -= seats;
+    }
+
     pub fn has_started(&self, now: Time) -> bool {
         self.asked_at <= now
     }

@@ -115,6 +115,9 @@ pub struct OpenSweep {
     pub has_shown_queue: bool,
     /// How many receipts and witnesses it lacks, while it is late and a poor answer is coming.
     pub shortfall: Option<u32>,
+    /// Whether that is many, and how many whole stores it may have lost with a top relay.
+    pub is_poor: bool,
+    pub lost_stores: usize,
     pub was_behind: bool,
     /// Whether an earlier sweep has measured the round trips, so that a long link is no queue.
     pub knows_trips: bool,
@@ -190,6 +193,8 @@ impl OpenSweep {
             is_accounted: false,
             has_shown_queue: false,
             shortfall: None,
+            is_poor: false,
+            lost_stores: 0,
             was_behind: false,
             knows_trips: flows.iter().any(|it| !it.is_guess),
             late_replies: LateReplies::default(),
@@ -254,7 +259,10 @@ impl OpenSweep {
         let asked = self.queries.iter().filter(|it| !it.is_answered && is_late);
         let asked = asked.filter(|it| !it.request.callers.is_empty());
         let unsigned = asked.map(OpenQuery::unsigned_matches).max();
-        self.shortfall = unsigned.and_then(|it| self.shortfall_with(it));
+        self.lost_stores = unsigned.map_or(0, |_| self.count_lost_stores(now, fleet));
+        let weight = unsigned.map(|it| self.weigh_with(it));
+        self.is_poor = weight.is_some_and(|(_, is_poor)| is_poor);
+        self.shortfall = weight.filter(|_| self.is_poor || self.lost_stores > 0).map(|it| it.0);
 
         self.weigh_silence(now, fleet.pace.is_behind());
         self.weigh_strain(now, &fleet.pace);
@@ -303,11 +311,34 @@ impl OpenSweep {
             && self.started_at + self.spread + self.measured_trip() * 5 / 2 + slack <= now
     }
 
-    /// What an answer that lacked this many witnesses would lack in all, if that is more than usual.
-    fn shortfall_with(&self, unsigned: usize) -> Option<u32> {
-        let (lacking, is_poor) =
-            weigh(&self.receipts.topology, self.receipts.counts().unheard, unsigned);
-        is_poor.then_some(lacking)
+    /// What an answer that lacked this many witnesses would lack in all, and if that is more than usual.
+    fn weigh_with(&self, unsigned: usize) -> (u32, bool) {
+        weigh(&self.receipts.topology, self.receipts.counts().unheard, unsigned)
+    }
+
+    /// The stores that were running, are long overdue, and have a route that pings show to be lost.
+    fn count_lost_stores(&self, now: Time, fleet: &FleetState) -> usize {
+        let topology = &self.receipts.topology;
+        let is_lost = |it: &Flow| it.is_silent() && it.lateness(now) > TUNING.longest_outage / 3;
+        let stores = topology.stores().filter(|(_, parts)| {
+            let flows = &self.flows[parts.clone()];
+            flows.iter().all(is_lost)
+                && flows.iter().any(Flow::lacks_most)
+                && fleet.has_lost_a_route(topology, parts.start)
+        });
+        stores.count()
+    }
+
+    /// Stops waiting for the hosts that have given notice since it began.
+    pub fn take_notices(&mut self, switched_off: &[AgentId]) {
+        let noticed = self.receipts.topology.seats_of(switched_off.iter().copied());
+        for (part, seats) in noticed.into_iter().enumerate() {
+            let new = seats & self.receipts.seats(part, Presence::Unheard);
+            if !new.is_empty() {
+                Arc::make_mut(&mut self.receipts).noticed[part] |= new;
+                self.flows[part].excuse(new);
+            }
+        }
     }
 
     fn weigh_silence(&mut self, now: Time, is_behind: bool) {
@@ -376,7 +407,7 @@ impl OpenSweep {
         let has_passed = query.is_trial()
             && !self.flows.iter().any(|it| it.lacks_most() || it.awaits_return(now))
             && self.usually_done_at <= now
-            && self.shortfall_with(query.unsigned_matches()).is_none();
+            && !self.weigh_with(query.unsigned_matches()).1;
         if has_passed {
             return true;
         }
@@ -441,6 +472,12 @@ impl OpenSweep {
         flows
             .filter(|(_, flow)| flow.has_primary_failed())
             .filter_map(|(part, flow)| Some((part.id, flow.primary?.1)))
+    }
+
+    /// The few parts that should have been running, and brought nothing.
+    pub fn lost_parts(&self) -> impl Iterator<Item = PartId> {
+        let flows = self.receipts.topology.parts.iter().zip(&self.flows);
+        flows.filter(|(_, it)| it.is_sought && it.is_silent() && it.lacks_most()).map(|it| it.0.id)
     }
 
     /// Whether a query that must be answered now has had its time. No late witness makes it

@@ -16,7 +16,7 @@ pub struct Receipts {
     pub topology: Arc<Topology>,
     /// The hosts whose receipt has arrived, indexed by part.
     heard: Vec<Seats>,
-    /// The hosts that had given notice of being off when the sweep began, indexed by part.
+    /// The hosts that have given notice of being off, before the sweep or while unheard in it, by part.
     pub noticed: Vec<Seats>,
     /// The hosts that were away, and those that were cut off, when the sweep began, indexed by part.
     away: Vec<Seats>,
