@@ -186,6 +186,8 @@ fn a_leader_that_loses_one_small_store_gives_way_in_time_to_ask_again() {
         eventually("every host is counted", || rig.ask("true").1["count"] == 272);
         (0..6).for_each(|_| _ = rig.ask("true"));
         leave_the_leader_one_top_relay_that_is_cut_from_a_store(&rig);
+        // Once pings have shown the cut, the store is sought for longest.
+        thread::sleep(Duration::from_secs(1));
         rig.ask("n % 10 == 0").1["count"] == 2
     };
     assert!((0..4).any(is_counted));

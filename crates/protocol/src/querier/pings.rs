@@ -146,7 +146,11 @@ impl Pings {
     }
 
     pub fn is_in_reach(&self, top: RelayId) -> bool {
-        self.links.get(&top).is_none_or(|link| self.sent - link.heard_after <= MISSES)
+        self.was_heard_within(top, MISSES)
+    }
+
+    fn was_heard_within(&self, top: RelayId, pings: u64) -> bool {
+        self.links.get(&top).is_none_or(|link| self.sent - link.heard_after <= pings)
     }
 
     /// Whether sweeps have for long heard nobody, and nobody has been heard since.
@@ -261,11 +265,16 @@ impl Querier {
     }
 
     pub(super) fn lost_top_relays(&self) -> usize {
+        self.top_relays_lost_for(0)
+    }
+
+    /// How many top relays have been out of reach throughout this many pings.
+    pub fn top_relays_lost_for(&self, pings: u64) -> usize {
         let tops = self.topology.registry.serving().flat_map(|(_, it)| &it.parents);
         let serving_stores = self.topology.registry.stores.iter().flat_map(|it| &it.relays);
         let is_lost = |&&relay: &&RelayId| {
             self.topology.registry.relays[relay.index()].parents.is_empty()
-                && !self.fleet.pings.is_in_reach(relay)
+                && !self.fleet.pings.was_heard_within(relay, MISSES + pings)
         };
         BTreeSet::from_iter(tops.chain(serving_stores).filter(is_lost)).len()
     }

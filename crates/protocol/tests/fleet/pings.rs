@@ -215,6 +215,16 @@ fn a_store_that_is_still_sought_counts_against_the_querier_only_with_a_lost_top_
 }
 
 #[test]
+fn a_top_relay_that_has_only_just_gone_out_of_reach_was_not_lost_throughout_a_trial() {
+    let mut world = World::new(240, 8, 3, 1);
+    world.loss = 0.0;
+    ping(&mut world);
+    world.kill(&tops(&world)[..1]);
+    ping(&mut world);
+    assert_eq!([0, 4, 8].map(|pings| world.querier.top_relays_lost_for(pings)), [1, 1, 0]);
+}
+
+#[test]
 fn hosts_that_switch_off_during_a_sweep_are_no_reason_for_a_trial() {
     let mut world = World::new(1200, 12, 3, 6);
     world.warm_up();

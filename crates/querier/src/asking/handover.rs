@@ -35,6 +35,8 @@ const TRIAL_PAUSES: RangeInclusive<Duration> = Duration::from_secs(5)..=Duration
 const OFFER_LASTS: Duration = Duration::from_secs(8);
 /// The longest that a poor answer is held back for a handover or a trial to begin.
 const HOLD: Duration = Duration::from_millis(800);
+/// A top relay that has been out of reach for this long is not so by chance.
+const LONGEST_BURST: Duration = Duration::from_millis(800);
 
 pub struct Handover {
     ledger: Ledger,
@@ -196,7 +198,9 @@ impl Handover {
             let doubt = it.doubt_about_reach()?;
             let last = if doubt.0 == ReachDoubt::Routes { it.gaps() } else { Gaps::default() };
             let gaps = std::cmp::max_by_key(it.gaps_in_open_sweeps(age), last, |it| it.stores);
-            Some((doubt, it.spell(), gaps))
+            // A burst of losses can put a top relay out of reach, but seldom for a whole trial.
+            let pings = age.min(LONGEST_BURST).div_duration_f64(PING_EVERY) as u64;
+            Some((doubt, it.spell(), Gaps { top_relays: it.top_relays_lost_for(pings), ..gaps }))
         };
         let (doubt, spell, gaps) = self.overlay.read(read).await.ok()??;
         self.state().note_trouble(spell, surely_lacking(doubt), gaps);
