@@ -347,3 +347,14 @@ The same person then changed this one, so it needs another check.
 | Test | Change |
 |---|---|
 | `an_agent_that_is_killed_never_gives_a_second_verdict` | Its steps and assertions are the first ones again: the agent is killed at once, with no excuse. An agent then waited for a write without limit, which is now a setting, `longest_write_ms`, and the test's agent has it. With every write held up for 700 ms the test passes, and it fails if the agent waits only 250 ms. |
+
+## A second look at the two tests that excuse trials
+
+Somebody who had written neither the tests nor their changes broke the querier on purpose, in one way at a time.
+
+| Test | What was broken | Verdict |
+|---|---|---|
+| `the_other_queriers_leave_the_sweeping_...` | Every querier sweeps for itself. | It failed, with four sweeps. As strict. |
+| `only_the_next_leader_sweeps_...` | Nobody waits for the next leader. | It failed: four swept after one election. As strict, except that a trial which shares its sweep with a question would excuse that one sweep. |
+| `a_question_leaves_a_deposed_leader_...` | A follower never leaves a deposed leader. | It failed. The fix is sound. |
+| `a_leader_gives_way_for_one_store_...` | Trials do not compare stores and top relays. | It failed. But the fix let bursts of losses move the lead by chance, which [bug 74](bugs/74-a-leader-that-hears-less.md) now covers. |

@@ -8,13 +8,13 @@
 
 **Fix.** A poor answer goes out only after another querier has had its try. As soon as a question is late and lacks much, another querier sweeps once, on trial, and the leader gives way if that lacks under half as much. Poor answers wait for the outcome, and are then asked again, or refused with 503 if no time is left.
 A fleet that is really dark is as dark to both, so the answers stand and the lead stays. That trial vouches for later answers through a doubling pause, which ends at once if the shortfall doubles or comes back after a sound sweep. The winner of a trial takes the pause over, so relays that hide from each leader in turn move the lead ever more rarely. A leader that hears nobody at all also needs a trial before it gives way: passing the lead round a dark fleet had cut every answer short for 8 s. Only replies to a young sweep count as pongs.
-A trial also tells how many top relays and stores it lacked. A leader that has lost a store with a top relay gives way to one that lacks fewer of both, and no such trial vouches for it. Such a store starts a trial while it is still sought, however small it is. It counts against the leader only if that has sought it since before the trial began, or a store that is merely late could move the lead.
+A trial also tells how many top relays and stores it lacked. A leader that has lost a store with a top relay gives way to one that lacks fewer of both, and no such trial vouches for it. Such a store starts a trial while it is still sought, however small it is. It counts against the leader only if that has sought it since before the trial began, or a store that is merely late could move the lead. Likewise a top relay must have been out of reach since then, or for 0.8 s: with 180,000 agents, bursts of losses had moved the lead by chance.
 An open sweep takes new notices. Hosts that switched off during it had looked like the leader's fault, beside a later trial that no longer expected them.
 
 Earlier attempts fell short. Trying `false` and comparing receipts missed a link that lost only witnesses. Waiting for the trial only while a top relay was out of reach missed the narrow link, and any fault in the pause, and let answers go with a second left. Counting only shortfalls beyond the tolerance as new trouble let the trial of a dark fleet vouch for the later loss of one small store, which the audit showed. Adding witnesses to receipts one for one let the hosts that are always down in a large fleet outweigh every witness.
 
 **Test.** `a_leader_whose_links_fail_just_after_a_trial_saves_no_suspect_answer` and `a_leader_gives_way_for_one_store_although_more_hosts_than_it_has_are_down` in `crates/lab/tests/interface/forwarding.rs`. `one_poor_answer_is_a_reason_for_a_trial_while_every_ping_is_answered` and `a_querier_doubts_its_reach_well_before_it_gives_a_poor_answer` in `crates/protocol/tests/fleet/pings.rs`. `trouble_that_is_new_or_far_worse_ends_the_pause_after_a_trial` in `crates/querier/src/asking/handover.rs`, where `they_do_so_even_if_they_let_a_sweep_through_between_the_moves` shows what is left. So does `a_busy_querier_whose_link_narrows_doubts_its_reach_in_time_to_ask_again` in `pings.rs`.
-`it_is_a_reason_for_a_trial_while_the_store_is_still_sought` and `hosts_that_switch_off_during_a_sweep_are_no_reason_for_a_trial` in `pings.rs`.
+`it_is_a_reason_for_a_trial_while_the_store_is_still_sought` and `hosts_that_switch_off_during_a_sweep_are_no_reason_for_a_trial` in `pings.rs`, and `a_leader_that_loses_one_small_store_gives_way_in_time_to_ask_again` in `forwarding.rs`.
 With real processes, 4,000 agents and the leader's link cut to 10, 30 or 60 kB/s, 35 of 52 answers in the first 8 s were `suspect` before, and none after.
 
 **Cost.** In two such runs 12 and 17 of the 52 were refused. While the first trial of a spell is on, `suspect` answers took up to 3.4 s instead of 1.7 s. Each spell of trouble costs one or two more sweeps, and as many after each pause. Two calls between queriers, which 0.2.0 ignores.
