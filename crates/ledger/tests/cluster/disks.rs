@@ -371,9 +371,13 @@ async fn a_replay_that_is_cut_short_holds_all_up_and_then_makes_each_change_once
     fs::rename(cluster.data_dir(3).join("damaged"), &kept).unwrap();
     let audit = |cluster: &Cluster| cluster.at(4).scan(AUDIT, Scan::default()).unwrap().len();
     eventually("all are made", || (audit(&cluster) >= 2).then_some(())).await;
+    let all_wait = async |cluster: &Cluster| {
+        join_all([1, 2, 4, 5].map(|id| await_reason(cluster.at(id), "3 has yet to repeat"))).await
+    };
+    all_wait(&cluster).await;
     cluster.stop(&[3, 5]).await;
     cluster.start(&[5]).await;
-    join_all([1, 2, 4, 5].map(|id| await_reason(cluster.at(id), "querier 3 has yet to"))).await;
+    all_wait(&cluster).await;
     assert!(!cluster.at(5).is_caught_up());
 
     fs::remove_dir(kept.join("changes-to-make-by-hand.new")).unwrap();
