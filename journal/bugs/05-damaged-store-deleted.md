@@ -17,7 +17,7 @@ Until then no querier is ready. The holder says so in its status, the others pas
 
 The querier says which writes are removals: revoked tokens, secrets that a rotation cut short, ended sessions, bars, sensitive marks, and removed hosts and relays. Hosts go by key, and are barred. No token, session or unmarking comes back if a gap follows it in the log, since that may have taken it back. Versions of the registry come back for as long as each follows the last, and after that only their removals and settings. Putting a blank in the log in place of the destroyed entry was rejected, because two disks could then differ under one log position.
 
-**Test.** `a_last_copy_comes_back_although_an_entry_before_it_is_lost`, `an_answer_that_is_lost_for_good_takes_no_other_answer_and_no_change_with_it`, `a_lost_change_needs_an_operator_and_the_answers_after_it_come_back` and the five around them in `crates/ledger/tests/cluster/disks.rs`, with `a_lost_change_takes_no_later_change_with_it` and `after_a_lost_change_removals_win_…`. Also there are `a_lost_change_takes_no_later_row_whose_log_entry_is_lost_too`, `no_querier_is_ready_before_a_later_revocation_is_back` and `a_replay_that_is_cut_short_…`. Those in `crates/tallyproof/tests/fleet/kept_stores.rs` use real processes, and there `versions_of_the_registry_outlast_the_destruction_of_an_earlier_one` is expected to fail. No test has a removal wait for its host to be enrolled again. `a_store_comes_back_exactly_or_not_at_all_whatever_the_damage` in `crates/ledger/src/store/tests.rs` flips a bit in each kind of file of a store whose log is too short. 36 of 40 came back exactly, and the other losses were noticed.
+**Test.** `a_last_copy_comes_back_although_an_entry_before_it_is_lost`, `an_answer_that_is_lost_for_good_takes_no_other_answer_and_no_change_with_it`, `a_lost_change_needs_an_operator_and_the_answers_after_it_come_back` and the five around them in `crates/ledger/tests/cluster/disks.rs`, with `a_lost_change_takes_no_later_change_with_it` and `after_a_lost_change_removals_win_…`. Also there are `a_lost_change_takes_no_later_row_whose_log_entry_is_lost_too`, `no_querier_is_ready_before_a_later_revocation_is_back` and `a_replay_that_is_cut_short_…`. Those in `crates/tallyproof/tests/fleet/kept_stores.rs` use real processes, and there `versions_of_the_registry_outlast_the_destruction_of_an_earlier_one` and `a_token_outlasts_the_destruction_of_the_token_that_made_it` are expected to fail. No test has a removal wait for its host to be enrolled again. `a_store_comes_back_exactly_or_not_at_all_whatever_the_damage` in `crates/ledger/src/store/tests.rs` flips a bit in each kind of file of a store whose log is too short. 36 of 40 came back exactly, and the other losses were noticed.
 
 **Cost.** The queriers wait for an operator if a last copy is destroyed. A kept store takes room, and is read through once, or a few times if changes are repeated. Those get new revisions, and no querier serves meanwhile, or while their holder is down. A revocation holds even if the admin who made it was in the destroyed change, which may leave no admin. An answer that was reported as not saved may turn up from it. A change reads each row that it replaces. The head and a querier's status have more fields, which earlier releases ignore, and there is one more request. A store that only the earlier release wrote has no checksum of its rows, so it needs its log or an operator. `scraps.rs` depends on the formats of `fjall` 3.1.
 

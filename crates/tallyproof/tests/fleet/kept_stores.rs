@@ -162,6 +162,23 @@ fn versions_of_the_registry_outlast_the_destruction_of_an_earlier_one() {
     assert!(are_back, "they are left to the operator");
 }
 
+#[test]
+#[should_panic(expected = "it is left to the operator")]
+fn a_token_outlasts_the_destruction_of_the_token_that_made_it() {
+    let mut rig = Rig::start(3, 1, 1);
+    rig.await_hosts(2, 1);
+    rig.stop("q3", Signal::TERM);
+    let maker = rig.run(&["token", "create", "maker", "--role", "admin"]);
+    let mut create = rig.command(&["token", "create", "made", "--role", "reader"]);
+    assert!(create.env("TALLYPROOF_TOKEN", maker.trim()).output().unwrap().status.success());
+    let kept = destroy(&mut rig, "maker (");
+    rig.await_ready(0);
+    let left = fs::read_to_string(kept.join("changes-to-make-by-hand")).unwrap();
+    let is_back = rig.get("/v1/tokens").to_string().contains("made");
+    assert_ne!(left.contains("maker token.create made"), is_back, "{left}");
+    assert!(is_back, "it is left to the operator");
+}
+
 /// Restores the backup, which lacks `h1`, and keeps the first querier's store.
 fn give_up_the_history(rig: &mut Rig, damage: impl Fn(&Path)) {
     rig.stop("h1", Signal::KILL);
