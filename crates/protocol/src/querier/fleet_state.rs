@@ -55,13 +55,13 @@ pub struct FleetState {
     pub back_on: Vec<AgentId>,
     /// The stores that the latest sweep did not hear, and how many hosts each should have running.
     pub unheard_stores: Vec<(StoreId, u32)>,
+    /// Those of them that are worth a trial, if they have lost a route.
+    pub doubted_stores: Vec<(StoreId, u32)>,
     /// How many hosts the latest sweep did not hear.
     pub unheard_hosts: u32,
-    /// Whether the whole fleet was late for it, which no lost route explains.
-    pub was_late: bool,
     /// Whether a lone question's answer has been spoiled since the last sound sweep.
     pub fails_alone: bool,
-    /// Whether it heard nobody. Primaries are then not to blame, and only scouts are probed.
+    /// Whether the latest sweep heard nobody. Primaries are then not to blame, and only scouts are probed.
     pub was_dark: bool,
     /// Whether that sweep ended after this querier began to watch the fleet.
     pub is_current: bool,
@@ -279,9 +279,15 @@ impl FleetState {
         let sweeps = if self.is_out_of_touch(sweep.started_at) { 0 } else { self.sweeps };
         self.sweeps = sweeps.saturating_add(1);
         self.swept_at = self.swept_at.max(Some(sweep.started_at));
-        self.unheard_stores = receipts.unheard_stores();
+        let before = std::mem::replace(&mut self.unheard_stores, receipts.unheard_stores());
+        // No lost route makes the whole fleet late. And a busy one often misses a store once, by chance.
+        let is_lost = |it: &&(StoreId, u32)| {
+            sweep.strain == Strain::None
+                && (!sweep.leaves_no_room(&self.pace) || before.iter().any(|old| old.0 == it.0))
+        };
+        self.doubted_stores = self.unheard_stores.iter().filter(is_lost).copied().collect();
         self.unheard_hosts = receipts.counts().unheard;
-        (self.was_late, self.was_dark) = (sweep.strain >= Strain::Late, sweep.is_silent());
+        self.was_dark = sweep.is_silent();
         self.is_current = true;
         self.back_on = sweep.back_on();
         if let Some(queue) = sweep.queue() {

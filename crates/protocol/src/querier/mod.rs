@@ -422,9 +422,12 @@ impl Querier {
         let (lacks_hosts, lacks_witnesses) = collected.spoilers();
         let is_refused = sweep.judge(now, (index, lacks_hosts, lacks_witnesses), &mut self.fleet);
         let topology = &sweep.receipts.topology;
+        let is_spoiled = lacks_hosts || lacks_witnesses;
+        let is_excused = sweep.excuses(is_spoiled, &self.fleet.pace);
         match collected.is_poor {
-            // If a small load is too much, the fault may well be in this querier's own link.
-            true if sweep.is_crowded() && sweep.load > pace::SMALL_LOAD => {}
+            true if is_excused && is_spoiled => {}
+            // Or one doubt would last as long as the load.
+            true if is_excused => self.fleet.shortfalls.note_sound(now, sweep.started_at, false),
             true => self.fleet.shortfalls.note_poor(now, collected.lacking),
             // The hosts that it did not wait for may never come.
             false if pings::weigh(topology, unheard, 0).1 => {}
@@ -455,7 +458,10 @@ impl Querier {
         let is_closed = self.closed.iter().any(|it| it.signed.id() == id);
         let sweep =
             self.sweeps.iter_mut().chain(&mut self.closed).find(|it| it.signed.id() == id)?;
-        (!sweep.seen.contains(&frame.mac)).then_some(())?;
+        if sweep.seen.contains(&frame.mac) {
+            sweep.spare_copies.arrived += 1;
+            return None;
+        }
         // A sweep keeps the layers and the keys that it began with.
         let is_top = sweep.receipts.topology.registry.relays.get(top.index())?.parents.is_empty();
         (is_top && !self.fleet.quarantined.contains_key(&top)).then_some(())?;

@@ -32,6 +32,8 @@ const PINGS_WHILE_SILENT: u32 = 10;
 const TO_LOWER_RELAYS: u64 = 100;
 const WHILE_IN_DOUBT: u64 = 5;
 const MISSES_WHEN_DOWN: u64 = 12;
+/// A pong that is later than usual by this many pings has waited in a queue.
+const QUEUED_FOR: u64 = 2;
 const COPIES: u8 = 2;
 const YOUNG_SWEEP: Duration = Duration::from_millis(400);
 
@@ -39,6 +41,7 @@ const YOUNG_SWEEP: Duration = Duration::from_millis(400);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReachDoubt {
     /// Nobody was heard, or not a store with a route that starts at a relay that answers no pings.
+    /// Or a question is late, and this querier's own link is full.
     Routes,
     /// An answer has lately lacked many receipts or witnesses.
     Shortfall,
@@ -136,6 +139,9 @@ struct Link {
     has_answered: bool,
     /// How many pings the relay has been sent since it was last heard.
     missed: u64,
+    /// How many later pings had been sent when its latest pong came, and the fewest ever.
+    lag: u64,
+    least_lag: u64,
     carries_passes: bool,
 }
 
@@ -156,6 +162,13 @@ impl Pings {
     /// Whether sweeps have for long heard nobody, and nobody has been heard since.
     pub fn is_deaf(&self) -> bool {
         self.while_silent > PINGS_WHILE_SILENT
+    }
+
+    /// Whether every relay's pongs meet a queue. Busy agents hold none up, so it is on the querier's link.
+    pub fn are_queued(&self) -> bool {
+        let is_fresh = |it: &&Link| it.has_answered && self.sent - it.heard_after <= MISSES;
+        let mut fresh = self.links.values().filter(is_fresh).peekable();
+        fresh.peek().is_some() && fresh.all(|it| it.lag - it.least_lag >= QUEUED_FOR)
     }
 
     pub fn end_silence(&mut self) {
@@ -194,11 +207,14 @@ impl Pings {
         let link = self.links.get_mut(&top)?;
         let is_new = link.answered < number && number <= self.sent;
         (is_new && topology.relay_key(top)?.verifies(frame)).then_some(())?;
+        let lag = self.sent - number;
         *link = Link {
             answered: number,
             heard_after: self.sent,
             has_answered: true,
             missed: 0,
+            lag,
+            least_lag: link.least_lag.min(lag),
             carries_passes,
         };
         Some(())
@@ -250,6 +266,8 @@ impl Querier {
                 heard_after: before,
                 has_answered: false,
                 missed: 0,
+                lag: 0,
+                least_lag: u64::MAX,
                 carries_passes: true,
             });
             link.missed += 1;
@@ -307,12 +325,15 @@ impl Querier {
                 && sweep.strain == Strain::None
                 && sweep.receipts.unheard_stores().iter().any(lacks_a_route)
         };
+        let choked = self.sweeps.iter().filter(|it| it.is_choked);
         if fleet.pings.is_deaf() {
             let open = self.sweeps.last().map(|it| it.receipts.counts().unheard);
             Some((ReachDoubt::Routes, open.unwrap_or(fleet.unheard_hosts)))
+        } else if let Some(lacking) = choked.filter_map(|it| it.shortfall).max() {
+            Some((ReachDoubt::Routes, lacking))
         } else if let Some(sweep) = self.sweeps.iter().find(is_cut_off) {
             Some((ReachDoubt::Routes, sweep.receipts.counts().unheard))
-        } else if !fleet.was_late && fleet.unheard_stores.iter().any(lacks_a_route) {
+        } else if fleet.doubted_stores.iter().any(lacks_a_route) {
             Some((ReachDoubt::Routes, fleet.unheard_hosts))
         } else if late > poor.map(|it| 2 * it) {
             late.map(|it| (ReachDoubt::Late, it))

@@ -110,6 +110,19 @@ impl Schedule {
             if is_current && !sweep.is_too_much() && !sweep.is_silent() {
                 pace.adjust((hosts, sweep.queries.len()), sweep.load, sweep.strain >= Strain::Late);
             }
+            let (queries, unheard) = (sweep.queries.len(), sweep.receipts.counts().unheard);
+            let (load, strain, choked) = (sweep.load, sweep.strain, sweep.is_choked);
+            tracing::debug!(
+                number,
+                queries,
+                ?elapsed,
+                unheard,
+                load,
+                ?strain,
+                choked,
+                ?pace,
+                "swept"
+            );
         }
         let at = self.busy.iter().position(|it| it.0 == number);
         if let Some(at) = at.filter(|_| is_done()) {

@@ -32,6 +32,18 @@ fn nor_has_a_fleet_that_stays_slow() {
     assert_eq!(ask_steadily(&mut world, 50, 200), "v".repeat(50));
 }
 
+/// Its load is not small, so the delay is taken for a queue.
+#[test]
+#[should_panic(expected = "it had time for them all")]
+fn nor_has_a_larger_fleet_that_stays_slow() {
+    let mut world = World::with_stores(2400, 20, 24, 3, 3);
+    (0..2400).for_each(|n| world.plug(n, (n % 20) as u32));
+    world.wait(3);
+    world.warm_up();
+    world.slow_down(0..20, 700);
+    assert_eq!(ask_steadily(&mut world, 30, 200), "v".repeat(30), "it had time for them all");
+}
+
 #[test]
 fn nor_has_one_whose_hosts_then_mostly_stop() {
     let (mut world, _) = just_slowed(4);

@@ -8,7 +8,7 @@ use tallyproof_protocol::{
 };
 use tallyproof_sketch::{Answer, Status};
 
-use crate::world::{BUDGET, World, assert_exactly, ms};
+use crate::world::{BUDGET, World, assert_exactly, ms, port};
 
 /// Has one agent in `one_in` share a processor, which takes this long over each copy of a request
 /// and drops none. Returns when it will next be free.
@@ -410,17 +410,16 @@ fn hosts_of_a_crowded_store_reach_a_relay_within_the_time_that_is_allowed_for_it
 
 #[test]
 fn a_leader_whose_own_link_is_too_narrow_for_the_load_goes_on_asking_for_trials() {
-    ask_through_a_narrow_link(240, 1);
+    ask_through_a_narrow_link(240, 1, false);
 }
 
-/// It looks just like a fleet that is asked too much, but another querier would answer them all.
+/// Its replies look just like those of a fleet that is asked too much, but its pongs are late too.
 #[test]
-#[should_panic(expected = "it only refuses")]
 fn so_does_the_leader_of_a_large_fleet() {
-    ask_through_a_narrow_link(6100, 4);
+    ask_through_a_narrow_link(6100, 4, true);
 }
 
-fn ask_through_a_narrow_link(hosts: usize, mbit_s: u64) {
+fn ask_through_a_narrow_link(hosts: usize, mbit_s: u64, pings: bool) {
     let mut world = World::with_stores(hosts, 20, 24, 3, 18);
     (0..hosts).for_each(|n| world.plug(n, (n % 40) as u32));
     world.wait(3);
@@ -439,7 +438,12 @@ fn ask_through_a_narrow_link(hosts: usize, mbit_s: u64) {
     let mut has_doubted = false;
     for n in 0..60 {
         world.submit(&format!("n < 20 && n != -{}", n + 1));
-        for _ in 0..4 {
+        for step in 0..4 {
+            if pings && step % 2 == 0 {
+                let mut out = Outbox::default();
+                world.querier.ping(&mut out);
+                world.send(0, &mut out);
+            }
             world.pass(ms(50));
             has_doubted |= n >= 30 && world.querier.doubt_about_reach().is_some();
         }
@@ -459,4 +463,85 @@ fn a_new_leader_takes_as_few_questions_as_one_whose_fleet_was_behind() {
     let fresh = world.querier.room(world.now);
     world.querier.set_pace(pace);
     assert!(world.querier.room(world.now) * 4 < fresh);
+}
+
+/// A fleet whose sweeps have to be spread out, and which has lately been given too much.
+fn near_its_limit(seed: u64) -> World {
+    let mut world = World::with_stores(3000, 60, 40, 3, seed);
+    world.warm_up();
+    share_a_processor(&mut world, 1, 20);
+    let mut pace = world.querier.pace();
+    pace.cut(3000, 40_000.0);
+    pace.follow(1, false);
+    world.querier.set_pace(pace);
+    world
+}
+
+/// Asks as `ask_steadily` does, and pings as the service does. Returns whether a trial was ever wanted.
+fn wants_a_trial(world: &mut World, questions: usize) -> bool {
+    let mut has_doubted = false;
+    for n in 0..questions {
+        world.submit(&format!("n % 30 == 0 && n != -{}", n + 1));
+        for _ in 0..5 {
+            let mut out = Outbox::default();
+            world.querier.ping(&mut out);
+            world.send(0, &mut out);
+            world.pass(ms(100));
+            has_doubted |= world.querier.doubt_about_reach().is_some();
+        }
+    }
+    has_doubted
+}
+
+/// Loss in bursts does this to nearly every answer. A trial is a whole sweep more, which would overload
+/// the fleet, and so spoil the answers that start the next trial.
+#[test]
+fn a_few_late_witnesses_start_no_trial_in_a_fleet_that_has_no_room_for_one() {
+    let mut world = near_its_limit(19);
+    let first = world.agent_port(0);
+    world.drop_if(move |sent| {
+        matches!(sent.request(), Some(Request::Witness(_)))
+            && (0..6).any(|n| sent.to() == first + 30 * n)
+    });
+    assert!(!wants_a_trial(&mut world, 16), "it would add to the load");
+    let answers = Vec::from_iter(world.replies.values().map(|it| Some(it.as_ref()?.status)));
+    assert!(answers.len() >= 8 && answers.iter().all(|&it| it == Some(Status::Verified)));
+}
+
+#[test]
+fn a_store_that_is_lost_with_a_top_relay_starts_one_there_only_if_it_stays_lost() {
+    for (sweeps, is_wanted) in [(1, false), (20, true)] {
+        let mut world = near_its_limit(20);
+        let top = port(world.primary_routes()[&0][0]);
+        world.drop_if(move |sent| sent.from == top);
+        wants_a_trial(&mut world, 6);
+        let lost = world.sweeps.len() + 1..world.sweeps.len() + 1 + sweeps;
+        world.meddle(move |sent, out| match sent.message(Kind::FromQuerier) {
+            Some(Down::Orders { sweep, orders }) => {
+                let number = sent.sweep(sweep).sweep.serial.number as usize;
+                let mut orders = orders.into_owned();
+                orders.retain(|it| it.task.part.store.index() != 0 || !lost.contains(&number));
+                sent.rewrite(&Down::Orders { sweep, orders: orders.into() }, out);
+            }
+            _ => sent.pass(out),
+        });
+        assert_eq!(wants_a_trial(&mut world, 14), is_wanted, "lost for {sweeps}");
+    }
+}
+
+/// A minute at ten a second, in which one machine stalls for a second three times.
+#[test]
+fn a_long_load_has_no_spell_of_suspect_and_leaves_no_sweep_behind() {
+    let mut world = World::with_stores(600, 20, 24, 3, 21);
+    (0..600).for_each(|n| world.plug(n, (n % 20) as u32));
+    world.wait(3);
+    world.warm_up();
+    let free_at = share_a_processor(&mut world, 10, 200);
+    for _ in 0..3 {
+        free_at.set(world.now + ms(1000));
+        assert_eq!(ask_steadily(&mut world, 160, 100), "v".repeat(160));
+    }
+    world.wait(3);
+    assert!(world.querier.health().named_relays.is_empty());
+    assert_eq!(world.querier.load().open_sweeps, 0);
 }

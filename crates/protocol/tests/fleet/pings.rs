@@ -77,7 +77,6 @@ fn a_querier_doubts_its_reach_while_its_link_passes_pongs_and_few_replies() {
 
 /// Its replies then come late from everywhere, as those of an overloaded fleet do.
 #[test]
-#[should_panic(expected = "it took its own link for overload")]
 fn a_busy_querier_whose_link_narrows_doubts_its_reach_in_time_to_ask_again() {
     let mut world = World::with_stores(4000, 21, 30, 3, 6);
     world.warm_up();

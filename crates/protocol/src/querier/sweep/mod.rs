@@ -29,7 +29,7 @@ use self::{
     orders::{Orders, ROUTES_TO_RELAY},
     replies::Arrival,
     reports::Reports,
-    strain::LateReplies,
+    strain::{LateReplies, SpareCopies},
 };
 pub use self::{
     flow::next_round_trip,
@@ -75,6 +75,9 @@ pub struct OpenSweep {
     pub queries: Vec<OpenQuery>,
     /// The MACs of the datagrams that have been taken, so that their copies are dropped cheaply.
     pub seen: HashSet<Mac>,
+    pub spare_copies: SpareCopies,
+    /// Whether it was late while the querier's own link was full. Another querier may then do better.
+    pub is_choked: bool,
     /// By part.
     arrivals: BTreeMap<usize, Vec<Arrival>>,
     pub reports: Reports,
@@ -173,6 +176,8 @@ impl OpenSweep {
             receipts: Arc::new(receipts),
             queries,
             seen: HashSet::new(),
+            spare_copies: SpareCopies::default(),
+            is_choked: false,
             arrivals: BTreeMap::new(),
             reports: Reports::new(&topology.registry),
             awaited: (0..flows.len()).collect(),
@@ -254,8 +259,10 @@ impl OpenSweep {
         self.short.extend((0..self.flows.len()).filter(|&it| !self.flows[it].expected.is_empty()));
 
         // A fleet that is near its limit has no room for trials of sweeps that may yet end well.
-        let is_full = self.is_crowded() || (fleet.pace.is_limited() && self.is_shared());
-        let is_late = self.is_late(now, fleet) && !is_full;
+        let is_late = self.is_late(now, fleet);
+        self.is_choked |= is_late && (self.spare_copies.are_lost() || fleet.pings.are_queued());
+        let is_full = !self.is_choked && (self.is_crowded() || self.leaves_no_room(&fleet.pace));
+        let is_late = is_late && !is_full;
         let asked = self.queries.iter().filter(|it| !it.is_answered && is_late);
         let asked = asked.filter(|it| !it.request.callers.is_empty());
         let unsigned = asked.map(OpenQuery::unsigned_matches).max();

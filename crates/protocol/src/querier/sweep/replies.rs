@@ -9,7 +9,7 @@ use super::{Flow, OpenSweep, Presence, Receipts, receipts::Opened};
 use crate::{
     Time,
     querier::{Cores, fleet_state::FleetState},
-    wire::{Aggregate, Content, Packed, Readings, Reply, Route, SignedSweep},
+    wire::{Aggregate, Content, MAX_COPIES, Packed, Readings, Reply, Route, SignedSweep},
 };
 
 /// An aggregate that has yet to be checked.
@@ -25,6 +25,8 @@ impl OpenSweep {
     /// of a part that has yet to be ordered.
     pub fn take(&mut self, at: Time, top: RelayId, replies: Vec<Reply<Packed>>) {
         self.orders.informed.insert(top);
+        let copies = replies.first().map_or(0, |it| it.last_copies.min(MAX_COPIES));
+        self.spare_copies.sent += usize::from(copies.saturating_sub(1));
         let topology = &self.receipts.topology;
         for Reply { route, content, .. } in
             replies.into_iter().filter(|it| it.route.first() == Some(&top))

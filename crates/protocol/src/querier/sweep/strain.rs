@@ -21,6 +21,9 @@ use crate::{
 const MANY_HOSTS: f64 = 0.02;
 const MANY_WITNESSES: f64 = 0.05;
 
+/// This many may be lost by chance.
+const FEW_COPIES: usize = 20;
+
 /// It only ever rises within a sweep.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Strain {
@@ -51,6 +54,21 @@ impl LateReplies {
     pub fn take_witness(&mut self, now: Time, flow: &Flow) {
         self.all_witnesses += 1;
         self.witnesses += usize::from(flow.is_witness_late(now));
+    }
+}
+
+/// The copies of replies beyond the first. Only the last link can lose some of a datagram's copies, so
+/// neither a slow fleet nor loss further down shows here.
+#[derive(Default)]
+pub struct SpareCopies {
+    pub sent: usize,
+    pub arrived: usize,
+}
+
+impl SpareCopies {
+    /// Whether under a third have come. A link that loses a fifth brings 70% of them.
+    pub fn are_lost(&self) -> bool {
+        3 * self.arrived + FEW_COPIES < self.sent
     }
 }
 
@@ -89,6 +107,21 @@ impl OpenSweep {
     /// prove nothing by hearing more.
     pub fn is_crowded(&self) -> bool {
         self.strain >= Strain::Late && self.is_shared() && self.could_be_too_much()
+    }
+
+    /// Whether the fleet can ill afford a trial, which is a whole sweep more. It takes two signs of three:
+    /// questions overlap, they have lately been too much, and one sweep alone has to be spread out.
+    pub fn leaves_no_room(&self, pace: &Pace) -> bool {
+        let signs = [self.is_shared(), pace.is_limited(), self.spread > TUNING.queueing];
+        signs.into_iter().filter(|&it| it).count() >= 2
+    }
+
+    /// Whether a poor answer is no reason for a trial. In a fleet with no room for one, it takes an
+    /// answer that is spoiled although the others' replies were on time, or a full link.
+    pub fn excuses(&self, is_spoiled: bool, pace: &Pace) -> bool {
+        let is_usual = self.leaves_no_room(pace) && (!is_spoiled || self.strain >= Strain::Late);
+        // If a small load is too much, the fault may well be in this querier's own link.
+        !self.is_choked && (is_usual || self.is_crowded() && self.load > SMALL_LOAD)
     }
 
     /// Whether the fleet is overloaded, and less work in flight is likely to help.
