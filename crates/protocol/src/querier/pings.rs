@@ -34,6 +34,7 @@ const WHILE_IN_DOUBT: u64 = 5;
 const MISSES_WHEN_DOWN: u64 = 12;
 /// A pong that is later than usual by this many pings has waited in a queue.
 const QUEUED_FOR: u64 = 2;
+const PINGS_WHILE_QUEUED: u32 = 5;
 const COPIES: u8 = 2;
 const YOUNG_SWEEP: Duration = Duration::from_millis(400);
 
@@ -129,6 +130,8 @@ pub struct Pings {
     links: HashMap<RelayId, Link>,
     /// How many consecutive pings were sent while sweeps heard nobody.
     while_silent: u32,
+    /// And how many while all pongs were late.
+    while_queued: u32,
 }
 
 struct Link {
@@ -164,8 +167,13 @@ impl Pings {
         self.while_silent > PINGS_WHILE_SILENT
     }
 
-    /// Whether every relay's pongs meet a queue. Busy agents hold none up, so it is on the querier's link.
+    /// Whether every relay's pongs have for some time met a queue. Busy agents hold none up, and a busy
+    /// querier only for a moment, so it is on the querier's link.
     pub fn are_queued(&self) -> bool {
+        self.while_queued > PINGS_WHILE_QUEUED
+    }
+
+    fn are_all_late(&self) -> bool {
         let is_fresh = |it: &&Link| it.has_answered && self.sent - it.heard_after <= MISSES;
         let mut fresh = self.links.values().filter(is_fresh).peekable();
         fresh.peek().is_some() && fresh.all(|it| it.lag - it.least_lag >= QUEUED_FOR)
@@ -240,6 +248,7 @@ impl Querier {
     pub fn ping(&mut self, out: &mut Outbox) {
         let hears_nobody = self.hears_nobody();
         let pings = &mut self.fleet.pings;
+        pings.while_queued = if pings.are_all_late() { pings.while_queued + 1 } else { 0 };
         pings.sent += 1;
         if !pings.is_deaf() {
             pings.while_silent = if hears_nobody { pings.while_silent + 1 } else { 0 };

@@ -119,7 +119,8 @@ impl OpenSweep {
     /// Whether a poor answer is no reason for a trial. In a fleet with no room for one, it takes an
     /// answer that is spoiled although the others' replies were on time, or a full link.
     pub fn excuses(&self, is_spoiled: bool, pace: &Pace) -> bool {
-        let is_usual = self.leaves_no_room(pace) && (!is_spoiled || self.strain >= Strain::Late);
+        let is_late = self.strain >= Strain::Late || self.have_many_come_late();
+        let is_usual = self.leaves_no_room(pace) && (!is_spoiled || is_late);
         // If a small load is too much, the fault may well be in this querier's own link.
         !self.is_choked && (is_usual || self.is_crowded() && self.load > SMALL_LOAD)
     }
@@ -171,15 +172,20 @@ impl OpenSweep {
         }
     }
 
+    fn have_many_come_late(&self) -> bool {
+        let LateReplies { hosts, witnesses, all_witnesses, .. } = self.late_replies;
+        hosts as f64 > MANY_HOSTS * self.receipts.topology.hosts.len() as f64
+            || witnesses as f64 > MANY_WITNESSES * all_witnesses as f64
+    }
+
     pub(super) fn weigh_strain(&mut self, now: Time, pace: &Pace) {
         self.is_cut_short |= now - self.tick_at > TUNING.longest_outage;
         if self.is_cut_short {
             return;
         }
-        let LateReplies { hosts, last_hosts, witnesses, all_witnesses } = self.late_replies;
+        let LateReplies { last_hosts, witnesses, all_witnesses, .. } = self.late_replies;
         let many_hosts = MANY_HOSTS * self.receipts.topology.hosts.len() as f64;
-        let are_many =
-            hosts as f64 > many_hosts || witnesses as f64 > MANY_WITNESSES * all_witnesses as f64;
+        let are_many = self.have_many_come_late();
         let are_most_later = |limit: Duration| {
             let delays = self.flows.iter().filter_map(|it| it.delay_so_far(now));
             let (late, all) =
