@@ -82,7 +82,7 @@ impl Search<'_> {
     /// Looks wherever something has been moved to during the search, if a rule fits its new name.
     /// This and the next two fail with any outcome but `Clean`.
     fn follow_moves(&self, watched: &RefCell<Watched>) -> Result<(), Outcome> {
-        let mut restless = None;
+        let (mut restless, mut listings) = (None, 0);
         self.search_until_still(watched)?;
         for _ in 0..MAX_LISTINGS {
             let round = {
@@ -106,8 +106,12 @@ impl Search<'_> {
                     round.paths.iter().filter_map(|it| Some((it.parent()?.into(), it.file_name()))),
                 ),
             };
+            // A listing makes up for events that are lost now and then.
+            listings += usize::from(round.lists_changed);
             for (directory, name) in places {
-                if self.again(watched, &directory, name)? {
+                if self.again(watched, &directory, name)?
+                    && (name.is_some() || listings > MAX_LISTINGS / 2)
+                {
                     restless = Some(self.scope.shown(&directory));
                 }
             }
