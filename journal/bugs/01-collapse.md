@@ -11,25 +11,33 @@ Hosts that missed two sweeps were no longer waited for, so sweeps came faster st
 A relay repeats only what has been through the store, and measures how far behind a store is over all sweeps. The querier keeps a window on the work in all unanswered sweeps, which falls after an overload and which followers copy.
 An answer that its own load spoiled is refused. An overloaded sweep sends nothing after its answers, rests no host, blames no relay and starts no trial. Witnesses that are only held up get until the deadline.
 
-| 400,000 agents, one run each, a little before the last change | |
-|---|---|
-| 24 cores, 120 a minute: from the start, after three queriers froze, and after the relays stalled | 80 of 80 in each, the slowest in 2.4 s |
-| 32 cores, 1,000 a minute, loss in bursts of 200 ms, the leader and a tenth of the relays killed for 40 s | 324 to 351 a minute verified, none `suspect`, and every reply within 4.6 s. From 10 s after the load fell to 200, 94 of 94 |
-| The same on the build before, with a follower killed by mistake | 90 of 96 afterwards. Trials and too small a window cost the rest, and both were changed |
+Trials then turned out to be a loop of their own. With loss in bursts, or dead top relays, nearly every answer lacks a few witnesses. That started a trial every 4 or 5 s, each a whole sweep more, which spoiled the answers that started the next.
+By rule 12 a fleet with no room holds a trial only on evidence against the leader. One such sign is that its own link drops the spare copies of replies.
 
-The first row was not run five times, nor again on 32 cores, where it passed before the window was added. No row was run on the last commit.
+| 400,000 agents | |
+|---|---|
+| 120 a minute: from the start, after three queriers froze, and after the relays stalled. Before rule 12 | 240 of 240, three times on 32 cores and twice on 24. The slowest took 3.5 s |
+| 1,000 a minute with loss in bursts of 200 ms, the leader and a tenth of the relays killed, and then 200 a minute. An early build | 324 to 351 a minute verified. From 10 s after the load fell, 94 of 94 |
+| The same just before rule 12 | 106 to 146 a minute, and then 67 of 103 |
+| With rule 12, and the sign from pongs that is described below. Compilers had a share of the cores | 200 to 268 a minute, with no trial for 77 s, and then 31 of 115. Two answers were `suspect`, none was wrong, and all came within 4.6 s |
+
+In that last run sweeps 1.5 s apart were each later than the one before, even with no trial. They cannot be further apart without refusing questions, so that machine had no capacity to spare at 200 a minute.
 
 Judging a sweep only by the flows that were heard missed the worst overloads. Searching a silent store later but all at once made stalls worse, and halving the first pace slowed small fleets. Cutting the window after a lone question let relays that hid much of the fleet have others refused.
+Counting only unreplied work against the window, with a floor of a dozen queries, let sweeps overlap that were all spoiled. Cutting it only after a spoiled answer gave `suspect` answers.
+Late pongs show a link that queues, but relays on an overloaded machine seem to have given them too, and the lead moved for nothing. That was undone.
+For a sudden load, sharing the witnesses among relays and repeating only a few stores' changed little: most of the backlog is sent in the first second, before any reply shows it.
 Agents and relays do not drop stale requests themselves: they share no clock with the querier, and the relay needs the late replies to measure the queue.
 
-**Test.** `questions_that_an_overloaded_fleet_cannot_finish_are_refused_and_never_suspect`, and the others on stalls, silence and longer links in `crates/protocol/tests/fleet/overload.rs`. `crates/protocol/tests/fleet/modest_load.rs` has the loads that must not be refused, and `the_other_queriers_copy_the_leaders_pace` in `crates/lab/tests/interface/forwarding.rs` the call. `so_are_those_of_a_fleet_that_is_three_times_slower_still` and `so_does_the_leader_of_a_large_fleet` are expected to fail.
+**Test.** `questions_that_an_overloaded_fleet_cannot_finish_are_refused_and_never_suspect`, and the others on stalls, silence and longer links in `crates/protocol/tests/fleet/overload.rs`. `crates/protocol/tests/fleet/modest_load.rs` has the loads that must not be refused, and `the_other_queriers_copy_the_leaders_pace` in `crates/lab/tests/interface/forwarding.rs` the call. `a_few_late_witnesses_start_no_trial_in_a_fleet_that_has_no_room_for_one` and `a_store_that_is_lost_with_a_top_relay_starts_one_there_only_if_it_stays_lost` show rule 12. `so_are_those_of_a_fleet_that_is_three_times_slower_still`, `so_does_the_leader_of_a_large_fleet` and `nor_has_a_larger_fleet_that_stays_slow` are expected to fail.
 
 **Cost.** A fleet that is behind refuses questions, some only after 3.9 s. An answer that lacks many witnesses takes all its time. A store whose link suddenly grows a second longer is listed as unheard for about 3 s.
-Relays that can make most of the fleet late can turn `suspect` answers into refusals, until a question has the fleet to itself and is flagged. Queriers have a new call, which older ones refuse harmlessly. No datagram changed.
+Relays that can make most of the fleet late can turn `suspect` answers into refusals, until a question has the fleet to itself and is flagged. A large, busy fleet holds no early trial for a fault that neither pings nor lost copies show. Queriers have a new call, which older ones refuse harmlessly. No datagram changed.
 
 **Checked.** The window broke an ordinary use: an audit had 20 of 1,131 questions refused, at five a second on 240 hosts. Any slow spell cut the window, sweeps that only waited for a dead host filled it, and a caller in a hurry was refused at the moment when its sweep should have started (`a_caller_in_a_hurry_is_not_refused_because_other_sweeps_are_under_way`).
 Hiding that also made the fleet late had nine questions in ten refused for good, and a leader on a narrow link refused them for 20 s with no trial.
 Now a load of up to 12,000 hosts times queries is blamed only once it has spoiled an answer, and its poor answers start trials. Sweeps that only wait count for nothing. The 12,000 was found by trying: at 22,500 an overloaded fleet gave five `suspect` answers, and at 7,500 hiding still had most questions refused.
+It protects only fleets of about a thousand hosts: 2,400 on slow links are refused at five questions a second. And with other sweep IDs the test of an overloaded fleet has one sweep of seven `suspect` answers, whose load is just under the figure. Blaming that load had hiding refused again.
 
-**Still open.** `full-size` has not passed five times of five on 32 and on 24 cores, and was not run on the last commit. A sudden load far beyond what a fleet can take can leave it over 15 s behind, with nearly all questions refused and the odd one `suspect`.
-In a fleet of thousands, a leader whose own link carries one question but not the load refuses questions instead of handing over, and lateness with any other cause is taken for overload too.
+**Still open.** At 400,000 agents on one machine, with loss in bursts and a tenth of the relays dead, a third or more of 200 questions a minute have been refused, where none should be. A sudden load far beyond what a fleet can take can leave it over 15 s behind, with nearly all questions refused and the odd one `suspect`.
+In a fleet of thousands, a leader whose own link queues the replies, and drops few, refuses questions instead of handing over, and lateness with any other cause is taken for overload too.

@@ -13,7 +13,7 @@ An open sweep takes new notices. Hosts that switched off during it had looked li
 
 Earlier attempts fell short. Trying `false` and comparing receipts missed a link that lost only witnesses. Waiting for the trial only while a top relay was out of reach missed the narrow link, and any fault in the pause, and let answers go with a second left. Counting only shortfalls beyond the tolerance as new trouble let the trial of a dark fleet vouch for the later loss of one small store, which the audit showed. Adding witnesses to receipts one for one let the hosts that are always down in a large fleet outweigh every witness.
 
-**Test.** `a_leader_whose_links_fail_just_after_a_trial_saves_no_suspect_answer` and `a_leader_gives_way_for_one_store_although_more_hosts_than_it_has_are_down` in `crates/lab/tests/interface/forwarding.rs`. `one_poor_answer_is_a_reason_for_a_trial_while_every_ping_is_answered` and `a_querier_doubts_its_reach_well_before_it_gives_a_poor_answer` in `crates/protocol/tests/fleet/pings.rs`. `trouble_that_is_new_or_far_worse_ends_the_pause_after_a_trial` in `crates/querier/src/asking/handover.rs`, where `they_do_so_even_if_they_let_a_sweep_through_between_the_moves` shows what is left. So does `a_busy_querier_whose_link_narrows_doubts_its_reach_in_time_to_ask_again` in `pings.rs`.
+**Test.** `a_leader_whose_links_fail_just_after_a_trial_saves_no_suspect_answer` and `a_leader_gives_way_for_one_store_although_more_hosts_than_it_has_are_down` in `crates/lab/tests/interface/forwarding.rs`. `one_poor_answer_is_a_reason_for_a_trial_while_every_ping_is_answered` and `a_querier_doubts_its_reach_well_before_it_gives_a_poor_answer` in `crates/protocol/tests/fleet/pings.rs`. `trouble_that_is_new_or_far_worse_ends_the_pause_after_a_trial` in `crates/querier/src/asking/handover.rs`, where `they_do_so_even_if_they_let_a_sweep_through_between_the_moves` shows what is left. `a_busy_querier_whose_link_narrows_doubts_its_reach_in_time_to_ask_again` in `pings.rs` shows that a link that drops replies is told from overload, by rule 12 of [bug 1](01-collapse.md).
 `it_is_a_reason_for_a_trial_while_the_store_is_still_sought` and `hosts_that_switch_off_during_a_sweep_are_no_reason_for_a_trial` in `pings.rs`, and `a_leader_that_loses_one_small_store_gives_way_in_time_to_ask_again` in `forwarding.rs`.
 With real processes, 4,000 agents and the leader's link cut to 10, 30 or 60 kB/s, 35 of 52 answers in the first 8 s were `suspect` before, and none after.
 
@@ -22,9 +22,9 @@ With real processes, 4,000 agents and the leader's link cut to 10, 30 or 60 kB/s
 **What a trial cannot show.** Two queriers that miss the same hosts at the same time see just what they would if those hosts were hidden, and hiding must be reported in time. So the answers stand until the next trial, by a third querier. The same holds for a link that fails while the fleet is already dark to both, and stays as bad when that ends.
 
 **Checked.** Audits found that a leader that had lost one small store could take 7 s to give way. With as many other hosts down it never did, since no trial lacked under half as many. Counting stores and top relays mends that. With a quarter of the fleet dark, or all of it, for 12 s, every answer was `suspect` within 3.7 s and the lead stayed, also as the fleet returned.
-The narrow link was run again with the limit on work in flight of [bug 1](01-collapse.md), which holds no early trial. The leader then kept the lead for over 8 s in three of four scenes. Nearly all their questions were refused, and two answers were `suspect`. In two longer runs it gave way after about 5 and 7 s.
+Before that rule, the narrow link was run again with the limit on work in flight of [bug 1](01-collapse.md), which holds no early trial. The leader then kept the lead for over 8 s in three of four scenes. Nearly all their questions were refused, and two answers were `suspect`. In two longer runs it gave way after about 5 and 7 s.
 An audit's 503s around a change of leader came from the small store and the hosts that switched off. Its 429s were for questions that had waited about 1.5 s, as the queue then allowed behind a busy sweep. A small load is no longer held back so long.
 
 **Why no fix is possible.** Relays can hide hosts from each leader in turn, and let a sweep through between the moves. Every querier then receives just what it would if each leader's link had failed in turn, and had been mended once it gave way. The audit plays that very history when it repeats a scene, and the promises need a handover each time. Any bound on the moves would save `suspect` answers there, where another querier hears every host. The relays gain little: each move takes a trial that they must let through, the question is asked again, and the new leader's first poor answers go out at once.
 
-**Still open.** A busy leader whose link narrows can take that for overload, and refuse questions for 8 s or more before it gives way. Relays that can hide 2% of the fleet, five witnesses, or a store and a top relay from the leader alone can make the lead move again after each sweep that they let through. A question with under a second left is then refused with 503, where it would have been `suspect`. No wrong answer is given, and the log shows each move.
+**Still open.** A busy leader whose link queues the replies, and drops few, can take that for overload, and refuse questions for 8 s or more before it gives way. Relays that can hide 2% of the fleet, five witnesses, or a store and a top relay from the leader alone can make the lead move again after each sweep that they let through. A question with under a second left is then refused with 503, where it would have been `suspect`. No wrong answer is given, and the log shows each move.

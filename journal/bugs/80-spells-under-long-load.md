@@ -13,10 +13,11 @@ One sweep at a time probes a silent store, and searches it once in 3 s. A machin
 Memory levels off. With 2,000 hosts at 2,400 a minute, a follower grew from 50 to 88 MB in the first 12,700 answers, and by 2 to 4 MB in the next 5,400. The leader stayed at 146 MB. None was `suspect`, and no relay was named.
 We found nothing unbounded by reading: the ledger's cache and memtables may take 32 MB, older questions' matches 16 MB, and the last 1,024 questions' a few kB each. Those fill at 1 to 2 kB an answer, which fits what was seen, but we did not profile it.
 
-**Test.** `one_machine_that_stalls_recovers_while_the_rest_of_the_fleet_keeps_up` and `one_machine_that_stalls_for_longer_than_a_sweep_is_remembered_recovers_too` in `crates/protocol/tests/fleet/overload.rs`. None shows the memory, which needs real processes and a long run.
+**Test.** `one_machine_that_stalls_recovers_while_the_rest_of_the_fleet_keeps_up` and `one_machine_that_stalls_for_longer_than_a_sweep_is_remembered_recovers_too` in `crates/protocol/tests/fleet/overload.rs`. `a_long_load_has_no_spell_of_suspect_and_leaves_no_sweep_behind` there guards a minute of load with three stalls. None shows the memory, which needs real processes and a long run.
 
 **Cost.** A host that comes back alone in a silent store can take 3 s longer to be found.
 
-**Checked.** Both tests of a stalled machine still pass with the changes that the check of [bug 1](01-collapse.md) led to. Nothing was run at full size.
+**Checked.** Both tests of a stalled machine still pass with the changes that the check of [bug 1](01-collapse.md) led to. Four minutes at 600 a minute on 40,000 uneven hosts, on a busy machine, gave 2,296 verified, 71 refused, none `suspect` or wrong, and no relay named. The leader grew from 96 to 119 MB after the first minute.
+With loss in bursts, a machine of agents that other work kept over 1.3 s behind still made answers `suspect`. It looks just like hosts that are hidden.
 
 **Still open.** The half hour at 600 questions a minute on 400,000 agents has not been run again, so it is likely but not shown that the spells of `suspect` are gone.

@@ -32,9 +32,6 @@ const PINGS_WHILE_SILENT: u32 = 10;
 const TO_LOWER_RELAYS: u64 = 100;
 const WHILE_IN_DOUBT: u64 = 5;
 const MISSES_WHEN_DOWN: u64 = 12;
-/// A pong that is later than usual by this many pings has waited in a queue.
-const QUEUED_FOR: u64 = 2;
-const PINGS_WHILE_QUEUED: u32 = 5;
 const COPIES: u8 = 2;
 const YOUNG_SWEEP: Duration = Duration::from_millis(400);
 
@@ -130,8 +127,6 @@ pub struct Pings {
     links: HashMap<RelayId, Link>,
     /// How many consecutive pings were sent while sweeps heard nobody.
     while_silent: u32,
-    /// And how many while all pongs were late.
-    while_queued: u32,
 }
 
 struct Link {
@@ -142,9 +137,6 @@ struct Link {
     has_answered: bool,
     /// How many pings the relay has been sent since it was last heard.
     missed: u64,
-    /// How many later pings had been sent when its latest pong came, and the fewest ever.
-    lag: u64,
-    least_lag: u64,
     carries_passes: bool,
 }
 
@@ -165,18 +157,6 @@ impl Pings {
     /// Whether sweeps have for long heard nobody, and nobody has been heard since.
     pub fn is_deaf(&self) -> bool {
         self.while_silent > PINGS_WHILE_SILENT
-    }
-
-    /// Whether every relay's pongs have for some time met a queue. Busy agents hold none up, and a busy
-    /// querier only for a moment, so it is on the querier's link.
-    pub fn are_queued(&self) -> bool {
-        self.while_queued > PINGS_WHILE_QUEUED
-    }
-
-    fn are_all_late(&self) -> bool {
-        let is_fresh = |it: &&Link| it.has_answered && self.sent - it.heard_after <= MISSES;
-        let mut fresh = self.links.values().filter(is_fresh).peekable();
-        fresh.peek().is_some() && fresh.all(|it| it.lag - it.least_lag >= QUEUED_FOR)
     }
 
     pub fn end_silence(&mut self) {
@@ -215,14 +195,11 @@ impl Pings {
         let link = self.links.get_mut(&top)?;
         let is_new = link.answered < number && number <= self.sent;
         (is_new && topology.relay_key(top)?.verifies(frame)).then_some(())?;
-        let lag = self.sent - number;
         *link = Link {
             answered: number,
             heard_after: self.sent,
             has_answered: true,
             missed: 0,
-            lag,
-            least_lag: link.least_lag.min(lag),
             carries_passes,
         };
         Some(())
@@ -248,7 +225,6 @@ impl Querier {
     pub fn ping(&mut self, out: &mut Outbox) {
         let hears_nobody = self.hears_nobody();
         let pings = &mut self.fleet.pings;
-        pings.while_queued = if pings.are_all_late() { pings.while_queued + 1 } else { 0 };
         pings.sent += 1;
         if !pings.is_deaf() {
             pings.while_silent = if hears_nobody { pings.while_silent + 1 } else { 0 };
@@ -275,8 +251,6 @@ impl Querier {
                 heard_after: before,
                 has_answered: false,
                 missed: 0,
-                lag: 0,
-                least_lag: u64::MAX,
                 carries_passes: true,
             });
             link.missed += 1;

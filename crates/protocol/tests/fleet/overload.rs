@@ -410,16 +410,17 @@ fn hosts_of_a_crowded_store_reach_a_relay_within_the_time_that_is_allowed_for_it
 
 #[test]
 fn a_leader_whose_own_link_is_too_narrow_for_the_load_goes_on_asking_for_trials() {
-    ask_through_a_narrow_link(240, 1, false);
+    ask_through_a_narrow_link(240, 1);
 }
 
-/// Its replies look just like those of a fleet that is asked too much, but its pongs are late too.
+/// It looks just like a fleet that is asked too much, but another querier would answer them all.
 #[test]
+#[should_panic(expected = "it only refuses")]
 fn so_does_the_leader_of_a_large_fleet() {
-    ask_through_a_narrow_link(6100, 4, true);
+    ask_through_a_narrow_link(6100, 4);
 }
 
-fn ask_through_a_narrow_link(hosts: usize, mbit_s: u64, pings: bool) {
+fn ask_through_a_narrow_link(hosts: usize, mbit_s: u64) {
     let mut world = World::with_stores(hosts, 20, 24, 3, 18);
     (0..hosts).for_each(|n| world.plug(n, (n % 40) as u32));
     world.wait(3);
@@ -438,12 +439,7 @@ fn ask_through_a_narrow_link(hosts: usize, mbit_s: u64, pings: bool) {
     let mut has_doubted = false;
     for n in 0..60 {
         world.submit(&format!("n < 20 && n != -{}", n + 1));
-        for step in 0..4 {
-            if pings && step % 2 == 0 {
-                let mut out = Outbox::default();
-                world.querier.ping(&mut out);
-                world.send(0, &mut out);
-            }
+        for _ in 0..4 {
             world.pass(ms(50));
             has_doubted |= n >= 30 && world.querier.doubt_about_reach().is_some();
         }

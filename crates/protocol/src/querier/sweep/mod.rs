@@ -260,7 +260,7 @@ impl OpenSweep {
 
         // A fleet that is near its limit has no room for trials of sweeps that may yet end well.
         let is_late = self.is_late(now, fleet);
-        self.is_choked |= is_late && (self.spare_copies.are_lost() || fleet.pings.are_queued());
+        self.is_choked |= is_late && self.spare_copies.are_lost();
         let is_full = !self.is_choked && (self.is_crowded() || self.leaves_no_room(&fleet.pace));
         let is_late = is_late && !is_full;
         let asked = self.queries.iter().filter(|it| !it.is_answered && is_late);
