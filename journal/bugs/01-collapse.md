@@ -17,6 +17,7 @@ By rule 12 a fleet with no room holds a trial only on evidence against the leade
 | 400,000 agents | |
 |---|---|
 | 120 a minute: from the start, after three queriers froze, and after the relays stalled. Before rule 12 | 240 of 240, three times on 32 cores and twice on 24. The slowest took 3.5 s |
+| The same with rule 12, once on 32 cores | 240 of 240, the slowest in 1.9 s |
 | 1,000 a minute with loss in bursts of 200 ms, the leader and a tenth of the relays killed, and then 200 a minute. An early build | 324 to 351 a minute verified. From 10 s after the load fell, 94 of 94 |
 | The same just before rule 12 | 106 to 146 a minute, and then 67 of 103 |
 | With rule 12, and the sign from pongs that is described below. Compilers had a share of the cores | 200 to 268 a minute, with no trial for 77 s, and then 31 of 115. Two answers were `suspect`, none was wrong, and all came within 4.6 s |
