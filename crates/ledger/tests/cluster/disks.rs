@@ -389,6 +389,141 @@ async fn a_replay_that_is_cut_short_holds_all_up_and_then_makes_each_change_once
     assert_eq!(left, "first (in part)\nthird\n");
 }
 
+fn revocation() -> Change {
+    Change::new().put("tokens", "ann", "revoked").append(AUDIT, "ann")
+}
+
+/// Accepts the loss, but the kept store lacks its journal as yet. Returns where that is, and belongs.
+async fn keep_without_the_journal(cluster: &Cluster) -> [PathBuf; 2] {
+    let dir = cluster.data_dir(3);
+    fs::rename(dir.join("damaged/0.jnl"), dir.join("journal")).unwrap();
+    fs::rename(dir.join("damaged"), dir.join("kept-1")).unwrap();
+    let waits = |id| await_reason(cluster.at(id), "3 has yet to repeat");
+    join_all(cluster.ids().into_iter().map(waits)).await;
+    let ready = tokio::time::timeout_at(briefly().into(), cluster.at(3).ready()).await;
+    assert!(ready.is_err(), "half a store was taken for the whole");
+    [dir.join("journal"), dir.join("kept-1/0.jnl")]
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn changes_are_not_repeated_from_a_store_that_is_still_being_copied_in() {
+    let cluster = cluster_with_later_changes([revocation()], with_judge).await;
+    let [journal, place] = keep_without_the_journal(&cluster).await;
+    fs::rename(journal, place).unwrap();
+    cluster.ready().await;
+    assert_eq!(cluster.at(4).get("tokens", "ann").unwrap().unwrap().value, "revoked");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_can_accept_that_a_kept_store_has_lost_more() {
+    let cluster = cluster_with_later_changes([revocation()], with_judge).await;
+    keep_without_the_journal(&cluster).await;
+    fs::write(cluster.data_dir(3).join("kept-1/the-rest-is-lost"), "").unwrap();
+    cluster.ready().await;
+}
+
+/// Querier 3 is lost before it has repeated anything, and is replaced. Returns its kept store.
+async fn replace_the_holder(cluster: &mut Cluster) -> PathBuf {
+    let [journal, place] = keep_without_the_journal(cluster).await;
+    cluster.stop(&[3]).await;
+    let kept = cluster.dir.path().join("found");
+    fs::rename(journal, place).unwrap();
+    fs::rename(cluster.data_dir(3).join("kept-1"), &kept).unwrap();
+    cluster.wipe(&[3]);
+    cluster.operator().replace(3, &cluster.addresses[&3]).await.unwrap();
+    cluster.start(&[3]).await;
+    cluster.ready().await;
+    kept
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_that_turns_up_late_builds_on_no_row_that_it_never_saw() {
+    let judged = |config| {
+        let judge = |write: &LaterWrite| match write.table {
+            "chain" if (write.look_up)("chain", None).is_none() => Replay::Never,
+            _ => Replay::IfUnchanged,
+        };
+        Config { judge, ..config }
+    };
+    let later = [Change::new().put("chain", "2", ""), revocation()];
+    let mut cluster = cluster_with_later_changes(later, judged).await;
+    let found = replace_the_holder(&mut cluster).await;
+    cluster.at(1).change(Change::new().put("chain", "1", ""), long_deadline()).await.unwrap();
+    let kept = cluster.data_dir(1).join("kept-1");
+    fs::rename(found, &kept).unwrap();
+    await_reading(&kept).await;
+    assert_eq!(cluster.at(1).get("tokens", "ann").unwrap().unwrap().value, "revoked");
+    assert!(cluster.at(1).get("chain", "2").unwrap().is_none(), "it built on another's row");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_holders_of_a_damaged_store_make_each_change_once() {
+    let put = |number: u8| Change::new().put("t", "k", number.to_string()).append(AUDIT, "");
+    let mut cluster = cluster_with_later_changes((0..12).map(put), with_judge).await;
+    cluster.stop(&[2]).await;
+    let kept = [2, 3].map(|id| cluster.data_dir(id).join("kept-1"));
+    copy_dir(&cluster.data_dir(3).join("damaged"), &kept[0]);
+    cluster.start(&[2]).await;
+    fs::rename(cluster.data_dir(3).join("damaged"), &kept[1]).unwrap();
+    join_all(kept.iter().map(|it| await_reading(it))).await;
+    cluster.ready().await;
+    assert_eq!(cluster.at(4).get("t", "k").unwrap().unwrap().value, "11");
+    assert_eq!(cluster.at(4).scan(AUDIT, Scan::default()).unwrap().len(), 12);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_answer_expires_before_a_longer_retention_is_back() {
+    const HOUR: Duration = Duration::from_secs(3600);
+    let mut cluster = Cluster::new(3).await;
+    let mut answer = record(0);
+    answer.summary.asked_at_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    cluster.at(1).save(answer, long_deadline()).await.unwrap();
+    cluster.operator().set_retention(Some(HOUR)).await.unwrap();
+    cluster.at(2).sync(long_deadline()).await.unwrap();
+    cluster.stop(&[2]).await;
+    cluster.at(3).change(Change::new().put("t", "destroyed", ""), long_deadline()).await.unwrap();
+    cluster.at(3).sync(long_deadline()).await.unwrap();
+    cluster.at(1).sync(long_deadline()).await.unwrap();
+    cluster.operator().set_retention(Some(24 * HOUR)).await.unwrap();
+    cluster.at(3).sync(long_deadline()).await.unwrap();
+    cluster.stop(&[1, 3]).await;
+    cluster.wipe(&[1]);
+    damage_every_copy(&cluster, "destroyed");
+    let clock_error_ms = 2 * HOUR.as_millis() as i64;
+    cluster.start_with(&cluster.ids(), |config| Config { clock_error_ms, ..config }).await;
+    await_reason(cluster.at(3), "kept-1").await;
+    let [journal, place] = keep_without_the_journal(&cluster).await;
+    fs::rename(journal, place).unwrap();
+    cluster.ready().await;
+    assert_eq!(cluster.at(3).status().answers, 1, "it expired");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_answer_gets_the_rows_of_its_kept_store_that_are_copied_in_after_it() {
+    let (mut other, mut cluster) = (Cluster::new(3).await, Cluster::stopped(3));
+    other.at(3).change(Change::new().put("t", "its-row", ""), long_deadline()).await.unwrap();
+    other.at(3).sync(long_deadline()).await.unwrap();
+    other.save(3, 0..1).await;
+    other.assert_all_hold(0..1).await;
+    other.stop(&other.ids()).await;
+    let (store, whole) = (other.data_dir(3).join("ledger"), other.dir.path().join("whole"));
+    copy_dir(&store, &whole);
+    damage_every_copy(&other, "its-row");
+    cluster
+        .start_with(&cluster.ids(), |config| Config { tables_of_answers: &["t"], ..config })
+        .await;
+    cluster.ready().await;
+    let (ledger, kept) = (cluster.at(1), cluster.data_dir(1).join("kept-1"));
+    fs::rename(store, &kept).unwrap();
+    await_reading(&kept).await;
+    ledger.sync(long_deadline()).await.unwrap();
+    let first = ledger.kept_with("id-0").unwrap();
+    fs::rename(whole.join("0.jnl"), kept.join("0.jnl")).unwrap();
+    let other_rows = || ledger.kept_with("id-0").ok().filter(|it| *it != first)?;
+    let rows = ledger.kept_rows(eventually("it gets them", other_rows).await).await.unwrap();
+    assert_eq!(rows.len(), 1);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_damaged_disk_and_two_empty_ones_wait_for_an_operator() {
     let mut cluster = cluster_with_last_copy_on_3().await;

@@ -260,7 +260,7 @@ pub fn files_in(dir: &Path) -> Vec<PathBuf> {
 }
 
 /// Not with `cp`: a child process holds every test's ports and locks until it has started.
-fn copy_dir(from: &Path, to: &Path) {
+pub fn copy_dir(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
     for path in fs::read_dir(from).unwrap().map(|entry| entry.unwrap().path()) {
         let copy = to.join(path.file_name().unwrap());

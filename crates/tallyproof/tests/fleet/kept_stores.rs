@@ -9,6 +9,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use tallyproof_ledger::{Ledger, Record, Summary};
 use tallyproof_querier::config::QuerierConfig;
+use tallyproof_sketch::Evidence;
 
 use crate::restore;
 use crate::rig::{Rig, eventually};
@@ -130,6 +131,29 @@ fn after_a_lost_version_keys_are_revoked_whatever_their_names_before_anyone_is_a
     );
 }
 
+#[test]
+fn a_fact_stays_closed_if_a_destroyed_change_may_have_closed_it() {
+    let mut rig = Rig::start(3, 1, 1);
+    rig.run(&["sensitive", "mark", "reopened"]);
+    rig.run(&["sensitive", "mark", "searched", "--searchable"]);
+    rig.await_hosts(2, 1);
+    rig.client.get_at(2, "/v1/tokens").unwrap();
+    rig.stop("q3", Signal::TERM);
+    rig.run(&["token", "create", "destroyed", "--role", "reader"]);
+    rig.run(&["sensitive", "unmark", "reopened"]);
+    let maker = rig.run(&["token", "create", "destroyed-too", "--role", "admin"]);
+    // It relies on its maker's token, so it comes back only in part.
+    let mut mark = rig.command(&["sensitive", "mark", "searched"]);
+    assert!(mark.env("TALLYPROOF_TOKEN", maker.trim()).output().unwrap().status.success());
+    destroy(&mut rig, "destroyed");
+    rig.await_ready(0);
+    let analyst = rig.client_for("analyst", &["--role", "analyst"]);
+    for fact in ["reopened", "searched"] {
+        let question = json!({ "where": format!("{fact} == 1") });
+        assert_eq!(analyst.post("/v1/queries", &question).unwrap().status, 403, "{fact}");
+    }
+}
+
 /// Whether an enrolment and a rotation outlast the destruction of the change that `first` makes.
 fn versions_come_back_after(first: fn(&Rig)) -> bool {
     let mut rig = Rig::start(3, 1, 1);
@@ -210,6 +234,43 @@ fn an_answer_from_a_history_that_was_given_up_keeps_its_hosts_and_its_evidence()
     give_up_the_history(&mut rig, |_| {});
     assert_eq!(rig.get(&format!("/v1/queries/{id}/hosts?state=matched"))["hosts"], answer["hosts"]);
     assert!(verifies(&rig, id));
+}
+
+#[test]
+fn a_kept_answer_counts_for_its_own_hosts_and_not_for_one_that_took_a_number() {
+    let mut rig = Rig::start(3, 1, 1);
+    restore::ledger(&rig, "backup");
+    rig.add(&["h1".into()]);
+    rig.await_hosts(0, 2);
+    let id = rig.ask(r#"host != "h0""#).1["id"].take();
+    give_up_the_history(&mut rig, |_| {});
+    enrol(&rig, "h1", "h1-again");
+    let matched = |host: &str| rig.get(&format!("/v1/hosts/{host}/matches"))["answers"].to_string();
+    assert!(matched("h1").contains(&id.to_string()));
+    assert!(!matched("takes-its-number").contains(&id.to_string()));
+
+    // Whichever leads then has read the saved answers.
+    QUERIERS.iter().for_each(|querier| _ = rig.stop(querier, Signal::TERM));
+    QUERIERS.iter().for_each(|querier| rig.launch(querier));
+    (0..3).for_each(|querier| rig.await_ready(querier));
+    eventually("a host is heard", || rig.ask("true").1["count"] == 1);
+    let ask = || rig.ask(r#"host != "h0""#).1["id"].as_str().unwrap().to_owned();
+    let evidence = rig.get(&format!("/v1/queries/{}/evidence", ask())).to_string();
+    let evidence = Evidence::from_json(evidence.as_bytes()).unwrap();
+    assert!(evidence.statement.silent_matches.is_empty(), "a match was learned for another host");
+}
+
+#[test]
+fn a_kept_answer_needs_no_version_from_its_store_that_the_ledger_has_too() {
+    let mut rig = Rig::start(3, 1, 1);
+    rig.add(&["h1".into()]);
+    rig.await_hosts(0, 2);
+    rig.run(&["token", "create", "shared", "--role", "reader"]);
+    restore::ledger(&rig, "backup");
+    let answer = rig.ask("true").1;
+    let key = rig.get("/v1/hosts/h1")["key"].as_str().unwrap().to_owned();
+    give_up_the_history(&mut rig, |store| spoil(store, &key));
+    assert!(verifies(&rig, answer["id"].as_str().unwrap()), "its evidence is rejected");
 }
 
 #[test]
