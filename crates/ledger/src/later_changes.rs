@@ -15,6 +15,7 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use tokio::task::spawn_blocking;
 
+use crate::appended::Appended;
 use crate::config::DAMAGED;
 use crate::consensus::{Command, LEASE, LogId};
 use crate::node::Node;
@@ -25,10 +26,13 @@ use crate::tables::Write;
 use crate::{Change, Changed, NodeId, Revision, Scan, Unavailable, damaged};
 
 /// In a damaged store, until its later changes have been made. It holds where the ledger goes on
-/// without that store. No other store has it, so a history that was given up changes nothing.
+/// without that store, and a digest of those changes. No other store has it, so a history that was
+/// given up changes nothing.
 pub const NOTE: &str = "changes-to-repeat";
 /// Takes its place, with a line for each change that is left to the operator.
 pub const LEFT: &str = "changes-to-make-by-hand";
+/// Beside the note, an operator's word that the store will never again have all that it had.
+const REST_IS_LOST: &str = "the-rest-is-lost";
 /// A row for each change that was made again, by its ID. It is empty unless a part was left out.
 pub const REPEATED: &str = "ledger.repeated";
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -65,7 +69,7 @@ pub struct LaterWrite<'a> {
     pub is_last: bool,
     /// The tables that its change writes to.
     pub beside: &'a BTreeSet<&'a str>,
-    /// What a table holds now under a key, or else in its last row.
+    /// What a table holds now under a key. Or else its last row, if the damaged store had that too.
     pub look_up: &'a dyn Fn(&str, Option<&str>) -> Option<Bytes>,
 }
 
@@ -75,7 +79,29 @@ pub type Describe = fn(&LaterWrite) -> Option<String>;
 
 /// Notes that the ledger has what this store holds up to `best`, and lacks the rest.
 pub fn note(store: &Path, best: Option<LogId>) -> io::Result<()> {
-    write_whole(store, NOTE, &postcard::to_stdvec(&best).map_err(io::Error::other)?)
+    let note: Note = (best, Appended(Some(digest(&Later::of(store, best)))));
+    write_whole(store, NOTE, &postcard::to_stdvec(&note).map_err(io::Error::other)?)
+}
+
+type Note = (Option<LogId>, Appended<[u8; 32]>);
+
+fn digest(Later { changes, deletions }: &Later) -> [u8; 32] {
+    let ids = changes.iter().chain(deletions).flat_map(|it| it.id.to_le_bytes());
+    blake3::hash(&Vec::from_iter(ids)).into()
+}
+
+/// Fails while the store has less than it had, since the changes must be made in order, and once.
+fn read_noted(store: &Path) -> io::Result<(Option<LogId>, Later)> {
+    let note = fs::read(store.join(NOTE))?;
+    let (best, noted): Note = postcard::from_bytes(&note).map_err(io::Error::other)?;
+    let later = Later::of(store, best);
+    if noted.0.is_some_and(|it| it != digest(&later)) && !store.join(REST_IS_LOST).exists() {
+        return Err(io::Error::other(format!(
+            "{} lacks changes that it had: finish copying it, or create the file `{REST_IS_LOST}` there",
+            store.display()
+        )));
+    }
+    Ok((best, later))
 }
 
 fn write_whole(store: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
@@ -143,12 +169,7 @@ pub async fn repeat(node: &Node) -> io::Result<()> {
 
 async fn repeat_from(node: &Node, store: PathBuf) -> io::Result<()> {
     let path = store.clone();
-    let read = spawn_blocking(move || {
-        let note = fs::read(path.join(NOTE))?;
-        let best: Option<LogId> = postcard::from_bytes(&note).map_err(io::Error::other)?;
-        io::Result::Ok((best, Later::of(&path, best)))
-    });
-    let (best, Later { changes, deletions }) = read.await??;
+    let (best, Later { changes, deletions }) = spawn_blocking(move || read_noted(&path)).await??;
     node.sync(Instant::now() + TIMEOUT).await.map_err(io::Error::other)?;
     let shared = best.map_or(0, |it| it.index);
     let (mut revisions, mut left) =
@@ -234,7 +255,7 @@ fn next_step(
     if let Some(Changed::Done(revision)) = view.receipt(later.id)? {
         return Ok(Step::Done(Some(revision), Vec::new()));
     }
-    let (id, (judged, lines)) = (format!("{:x}", later.id), judge(view, later, rules)?);
+    let (id, (judged, lines)) = (format!("{:x}", later.id), judge(view, later, revisions, rules)?);
     let lines = |end: &str| lines.iter().map(|line| format!("{line}{end}\n")).collect();
     if let Some(row) = view.row(REPEATED, &id)? {
         let left = if row.value.is_empty() { Vec::new() } else { lines(" (in part)") };
@@ -284,6 +305,7 @@ struct Judged<'a> {
 fn judge<'a>(
     view: &View,
     later: &'a LaterChange,
+    revisions: &Revisions,
     (judge, describe): (Judge, Describe),
 ) -> Result<(Vec<Judged<'a>>, Vec<String>), Fault> {
     let &LaterChange { may_be_undone, is_logged, ref change, .. } = later;
@@ -292,7 +314,9 @@ fn judge<'a>(
     let look_up = &|table: &str, key: Option<&str>| {
         let last = Scan { reverse: true, limit: 1, ..Scan::default() };
         let row = key.map_or_else(|| Ok(view.scan(table, &last)?.pop()), |it| view.row(table, it));
-        Some(row.map_err(|it| fault.set(Some(it))).ok()??.value)
+        let row = row.map_err(|it| fault.set(Some(it))).ok()??;
+        // If the store turns up late, another change may have taken the place of the destroyed one.
+        (key.is_some() || revisions.is_from_the_store(row.revision)).then_some(row.value)
     };
     let (mut judged, mut lines) = (Vec::new(), Vec::new());
     for (write, &is_last) in writes.iter().zip(&later.is_last) {

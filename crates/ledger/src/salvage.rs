@@ -17,6 +17,7 @@ use tokio::task::spawn_blocking;
 
 use crate::config::DAMAGED;
 use crate::consensus::{Command, LogId, Outcome};
+use crate::kept_rows::MADE;
 use crate::later_changes::{LEFT, NOTE};
 use crate::node::Node;
 use crate::peers::fetch_copy;
@@ -145,7 +146,7 @@ async fn read_if_changed(node: &Node, kept: &Path) -> io::Result<()> {
 fn stamp_of(path: &Path) -> io::Result<u128> {
     let stamp = || match path.is_dir() {
         true => fs::read_dir(path)?.map(|file| stamp_of(&file?.path())).sum(),
-        false if [SAVED, NOTE, LEFT].iter().any(|name| path.ends_with(name)) => Ok(0),
+        false if [SAVED, NOTE, LEFT, MADE].iter().any(|name| path.ends_with(name)) => Ok(0),
         false => {
             let file = fs::File::open(path)?.metadata()?;
             let date = file.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default();
@@ -199,5 +200,8 @@ async fn save_strays_in(node: &Node, path: PathBuf) -> io::Result<u64> {
         answers += 1;
     }
     search.await??;
+    if answers == 0 && kept.join(MADE).exists() {
+        kept_rows::save(node, kept).await?;
+    }
     Ok(answers)
 }

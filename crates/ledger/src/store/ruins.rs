@@ -14,12 +14,12 @@ use openraft::EntryPayload;
 use serde::de::DeserializeOwned;
 
 use super::keys::{self, ANSWER, ENTRY, EVIDENCE, LABEL, ROW};
-use super::rows::{may_be_stale, row_sum};
+use super::rows::{RECEIPTS, may_be_stale, row_sum};
 use super::scraps::{Scrap, each_scrap};
 use super::{CopyReceiver, Fault, Head, OldLog, Piece, Remains, Serial, Store, View, decode};
 use crate::consensus::{Command, Entry, LogId};
 use crate::record::{Compressed, Label, Packed};
-use crate::{KeptRows, Revision, Summary};
+use crate::{AUDIT, KeptRows, Revision, Row, Scan, Summary};
 
 const ROWS_PER_PIECE: usize = 1000;
 
@@ -99,15 +99,49 @@ impl Ruins {
         rows.collect()
     }
 
-    /// The rows of these tables that are whole.
-    pub fn rows_in(&self, tables: &[&str]) -> KeptRows {
-        let rows = self.newest_rows().into_iter().filter_map(|(name, stored)| {
-            let (hash, key) = name.split_first_chunk()?;
-            let table = tables.iter().find(|table| keys::hash(table) == *hash)?;
-            let (_, value): (Revision, Bytes) = decode(&stored).ok()?;
-            Some(((table.to_string(), String::from_utf8_lossy(key).into()), value))
-        });
-        rows.collect()
+    /// It grows as more of a store is copied in.
+    pub fn writes_found(&self) -> usize {
+        let large = self.large_rows.values().map(Versions::len);
+        self.rows.values().map(Versions::len).chain(large).sum()
+    }
+
+    /// The rows of these tables that are whole. The ledger fills in from the history that they share.
+    pub fn rows_in(&self, tables: &[&str], ledger: &View) -> Result<KeptRows, Fault> {
+        let stored = self.newest_rows();
+        let of = |table: &str| {
+            let hash = keys::hash(table);
+            stored.iter().filter_map(move |(name, stored)| {
+                let key = String::from_utf8_lossy(name.strip_prefix(&hash[..])?).into_owned();
+                Some((key, decode::<(Revision, Bytes)>(stored).ok()))
+            })
+        };
+        // No two histories have one of these at the same revision.
+        let mut shared = None;
+        for table in [RECEIPTS, AUDIT] {
+            let mut rows = Vec::from_iter(of(table).filter_map(|(key, row)| Some((row?, key))));
+            rows.sort_unstable();
+            for (row, key) in rows.into_iter().rev() {
+                if ledger.row(table, &key)?.is_some_and(|it| (it.revision, it.value) == row) {
+                    shared = shared.max(Some(row.0));
+                    break;
+                }
+            }
+        }
+        let mut all = KeptRows::new();
+        for &table in tables {
+            let mut rows = BTreeMap::from_iter(of(table));
+            for Row { key, value, revision } in ledger.scan(table, &Scan::default())? {
+                let is_newer =
+                    |own: &Option<(Revision, _)>| own.as_ref().is_some_and(|it| it.0 < revision);
+                if Some(revision) <= shared && rows.get(&key).is_none_or(is_newer) {
+                    rows.insert(key, Some((revision, value)));
+                }
+            }
+            all.extend(
+                rows.into_iter().filter_map(|(key, row)| Some(((table.into(), key), row?.1))),
+            );
+        }
+        Ok(all)
     }
 
     /// Before Raft starts: brings `store` as far past `best` as can be done without losing a change.

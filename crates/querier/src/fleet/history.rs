@@ -113,7 +113,9 @@ pub async fn compact(ledger: Ledger, fleet: Arc<Fleet>) {
     let mut tail = Tail::default();
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
-        if !ledger.is_leader() || !matches!(revisions.has_changed(), Ok(true)) {
+        // Versions that are coming back from a damaged store look for the ones before them.
+        let is_due = ledger.is_leader() && ledger.is_caught_up();
+        if !is_due || !matches!(revisions.has_changed(), Ok(true)) {
             continue;
         }
         revisions.mark_unchanged();

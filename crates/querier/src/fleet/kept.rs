@@ -22,7 +22,7 @@ impl Fleet {
         let (registry, rows) = run_blocking(move || {
             let first = std::fs::read(file).ok().and_then(|it| Registry::from_bytes(&it).ok());
             let first = first.ok_or_else(|| Refusal::unavailable("cannot read `registry_file`"))?;
-            Ok::<_, Refusal>((history::of_kept(&rows, first), rows))
+            Ok::<_, Refusal>((history::of_kept(&rows, first).filter(|_| !rows.is_empty()), rows))
         })
         .await?;
         let salt = |key: &str| serde_json::from_slice(rows.get(&(KEYS.into(), key.into()))?).ok();
