@@ -451,7 +451,8 @@ async fn a_store_that_turns_up_late_builds_on_no_row_that_it_never_saw() {
     cluster.at(1).change(Change::new().put("chain", "1", ""), long_deadline()).await.unwrap();
     let kept = cluster.data_dir(1).join("kept-1");
     fs::rename(found, &kept).unwrap();
-    await_reading(&kept).await;
+    let left = kept.join("changes-to-make-by-hand");
+    eventually("they are repeated", || left.exists().then_some(())).await;
     assert_eq!(cluster.at(1).get("tokens", "ann").unwrap().unwrap().value, "revoked");
     assert!(cluster.at(1).get("chain", "2").unwrap().is_none(), "it built on another's row");
 }

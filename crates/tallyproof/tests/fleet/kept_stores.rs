@@ -141,11 +141,11 @@ fn a_fact_stays_closed_if_a_destroyed_change_may_have_closed_it() {
     rig.stop("q3", Signal::TERM);
     rig.run(&["token", "create", "destroyed", "--role", "reader"]);
     rig.run(&["sensitive", "unmark", "reopened"]);
-    let maker = rig.run(&["token", "create", "destroyed-too", "--role", "admin"]);
+    let maker = rig.run(&["token", "create", "maker-destroyed", "--role", "admin"]);
     // It relies on its maker's token, so it comes back only in part.
     let mut mark = rig.command(&["sensitive", "mark", "searched"]);
     assert!(mark.env("TALLYPROOF_TOKEN", maker.trim()).output().unwrap().status.success());
-    destroy(&mut rig, "destroyed");
+    destroy(&mut rig, "destroyed (");
     rig.await_ready(0);
     let analyst = rig.client_for("analyst", &["--role", "analyst"]);
     for fact in ["reopened", "searched"] {
