@@ -2,13 +2,12 @@
 //!
 //! Opening two files for each of 3,000 processes takes about 100 ms. But a process must run to change
 //! its name, command or user, and its CPU clock is far cheaper to read. So only those that are new,
-//! have run or have lost their parent are described again. Nor is `/proc` listed while the kernel hands
-//! out no pid.
+//! have run or have lost their parent are described again.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Read};
-use std::os::unix::fs::{DirEntryExt, FileExt};
+use std::os::unix::fs::DirEntryExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -29,8 +28,6 @@ const NAME_BYTES: usize = 15;
 const ESRCH: i32 = 3;
 /// In one reading, while new processes end before they can be described.
 const MAX_LISTINGS: usize = 8;
-/// Pids could have gone all the way round. So one reading in this many lists them anyway.
-const LIST_EVERY: u32 = 10;
 
 pub struct Processes {
     proc: PathBuf,
@@ -41,10 +38,6 @@ pub struct Processes {
     command_bytes: usize,
     /// `known` as a fact, cached until `known` changes.
     list: Option<Fact>,
-    /// Gives the last pid that the kernel handed out.
-    last_pid_file: Option<File>,
-    /// What that said last, and for how many readings before.
-    last_pid: (Option<[u8; 16]>, u32),
 }
 
 struct Process {
@@ -66,24 +59,7 @@ impl Processes {
         let status = fs::read_to_string(proc.join("self/status")).unwrap_or_default();
         let pids = status.lines().find_map(|line| line.strip_prefix("NSpid:"));
         let shares_pids = pids.is_some_and(|pids| pids.split_whitespace().count() == 1);
-        let last_pid_file =
-            File::open(proc.join("sys/kernel/ns_last_pid")).ok().filter(|_| shares_pids);
-        let (known, command_bytes, list, last_pid) = Default::default();
-        Self { proc, shares_pids, known, command_bytes, list, last_pid_file, last_pid }
-    }
-
-    fn may_have_new_pids(&mut self) -> bool {
-        let mut text = [0; 16];
-        let now =
-            self.last_pid_file.as_ref().and_then(|it| it.read_at(&mut text, 0).ok()).map(|_| text);
-        let readings = if now.is_some() && now == self.last_pid.0 {
-            self.last_pid.1.wrapping_add(1)
-        } else {
-            0
-        };
-        self.last_pid = (now, readings);
-        // A process gets its pid a moment before it is listed, so the reading after a change looks too.
-        readings == 0 || readings % LIST_EVERY == 1
+        Self { proc, shares_pids, known: BTreeMap::new(), command_bytes: 0, list: None }
     }
 
     /// The pid and inode of every process, in order.
@@ -121,10 +97,8 @@ impl Processes {
     }
 
     fn update(&mut self) -> Result<()> {
-        let listed = match self.may_have_new_pids() {
-            true => self.directories().with_context(cannot_read(&self.proc))?,
-            false => self.known.iter().map(|(pid, process)| (*pid, process.inode)).collect(),
-        };
+        // Every time: the last pid that was handed out proves nothing, since pids go round.
+        let listed = self.directories().with_context(cannot_read(&self.proc))?;
         self.describe_all(listed)
     }
 
@@ -178,8 +152,7 @@ impl Reader for Processes {
             self.proc.join("1/status").exists(),
             "other users' processes are hidden; add the agent to the group named by /proc's `gid=`"
         );
-        self.update()
-            .inspect_err(|_| (self.known, self.list, self.last_pid) = Default::default())?;
+        self.update().inspect_err(|_| (self.known, self.list) = Default::default())?;
         let descriptions = self.known.values().filter_map(|it| it.description.as_ref());
         let list = self.list.get_or_insert_with(|| descriptions.collect());
         Ok(Facts::from([("processes".into(), list.clone())]))
@@ -330,24 +303,22 @@ mod tests {
     }
 
     #[test]
-    fn proc_is_listed_twice_after_a_pid_is_handed_out_and_then_only_now_and_then() {
-        let file = tempfile::tempfile().unwrap();
-        let last_pid_file = file.try_clone().ok();
-        let mut processes = Processes { last_pid_file, ..Processes::new("/".into()) };
-        for pid in [b"41\n", b"42\n"] {
-            file.write_all_at(pid, 0).unwrap();
-            assert_eq!(
-                Vec::from_iter((0..15).filter(|_| processes.may_have_new_pids())),
-                [0, 1, 11]
-            );
+    fn a_new_process_is_seen_at_once_though_pids_have_gone_all_the_way_round() {
+        let root = tempfile::tempdir().unwrap();
+        let plant = |path: &str, text: &str| {
+            let path = root.path().join("proc").join(path);
+            fs::create_dir_all(path.parent().unwrap())
+                .and_then(|()| fs::write(path, text))
+                .unwrap();
+        };
+        plant("self/status", "NSpid:\t1\n");
+        plant("sys/kernel/ns_last_pid", "41\n");
+        let mut processes = Processes::new(root.path().into());
+        for pid in 1..9 {
+            plant(&format!("{pid}/status"), "Name:\tskimmer\n");
+            plant(&format!("{pid}/cmdline"), "skimmer");
+            assert_eq!(look(&mut processes, pid)["name"], "skimmer");
         }
-
-        // The end of a process shows without a listing.
-        let (mut child, _) = shell("echo; read x");
-        file.write_all_at(b"43\n", 0).unwrap();
-        (0..3).for_each(|_| assert_eq!(look(&mut processes, child.id())["name"], "sh"));
-        child.wait().unwrap();
-        assert_eq!(look(&mut processes, child.id()), Value::Null);
     }
 
     #[test]
