@@ -21,6 +21,8 @@ pub struct Ledger {
     pub silences: Silences,
     /// The querier that sweeps the fleet, and to which the service forwards questions.
     pub leader: Option<QuerierId>,
+    /// How many leaders there have been.
+    pub(super) term: u64,
     pub topology: Arc<Topology>,
     /// The latest answers, each with the time that it was asked, and how many there have been.
     saved: VecDeque<(u64, Evidence)>,
@@ -32,8 +34,19 @@ pub struct Ledger {
 impl Ledger {
     pub(super) fn new(topology: Arc<Topology>) -> Self {
         let (quarantine, notices, leader, saved, saves, read) = Default::default();
-        let (check_ins, silences) = Default::default();
-        Self { quarantine, notices, check_ins, silences, leader, topology, saved, saves, read }
+        let (check_ins, silences, term) = Default::default();
+        Self {
+            quarantine,
+            notices,
+            check_ins,
+            silences,
+            leader,
+            term,
+            topology,
+            saved,
+            saves,
+            read,
+        }
     }
 
     pub(super) fn save(&mut self, asked_at_ms: u64, evidence: Evidence) {
