@@ -340,13 +340,14 @@ Somebody who had written none of `355fcee` checked it, and broke the code on pur
 | Test or change | Verdict |
 |---|---|
 | `a_reply_waits_until_its_sweep_...` | As strict about the order. It fails if the gate opens before the sync, and if a reply does not wait for the write. But nothing showed any more that the real limit is not zero, so `a_reply_waits_for_a_slow_write_for_a_quarter_of_a_second` does. |
-| The fix in `window.rs` | Sound. Its test fails if a sweep is passed over during a slow write. The gate's four tests passed 30 times in a row, and with every write held up for 700 ms. By reading, a disk that takes just under the limit for every write is always waited for, so its host answers only four sweeps a second. |
+| The fix in `window.rs` | Sound. Its test fails if a sweep is passed over during a slow write. The gate's four tests passed 30 times in a row, and with every write held up for 700 ms. By reading, a disk that takes just under the limit for every write is always waited for, so its host answered only four sweeps a second. That is now fixed. |
 
-The same person then changed this one, so it needs another check.
+The same person then changed this one, and another checked it against its first form.
 
 | Test | Change |
 |---|---|
-| `an_agent_that_is_killed_never_gives_a_second_verdict` | Its steps and assertions are the first ones again: the agent is killed at once, with no excuse. An agent then waited for a write without limit, which is now a setting, `longest_write_ms`, and the test's agent has it. With every write held up for 700 ms the test passes, and it fails if the agent waits only 250 ms. |
+| `an_agent_that_is_killed_never_gives_a_second_verdict` | Its steps and assertions are the first ones again: the agent is killed at once, with no excuse. An agent then waited for a write without limit, which is now a setting, `longest_write_ms`, and the test's agent has it. With every write held up for 700 ms the test passes, and it fails if the agent waits only 250 ms. It is as strict as it first was. The setting stays, since without it the test must either excuse a late record or fail on a stalled machine, and the gate's own tests cover the default. |
+| `World::restart_querier`, the largest-order test and the gate's tests | Sound. A restarted leader always has a new term, the largest order now has less room, and the gate's limits are as they were. |
 
 ## A second look at the two tests that excuse trials
 

@@ -16,6 +16,6 @@ A counter in the hello would have failed for a restored disk. Charging for each 
 
 **Why no fix is possible.** That holds for two cases. An agent of 0.2.0 that has moved sends the same bytes as a recording of it, and a relay of 0.2.0 checks nothing, so links to those stay open to replays until they are upgraded. And somebody who can overhear a host and send to it during a hello does all that its router does. A leader of 0.2.0 sends no term, so its first sweep looks like any recording of one.
 
-**Checked.** Three checks by others replayed every kind of datagram at every node, and each found more ways in. The last found that orders from runs of three sweeps, or with one recorded reply each, got past a relay's doubt and left 198 of 200 hosts unheard, and that 2,000 costly sweeps that a real agent had missed held up the present one for 9.7 s, where it now waits 34 ms. All are fixed, and have tests. Real agents and relays of 0.2.0 beside new ones gave right answers through twelve steps of restarting, upgrading and going back. A fourth ran those steps again, and seven more in three layers, with the same result. An echo repeats every 65 s, and replies that were timed to that did end a relay's doubt, until sweeps had terms.
+**Checked.** Four checks by others replayed every kind of datagram at every node, and found more ways in: short runs, recorded or well-timed replies, and costly sweeps that an agent had missed. All are fixed, and have tests. Real agents and relays of 0.2.0 beside new ones gave right answers through nineteen steps of restarting, upgrading and going back. A fifth attacked the terms. They are signed, so a relay can only replay one. But a restore can lower the term and leave the registry's version as it was, and recordings then outrank the present: `orders_of_a_term_that_a_restore_lost_..._of_the_same_registry` is expected to fail, and its twin shows that any new version ends it. Publishing one at every restore would do, and was not built. By reading, a recording of a follower's trial can also shield the leader's own ended sweeps, once, for 6 s. Simulated queriers sent no term, and now do.
 
-**Still open.** Replays can leave hosts unheard while their agent, their relays or the leader are of 0.2.0, and that release's recorded sweeps count as current until the registry next changes. The hosts are listed as unheard.
+**Still open.** Replays can leave hosts unheard while their agent, their relays or the leader are of 0.2.0. Recorded sweeps of that release, or of a term that a restore has lost, count as current until the registry next changes, at relays that have no record of them. The hosts are listed as unheard.

@@ -8,7 +8,7 @@ use tallyproof_protocol::wire::{Frame, Kind};
 use tallyproof_protocol::{Agent, Node, Outbox, Time};
 
 use crate::backlog::{Backlog, Waiting};
-use crate::window::WindowFile;
+use crate::window::{LONGEST_WRITE, WindowFile};
 
 /// Replies wait no longer than this for the disk. A host with a slow disk must still be counted.
 const LONGEST_SYNC: Duration = Duration::from_millis(25);
@@ -21,7 +21,8 @@ pub struct Guarded<'a, F> {
     pub agent: &'a mut Agent,
     pub refresh: F,
     pub gate: &'a mut Gate,
-    /// One of these is taken in each turn of the driver, which reads and sends in between.
+    /// One of these is taken in each turn of the driver, which reads and sends in between. Where
+    /// writes are slow, several share a turn and so a write.
     pub backlog: &'a mut Backlog,
 }
 
@@ -32,20 +33,22 @@ pub struct Gate {
     held: VecDeque<(u64, Time, Outbox)>,
     /// When the wait for the latest write ends.
     due: Time,
+    /// How long the latest write held the agent up.
+    waited: Duration,
 }
 
 impl Gate {
     pub fn new(window: WindowFile) -> Self {
-        Self { window, held: VecDeque::new(), due: Time::default() }
+        Self { window, held: VecDeque::new(), due: Time::default(), waited: Duration::ZERO }
     }
 
     /// A replay after a restart could otherwise get a second verdict, and comparing the two receipts
     /// would show whether it had changed.
     fn hold(&mut self, now: Time, window: Vec<u8>, replies: Outbox) {
-        let before = self.window.written();
+        let (before, start) = (self.window.written(), Instant::now());
         self.window.save(window);
         if self.window.written() > before {
-            self.due = now + LONGEST_SYNC;
+            (self.due, self.waited) = (now + LONGEST_SYNC, start.elapsed());
         }
         self.held.push_back((self.window.written(), self.due, replies));
     }
@@ -65,11 +68,11 @@ impl Gate {
 }
 
 impl<F: FnMut(&mut Agent)> Guarded<'_, F> {
-    fn step(&mut self, now: Time, out: &mut Outbox, step: impl FnOnce(&mut Agent, &mut Outbox)) {
+    fn step(&mut self, now: Time, out: &mut Outbox, step: impl FnOnce(&mut Self, &mut Outbox)) {
         let start = Instant::now();
         (self.refresh)(self.agent);
         let (mut all, mut replies) = (Outbox::default(), Outbox::default());
-        step(self.agent, &mut all);
+        step(self, &mut all);
         for it in all.iter() {
             // A poll holds no verdict, and the collector is already timing it.
             let is_poll = Frame::parse(it.bytes).is_some_and(|it| it.kind == Kind::Poll);
@@ -89,15 +92,20 @@ impl<F: FnMut(&mut Agent)> Node for Guarded<'_, F> {
             Some((link, serial)) => {
                 self.backlog.push(link, Waiting { serial, from, datagram: datagram.into() });
             }
-            None => self.step(now, out, |agent, out| agent.receive(now, from, datagram, out)),
+            None => self.step(now, out, |it, out| it.agent.receive(now, from, datagram, out)),
         }
     }
 
     fn wake(&mut self, now: Time, out: &mut Outbox) {
-        let next = self.backlog.pop();
-        self.step(now, out, |agent, out| {
-            next.into_iter().for_each(|it| agent.receive(now, it.from, &it.datagram, out));
-            agent.wake(now, out);
+        self.step(now, out, |it, out| {
+            let until = Instant::now() + it.gate.waited.min(LONGEST_WRITE);
+            while let Some(next) = it.backlog.pop() {
+                it.agent.receive(now, next.from, &next.datagram, out);
+                if it.gate.waited < LONGEST_SYNC || Instant::now() >= until {
+                    break;
+                }
+            }
+            it.agent.wake(now, out);
         });
     }
 
@@ -111,9 +119,13 @@ impl<F: FnMut(&mut Agent)> Node for Guarded<'_, F> {
 mod tests {
     use std::sync::mpsc;
 
+    use tallyproof_protocol::wire::{LinkKey, Request, Sweep, ToAgent};
+    use tallyproof_question::Host;
+    use tallyproof_registry::{Bytes, QuerierId, Registry, SecretKey};
+    use tallyproof_sketch::Serial;
+
     use super::*;
     use crate::platform::overwrite;
-    use crate::window::LONGEST_WRITE;
 
     const HOUR: Duration = Duration::from_secs(3600);
 
@@ -182,6 +194,49 @@ mod tests {
             WindowFile::open_with(directory.path(), LONGEST_WRITE, write, |_| Ok(()), || {});
         Gate::new(window.unwrap()).hold(Time::default(), vec![1], Outbox::default());
         assert!(start.elapsed() >= Duration::from_millis(250));
+    }
+
+    #[test]
+    fn sweeps_that_wait_for_a_slow_disk_share_a_write() {
+        let [fleet, relay_key, key] = [1, 2, 3].map(|it| SecretKey::from_seed([it; 32]));
+        let (mut registry, now) = (Registry::new(fleet.public(), <_>::default()), Time::default());
+        let from = ([127, 0, 0, 1], 1).into();
+        let (relay, store) = (
+            registry.add_relay("r".into(), relay_key.public(), from),
+            registry.add_store("s".into()),
+        );
+        let id = registry.add_agent("h".into(), "west".into(), store, key.public());
+        registry.lay_paths();
+        let (link, credentials) = (
+            LinkKey::between(&key, &relay_key.public()).unwrap(),
+            registry.credentials(&fleet, id),
+        );
+        let host = Host::from_facts("h", "s", "west", <_>::default()).into();
+        let agent = &mut Agent::new(key, credentials, host, <_>::default(), 0, now);
+
+        let write = |_: &_, _: &_| {
+            std::thread::sleep(4 * LONGEST_SYNC);
+            Ok(())
+        };
+        let directory = tempfile::tempdir().unwrap();
+        let window = WindowFile::open_with(directory.path(), HOUR, write, |_| Ok(()), || {});
+        let (gate, backlog) = (&mut Gate::new(window.unwrap()), &mut Backlog::default());
+        let mut node = Guarded { agent, refresh: |_: &mut Agent| {}, gate, backlog };
+        let mut out = Outbox::default();
+        for number in 0..16 {
+            let serial = Serial { querier: QuerierId(0), boot: Bytes([7; 4]), number };
+            let contents = (&["true"][..], <_>::default());
+            let sweep = Sweep::new(serial, 1, Bytes([0; _]), contents, &fleet.question_secret());
+            let (sweep, mut bytes) = (sweep.sign(&fleet), Vec::new());
+            let (stamp, request) = (<_>::default(), Request::Receipt);
+            let ask = ToAgent::Ask { relay, sweep: sweep.id(), stamp, copies: 1, request };
+            link.write(&mut bytes, Kind::ToAgent, id.0, &ask, &sweep.bytes);
+            node.receive(now, from, &bytes, &mut out);
+        }
+        while !node.backlog.is_empty() {
+            node.wake(now, &mut out);
+        }
+        assert!((2..16).contains(&node.gate.window.written()));
     }
 
     #[test]

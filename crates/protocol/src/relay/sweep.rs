@@ -89,7 +89,7 @@ impl RelayedSweep {
         }
     }
 
-    /// Orders the sweeps that have a term. A restore may lower the term, but raises the version.
+    /// Orders the sweeps that have a term. A restore may lower the term, which the next version outranks.
     pub fn rank(&self) -> Option<(u32, u16, u32)> {
         let sweep = &self.signed.sweep;
         Some((sweep.registry_version, self.recency?.term, sweep.serial.number))

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use tallyproof_ledger::Ledger;
 use tallyproof_protocol::Querier;
 
+use super::bars::last_restore;
 use super::registry::{Fleet, view_checked_every_s};
 use crate::deadlines::ledger_deadline;
 use crate::overlay::Overlay;
@@ -20,10 +21,10 @@ pub async fn judge(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>) {
     while let Ok(strangers) = overlay.read(Querier::strangers).await {
         if !strangers.is_empty() && ledger.sync(ledger_deadline()).await.is_ok() {
             let registry = fleet.current().await;
-            // A restore restarts every querier. Until relays check their views, they may know of
-            // hosts that it has forgotten.
-            let is_sure =
-                started.elapsed().as_secs() > 3 * u64::from(view_checked_every_s(&registry));
+            // A relay that was down or cannot fetch its view may know, however much later, of hosts
+            // that a restore forgot. Rolled-back disks leave no record, but restart every querier.
+            let is_sure = matches!(last_restore(&ledger), Ok(None))
+                && started.elapsed().as_secs() > 3 * u64::from(view_checked_every_s(&registry));
             let current = is_sure.then_some(registry);
             overlay
                 .tell(move |it, now, _| it.judge_strangers(now, strangers, current.as_deref()))

@@ -7,6 +7,7 @@ mod callers;
 mod clones;
 mod enrolment;
 mod failover;
+mod forgers;
 mod fresh_facts;
 mod group_values;
 mod history;
