@@ -359,3 +359,10 @@ Somebody who had written neither the tests nor their changes broke the querier o
 | `only_the_next_leader_sweeps_...` | Nobody waits for the next leader. | It failed: four swept after one election. As strict, except that a trial which shares its sweep with a question would excuse that one sweep. |
 | `a_question_leaves_a_deposed_leader_...` | A follower never leaves a deposed leader. | It failed. The fix is sound. |
 | `a_leader_gives_way_for_one_store_...` | Trials do not compare stores and top relays. | It failed. But the fix let bursts of losses move the lead by chance, which [bug 74](bugs/74-a-leader-that-hears-less.md) now covers. |
+
+## Terms in the simulator
+
+| Test | Change |
+|---|---|
+| The lab's simulated fleets | Their queriers now send terms, as real ones do. That changes every sweep's ID, and no limit or assertion. |
+| `a_store_of_thousands_on_dsl_...` | It still sends none, so it plays exactly what it did. With terms it shows [an open bug](bugs/new-a-large-store-on-dsl-is-swamped.md). |

@@ -22,7 +22,7 @@ pub struct Ledger {
     /// The querier that sweeps the fleet, and to which the service forwards questions.
     pub leader: Option<QuerierId>,
     /// How many leaders there have been.
-    pub(super) term: u64,
+    pub(super) elections: u64,
     pub topology: Arc<Topology>,
     /// The latest answers, each with the time that it was asked, and how many there have been.
     saved: VecDeque<(u64, Evidence)>,
@@ -34,14 +34,14 @@ pub struct Ledger {
 impl Ledger {
     pub(super) fn new(topology: Arc<Topology>) -> Self {
         let (quarantine, notices, leader, saved, saves, read) = Default::default();
-        let (check_ins, silences, term) = Default::default();
+        let (check_ins, silences, elections) = Default::default();
         Self {
             quarantine,
             notices,
             check_ins,
             silences,
             leader,
-            term,
+            elections,
             topology,
             saved,
             saves,
