@@ -366,3 +366,4 @@ Somebody who had written neither the tests nor their changes broke the querier o
 |---|---|
 | The lab's simulated fleets | Their queriers now send terms, as real ones do. That changes every sweep's ID, and no limit or assertion. |
 | `a_store_of_thousands_on_dsl_...` | It still sends none, so it plays exactly what it did. With terms it shows [an open bug](bugs/new-a-large-store-on-dsl-is-swamped.md). |
+| The protocol's tests | Most still send no term. With term 1 in every world, 401 of 404 gave the same result. `hiding_that_looks_like_overload_...` refused more questions, `aggregates_that_stolen_agents_spoil_...` lost some budget, and the expected failure `a_busy_querier_whose_link_narrows_...` flipped. Whether that is chance was not found out. |
