@@ -13,3 +13,4 @@
 **Cost.** During an upgrade, old and new agents give different verdicts on such questions.
 
 **Checked.** Of 22 more patterns, times and durations, one gave a no that the documents do not explain: RE2 takes `{01}` for plain text. It is now refused.
+Of about 375,000 expressions run against CEL's C++ library, a leap second and a duration's `getMilliseconds` could give a false no. The first now fails, and so does the second from one second on, where the specification and cel-go disagree. Our text for times and durations is the specification's, which leaves that of a double open.

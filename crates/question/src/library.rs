@@ -38,13 +38,21 @@ pub fn call<'a>(
         context.add_variable_from_value(variable, export(*argument, meter)?.ok_or(wrong_type)?);
         args.push(node(Expr::Ident(variable.into())));
     }
-    if let ("duration", [Value::Text(text)]) = (name, arguments)
-        && !is_duration(text)
-    {
+    let is_in_range = match (name, arguments) {
+        ("duration", [Value::Text(text)]) => is_duration(text),
+        // From a second on, the specification and cel-go disagree.
+        ("getMilliseconds", [Value::Duration(duration)]) => duration.num_seconds() == 0,
+        _ => true,
+    };
+    if !is_in_range {
         return Err(Failure::OutOfRange(written));
     }
     let target = is_method.then(|| Box::new(args.remove(0)));
     match context.resolve(&node(Expr::Call(CallExpr { func_name: name.into(), target, args }))) {
+        // CEL has no leap seconds.
+        Ok(cel::Value::Timestamp(time)) if time.timestamp_subsec_millis() >= 1000 => {
+            Err(Failure::OutOfRange(written))
+        }
         Ok(result) => import(result, meter)?.ok_or(wrong_type),
         Err(ExecutionError::NoSuchOverload(_) | ExecutionError::UnsupportedBinaryOperator(..)) => {
             Err(wrong_type)
