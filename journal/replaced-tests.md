@@ -324,7 +324,10 @@ Somebody who had written none of them read these.
 
 ## Limits that demanded a wrong count, and races in the rigs
 
-Nobody else has checked these yet.
+Somebody who had written none of these checked them, and found each as strict as before.
+The four expected failures check the interval first, with other words, so a wrong interval still fails them. They no longer tell `verified` from a flag by an equality, but a flag would end the expected panic, and so fail them too.
+The many calls test what happens to 300 open calls, and all are still open at the cut. That test no longer opens 300 connections at once, which it never asserted anything about.
+The freeze only waits longer, and leaves the child to be reaped. The copy has the same bytes, length and mode.
 
 | Test | Change |
 |---|---|

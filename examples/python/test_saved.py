@@ -7,10 +7,11 @@ import sys
 import unittest
 from hashlib import sha512
 from pathlib import Path
+from unittest.mock import patch
 
 from nacl.bindings import crypto_core_ed25519_add, crypto_scalarmult_ed25519_base_noclamp
 
-from ask import check_groups
+from ask import ask, check_groups
 from groups import group_counts
 from signatures import Rejected, signed
 from verify import check_claims, verify
@@ -38,6 +39,13 @@ class SavedEvidenceTest(unittest.TestCase):
                     check_groups(answer["groups"], group_counts(evidence, registry))
                 evidence["count"] += 1
                 self.assertRaisesRegex(Rejected, "result is wrong", check_claims, evidence, registry)
+
+    def test_a_querier_that_gives_no_likely_interval_can_still_be_asked(self):
+        evidence = {"id": "1", "where": "true"}
+        answer = {"id": "1", "saved": True, "interval": [2, 2]}
+        shown = {"interval": [2, 2], "likely_interval": [2, 2]}
+        with patch("ask.call", side_effect=[answer, evidence, {"registry": {}}]), patch("ask.verify", return_value=shown):
+            self.assertEqual(ask("true")[0], answer)
                 self.assertRaisesRegex(Rejected, "no querier signed", verify, evidence, registry)
 
     def test_each_alteration_of_version_2_is_rejected_for_its_own_reason(self):

@@ -15,4 +15,6 @@
 
 **Cost.** None.
 
+**Checked.** Somebody else found that the argument holds. The querier has no way to a host but its relays within a question's time, and an attacker that can drop those datagrams need not let anything else through. A host's own check-in can tell later that it is cut off, but not before the answer is due. With an interval that missed the truth, each of the four tests failed in spite of its mark.
+
 **Still open.** Relays that own every path to some matching hosts can make them look crashed, and leave a `verified` count that is too low, even 0. The hosts are listed as unheard, and the interval holds the truth. No fix is possible, since real crashes send the querier the same bytes.

@@ -284,6 +284,41 @@ fn a_monitor_that_gets_no_answers_tells_each_new_webhook_once() {
 }
 
 #[test]
+fn an_alarm_that_cannot_be_ended_reaches_the_first_webhook() {
+    let rig = Rig::with_inventory(&["--loss", "0"]);
+    let mut body = json!({ "where": "infected", "every_s": 1 });
+    infect(&rig, 5);
+    put(&rig, "m", body.clone());
+    await_check(&rig, "count", 5);
+    strike(&rig, "facts", 80..200, json!({}));
+    strike(&rig, "facts", 0..5, json!({ "infected": false }));
+    await_check(&rig, "count", 0);
+    await_checks(&rig, "m", 2);
+
+    let receiver = Receiver::start(Some(200));
+    (body["webhook"], body["secret"]) = (json!(receiver.url), json!(SECRET));
+    put(&rig, "m", body);
+    eventually("the webhook is told", || receiver.events(SECRET).contains(&"firing".into()));
+}
+
+#[test]
+fn a_webhook_hears_that_a_monitor_has_stopped_although_an_earlier_call_was_given_up() {
+    let rig = Rig::with_inventory(&["--loss", "0"]);
+    let [failing, working] = [Some(500), Some(200)].map(Receiver::start);
+    let without = json!({ "where": "misspelt", "every_s": 1 });
+    let set = |to: &Receiver| {
+        let mut body = without.clone();
+        (body["webhook"], body["secret"]) = (json!(to.url), json!(SECRET));
+        put(&rig, "m", body);
+        eventually("the webhook is called", || to.events(SECRET) == ["stopped"]);
+    };
+    set(&failing);
+    put(&rig, "m", without.clone());
+    eventually("no call waits", || get(&rig, "/v1/monitors/m")["pending_calls"] == 0);
+    set(&working);
+}
+
+#[test]
 fn a_monitor_that_is_not_being_checked_says_so_wherever_it_is_shown() {
     let rig = Rig::with_inventory(&["--loss", "0"]);
     put(&rig, "m", json!({ "where": "n < 1", "every_s": 1, "above": 5 }));

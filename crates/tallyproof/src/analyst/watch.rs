@@ -184,6 +184,15 @@ mod tests {
     }
 
     #[test]
+    fn an_interval_that_assumes_chance_is_not_shown_as_the_most() {
+        let shown = [None, Some([9, 10])].map(|likely_interval| {
+            let answer = Answer { interval: Some([9, 777]), likely_interval, ..Answer::default() };
+            line(&answer, "").replace("9 to 777", "").contains("777")
+        });
+        assert_eq!(shown, [false, true]);
+    }
+
+    #[test]
     fn a_suspect_answer_shows_a_rise_however_far_silence_stretches_its_interval() {
         let (few, many) = (("suspect", 3, [3, 9000]), ("suspect", 574, [510, 9000]));
         assert_eq!(changes([("verified", 3, [3, 3]), few, many, many]), ["", "", "up", ""]);
