@@ -6,8 +6,10 @@
 
 **Cause.** The token was checked against the querier's old copy, and the querier then caught up in order to serve it. Bug 20 had put a condition on changes alone.
 
-**Fix.** One layer checks the token again before the reply to any read or question leaves. A question also has a sync beside it, and is dropped if that brings a revocation. A webhook's test checks again after its sync.
+**Fix.** One layer checks the token again before the reply to any read or question leaves. A question has a sync beside its sweep, and its token is checked again before it is saved. An answer that is read from the leader is followed by a sync. A webhook's test checks again after its sync.
 
-**Test.** `a_revoked_token_learns_nothing_new_from_a_querier_that_catches_up_during_its_request` in `crates/tallyproof/tests/fleet/access.rs`.
+**Test.** `a_revoked_token_learns_nothing_new_from_a_querier_that_catches_up_during_its_request`, `a_revoked_token_reads_no_new_answer_through_a_querier_that_resumes` and `a_revoked_token_calls_no_webhook_through_a_querier_that_resumes` in `crates/tallyproof/tests/fleet/access.rs`.
 
-**Cost.** One more sync for each question, for which it does not wait. A token that expires during its request gets 401. As the threat model says, a querier that stays cut off still reads and asks for a token that it last knew as valid.
+**Cost.** Questions share one sync at a time. A querier that lags holds an answer for it until half the question's time has gone, and a read from the leader for up to 300 ms. A token that expires during its request gets 401. As the threat model says, a querier that stays cut off still reads and asks for a token that it last knew as valid.
+
+**Checked.** Somebody else read a new answer's evidence with a revoked token, since a resumed querier fetched it from the leader without catching up. By reading, a question was also saved if its sync came last or its client hung up, and every question of a burst made a call of its own to the leader. All three are mended above.

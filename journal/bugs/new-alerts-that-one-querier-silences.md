@@ -11,3 +11,5 @@
 **Test.** `a_querier_that_is_out_of_touch_has_no_gauges_of_who_is_missing` in `crates/tallyproof/tests/fleet/out_of_touch.rs`, and `packaging/alerts.test.yml`, which `api-conformance.sh` runs before a release.
 
 **Cost.** Those gauges have gaps while there is no leader, and some until a new one has swept. Installed copies of `alerts.yml` need replacing.
+
+**Checked.** CHECKME

@@ -390,6 +390,10 @@ impl Ledger {
         }
         if found.is_none() {
             found = self.node.read_at_leader(lookup, deadline).await?;
+            if found.is_some() {
+                // Who may see it is judged by the local tables, which may be as far behind.
+                self.sync(deadline.min(Instant::now() + HISTORY_SYNC)).await.ok();
+            }
         }
         let Some(found) = found else { return Ok(None) };
         Ok(Some(Keyed {

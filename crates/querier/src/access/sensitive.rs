@@ -90,6 +90,14 @@ pub async fn check_where(
         return Ok(());
     }
     catch_up.await;
+    check_question(ledger, token, &question)
+}
+
+/// Like [`check_where`], by this querier's copy as it is now.
+pub fn check_question(ledger: &Ledger, token: &Token, question: &Question) -> Result<(), Refusal> {
+    if token.may_see_sensitive() {
+        return Ok(());
+    }
     match list(ledger)?.difference(&searchable(ledger)?).find(|path| question.reads(path)) {
         None => Ok(()),
         Some(path) => Err(Refusal::forbidden(format!(

@@ -13,6 +13,7 @@ use tallyproof_api::findings::FindingsRequest;
 use tallyproof_ledger::{Keyed, Ledger, Record, Saved, Summary, Unavailable};
 use tallyproof_question::{MAX_EXPRESSION_BYTES, Question, lint};
 use tallyproof_sketch::{Answer, AskOptions, Status};
+use tokio::sync::Mutex;
 use tokio::time::timeout_at;
 
 use super::admission::Admission;
@@ -45,6 +46,8 @@ pub struct Pipeline {
     admission: Admission,
     sweeper: Arc<Sweeper>,
     metrics: Arc<Metrics>,
+    /// When the last sync that succeeded began.
+    synced: Mutex<Option<Instant>>,
 }
 
 pub struct Request {
@@ -65,11 +68,17 @@ impl Pipeline {
         sweeper: Arc<Sweeper>,
         metrics: Arc<Metrics>,
     ) -> Self {
-        Self { ledger, admission, sweeper, metrics }
+        Self { ledger, admission, sweeper, metrics, synced: Mutex::default() }
     }
 
     /// Runs in a task of its own, so that a query whose client has gone is still saved under its key.
-    pub async fn answer(self: Arc<Self>, request: Request) -> Result<Bytes, Refusal> {
+    ///
+    /// The asker was let in by a copy that may be old, so `is_allowed` is asked again before saving.
+    pub async fn answer(
+        self: Arc<Self>,
+        request: Request,
+        is_allowed: impl FnOnce(&Request) -> Result<(), Refusal>,
+    ) -> Result<Bytes, Refusal> {
         // If the key's answer is on our own disk, replay it without asking the fleet. A conclusive
         // check takes a round trip to the leader, so it runs in parallel with the query.
         if let Key::Used(earlier) = self.look_up(&request, Instant::now()).await {
@@ -83,8 +92,12 @@ impl Pipeline {
             }
         });
         let mut answering = pin!(async {
-            let counted = self.collect(&request).await?;
-            self.save(&request, counted).await
+            let counted = self.collect_and_catch_up(&request).await?;
+            match is_allowed(&request) {
+                // A disk that has failed meanwhile has nothing new to say.
+                Err(refusal) if !refusal.is_temporary() => Err(refusal),
+                _ => self.save(&request, counted).await,
+            }
         });
         let reply = tokio::select! {
             biased;
@@ -105,6 +118,31 @@ impl Pipeline {
                 Err(Refusal::unavailable(CUT_OFF))
             }
             reply => reply,
+        }
+    }
+
+    async fn collect_and_catch_up(&self, request: &Request) -> Result<Counted, Refusal> {
+        let mut collecting = pin!(self.collect(request));
+        let mut syncing = pin!(self.sync_since(request.received, request.deadline));
+        tokio::select! {
+            biased;
+            counted = &mut collecting => {
+                // Only an answer that may be saved waits, since saving needs the leader anyway.
+                if counted.as_ref().is_ok_and(Counted::is_current) {
+                    timeout_at(request.halfway().into(), syncing).await.ok();
+                }
+                counted
+            }
+            () = &mut syncing => collecting.await,
+        }
+    }
+
+    /// Questions share syncs, or a burst would open a connection to the leader for each.
+    async fn sync_since(&self, since: Instant, deadline: Instant) {
+        let mut synced = self.synced.lock().await;
+        let began = Instant::now();
+        if *synced < Some(since) && self.ledger.sync(deadline).await.is_ok() {
+            *synced = Some(began);
         }
     }
 

@@ -29,6 +29,7 @@ use self::stored::{
     CHECKS, DEFINITIONS, Definition, EVENTS, MATCHES, OUTBOX, STATES, Stored, find, missing, read,
     read_all, rows_of,
 };
+use crate::access::sensitive;
 use crate::access::tokens::TokenStore;
 use crate::asking::pipeline::check_is_no_request;
 use crate::deadlines::ledger_deadline;
@@ -47,7 +48,8 @@ pub async fn set(
     new: NewMonitor,
 ) -> Result<Monitor, Refusal> {
     check_is_no_request(&new.expression)?;
-    indicators::check(ledger, &Question::compile(&new.expression)?).await?;
+    let question = Question::compile(&new.expression)?;
+    indicators::check(ledger, &question).await?;
     if !(1..=MAX_EVERY_S).contains(&new.every_s) {
         return Err(Refusal::bad_request(format!("`every_s` must be from 1 to {MAX_EVERY_S}")));
     }
@@ -66,6 +68,7 @@ pub async fn set(
         new.expression
     );
     change(ledger, by, name, |old| {
+        sensitive::check_question(ledger, by, &question)?;
         owners::check_settings(tokens, by, &new)?;
         let change = tables::audited(&by.name, "monitor.set", &subject);
         let definition = Definition::new(name, &new, by, old.map(|old| &old.definition));

@@ -193,23 +193,72 @@ fn a_revoked_token_learns_nothing_new_from_a_querier_that_catches_up_during_its_
         let name = format!("leaver-{at}");
         let leaver = rig.client_for(&name, &["--role", "admin"]);
         eventually("q3 knows the token", || leaver.get_at(2, "/v1/whoami").unwrap().status == 200);
-        rig.signal("q3", Signal::STOP);
-        let revoke = || rig.client.delete(&format!("/v1/tokens/{name}")).unwrap();
-        eventually("it is revoked", || revoke().status == 204);
-
-        let reply = thread::scope(|scope| {
-            let request = scope.spawn(|| match path {
-                "/v1/queries" => leaver.ask_at(2, "true", None),
-                _ => leaver.get_at(2, path),
-            });
-            thread::sleep(Duration::from_millis(200));
-            rig.signal("q3", Signal::CONT);
-            request.join().unwrap().unwrap()
-        });
+        let request = || match path {
+            "/v1/queries" => leaver.ask_at(2, "true", None),
+            _ => leaver.get_at(2, path),
+        };
+        let reply = at_resumed_q3(&rig, || revoke(&rig, &name), request).unwrap();
         let body = String::from_utf8_lossy(&reply.body);
         let is_new = body.contains(r#""saved":true"#) || body.matches("token.revoke").count() > at;
         assert!(!is_new, "{path}: {body}");
     }
+}
+
+/// Has `q3` sleep through a change, and wake with a request waiting.
+fn at_resumed_q3<T: Send>(rig: &Rig, change: impl FnOnce(), request: impl Fn() -> T + Send) -> T {
+    rig.signal("q3", Signal::STOP);
+    change();
+    thread::scope(|scope| {
+        let request = scope.spawn(move || request());
+        thread::sleep(Duration::from_millis(200));
+        rig.signal("q3", Signal::CONT);
+        request.join().unwrap()
+    })
+}
+
+/// A new token, and a client that calls only `q3`, which knows it.
+fn client_of_q3(rig: &Rig, name: &str, role: &str) -> Client {
+    let token = rig.run(&["token", "create", name, "--role", role]);
+    let mut config = ClientConfig::load(&rig.path("fleet/client.toml")).unwrap();
+    config.url = vec![config.url.remove(2)];
+    let client = Client::new(&ClientConfig { token, ..config }).unwrap();
+    eventually("q3 knows the token", || client.get("/v1/whoami").is_ok_and(|it| it.status == 200));
+    client
+}
+
+fn revoke(rig: &Rig, name: &str) {
+    let path = format!("/v1/tokens/{name}");
+    eventually("it is revoked", || rig.client.delete(&path).is_ok_and(|it| it.status == 204));
+}
+
+#[test]
+fn a_revoked_token_calls_no_webhook_through_a_querier_that_resumes() {
+    let rig = Rig::start(3, 0, 0);
+    let webhook = format!("http://127.0.0.1:{}", free_port());
+    rig.run(&["monitor", "set", "m", "true", "--webhook", &webhook]);
+    let leaver = client_of_q3(&rig, "leaver", "admin");
+    let test = || leaver.post("/v1/monitors/m/test", &json!({})).map(|it| it.status);
+    let status = at_resumed_q3(&rig, || revoke(&rig, "leaver"), test);
+    assert!(matches!(status, Ok(401 | 503) | Err(_)), "{status:?}");
+}
+
+#[test]
+fn a_fact_that_was_marked_during_a_queriers_pause_is_not_asked_about_there() {
+    let rig = Rig::start(3, 1, 1);
+    let ann = client_of_q3(&rig, "ann", "analyst");
+    let mark = |fact: &str| {
+        let path = format!("/v1/sensitive-facts/{fact}");
+        let put = || rig.client.put(&path, &json!({}));
+        eventually("it is marked", || put().is_ok_and(|it| it.status == 204));
+    };
+    _ = at_resumed_q3(&rig, || mark("pin"), || ann.ask_at(0, "pin > 4999", None));
+    let set = || ann.put("/v1/monitors/m", &json!({ "where": "code > 4999" }));
+    _ = at_resumed_q3(&rig, || mark("code"), set);
+
+    rig.await_ready(2);
+    let kept = [("queries?asked_by=ann", "answers"), ("monitors", "monitors")]
+        .map(|(path, list)| rig.get(&format!("/v1/{path}"))[list].as_array().unwrap().len());
+    assert_eq!(kept, [0, 0]);
 }
 
 #[test]
@@ -230,4 +279,24 @@ fn what_an_operator_does_to_the_ledger_is_audited_and_no_question_passes_for_a_s
         let entries = |action| String::from_utf8_lossy(&audit).matches(action).count();
         ["ledger.restore", "ledger.retention", "ledger.replace"].map(entries) == [1; 3]
     });
+}
+
+#[test]
+fn a_revoked_token_reads_no_new_answer_through_a_querier_that_resumes() {
+    let rig = Rig::start(5, 1, 1);
+    for (at, part) in ["", "/evidence", ""].into_iter().enumerate() {
+        let name = format!("leaver-{at}");
+        let leaver = client_of_q3(&rig, &name, "reader");
+        let id = std::sync::OnceLock::new();
+        let change = || {
+            revoke(&rig, &name);
+            eventually("an answer is saved", || {
+                let answer: Value = rig.client.ask_at(0, "true", None).unwrap().json().unwrap();
+                answer["saved"] == true && id.set(answer["id"].as_str().unwrap().to_owned()).is_ok()
+            });
+        };
+        let read = || leaver.get_at(0, &format!("/v1/queries/{}{part}", id.get().unwrap()));
+        let status = at_resumed_q3(&rig, change, read).map(|it| it.status);
+        assert!(!matches!(status, Ok(200)), "{at}");
+    }
 }

@@ -12,8 +12,6 @@ use tallyproof_ledger::Ledger;
 use utoipa::IntoParams;
 
 use super::extract::{Admin, Analyst, Body, Path, Query, Reader, bearer, check_name};
-use super::replies::catch_up;
-use crate::access::sensitive;
 use crate::access::tokens::TokenStore;
 use crate::monitors;
 use crate::monitors::stored::KEPT_CHECKS;
@@ -69,7 +67,6 @@ pub async fn set(
     Body(new): Body<NewMonitor>,
 ) -> Result<Json<Monitor>, Refusal> {
     check_name(NAME, &name)?;
-    sensitive::check_where(&ledger, &token, &new.expression, catch_up(&ledger)).await?;
     monitors::set(&ledger, &tokens, &token, &name, new).await.map(Json)
 }
 

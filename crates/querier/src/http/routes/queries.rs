@@ -121,26 +121,23 @@ pub async fn ask(
     let request = pipeline::Request {
         expression: ask.expression,
         options: AskOptions { group_by },
-        asker: token.name,
+        asker: token.name.clone(),
         idempotency_key: idempotency_key(&headers)?,
         only_if_saved: ask.only_if_saved,
         received,
         deadline: received + timeout.clamp(LEAST_TIMEOUT, REPLY_WITHIN),
     };
-    let (secret, deadline) = (bearer(&headers)?, request.deadline);
-    let mut answering = tokio::spawn(callers::charged(pipeline.answer(request)));
-    // This querier's copy may lack a revocation. The question does not wait to find out.
-    let confirmed = async {
-        ledger.sync(deadline).await.ok();
-        tokens.confirm(secret)
-    };
-    let answered = tokio::select! {
-        answered = &mut answering => answered,
-        Err(refusal) = confirmed => {
-            answering.abort();
-            return Err(refusal);
+    let secret = bearer(&headers)?.to_owned();
+    let is_allowed = move |request: &pipeline::Request| {
+        tokens.confirm(&secret)?;
+        if token.may_see_sensitive() {
+            return Ok(());
         }
+        sensitive::check_question(&ledger, &token, &Question::compile(&request.expression)?)?;
+        let group_by = request.options.group_by.as_deref();
+        group_by.map_or(Ok(()), |it| Hidden::from(&ledger, &token)?.check(it))
     };
+    let answered = tokio::spawn(callers::charged(pipeline.answer(request, is_allowed))).await;
     let answer = answered.map_err(|_| Refusal::unavailable("this querier is stopping"))??;
     explain.add_to(answer).map(json_bytes)
 }
