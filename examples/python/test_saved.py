@@ -39,6 +39,7 @@ class SavedEvidenceTest(unittest.TestCase):
                     check_groups(answer["groups"], group_counts(evidence, registry))
                 evidence["count"] += 1
                 self.assertRaisesRegex(Rejected, "result is wrong", check_claims, evidence, registry)
+                self.assertRaisesRegex(Rejected, "no querier signed", verify, evidence, registry)
 
     def test_a_querier_that_gives_no_likely_interval_can_still_be_asked(self):
         evidence = {"id": "1", "where": "true"}
@@ -46,7 +47,6 @@ class SavedEvidenceTest(unittest.TestCase):
         shown = {"interval": [2, 2], "likely_interval": [2, 2]}
         with patch("ask.call", side_effect=[answer, evidence, {"registry": {}}]), patch("ask.verify", return_value=shown):
             self.assertEqual(ask("true")[0], answer)
-                self.assertRaisesRegex(Rejected, "no querier signed", verify, evidence, registry)
 
     def test_each_alteration_of_version_2_is_rejected_for_its_own_reason(self):
         evidence, registry = load("round-2/census"), load("round-2/fleet")["registry"]

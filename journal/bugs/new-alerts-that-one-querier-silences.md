@@ -12,4 +12,4 @@
 
 **Cost.** Those gauges have gaps while there is no leader, and some until a new one has swept. Installed copies of `alerts.yml` need replacing.
 
-**Checked.** CHECKME
+**Checked.** Somebody else read the rules and ran their test. One case is left to another rule: if no querier is ready, one that is cut off can keep `TallyproofMonitorBlind` quiet about suspect checks, but `TallyproofCannotSave` then pages.

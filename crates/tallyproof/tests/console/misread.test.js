@@ -1,8 +1,11 @@
 // Pages that could be read as saying what is not so.
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { after, before, test } from "node:test";
 import { openPage, photograph, startBrowser, startLab } from "./lab.js";
+
+const CASES = new URL("../../../api/src/explain/cases.json", import.meta.url);
 
 const hosts = (newlyInfected) =>
   Array.from({ length: 200 }, (_, n) => ({
@@ -29,6 +32,18 @@ test("a question of several lines, with a comment, means the same as a monitor",
   await page.getByLabel("Name").fill("from-watch");
   await press(page, "Save");
   assert.equal(await checked(page), "3 hosts match");
+});
+
+test("a watch shows no upper bound from an interval that assumed chance", async (t) => {
+  const page = await signedIn(t, "ask");
+  await page.getByLabel("How many hosts match").waitFor();
+  const { usual, first_release } = JSON.parse(readFileSync(CASES));
+  const answer = { ...usual, ...first_release, asked_at: new Date(), count: 9, interval: [9, 777] };
+  await page.route("**/v1/queries?*", (route) => route.fulfill({ json: { answers: [answer] } }));
+  await page.goto(`${lab.queriers[0].url}/#/watch?where=x`);
+  const figures = page.locator("tbody tr").first().locator(".figure");
+  assert.equal(await figures.nth(1).textContent(), "9 to 777");
+  assert.equal(await figures.nth(2).textContent(), "");
 });
 
 test("editing a monitor's period leaves its question and its alert alone", async (t) => {
