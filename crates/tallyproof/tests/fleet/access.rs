@@ -209,7 +209,7 @@ fn at_resumed_q3<T: Send>(rig: &Rig, change: impl FnOnce(), request: impl Fn() -
     rig.signal("q3", Signal::STOP);
     change();
     thread::scope(|scope| {
-        let request = scope.spawn(move || request());
+        let request = scope.spawn(request);
         thread::sleep(Duration::from_millis(200));
         rig.signal("q3", Signal::CONT);
         request.join().unwrap()
