@@ -97,6 +97,16 @@ impl Host {
         Some(host)
     }
 
+    fn lists_at_one_moment(&self) -> bool {
+        let kind = Command::new("stat").args(["-fc", "%T"]).arg(self.path("")).output().unwrap();
+        let kind = String::from_utf8(kind.stdout).unwrap();
+        let does = ["ext2/ext3", "xfs", "btrfs", "tmpfs"].contains(&kind.trim());
+        if !does {
+            eprintln!("skipped: the temporary directory is on {kind}");
+        }
+        does
+    }
+
     /// Scans `count` times, while `work` is called again and again with a rising number.
     fn scan_while(&self, count: usize, arguments: &[&str], work: impl Fn(u64)) -> Vec<String> {
         std::thread::scope(|scope| {
@@ -557,11 +567,8 @@ fn a_file_that_is_moved_where_no_moves_are_reported_is_never_clean() {
 #[test]
 fn a_directory_that_never_keeps_still_is_clean_even_without_a_watch() {
     for host in UNWATCHED[..2].iter().filter_map(|it| Host::new("cpu_percent = 100").after(it)) {
-        // Only these list a directory at one moment.
-        let kind = Command::new("stat").args(["-fc", "%T"]).arg(host.path("")).output().unwrap();
-        let kind = String::from_utf8(kind.stdout).unwrap();
-        if !["ext2/ext3", "xfs", "btrfs", "tmpfs"].contains(&kind.trim()) {
-            return eprintln!("skipped: the temporary directory is on {kind}");
+        if !host.lists_at_one_moment() {
+            return;
         }
         for wanted in [["--path", "/opt/*/kworker"], ["--hash", HASH]] {
             let verdicts = host.scan_while(2, &wanted, |n| {
@@ -588,6 +595,10 @@ fn a_file_that_goes_back_and_forth_between_two_of_an_indicators_paths_is_never_c
 #[test]
 fn a_file_that_is_renamed_all_the_time_is_no_gap_for_a_path_that_it_never_has() {
     let host = Host::new("cpu_percent = 100");
+    // Elsewhere it depends on the scanner's share of the CPU, whether it can keep up.
+    if !host.lists_at_one_moment() {
+        return;
+    }
     host.plant("opt/till/0", "");
     let name = |n: u64| host.path(&format!("opt/till/{n}"));
     let rename = |n| fs::rename(name(n), name(n + 1)).unwrap();

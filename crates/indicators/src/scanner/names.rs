@@ -101,7 +101,11 @@ impl Search<'_> {
             };
             // A directory, and the one name in it to look at, unless events were lost.
             let places = match round.lists_changed {
-                true => Vec::from_iter(watched.borrow().sought.keys().map(|it| (it.clone(), None))),
+                true => {
+                    let Watched { times, sought, .. } = &mut *watched.borrow_mut();
+                    times.begin(&sought.keys().cloned().collect());
+                    Vec::from_iter(sought.keys().map(|it| (it.clone(), None)))
+                }
                 false => Vec::from_iter(
                     round.paths.iter().filter_map(|it| Some((it.parent()?.into(), it.file_name()))),
                 ),
@@ -116,6 +120,10 @@ impl Search<'_> {
                 }
             }
             if round.lists_changed {
+                // With little CPU, events may be lost in every round. The times can do without them.
+                if watched.borrow_mut().times.have_all_kept_still() {
+                    return Ok(());
+                }
                 self.search_until_still(watched)?;
             }
         }

@@ -126,6 +126,12 @@ impl Times {
         Some(changed)
     }
 
+    /// Whether the present pass has been enough for every directory.
+    pub fn have_all_kept_still(&mut self) -> bool {
+        let changed = self.changed(|_| true);
+        self.is_still(&changed)
+    }
+
     /// A move needs two directories, unless it can get past the listing of one.
     fn is_still(&self, changed: &BTreeSet<PathBuf>) -> bool {
         changed.len() <= 1
