@@ -148,10 +148,8 @@ fn a_fact_stays_closed_if_a_destroyed_change_may_have_closed_it() {
     destroy(&mut rig, "destroyed (");
     rig.await_ready(0);
     let analyst = rig.client_for("analyst", &["--role", "analyst"]);
-    for fact in ["reopened", "searched"] {
-        let question = json!({ "where": format!("{fact} == 1") });
-        assert_eq!(analyst.post("/v1/queries", &question).unwrap().status, 403, "{fact}");
-    }
+    let ask = |fact| analyst.post("/v1/queries", &json!({ "where": format!("{fact} == 1") }));
+    assert_eq!(["reopened", "searched"].map(|fact| ask(fact).unwrap().status), [403; 2]);
 }
 
 /// Whether an enrolment and a rotation outlast the destruction of the change that `first` makes.
@@ -242,22 +240,28 @@ fn a_kept_answer_counts_for_its_own_hosts_and_not_for_one_that_took_a_number() {
     restore::ledger(&rig, "backup");
     rig.add(&["h1".into()]);
     rig.await_hosts(0, 2);
-    let id = rig.ask(r#"host != "h0""#).1["id"].take();
+    // Matches are learned only if the question reads a fact.
+    let ask = |rig: &Rig| {
+        let answer = rig.ask(r#"host != "h0" || "x" in signatures"#).1;
+        answer["id"].as_str().unwrap().to_owned()
+    };
+    let id = ask(&rig);
     give_up_the_history(&mut rig, |_| {});
     enrol(&rig, "h1", "h1-again");
-    let matched = |host: &str| rig.get(&format!("/v1/hosts/{host}/matches"))["answers"].to_string();
-    assert!(matched("h1").contains(&id.to_string()));
-    assert!(!matched("takes-its-number").contains(&id.to_string()));
+    let matched = ["h1", "takes-its-number"]
+        .map(|host| rig.get(&format!("/v1/hosts/{host}/matches")).to_string().contains(&id));
 
     // Whichever leads then has read the saved answers.
     QUERIERS.iter().for_each(|querier| _ = rig.stop(querier, Signal::TERM));
     QUERIERS.iter().for_each(|querier| rig.launch(querier));
     (0..3).for_each(|querier| rig.await_ready(querier));
-    eventually("a host is heard", || rig.ask("true").1["count"] == 1);
-    let ask = || rig.ask(r#"host != "h0""#).1["id"].as_str().unwrap().to_owned();
-    let evidence = rig.get(&format!("/v1/queries/{}/evidence", ask())).to_string();
-    let evidence = Evidence::from_json(evidence.as_bytes()).unwrap();
-    assert!(evidence.statement.silent_matches.is_empty(), "a match was learned for another host");
+    eventually("a host is heard", || {
+        let reply = rig.client.ask_at(0, "true", None).and_then(|reply| reply.json());
+        reply.is_ok_and(|answer: Value| answer["count"] == 1 && answer["saved"] == true)
+    });
+    let evidence = rig.get(&format!("/v1/queries/{}/evidence", ask(&rig))).to_string();
+    let learned = Evidence::from_json(evidence.as_bytes()).unwrap().statement.silent_matches;
+    assert_eq!((matched, learned.iter().count()), ([true, false], 0));
 }
 
 #[test]
