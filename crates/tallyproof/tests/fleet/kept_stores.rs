@@ -245,7 +245,12 @@ fn a_kept_answer_counts_for_its_own_hosts_and_not_for_one_that_took_a_number() {
         let answer = rig.ask(r#"host != "h0" || "x" in signatures"#).1;
         answer["id"].as_str().unwrap().to_owned()
     };
-    let id = ask(&rig);
+    // The copy names no host, like an answer with too many, so its evidence is searched.
+    let (original, id) = (ask(&rig), format!("{:032x}", 1));
+    let mut copy = rig.get(&format!("/v1/queries/{original}"));
+    copy["hosts"] = json!([]);
+    let evidence = rig.get(&format!("/v1/queries/{original}/evidence"));
+    save_old_copies(&mut rig, copy, &evidence, 1);
     give_up_the_history(&mut rig, |_| {});
     enrol(&rig, "h1", "h1-again");
     let matched = ["h1", "takes-its-number"]
@@ -294,10 +299,8 @@ fn an_answer_outlasts_the_destruction_of_its_registry() {
 fn answers_that_come_back_late_hide_no_newer_match() {
     let mut rig = Rig::start(3, 1, 1);
     let newest = rig.ask("true").1;
-    QUERIERS.iter().for_each(|querier| _ = rig.stop(querier, Signal::TERM));
-    save_old_copies(&rig, newest.clone());
-    QUERIERS.iter().for_each(|querier| rig.launch(querier));
-    (0..3).for_each(|querier| rig.await_ready(querier));
+    // More than one search lists.
+    save_old_copies(&mut rig, newest.clone(), &json!({}), 40);
 
     let time = |it: &Value| it.as_str().unwrap().parse::<Timestamp>().unwrap().as_millisecond();
     let found = rig.get("/v1/hosts/h0/matches");
@@ -308,15 +311,22 @@ fn answers_that_come_back_late_hide_no_newer_match() {
     assert!(dates.is_sorted_by(|a, b| a >= b), "{found}");
 }
 
-/// More than one search lists, each to a question of its own, and older than the last.
+/// Each is to a question of its own, and older than the last.
+fn save_old_copies(rig: &mut Rig, answer: Value, evidence: &Value, copies: u64) {
+    QUERIERS.iter().for_each(|querier| _ = rig.stop(querier, Signal::TERM));
+    save_in_the_ledgers(rig, answer, evidence, copies);
+    QUERIERS.iter().for_each(|querier| rig.launch(querier));
+    (0..3).for_each(|querier| rig.await_ready(querier));
+}
+
 #[tokio::main]
-async fn save_old_copies(rig: &Rig, mut answer: Value) {
+async fn save_in_the_ledgers(rig: &Rig, mut answer: Value, evidence: &Value, copies: u64) {
     let mut ledgers = Vec::new();
     for querier in QUERIERS {
         let config = tallyproof_querier::ledger_config(&config(rig, querier)).unwrap();
         ledgers.push(Ledger::open(config).await.unwrap());
     }
-    for number in 1..=40 {
+    for number in 1..=copies {
         let at = Timestamp::now() - Duration::from_secs(3600 * number);
         let (id, expression) = (format!("{number:032x}"), format!("{number} > 0"));
         (answer["id"], answer["where"], answer["asked_at"]) =
@@ -324,8 +334,8 @@ async fn save_old_copies(rig: &Rig, mut answer: Value) {
         let (asker, status) = ("admin".into(), "verified".into());
         let asked_at_ms = at.as_millisecond() as u64;
         let summary = Summary { id, expression, asker, status, count: Some(1), asked_at_ms };
-        let record =
-            Record { key: None, summary, answer: answer.to_string().into(), evidence: "{}".into() };
+        let [answer, evidence] = [&answer, evidence].map(|it| it.to_string().into());
+        let record = Record { key: None, summary, answer, evidence };
         ledgers[0].save(record, Instant::now() + Duration::from_secs(90)).await.unwrap();
     }
     for ledger in ledgers {
