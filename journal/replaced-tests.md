@@ -370,3 +370,17 @@ Somebody who had written neither the tests nor their changes broke the querier o
 | The lab's simulated fleets | Their queriers now send terms, as real ones do. That changes every sweep's ID, and no limit or assertion. |
 | `a_store_of_thousands_on_dsl_...` | It still sends none, so it plays exactly what it did. With terms it shows [an open bug](bugs/new-a-large-store-on-dsl-is-swamped.md). |
 | The protocol's tests | Most still send no term. With term 1 in every world, 401 of 404 gave the same result. `hiding_that_looks_like_overload_...` refused more questions, `aggregates_that_stolen_agents_spoil_...` lost some budget, and the expected failure `a_busy_querier_whose_link_narrows_...` flipped. Whether that is chance was not found out. |
+
+## The tests of repeated changes and of rollbacks (`4d388d06`, `8c26cbc1`)
+
+Somebody who had not written the changes read them, and ran the tests.
+
+| Test | Verdict |
+|---|---|
+| `after_a_lost_change_removals_win_...` | As strict. It still demands an exact count of audit rows. The second belongs to a revocation whose log entry is spoilt, which the test always required to come back, so the old count demanded a loss. |
+| `assert_it_stays_out` | Stricter. It needs the same reason within the same time, and now also fails if the disk is seen to be ready first. |
+| `a_lost_change_takes_no_later_row_whose_log_entry_is_lost_too` | Stricter. Only `should_panic` went. |
+| `a_secret_is_cut_short_...` | As strict. The new fields describe a logged change, which was the only kind before. |
+| `a_replay_that_is_cut_short_...` | As strict. It now waits until all four have caught up before it stops two, and asserts the same. |
+
+The same person moved the restart in `answers_that_come_back_late_hide_no_newer_match` into its helper, for another test to share. Its steps, its 40 answers and its assertions are the same.
