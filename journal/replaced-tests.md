@@ -383,4 +383,4 @@ Somebody who had not written the changes read them, and ran the tests.
 | `a_secret_is_cut_short_...` | As strict. The new fields describe a logged change, which was the only kind before. |
 | `a_replay_that_is_cut_short_...` | As strict. It now waits until all four have caught up before it stops two, and asserts the same. |
 
-The same person moved the restart in `answers_that_come_back_late_hide_no_newer_match` into its helper, for another test to share. Its steps, its 40 answers and its assertions are the same.
+The same person took `should_panic` off `a_token_outlasts_the_destruction_of_the_token_that_made_it`, with a fix, and moved the restart in `answers_that_come_back_late_hide_no_newer_match` into its helper, for another test to share. Its steps, its 40 answers and its assertions are the same.

@@ -41,6 +41,8 @@ pub struct Config {
     /// Says which writes may be made again after a change before them was destroyed.
     pub judge: Judge,
     pub describe: Describe,
+    /// The table that says who may make changes.
+    pub tokens: &'static str,
     /// The tables that give answers their meaning. They are copied with those of a kept store.
     pub tables_of_answers: &'static [&'static str],
 }
@@ -70,6 +72,7 @@ impl Config {
             kept_log_entries: 512,
             judge: |_| Replay::IfUnchanged,
             describe: |_| None,
+            tokens: "",
             tables_of_answers: &[],
         }
     }

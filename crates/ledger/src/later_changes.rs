@@ -171,9 +171,9 @@ async fn repeat_from(node: &Node, store: PathBuf) -> io::Result<()> {
     let path = store.clone();
     let (best, Later { changes, deletions }) = spawn_blocking(move || read_noted(&path)).await??;
     node.sync(Instant::now() + TIMEOUT).await.map_err(io::Error::other)?;
-    let shared = best.map_or(0, |it| it.index);
+    let (shared, tokens) = (best.map_or(0, |it| it.index), node.config.tokens);
     let (mut revisions, mut left) =
-        (Arc::new(Revisions { shared, new: HashMap::new() }), Vec::new());
+        (Arc::new(Revisions { shared, tokens, new: HashMap::new() }), Vec::new());
     for later in changes.into_iter().chain(deletions) {
         let was = later.revision;
         let made = repeat_one(node, Arc::new(later), &revisions).await;
@@ -199,6 +199,7 @@ async fn repeat_from(node: &Node, store: PathBuf) -> io::Result<()> {
 #[derive(Clone)]
 struct Revisions {
     shared: Revision,
+    tokens: &'static str,
     /// Of the changes that have been made again, by the revisions that they had.
     new: HashMap<Revision, Revision>,
 }
@@ -213,10 +214,18 @@ impl Revisions {
     }
 
     /// What `change` expected, unless that was a write which has not been made again.
-    fn expectations(&self, change: &Change) -> Option<Change> {
+    fn expectations(&self, LaterChange { change, was_made, .. }: &LaterChange) -> Option<Change> {
+        let tokens = || change.writes.iter().filter(|it| it.table == self.tokens);
+        // A token needs nothing of the one that made it, except that it worked at the time.
+        let is_maker = |table: &str, key: &str| {
+            (*was_made && table == self.tokens && tokens().next().is_some())
+                && tokens().all(|it| it.key.as_deref() != Some(key))
+        };
         change.expected.iter().try_fold(Change::new(), |all, (table, key, was)| {
-            let now = was.map_or(Some(None), |was| self.translate(was).map(Some))?;
-            Some(all.expect(table, key, now))
+            match was.map_or(Some(None), |was| self.translate(was).map(Some)) {
+                Some(now) => Some(all.expect(table, key, now)),
+                None => is_maker(table, key).then_some(all),
+            }
         })
     }
 }
@@ -269,7 +278,7 @@ fn next_step(
     // A record is not made without its deed, which may be a deletion that has left no row.
     let is_known = later.is_logged || judged.iter().any(|it| it.write.key.is_some());
     let mut whole = revisions
-        .expectations(&later.change)
+        .expectations(later)
         .filter(|_| is_known && later.revision.is_some() && judged.iter().all(is_unchanged));
     if !whole.as_ref().map_or(Ok(true), |expected| view.meets(expected))? {
         whole = None;

@@ -363,5 +363,11 @@ pub fn ledger_config(config: &QuerierConfig) -> Result<tallyproof_ledger::Config
     let tables_of_answers =
         &[crate::tables::AMENDMENTS, crate::tables::SNAPSHOTS, crate::tables::KEYS];
     let (judge, describe) = (crate::later_changes::judge, crate::later_changes::describe);
-    Ok(tallyproof_ledger::Config { judge, describe, tables_of_answers, ..settings })
+    Ok(tallyproof_ledger::Config {
+        judge,
+        describe,
+        tokens: crate::tables::TOKENS,
+        tables_of_answers,
+        ..settings
+    })
 }

@@ -30,6 +30,8 @@ pub struct LaterChange {
     pub may_be_undone: bool,
     /// The log is short, and may be damaged too. Then a change is the rows that it was the last to write.
     pub is_logged: bool,
+    /// Whether its receipt shows that what it expected held at the time.
+    pub was_made: bool,
     /// For each write, whether it was the last to its row.
     pub is_last: Vec<bool>,
 }
@@ -86,13 +88,16 @@ impl Later {
                     change,
                     may_be_undone,
                     is_logged: true,
+                    was_made: false,
                 }
             }));
         }
         logged.reverse();
-        logged.retain(|LaterChange { id, .. }| {
+        logged.retain_mut(|LaterChange { id, was_made, .. }| {
             let result = stored.get(&name(RECEIPTS, &format!("{id:x}"))).and_then(row);
-            result.and_then(|(_, result)| decode(&result).ok()) != Some(Changed::Conflict)
+            let result = result.and_then(|(_, result)| decode(&result).ok());
+            *was_made = matches!(result, Some(Changed::Done(_)));
+            result != Some(Changed::Conflict)
         });
 
         let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
@@ -122,7 +127,8 @@ impl Later {
             let id = u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"));
             let is_last = vec![true; writes.len()];
             let change = Change { expected: Vec::new(), writes };
-            LaterChange { revision, id, change, may_be_undone: true, is_logged: false, is_last }
+            let (may_be_undone, is_logged, was_made) = (true, false, true);
+            LaterChange { revision, id, change, may_be_undone, is_logged, was_made, is_last }
         };
         logged.extend(rows.into_iter().map(|(at, writes)| unlogged(Some(at), writes)));
         logged.sort_by_key(|it| it.revision);

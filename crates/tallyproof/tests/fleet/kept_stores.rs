@@ -185,7 +185,6 @@ fn versions_of_the_registry_outlast_the_destruction_of_an_earlier_one() {
 }
 
 #[test]
-#[should_panic(expected = "it is left to the operator")]
 fn a_token_outlasts_the_destruction_of_the_token_that_made_it() {
     let mut rig = Rig::start(3, 1, 1);
     rig.await_hosts(2, 1);
