@@ -122,8 +122,9 @@ fn print(status: &KeyStatus) {
     }
     if !status.turned_away.is_empty() {
         println!(
-            "A restore forgot these hosts, and they ask to come back under a retired key: {}. They \
-             are not counted. Run `tallyproof-agent enrol` on each that is yours, and revoke the rest.",
+            "A restore forgot these hosts, and they ask to come back under a retired or unknown key: \
+             {}. They are not counted. Run `tallyproof-agent enrol` on each that is yours, and \
+             revoke the rest.",
             status.turned_away.join(", ")
         );
     }

@@ -199,6 +199,11 @@ impl Agent {
         self.is_idle || self.has_old_relays
     }
 
+    /// Whether no sweep at all has come lately, so that the agent is greeting its relays often.
+    pub fn lacks_sweeps(&self) -> bool {
+        self.is_idle
+    }
+
     /// Whether a relay has said, since the last call, that this key's hellos come from more than
     /// one address. That is a clone, or a NAT that has changed its mapping, or a lie.
     pub fn take_moved(&mut self) -> bool {

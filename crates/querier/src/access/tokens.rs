@@ -128,7 +128,12 @@ impl TokenStore {
             return Ok(true);
         }
         barred.require_absent()?;
-        tallyproof_ledger::require(TOKEN_NAMES, &token.name, named.map(|it| it.revision))?;
+        let named = named.map(|it| it.revision);
+        // The dates below are only for a name from before the restore, since a clock can be wrong.
+        if named > bars::last_restore(&self.ledger)? {
+            return Ok(true);
+        }
+        tallyproof_ledger::require(TOKEN_NAMES, &token.name, named)?;
         let newest = self.newest_hash(&token.name)?.map(|it| self.relied_on(&it)).transpose()?;
         let issued = |it: &Token| it.rotated_at.or(it.created_at);
         let ends_it = |it: Token| it.revoked_at.is_some() || issued(&it) >= issued(token);

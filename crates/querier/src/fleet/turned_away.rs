@@ -1,7 +1,8 @@
 //! Hosts that a restore has forgotten, and that cannot be taken back.
 //!
-//! A retired key signed their certificates, so each is either a host that is not being counted, or
-//! that key's thief. Only an admin can tell, so answers name them until each is enrolled or revoked.
+//! A retired key signed their certificates, or a forgotten token vouches for them. So each is either
+//! a host that is not being counted, or a thief. Only an admin can tell, so answers name them until
+//! each is enrolled or revoked.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -435,9 +435,13 @@ fn a_token_that_a_restore_forgot_vouches_only_while_it_and_the_admins_who_made_i
     for host in ["orphan", "waif", "stolen", "swapped", "twin"] {
         assert_eq!(ask_back_in(&rig, host, |_| {}).status, 401, "{host}");
     }
-    // A warrant from a token that is no admin's, and one that is for another token.
+    // A warrant from a token that is no admin's, one that is for another token, and one that a clock
+    // dated after its successor.
     let invented = Warrant::new(&plain, "secret", &Token::new("invented".into(), Role::Agent));
-    for warrants in [vec![invented], rig.identity("back/credentials.json").warrants] {
+    let created_at = "2999-01-01T00:00:00Z".parse().ok();
+    let ahead = Token { created_at, ..Token::new("twin".into(), Role::Agent) };
+    let ahead = Warrant::new(&kept, "secret", &ahead);
+    for warrants in [vec![invented], rig.identity("back/credentials.json").warrants, vec![ahead]] {
         let forge = |it: &mut AgentApplication| {
             (it.voucher, it.warrants) = (Some(Voucher::new("secret", &it.terms())), warrants);
         };
@@ -448,6 +452,27 @@ fn a_token_that_a_restore_forgot_vouches_only_while_it_and_the_admins_who_made_i
         rig.launch(host);
     }
     rig.await_hosts(0, 3);
+}
+
+/// The restored fleet does not list the token, so nobody may think of revoking it again.
+#[test]
+fn a_token_that_a_restore_forgot_lets_in_no_host_that_the_fleet_never_certified() {
+    let mut rig = Rig::start(3, 1, 0);
+    ledger(&rig, "backup");
+    let token = rig.run(&["token", "create", "leaked", "--role", "agent"]);
+    enrol_with(&rig, "h0", &token);
+    rig.run(&["token", "revoke", "leaked"]);
+    restore(&mut rig);
+
+    let key = SecretKey::generate();
+    let mut application = AgentApplication::new(&key, "thief".into(), "s0".into(), "".into());
+    application.voucher = Some(Voucher::new(&token, &application.terms()));
+    application.warrants = rig.identity("h0/credentials.json").warrants;
+    let client = rig.client_with(&Certificate::new(&key, 1, &application.terms()).token());
+    let reply = client.signing(&key).post("/v1/readmissions/hosts", &application).unwrap();
+    assert_eq!(reply.status, 401);
+    // It may be an honest host, whose fleet key is newer than the backup too.
+    eventually("it is named", || rig.get("/v1/keys")["turned_away"] == json!(["thief"]));
 }
 
 /// A thief of the old fleet key who has found the expired token could send the very same request.

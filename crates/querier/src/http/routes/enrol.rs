@@ -109,7 +109,15 @@ pub async fn readmit_agent(
         (None, Err(refusal)) if bars::last_restore(&ledger)?.is_none() => return Err(refusal),
         (None, Err(refusal)) => {
             let host = application.host.clone();
-            let outcome = match vouching(&ledger, &tokens, &application)? {
+            let mut token = vouching(&ledger, &tokens, &application)?;
+            // Anybody can sign with a key that the fleet never had.
+            let is_credible = was_signed || token.is_some();
+            // No list shows a forgotten token, and it may have been revoked. So it is not enough alone.
+            if !was_signed {
+                let unwarranted = AgentApplication { warrants: Vec::new(), ..application.clone() };
+                token = vouching(&ledger, &tokens, &unwarranted)?;
+            }
+            let outcome = match token {
                 Some(token) => {
                     let application =
                         AgentApplication { moves: false, hardware: None, ..application };
@@ -121,8 +129,7 @@ pub async fn readmit_agent(
             };
             if let Some(refusal) = outcome.as_ref().err().filter(|it| !it.is_temporary()) {
                 tracing::warn!(host, refusal.reason, "a host asked in vain to come back");
-                // Anybody can sign with a key that the fleet never had.
-                if was_signed {
+                if is_credible {
                     turned_away::record(&ledger, &fleet, host, key).await?;
                 }
             }
