@@ -111,11 +111,13 @@ pub async fn readmit_agent(
             let host = application.host.clone();
             let mut token = vouching(&ledger, &tokens, &application)?;
             // Anybody can sign with a key that the fleet never had.
-            let is_credible = was_signed || token.is_some();
-            // No list shows a forgotten token, and it may have been revoked. So it is not enough alone.
-            if !was_signed {
+            let mut is_credible = was_signed;
+            // No list shows a forgotten token, and it may have been revoked. So alone it only gets
+            // its host named.
+            if !was_signed && token.is_some() {
                 let unwarranted = AgentApplication { warrants: Vec::new(), ..application.clone() };
                 token = vouching(&ledger, &tokens, &unwarranted)?;
+                is_credible = token.is_none();
             }
             let outcome = match token {
                 Some(token) => {
