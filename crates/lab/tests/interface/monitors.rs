@@ -8,6 +8,7 @@ use std::{
     ops::Range,
     sync::{Arc, Mutex},
     thread,
+    time::Duration,
 };
 
 use http::{HeaderMap, HeaderName};
@@ -470,4 +471,36 @@ fn a_frequent_monitor_confirms_that_stores_are_silent_without_waiting_for_its_fi
         began[1].duration_since(began[0]).as_millis() < 2300
     };
     assert!((0..3).any(is_early));
+}
+
+/// Analysts' sweeps of a fleet that is half dark hold up the first question until the second joins it.
+#[test]
+fn no_answer_confirms_itself_when_both_questions_of_a_monitor_wait_for_one_sweep() {
+    let rig = Rig::with_inventory(&["--loss", "0"]);
+    infect(&rig, 0);
+    (0..10).for_each(|_| _ = rig.ask("true"));
+    put(&rig, "m", json!({ "where": "infected", "every_s": 4 }));
+    await_checks(&rig, "m", 3);
+    thread::sleep(Duration::from_secs(2));
+    // The first check then fires and the second says `suspect`, so both answers are saved.
+    infect(&rig, 200);
+    rig.fault(&["offline", "s1", "s2", "s3", "s4", "s5", "s6"]);
+    let until_due = 4000 - Timestamp::now().as_millisecond() as u64 % 4000;
+    thread::sleep(Duration::from_millis(until_due.saturating_sub(330)));
+    thread::scope(|scope| {
+        // Two sweeps keep the fleet busy, and more questions wait than fit into the next.
+        for words in [0, 0, 20, 20, 20, 20] {
+            let name =
+                String::from_iter((0..words).map(|_| format!("{:x}", rand::random::<u128>())));
+            let client = rig.client();
+            scope.spawn(move || client.ask_at(0, &format!("host != '{name}'"), None).ok());
+            thread::sleep(Duration::from_millis(50));
+        }
+    });
+    eventually("it says so", || get(&rig, "/v1/monitors/m")["health"] != "verified");
+    let history = get(&rig, "/v1/monitors/m/history");
+    let saved = list(&history["checks"]).iter().filter_map(|it| it["answer_id"].as_str());
+    // Answers from one query differ only in the first byte of their IDs.
+    let queries = Vec::from_iter(saved.map(|id| &id[2..]));
+    assert!(queries.windows(2).all(|it| it[0] != it[1]), "{history}");
 }

@@ -2,14 +2,15 @@
 
 use std::collections::HashMap;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use futures_util::future::maybe_done;
 use jiff::Timestamp;
 use tallyproof_api::monitor::{Delivery, DeliveryState, Event, Health};
 use tallyproof_ledger::{Change, Changed, Ledger, Revision};
-use tallyproof_sketch::{AgentSet, Answer};
+use tallyproof_sketch::{AgentSet, Answer, Evidence, Query, Serial};
 use tokio::task::JoinSet;
 
 use super::event_log::{self, LoggedEvent};
@@ -121,30 +122,41 @@ impl Schedule {
     ///
     /// Answers are slowest as hosts go missing, and can outlast a short period. The question that
     /// confirms that then runs beside the first, and is dropped if the first turns out healthy.
+    /// It counts only if a later sweep has answered it, or one mishap would confirm itself.
     async fn check(self: Arc<Self>, monitor: Stored, at: Timestamp) -> Result<bool, Refusal> {
         let (definition, revision) = (monitor.definition.clone(), monitor.revision);
         let is_calm = monitor.state.health == Health::Verified
             && monitor.state.last_check.as_ref().is_some_and(|it| it.health() == Health::Verified);
         let is_frequent = Duration::from_secs(definition.every_s.into()) < REPLY_WITHIN;
-        let mut first = pin!(self.record(monitor, at, self.collect(&definition)));
+        let evidence = OnceLock::new();
+        let keep = |counted: &Counted| _ = evidence.set(counted.evidence.clone());
+        let asked = async { self.collect(&definition).await.inspect(keep) };
+        let mut first = pin!(self.record(monitor, at, asked));
         tokio::select! {
             biased;
             outcome = &mut first => return outcome,
             () = self.hosts_go_missing(), if is_calm && is_frequent => {}
         }
-        let (at, mut second) = (Timestamp::now(), pin!(maybe_done(self.collect(&definition))));
+        let second_at = Timestamp::now();
+        let mut second = pin!(maybe_done(self.collect(&definition)));
         let is_unconfirmed = tokio::select! {
             biased;
             outcome = &mut first => outcome?,
             () = &mut second => first.await?,
         };
-        match read(&self.ledger, &definition.name)? {
-            Some(monitor) if is_unconfirmed && monitor.revision == revision => {
-                second.as_mut().await;
-                let counted = second.take_output().expect("it has been awaited");
-                self.record(monitor, at, async { counted }).await
-            }
-            _ => Ok(is_unconfirmed),
+        let Some(earlier) = evidence.get().filter(|_| is_unconfirmed) else {
+            return Ok(is_unconfirmed);
+        };
+        second.as_mut().await;
+        let Some(Ok(counted)) = second.take_output() else { return Ok(true) };
+        let both = [earlier.clone(), counted.evidence.clone()];
+        let confirms = counted.is_current() && run_blocking(|| are_in_turn(both)).await;
+        let is_next = |it: &Stored| {
+            it.revision == revision && it.state.last_check.as_ref().is_some_and(|it| it.at == at)
+        };
+        match read(&self.ledger, &definition.name)?.filter(|it| confirms && is_next(it)) {
+            Some(monitor) => self.record(monitor, second_at, async { Ok(counted) }).await,
+            None => Ok(true),
         }
     }
 
@@ -311,6 +323,16 @@ fn next_group(mut monitors: Vec<Stored>, now: Timestamp) -> Vec<Stored> {
     let fitting = sizes.take_while(|&bytes| bytes <= MAX_BYTES_TOGETHER).count();
     monitors.truncate(fitting.clamp(1, MAX_TOGETHER));
     monitors
+}
+
+/// Whether two answers' evidence is from sweeps that one querier began in this order.
+fn are_in_turn(evidence: [Bytes; 2]) -> bool {
+    let sweep = |json: Bytes| -> Option<Serial> {
+        let query = Evidence::from_json(&json).ok()?.statement.query;
+        Some(postcard::from_bytes::<Query>(&query).ok()?.serial)
+    };
+    let [Some(first), Some(second)] = evidence.map(sweep) else { return false };
+    (first.querier, first.boot) == (second.querier, second.boot) && first.number < second.number
 }
 
 fn request(asker: String, expression: &str) -> pipeline::Request {
