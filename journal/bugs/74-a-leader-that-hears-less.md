@@ -23,6 +23,7 @@ With real processes, 4,000 agents and the leader's link cut to 10, 30 or 60 kB/s
 
 **Checked.** Audits found that a leader that had lost one small store could take 7 s to give way. With as many other hosts down it never did, since no trial lacked under half as many. Counting stores and top relays mends that. With a quarter of the fleet dark, or all of it, for 12 s, every answer was `suspect` within 3.7 s and the lead stayed, also as the fleet returned.
 Before that rule, the narrow link was run again with the limit on work in flight of [bug 1](01-collapse.md), which holds no early trial. The leader then kept the lead for over 8 s in three of four scenes. Nearly all their questions were refused, and two answers were `suspect`. In two longer runs it gave way after about 5 and 7 s. With the rule, one run had all 52 verified, and the lead moved in each scene.
+With a dead top relay and bursts of 100 or 400 ms, a minute of questions caused 0 and 8 trials, as before the rule for small stores, and the lead stayed. Notices that come at any point of a sweep hid no match that was heard (`a_notice_that_comes_during_a_sweep_hides_no_match_that_is_heard` in `pings.rs`).
 An audit's 503s around a change of leader came from the small store and the hosts that switched off. Its 429s were for questions that had waited about 1.5 s, as the queue then allowed behind a busy sweep. A small load is no longer held back so long.
 
 **Why no fix is possible.** Relays can hide hosts from each leader in turn, and let a sweep through between the moves. Every querier then receives just what it would if each leader's link had failed in turn, and had been mended once it gave way. The audit plays that very history when it repeats a scene, and the promises need a handover each time. Any bound on the moves would save `suspect` answers there, where another querier hears every host. The relays gain little: each move takes a trial that they must let through, the question is asked again, and the new leader's first poor answers go out at once.

@@ -240,6 +240,27 @@ fn hosts_that_switch_off_during_a_sweep_are_no_reason_for_a_trial() {
 }
 
 #[test]
+fn a_notice_that_comes_during_a_sweep_hides_no_match_that_is_heard() {
+    let mut heard_in_time = 0;
+    for after_ms in (0..400).step_by(40) {
+        let mut world = World::new(120, 12, 3, after_ms);
+        world.warm_up();
+        world.unplug(|n| n % 10 == 0);
+        let notices_at = world.now + ms(1 + after_ms);
+        let answer = world.ask_while("n % 5 == 0", |world| {
+            if world.now == notices_at {
+                world.switch_off((0..120).step_by(5));
+            }
+        });
+        let count = answer.count.unwrap();
+        assert_eq!(count + answer.switched_off, 24, "after {after_ms} ms");
+        assert!(count <= 12);
+        heard_in_time += usize::from(count == 12);
+    }
+    assert!(heard_in_time >= 5, "{heard_in_time}");
+}
+
+#[test]
 fn a_trial_waits_for_no_dead_host() {
     let mut world = World::new(1200, 12, 3, 6);
     world.unplug(|n| n == 0);
