@@ -14,7 +14,7 @@
 
 **Checked.** The checker's allowance for closed stores was read: it needs every host to be off or away. Shortening the wait for a missing host brought seed 3002231 back, so a leader now expects slow hosts in its first ten sweeps. All 24 seeds pass with that.
 
-1,500 fresh seeds from 8200000, half on each profile, all passed with these waits.
+1,500 fresh seeds from 8200000, half on each profile, all passed with these waits. Four of 10,000 later ones [did not](new-ten-thousand-fresh-seeds.md).
 
 **Why no fix is possible.** In the test that is left, no request reaches the store for 3,200 ms. The next takes 25 ms, the reply 675 ms, and two more links 50 ms. That is 3,950 ms, and a question has 3,900. Until then the querier sees just what it would of a dark store. Losses that end between 2.9 s and 3.15 s could in theory be outlasted, but only by asking every host all the time, which is the load of [bug 1](01-collapse.md).
 

@@ -90,7 +90,9 @@ impl Uplink {
         });
     }
 
+    /// Forgets any cookie, since a stale one would keep the next challenge from being met at once.
     pub fn hello_soon(&mut self, now: Time, rng: &mut impl Rng) {
+        self.freshness.cookie = None;
         self.hello_at = self.hello_at.min(now + HELLO_SPREAD.mul_f64(rng.random()));
     }
 

@@ -160,6 +160,10 @@ fn a_host_that_is_late_for_the_first_time_looks_dead_until_a_large_count_is_give
 
 /// The count in a store behind a satellite link, whose hosts hear nothing for this long.
 fn count_after_an_outage(outage_ms: u64) -> Option<u64> {
+    answer_after_an_outage(outage_ms).count
+}
+
+fn answer_after_an_outage(outage_ms: u64) -> tallyproof_sketch::Answer {
     let mut world = World::with_stores(600, 60, 12, 3, 3);
     world.loss = 0.0;
     world.slow_down(5..6, 650);
@@ -168,7 +172,7 @@ fn count_after_an_outage(outage_ms: u64) -> Option<u64> {
     world.drop_if(move |sent| {
         sent.now < ends_at && sent.to().checked_sub(first).is_some_and(|n| n % 60 == 5)
     });
-    world.ask("n % 60 == 5").count
+    world.ask("n % 60 == 5")
 }
 
 #[test]
@@ -181,6 +185,14 @@ fn it_is_counted_if_its_losses_end_in_time_for_its_hosts_to_reply() {
     for outage_ms in [2300, 2800] {
         assert_eq!(count_after_an_outage(outage_ms), Some(10), "{outage_ms} ms");
     }
+}
+
+/// Its receipts leave no time for a second trip.
+#[test]
+#[should_panic(expected = "its witnesses came too late")]
+fn a_far_store_that_is_counted_at_the_last_moment_also_signs() {
+    let answer = answer_after_an_outage(2800);
+    assert!(answer.withheld_hosts.is_empty(), "its witnesses came too late");
 }
 
 #[test]

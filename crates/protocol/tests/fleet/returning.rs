@@ -79,3 +79,32 @@ fn an_agent_is_told_when_its_key_is_used_from_another_address_and_a_newcomer_is_
     world.wait(1);
     assert!(world.agents[0].take_moved());
 }
+
+/// Only the first order names all of a dark store's hosts, and too few are back for most probes to reply.
+#[test]
+fn a_store_that_is_partly_back_is_asked_in_full_although_its_first_order_is_lost() {
+    for seed in 0..4 {
+        let mut world = World::new(480, 12, 3, seed);
+        world.warm_up();
+        world.unplug(|n| n % 12 == 0);
+        (0..3).for_each(|_| assert_eq!(world.ask("n < 0").unheard_count, 40));
+        world.wait(3);
+        world.heal();
+        world.unplug(|n| n % 12 == 0 && n >= 216);
+        let until = world.now + ms(20);
+        world.drop_if(move |sent| sent.from == 0 && sent.now < until);
+        assert_eq!(world.ask("n % 12 == 0").count, Some(18));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the store is back, and was not waited for")]
+fn a_small_far_store_that_this_querier_has_never_heard_is_counted_as_soon_as_it_is_back() {
+    let mut world = World::with_stores(240, 240, 12, 3, 1);
+    world.loss = 0.0;
+    world.unplug(|n| n == 0);
+    (0..12).for_each(|_| assert_eq!(world.ask("n < 0").unheard_count, 1));
+    world.heal();
+    world.slow_down(0..1, 650);
+    assert_eq!(world.ask("n < 0").unheard_count, 0, "the store is back, and was not waited for");
+}

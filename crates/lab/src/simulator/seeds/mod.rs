@@ -71,6 +71,16 @@ mod tests {
         }
     }
 
+    /// A stale cookie holds up a hello, and a store with one relay left loses a second of witnesses.
+    #[test]
+    fn so_do_seeds_in_which_a_host_or_its_witness_had_a_single_chance() {
+        let profile = Some(FleetProfile::Uneven);
+        let profile = ProfileOptions { profile, ..ProfileOptions::default() };
+        for seed in [9_504_668, 9_504_365] {
+            assert_eq!(play_all(seed..seed + 1, &profile, 1).1, []);
+        }
+    }
+
     #[test]
     fn a_seed_replays_exactly() {
         for profile in [FleetProfile::Uniform, FleetProfile::Uneven] {

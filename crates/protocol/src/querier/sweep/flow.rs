@@ -328,10 +328,12 @@ impl Flow {
         if !self.overdue.is_empty() || self.allows(TUNING.patience, now) < now {
             self.overdue |= seats;
         }
-        // If most of the probed hosts are back, their outage is over.
+        // If most of the probed hosts are back, their outage is over. So it may be if any is and the
+        // whole part was dark, since the one order that names them all may have been lost.
+        let was_dark = self.heard == 0 && self.expected.is_empty();
         self.returned += (seats & self.probes).len();
         self.probes -= seats;
-        if self.returned > self.probes.len() {
+        if self.returned > if was_dark { 0 } else { self.probes.len() } {
             self.probes = Seats::default();
             (self.expected, self.absent) =
                 (self.expected | self.resting, self.absent - self.resting);
@@ -511,10 +513,11 @@ impl Flow {
 
     /// When the missing witnesses are given up. Their hosts have only just been heard, so they are
     /// not dead. But few stores owe a witness, so few of their outages are of the longest, unless
-    /// there are no other `routes` to go round an outage on the way. A far store needs the time for
+    /// there may be no other `routes` to go round an outage on the way. A far store needs the time for
     /// three more tries, and a host whose receipt was overdue needs as long again.
     pub fn witnesses_due_at(&self, routes: usize, last_moment: Time) -> Time {
-        let wait = TUNING.longest_outage * if routes > 1 { 2 } else { 3 } / 3;
+        let has_way_round = routes > 1 && !(self.may_lack_routes && self.testified.is_empty());
+        let wait = TUNING.longest_outage * if has_way_round { 2 } else { 3 } / 3;
         let wait = (2 * self.round_trip).clamp(wait, TUNING.longest_outage);
         let is_slow = self.witnesses.keys().any(|&seat| self.overdue.contains(seat));
         let first_wait = if is_slow { TUNING.longest_outage + TUNING.patience } else { wait };
