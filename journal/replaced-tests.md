@@ -384,3 +384,11 @@ Somebody who had not written the changes read them, and ran the tests.
 | `a_replay_that_is_cut_short_...` | As strict. It now waits until all four have caught up before it stops two, and asserts the same. |
 
 The same person took `should_panic` off `a_token_outlasts_the_destruction_of_the_token_that_made_it`, with a fix, and moved the restart in `answers_that_come_back_late_hide_no_newer_match` into its helper, for another test to share. Its steps, its 40 answers and its assertions are the same.
+
+## The watch that shows a rise
+
+Somebody who had not written the change read it, and ran it three times beside a busy loop.
+
+| Test | Verdict |
+|---|---|
+| `watch_shows_a_rise_while_its_answers_are_suspect` | As strict. It took for granted that the facts change within the watch's 9 s, which is the test's own speed and no promise. The fault, the interval and the assertions are the same. It still reads four answers at least, and the rise must show by the second answer after the change. Other tests show that `--times` ends a watch. |

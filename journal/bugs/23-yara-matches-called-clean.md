@@ -22,4 +22,4 @@ Against YARA 4.2.3 and 4.5.4 together, on over 30,000 random pairs of rule and f
 - To YARA 4.2, `for none` always holds. Such files were clean.
 - So were those where a rule forbids an earlier one that versions evaluate differently. Both have cases in `a_file_is_undecided_where_versions_of_yara_evaluate_a_test_differently`, and are now `undecided` whenever the rest of the rule holds.
 
-A second check of those fixes missed nothing in 3,475 random pairs. Of 240 rules that were written against them, four were wrongly clean: the earlier rule stood in a loop like `for #a i in ...`, whose body is not rewritten. Such a loop is now in doubt as a whole, with more cases in the same test.
+A second check of those fixes missed nothing in 3,475 random pairs. Of 240 rules that were written against them, four were wrongly clean: the earlier rule stood in a loop like `for #a i in ...`, whose body is not rewritten. Such a loop is now in doubt as a whole, with more cases in the same test. Somebody else ran the 240 again, and none was missed.

@@ -23,6 +23,8 @@ The suite runs on Linux alone, so Windows was tried by hand under Wine. A file t
 
 **Cost.** Three more system calls for each directory in a scan, and each directory of a network file system is listed twice. Without watches, three directories that each changed 10 times a second stayed `clean`. At 50 times they did on a local disk, and in half of the scans on FUSE. A mail queue at full speed is `unreadable` there, and so is one directory at full speed on FUSE. The Windows agent depends on `notify`, whose licence is CC0.
 
+**Checked.** A search for a path that lost events in every round, as it does with little CPU beside a busy directory, went on for 100 rounds and ended `unreadable`. It now ends as soon as the times allow: `a_file_that_is_renamed_all_the_time_is_no_gap_for_a_path_that_it_never_has`. Movers between watched and unwatched directories, under a flood of events, and within one busy directory were found in all 52 scans. Without watches, 3,000 directories with 60 changes a second were clean in 3 scans of 4 on an overloaded machine, and `unreadable` in the other. Late notifications on Windows were not tried.
+
 **Why no fix is possible.** Take a program that deletes its file whenever the scanner comes near, and writes it again elsewhere. Take another that does just the same with a harmless temporary file. The scanner can open neither, and the kernel reports the same for both, so it must clear both hosts or neither. The second is any busy `/tmp`. A new hard link is reported just as a new file is. A file that goes from one new directory to the next before either can be watched leaves only the events of temporary directories. Watching a whole file system needs privileges that the agent does not have.
 
 Without watches the same choice goes the other way, since a move and a temporary file change two directories' times alike. A file server that keeps those times still shows a client nothing that a quiet one would not. No test shows that: it needs a mount and a move at an exact point of the scan, and the tests that have the one lack the other.

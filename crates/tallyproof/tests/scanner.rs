@@ -594,13 +594,16 @@ fn a_file_that_goes_back_and_forth_between_two_of_an_indicators_paths_is_never_c
 
 #[test]
 fn a_file_that_is_renamed_all_the_time_is_no_gap_for_a_path_that_it_never_has() {
-    let host = Host::new("cpu_percent = 100");
-    // Elsewhere it depends on the scanner's share of the CPU, whether it can keep up.
-    if !host.lists_at_one_moment() {
-        return;
+    // With the smaller share, the kernel's queue of events overflows in every pause.
+    for (limits, scans) in [("cpu_percent = 100", 5), ("cpu_percent = 2", 1)] {
+        let host = Host::new(limits);
+        if !host.lists_at_one_moment() {
+            return;
+        }
+        host.plant("opt/till/0", "");
+        let name = |n: u64| host.path(&format!("opt/till/{n}"));
+        let rename = |n| fs::rename(name(n), name(n + 1)).unwrap();
+        let verdicts = host.scan_while(scans, &["--path", "/opt/*/kworker"], rename);
+        assert_eq!(verdicts, vec!["clean"; scans], "{limits}");
     }
-    host.plant("opt/till/0", "");
-    let name = |n: u64| host.path(&format!("opt/till/{n}"));
-    let rename = |n| fs::rename(name(n), name(n + 1)).unwrap();
-    assert_eq!(host.scan_while(5, &["--path", "/opt/*/kworker"], rename), ["clean"; 5]);
 }
