@@ -420,10 +420,11 @@ impl Querier {
             top_relays > 0 && (unsigned > 0 || sweep.awaited().is_empty() && stores > 0);
         let slowest_store = sweep.slowest_store(query);
         let (lacks_hosts, lacks_witnesses) = collected.spoilers();
+        sweep.meets_backlog |= self.has_backlog(sweep);
         let is_refused = sweep.judge(now, (index, lacks_hosts, lacks_witnesses), &mut self.fleet);
         let topology = &sweep.receipts.topology;
         let is_spoiled = lacks_hosts || lacks_witnesses;
-        let is_excused = sweep.excuses(is_spoiled, &self.fleet.pace);
+        let is_excused = sweep.excuses((is_spoiled, is_refused), &self.fleet.pace);
         match collected.is_poor {
             true if is_excused && is_spoiled => {}
             // Or one doubt would last as long as the load.
@@ -459,7 +460,7 @@ impl Querier {
         let sweep =
             self.sweeps.iter_mut().chain(&mut self.closed).find(|it| it.signed.id() == id)?;
         if sweep.seen.contains(&frame.mac) {
-            sweep.spare_copies.arrived += 1;
+            sweep.spare_copies.take(top);
             return None;
         }
         // A sweep keeps the layers and the keys that it began with.

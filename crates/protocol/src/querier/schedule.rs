@@ -50,13 +50,25 @@ pub struct Schedule {
     in_flight: Vec<(u32, f64)>,
     /// When the work in flight was last cut. Sweeps that began earlier say nothing of the new limit.
     cut_at: Option<Time>,
+    /// The serial number and the start of the latest sweep that was too much for the fleet.
+    too_much: Option<(u32, Time)>,
 }
 
 impl Default for Schedule {
     fn default() -> Self {
-        let (started_at, free_at, busy, was_slow, in_flight, cut_at) = Default::default();
+        let (started_at, free_at, busy, was_slow, in_flight, cut_at, too_much) = Default::default();
         let (sweep_time, median_trip) = (TUNING.initial_rtt, TUNING.initial_rtt);
-        Self { sweep_time, median_trip, started_at, free_at, busy, was_slow, in_flight, cut_at }
+        Self {
+            sweep_time,
+            median_trip,
+            started_at,
+            free_at,
+            busy,
+            was_slow,
+            in_flight,
+            cut_at,
+            too_much,
+        }
     }
 }
 
@@ -82,9 +94,12 @@ impl Schedule {
         let is_current = self.cut_at.is_none_or(|at| at < sweep.started_at);
         let is_overloaded = sweep.strain == Strain::Overloaded;
         // A lone query is no load that could be shed.
-        if is_current && sweep.is_too_much() && sweep.is_shared() {
-            self.cut_at = Some(now);
-            pace.cut(hosts, sweep.load);
+        if sweep.is_too_much() && sweep.is_shared() {
+            self.too_much = self.too_much.max(Some((number, sweep.started_at)));
+            if is_current {
+                self.cut_at = Some(now);
+                pace.cut(hosts, sweep.load);
+            }
         }
         sweep.has_shown_queue |= is_overloaded;
         if !sweep.has_shown_queue && elapsed >= sweep.spread + sweep.median_trip + TUNING.queueing {
@@ -145,6 +160,20 @@ impl Querier {
         let last_flow = spread + self.schedule.median_trip + TUNING.queueing;
         let queue = TUNING.longest_outage / 2 * u32::from(self.fleet.pace.was_overloaded());
         last_flow.max(5 * TUNING.initial_rtt) + TUNING.longest_outage + queue
+    }
+
+    /// Whether a sweep is queued behind earlier ones: the last was too much, or it has heard nobody while
+    /// a late one is still being answered. This is not handed on, so it cannot keep itself going.
+    pub(super) fn has_backlog(&self, sweep: &OpenSweep) -> bool {
+        let is_next = |(number, started_at): (u32, Time)| {
+            number + 1 == sweep.signed.sweep.serial.number
+                && sweep.started_at - started_at < TUNING.sweep_lifetime
+        };
+        let is_ahead = |it: &OpenSweep| {
+            it.started_at < sweep.started_at && it.strain >= Strain::Late && !it.is_answered()
+        };
+        self.schedule.too_much.is_some_and(is_next)
+            || (sweep.is_silent() && self.sweeps.iter().any(is_ahead))
     }
 
     pub fn pace(&self) -> Pace {

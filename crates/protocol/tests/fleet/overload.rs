@@ -339,11 +339,44 @@ fn so_are_those_of_a_fleet_that_is_three_times_slower_still() {
     overload_with_requests_that_cost(700);
 }
 
-fn overload_with_requests_that_cost(micros: u64) {
-    let mut world = World::with_stores(1500, 30, 24, 3, 13);
-    (0..1500).for_each(|n| world.plug(n, (n % 30) as u32));
+/// The term changes the sweeps' IDs, and so which stores are last in the queue.
+#[test]
+fn nor_are_those_whose_sweep_queues_behind_the_ones_that_were_too_much() {
+    for (hosts, micros, seed, term) in [
+        (1500, 250, 13, Some(0)),
+        (1500, 250, 13, Some(5)),
+        (1500, 350, 2, None),
+        (600, 600, 5, None),
+    ] {
+        let mut world = on_thirty_lans(hosts, seed, term);
+        share_a_processor(&mut world, 1, micros);
+        let letters = ask_steadily(&mut world, 110, 60);
+        assert!(!letters.contains('x'), "{hosts} hosts, {micros} µs, term {term:?}: {letters}");
+    }
+}
+
+/// It has three stores of thirty, which is too few to slow the sweeps.
+#[test]
+#[should_panic(expected = "the load made them suspect")]
+fn nor_are_those_that_are_too_many_for_one_machine() {
+    let mut world = on_thirty_lans(1500, 9, None);
+    share_a_processor(&mut world, 10, 2500);
+    assert_eq!(ask_steadily(&mut world, 3, 1000), "vvv");
+    let letters = ask_steadily(&mut world, 60, 60);
+    assert!(!letters.contains('x'), "the load made them suspect: {letters}");
+}
+
+fn on_thirty_lans(hosts: usize, seed: u64, term: Option<u64>) -> World {
+    let mut world = World::with_stores(hosts, 30, 24, 3, seed);
+    term.into_iter().for_each(|it| world.querier.set_term(it));
+    (0..hosts).for_each(|n| world.plug(n, (n % 30) as u32));
     world.wait(3);
     world.warm_up();
+    world
+}
+
+fn overload_with_requests_that_cost(micros: u64) {
+    let mut world = on_thirty_lans(1500, 13, None);
     share_a_processor(&mut world, 1, micros);
     let letters = ask_steadily(&mut world, 300, 60);
     let is_good = !letters.contains('x') && letters[150..].matches('v').count() >= 8;
@@ -523,6 +556,25 @@ fn a_store_that_is_lost_with_a_top_relay_starts_one_there_only_if_it_stays_lost(
         });
         assert_eq!(wants_a_trial(&mut world, 14), is_wanted, "lost for {sweeps}");
     }
+}
+
+/// The leader's own link is slow, and loses the orders for six stores. Another querier would do well.
+#[test]
+fn answers_that_are_saved_as_suspect_start_one_however_late_the_other_replies_are() {
+    let mut world = near_its_limit(22);
+    let mut processor = std::mem::replace(&mut world.queue, Box::new(|_| None));
+    world.queue =
+        Box::new(move |sent| if sent.to() == 0 { Some(ms(900)) } else { processor(sent) });
+    world.meddle(|sent, out| match sent.message(Kind::FromQuerier) {
+        Some(Down::Orders { sweep, orders }) => {
+            let mut orders = orders.into_owned();
+            orders.retain(|it| it.task.part.store.index() >= 6);
+            sent.rewrite(&Down::Orders { sweep, orders: orders.into() }, out);
+        }
+        _ => sent.pass(out),
+    });
+    wants_a_trial(&mut world, 4);
+    assert!(wants_a_trial(&mut world, 10), "they stay suspect");
 }
 
 /// A minute at ten a second, in which one machine stalls for a second three times.

@@ -132,6 +132,8 @@ pub struct OpenSweep {
     has_failed: bool,
     /// Whether hosts that are running were too late, which mere silence does not show.
     is_swamped: bool,
+    /// Whether the fleet was still working off earlier sweeps, which its own load does not show.
+    pub meets_backlog: bool,
     /// The most work that has been in flight while it was, its own included.
     pub load: f64,
     /// Whether its queries were told to answer at once, or the querier was frozen. Neither is the fleet's doing.
@@ -207,6 +209,7 @@ impl OpenSweep {
             is_spoiled: false,
             has_failed: false,
             is_swamped: false,
+            meets_backlog: false,
             load: 0.0,
             is_cut_short: false,
             flows,

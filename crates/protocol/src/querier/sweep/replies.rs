@@ -26,7 +26,7 @@ impl OpenSweep {
     pub fn take(&mut self, at: Time, top: RelayId, replies: Vec<Reply<Packed>>) {
         self.orders.informed.insert(top);
         let copies = replies.first().map_or(0, |it| it.last_copies.min(MAX_COPIES));
-        self.spare_copies.sent += usize::from(copies.saturating_sub(1));
+        self.spare_copies.expect(top, copies.saturating_sub(1));
         let topology = &self.receipts.topology;
         for Reply { route, content, .. } in
             replies.into_iter().filter(|it| it.route.first() == Some(&top))

@@ -3,9 +3,12 @@
 //! Silence alone does not show that, since hosts die and relays hide them. Nor do a few late stores.
 //! It takes both: most flows are late, and many replies do come, but very late.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use tallyproof_registry::AgentId;
+use tallyproof_registry::{AgentId, RelayId};
 
 use super::{Flow, OpenQuery, OpenSweep};
 use crate::{
@@ -61,14 +64,26 @@ impl LateReplies {
 /// neither a slow fleet nor loss further down shows here.
 #[derive(Default)]
 pub struct SpareCopies {
-    pub sent: usize,
-    pub arrived: usize,
+    /// How many each top relay says that it sent, and how many have arrived.
+    by_relay: BTreeMap<RelayId, (usize, usize)>,
 }
 
 impl SpareCopies {
-    /// Whether under a third have come. A link that loses a fifth brings 70% of them.
+    pub fn expect(&mut self, top: RelayId, spare: u8) {
+        self.by_relay.entry(top).or_default().0 += usize::from(spare);
+    }
+
+    pub fn take(&mut self, top: RelayId) {
+        self.by_relay.entry(top).and_modify(|it| it.1 += 1);
+    }
+
+    /// Whether under a third have come from most top relays, since a few can claim what they like. A
+    /// link that loses a fifth brings 70% of them.
     pub fn are_lost(&self) -> bool {
-        3 * self.arrived + FEW_COPIES < self.sent
+        let senders = self.by_relay.values().filter(|it| it.0 > 0);
+        let lossy = senders.clone().filter(|(sent, arrived)| 3 * arrived < *sent);
+        let lacking: usize = lossy.clone().map(|(sent, arrived)| sent - 3 * arrived).sum();
+        lacking > FEW_COPIES && 2 * lossy.count() > senders.count()
     }
 }
 
@@ -100,7 +115,8 @@ impl OpenSweep {
         if self.strain == Strain::Late {
             self.strain = Strain::Overloaded;
         }
-        self.is_crowded() && !fleet.fails_alone && !self.queries[index].is_trial()
+        let is_own_doing = self.is_crowded() || (self.meets_backlog && self.is_shared());
+        is_own_doing && !fleet.fails_alone && !self.queries[index].is_trial()
     }
 
     /// Whether the load explains what it lacks. A trial would then only add to the load, and would
@@ -117,10 +133,9 @@ impl OpenSweep {
     }
 
     /// Whether a poor answer is no reason for a trial. In a fleet with no room for one, it takes an
-    /// answer that is spoiled although the others' replies were on time, or a full link.
-    pub fn excuses(&self, is_spoiled: bool, pace: &Pace) -> bool {
-        let is_late = self.strain >= Strain::Late || self.have_many_come_late();
-        let is_usual = self.leaves_no_room(pace) && (!is_spoiled || is_late);
+    /// answer that would be saved as `suspect`, or a full link.
+    pub fn excuses(&self, (is_spoiled, is_refused): (bool, bool), pace: &Pace) -> bool {
+        let is_usual = self.leaves_no_room(pace) && (!is_spoiled || is_refused);
         // If a small load is too much, the fault may well be in this querier's own link.
         !self.is_choked && (is_usual || self.is_crowded() && self.load > SMALL_LOAD)
     }
@@ -205,5 +220,24 @@ impl OpenSweep {
         {
             self.strain = self.strain.max(Strain::Late);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_few_top_relays_can_neither_fake_a_full_link_nor_hide_one() {
+        let are_lost = |sent_and_arrived: [(u8, u16); 3]| {
+            let mut copies = SpareCopies::default();
+            for (top, (sent, arrived)) in (0..).map(RelayId).zip(sent_and_arrived) {
+                copies.expect(top, sent);
+                (0..arrived).for_each(|_| copies.take(top));
+            }
+            copies.are_lost()
+        };
+        assert!(!are_lost([(20, 14), (20, 14), (250, 0)]));
+        assert!(are_lost([(40, 4), (40, 4), (40, 400)]));
     }
 }
