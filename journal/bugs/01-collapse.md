@@ -35,10 +35,11 @@ Agents and relays do not drop stale requests themselves: they share no clock wit
 **Cost.** A fleet that is behind refuses questions, some only after 3.9 s. An answer that lacks many witnesses takes all its time. A store whose link suddenly grows a second longer is listed as unheard for about 3 s.
 Relays that can make most of the fleet late can turn `suspect` answers into refusals, until a question has the fleet to itself and is flagged. A large, busy fleet holds no early trial for a fault that neither pings nor lost copies show. Queriers have a new call, which older ones refuse harmlessly. No datagram changed.
 
-**Checked.** The window broke an ordinary use: an audit had 20 of 1,131 questions refused, at five a second on 240 hosts. Any slow spell cut the window, sweeps that only waited for a dead host filled it, and a caller in a hurry was refused at the moment when its sweep should have started (`a_caller_in_a_hurry_is_not_refused_because_other_sweeps_are_under_way`).
-Hiding that also made the fleet late had nine questions in ten refused for good, and a leader on a narrow link refused them for 20 s with no trial.
-Now a load of up to 12,000 hosts times queries is blamed only once it has spoiled an answer, and its poor answers start trials. Sweeps that only wait count for nothing. The 12,000 was found by trying: at 22,500 an overloaded fleet gave five `suspect` answers, and at 7,500 hiding still had most questions refused.
-It protects only fleets of about a thousand hosts: 2,400 on slow links are refused at five questions a second. And with other sweep IDs the test of an overloaded fleet has one sweep of seven `suspect` answers, whose load is just under the figure. Blaming that load had hiding refused again.
+**Checked.** The window broke an ordinary use, with 20 of 1,131 questions refused on 240 hosts (`a_caller_in_a_hurry_is_not_refused_because_other_sweeps_are_under_way`), and hiding that made the fleet late had most questions refused for good.
+So a load of up to 12,000 hosts times queries is blamed only once it has spoiled an answer. That figure was found by trying, and protects only fleets of about a thousand hosts.
+Other terms, seeds and sizes then gave 3 to 14 `suspect` answers in five overloads of ten. Each was a small sweep that queued behind earlier ones, and was judged by its own load. Such a sweep is now refused too, but cuts no window, so hiding cannot keep that going (`nor_are_those_whose_sweep_queues_behind_the_ones_that_were_too_much`).
+Under rule 12 a leader whose link was slow and lost six stores saved `suspect` answers with no further trial. Now only a refusal is excused (`answers_that_are_saved_as_suspect_start_one_however_late_the_other_replies_are`).
+One top relay could fake a full link, and so bring back the trials, or mask one. It now takes most of them.
 
 **Still open.** At 400,000 agents on one machine, with loss in bursts and a tenth of the relays dead, a third or more of 200 questions a minute have been refused, where none should be. A sudden load far beyond what a fleet can take can leave it over 15 s behind, with nearly all questions refused and the odd one `suspect`.
 In a fleet of thousands, a leader whose own link queues the replies, and drops few, refuses questions instead of handing over, and lateness with any other cause is taken for overload too.

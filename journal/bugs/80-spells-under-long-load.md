@@ -18,6 +18,7 @@ We found nothing unbounded by reading: the ledger's cache and memtables may take
 **Cost.** A host that comes back alone in a silent store can take 3 s longer to be found.
 
 **Checked.** Both tests of a stalled machine still pass with the changes that the check of [bug 1](01-collapse.md) led to. Four minutes at 600 a minute on 40,000 uneven hosts, on a busy machine, gave 2,296 verified, 71 refused, none `suspect` or wrong, and no relay named. The leader grew from 96 to 119 MB after the first minute.
-With loss in bursts, a machine of agents that other work kept over 1.3 s behind still made answers `suspect`. It looks just like hosts that are hidden.
+A machine that cannot keep up at all still makes answers `suspect`: with three stores of thirty on it, 171 of 180 at 17 a second, and none at one a second. Its cause differs from that of bug 1. So few stores never make a sweep late, so nothing slows the sweeps, and each gives them up after 1.5 s as if they were hidden.
+`nor_are_those_that_are_too_many_for_one_machine` shows it, and is expected to fail. A fix would have to cut the window on a few stores' word, which lets their relays slow every question. It has not been tried.
 
-**Still open.** The half hour at 600 questions a minute on 400,000 agents has not been run again, so it is likely but not shown that the spells of `suspect` are gone.
+**Still open.** If one machine or link that serves a few stores cannot keep up with the questions, the queriers do not slow down for it, and answers are `suspect` for as long as that load lasts. The half hour at 600 questions a minute on 400,000 agents has not been run again, so it is not shown that its spells of `suspect` are gone.
