@@ -1,7 +1,7 @@
 # The audit after the fixes
 
 Someone in the project who wrote none of the audited code repeated the audit of the 85 promises that were listed at `5bb9bfa`, and added the faults behind the known bugs. It is now [in the project](../audit/README.md).
-In nine full runs no count was wrong, no `verified` interval missed and nothing confirmed was lost, but in eight of them some questions that were due a `verified` answer got none.
+In no run was a count wrong, a `verified` interval missed or anything confirmed lost. In eight of the first nine, some questions that were due a `verified` answer got none. The runs since then are at the end of the table.
 
 ## The runs
 
@@ -19,8 +19,10 @@ The first checker has 67 rows, and its runs take 11 minutes. The project's has 7
 | 8301 | `6ef1fcf` | first | 24 | 50 | 2,892 | B2, D1, D22, D25, D63 | 22 of 1,085 |
 | 8302 | `6ef1fcf` | project's | 24 | 66 | 4,019 | D1, D16, D23, D25, D28, D41, D63, D67 | 58 of 1,546 |
 | 8303 | `6ef1fcf` | project's | 110 | 66 | 4,101 | B2, D1, D22, D25, D67 | 23 of 1,595 |
+| 8401 | `9b888aa` | project's | 24 | 66 | 4,188 | none | 0 of 1,587 |
+| 8402 | `9b888aa` | first | 24 | 54 | 2,890 | none | 0 of 1,109 |
 
-Builds and tests shared the cores throughout, at a lower priority, and the last three ran side by side on six cores each. The recorder never stalled for over 0.7 s.
+Builds and tests shared the cores throughout, at a lower priority, and 8301 to 8303 ran side by side on six cores each. The recorder never stalled for over 0.7 s.
 
 ## What broke them
 
