@@ -1,7 +1,7 @@
 # The audit after the fixes
 
 Someone in the project who wrote none of the audited code repeated the audit of the 85 promises that were listed at `5bb9bfa`, and added the faults behind the known bugs. It is now [in the project](../audit/README.md).
-In no run was a count wrong, a `verified` interval missed or anything confirmed lost. In eight of the first nine, some questions that were due a `verified` answer got none. The runs since then are at the end of the table.
+In no run was a count wrong, a `verified` interval missed or anything confirmed lost. But in ten of 13 full runs some questions that were due an answer were refused, unsaved or `suspect` (D1). In each of the last two that was three questions, around a change of leader.
 
 ## The runs
 
@@ -21,23 +21,27 @@ The first checker has 67 rows, and its runs take 11 minutes. The project's has 7
 | 8303 | `6ef1fcf` | project's | 110 | 66 | 4,101 | B2, D1, D22, D25, D67 | 23 of 1,595 |
 | 8401 | `9b888aa` | project's | 24 | 66 | 4,188 | none | 0 of 1,587 |
 | 8402 | `9b888aa` | first | 24 | 54 | 2,890 | none | 0 of 1,109 |
+| 8501 | `e3009bd` | project's | 24 | 66 | 4,355 | D1 | 3 of 1,603 |
+| 8502 | `e3009bd` | first | 24 | 51 | 2,845 | D1 | 3 of 1,138 |
 
-Builds and tests shared the cores throughout, at a lower priority, and 8301 to 8303 ran side by side on six cores each. The recorder never stalled for over 0.7 s.
+Builds and tests shared the cores throughout, at a lower priority, and 8301 to 8303 ran side by side on six cores each, as did 8501 and 8502. The recorder never stalled for over 0.7 s. Seed 8502 gave D34 nothing to judge, and had no time for one scene of replays.
 
 ## What broke them
 
 | Rows | Seeds | What happened | Since then |
 |---|---|---|---|
+| D1 | 8501 | Fifteen crashed agents came back during a trial, which therefore heard more than the leader had. By the timing, three questions ran out of time while the leader swept again to compare. They got 503 after 3.8 s, though that leader kept the lead and `suspect` would have been right. | Open, under [bug 74](bugs/74-a-leader-that-hears-less.md). |
+| D1 | 8502 | A leader that was left with one top relay took 2.7 s to give way, of which 1.2 s went on a sweep of its own after the trial. Ten questions were asked again at once, on cores that were over 90% busy. Three had about 1.5 s left, and were saved as `suspect`. | Open, under bug 74. Why the leader needed that sweep is not known. In ten more plays (seed 8511) it gave way within 0.9 s, and 248 of 248 were kept. |
 | D1 | 7101, 7103, 8103 | A leader that was left with one top relay saved `suspect` answers before it gave way. | [Bug 74](bugs/74-a-leader-that-hears-less.md). Such answers now wait for a trial. |
-| D1 | 8301, and short runs | A question got 503 after about 3 s, as the lead was handed over. Once there was no fault, but only hosts switching off. | Still seen at `fd3e600`. |
-| D1, D25 | 8301, and a short run | Questions got 429 with over 3 s left, at five a second, mostly just after a change of leader. It began with the limit on work in flight. | Still seen at `fd3e600`, in 4 of 442. |
+| D1 | 8301, and short runs | A question got 503 after about 3 s, as the lead was handed over. Once there was no fault, but only hosts switching off. | Both causes are mended under bug 74. |
+| D1, D25 | 8301, and a short run | Questions got 429 with over 3 s left, at five a second, mostly just after a change of leader. It began with the limit on work in flight. | Not seen from 8401 on. |
 | D1 | 8104, 8302, 8303 | [A deposed leader kept a question](bugs/new-a-deposed-leader-keeps-a-question.md), which was then not saved. | Not seen in four plays of its scene at `fd3e600`. |
 | D1 | 8101 | Witnesses were given up on with over a second left, while a second fleet shared the cores. | Not traced. |
 | D1, D16, D23, D25, D28, D67 | 8302, 8303 | Two spells, of up to 15 s, hit both fleets in the same second. Each began as other network namespaces were deleted. [Agents were waiting for a lock in the kernel.](bugs/new-a-busy-kernel-deafens-an-agent.md) | With nothing deleted, the same scenes and programs kept 313 of 314. See its file. |
 | B2, D22 | 8301, 8303 | [A querier that lagged refused a new host](bugs/new-lagging-querier-refuses-a-new-host.md), which then failed questions for a second or two. It never said no wrongly. | See its file. |
 | D63 | 8101 | The lead moved every 3 s in a dark fleet, so no monitor's check ended. | A dark fleet keeps its leader. |
 | D63 | 8301, 8302 | [Monitors took 10 s to say `suspect`](bugs/new-monitor-is-slow-to-say-suspect.md), where 7 s are allowed. | See its file. |
-| D41 | 8302 | A request that began 0.07 s before SIGTERM got no reply. The record does not show whether it had been sent in full. | Not traced, and not seen in three more plays. |
+| D41 | 8302 | A request that began 0.07 s before SIGTERM got no reply. The record does not show whether it had been sent in full. | [SIGTERM closed connections that were on their way.](bugs/new-stopping-querier-drops-requests.md) |
 | B2 | A short run | [An answer was dated after its reply](bugs/new-an-answer-dated-after-its-reply.md). | See its file. |
 
 A six-minute run at `0e75390` (seed 8307) played the scenes behind B2, D22, D63 and the deposed leader, and broke no row. It left out the scenes that had given 503.
@@ -68,7 +72,7 @@ The commit that adds `audit/` has the first checker, laid out anew, with one cha
 - **Only in the new scenes:** a date may be off by exactly what a querier's clock was. A querier with a full or emptied disk counts as at fault. A host may fail a costly question. A restore may lose the answers, events and changes that were confirmed after its backup began.
 
 On the history of seed 8101 the two gave the same figures in all 67 rows, before D60 was changed.
-Somebody else then compared the two, confirmed the change to D60, and tightened two places that were looser. A restore hid what earlier scenes had cost any one querier, so all five are now read back before it, which the runs above did not do. And B7's narrow questions could make up for misses among the others.
+Somebody else then compared the two, confirmed the change to D60, and tightened two places that were looser. A restore hid what earlier scenes had cost any one querier, so all five are now read back before it, which the runs before 8401 did not do. And B7's narrow questions could make up for misses among the others.
 
 All 52 lies that the self-test then told were caught in seed 8104. It used to miss up to three, which it had told inside a replay or beside a clone.
 
