@@ -28,4 +28,4 @@ An audit's 503s around a change of leader came from the small store and the host
 
 **Why no fix is possible.** Relays can hide hosts from each leader in turn, and let a sweep through between the moves. Every querier then receives just what it would if each leader's link had failed in turn, and had been mended once it gave way. The audit plays that very history when it repeats a scene, and the promises need a handover each time. Any bound on the moves would save `suspect` answers there, where another querier hears every host. The relays gain little: each move takes a trial that they must let through, the question is asked again, and the new leader's first poor answers go out at once.
 
-**Still open.** A busy leader whose link queues the replies, and drops few, can take that for overload, and refuse questions for 8 s or more before it gives way. Relays that can hide 2% of the fleet, five witnesses, or a store and a top relay from the leader alone can make the lead move again after each sweep that they let through. A question with under a second left is then refused with 503, where it would have been `suspect`. No wrong answer is given, and the log shows each move.
+**Still open.** A busy leader whose link queues the replies, and drops few, can take that for overload, and refuse questions for 8 s or more before it gives way. Relays that can hide 2% of the fleet, five witnesses, or a store and a top relay from the leader alone can make the lead move again after each sweep that they let through. A question with under a second left is then refused with 503, where it would have been `suspect`. No wrong answer is given, and the log shows each move. A question can also get 503 if crashed hosts come back during a trial, or be saved as `suspect` if a slow handover leaves it too little time.
