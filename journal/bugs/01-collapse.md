@@ -21,8 +21,11 @@ By rule 12 a fleet with no room holds a trial only on evidence against the leade
 | 1,000 a minute with loss in bursts of 200 ms, the leader and a tenth of the relays killed, and then 200 a minute. An early build | 324 to 351 a minute verified. From 10 s after the load fell, 94 of 94 |
 | The same just before rule 12 | 106 to 146 a minute, and then 67 of 103 |
 | With rule 12, and the sign from pongs that is described below. Compilers had a share of the cores | 200 to 268 a minute, with no trial for 77 s, and then 31 of 115. Two answers were `suspect`, none was wrong, and all came within 4.6 s |
+| With rule 12 on an otherwise idle machine, under the fault for 40 s, and with sweeps held back as below | 324 to 381 a minute, and then 109 of 109, all within 4.7 s |
+| The same fleet for 40 s more at 200 a minute, with nothing held back, which is how it now runs | 127 of 133. The other six were refused together in its first seconds |
 
-In that last run sweeps 1.5 s apart were each later than the one before, even with no trial. They cannot be further apart without refusing questions, so that machine had no capacity to spare at 200 a minute.
+That load takes three quarters of the machine or more, so the result depends on having all of it. Holding each sweep back until its oldest question must start left the sweeps as far apart as before, and was not kept.
+Nor was starting every sweep while the answers are still good: with both, a run of 75,000 agents on six cores had a `suspect` answer, and 12 of 107 refused against 14 of 89.
 
 Judging a sweep only by the flows that were heard missed the worst overloads. Searching a silent store later but all at once made stalls worse, and halving the first pace slowed small fleets. Cutting the window after a lone question let relays that hid much of the fleet have others refused.
 Counting only unreplied work against the window, with a floor of a dozen queries, let sweeps overlap that were all spoiled. Cutting it only after a spoiled answer gave `suspect` answers.
@@ -41,5 +44,5 @@ Other terms, seeds and sizes then gave 3 to 14 `suspect` answers in five overloa
 Under rule 12 a leader whose link was slow and lost six stores saved `suspect` answers with no further trial. Now only a refusal is excused (`answers_that_are_saved_as_suspect_start_one_however_late_the_other_replies_are`).
 One top relay could fake a full link, and so bring back the trials, or mask one. It now takes most of them.
 
-**Still open.** At 400,000 agents on one machine, with loss in bursts and a tenth of the relays dead, a third or more of 200 questions a minute have been refused, where none should be. A sudden load far beyond what a fleet can take can leave it over 15 s behind, with nearly all questions refused and the odd one `suspect`.
+**Still open.** At 400,000 agents on one machine, with loss in bursts and a tenth of the relays dead, a few of 200 questions a minute are still refused, where none should be, and most can be if other programs share the machine. A sudden load far beyond what a fleet can take can leave it over 15 s behind, with nearly all questions refused and the odd one `suspect`.
 In a fleet of thousands, a leader whose own link queues the replies, and drops few, refuses questions instead of handing over, and lateness with any other cause is taken for overload too.

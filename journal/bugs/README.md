@@ -86,13 +86,29 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 | 79 | [24 of 7,500 fresh simulator seeds fail](79-failing-seeds.md) | partly fixed | yes |
 | 80 | [Half an hour at 600 a minute had spells of `suspect`](80-spells-under-long-load.md) | partly fixed | yes |
 | 81 | [Two tests failed once, the fuzzer's harness overflows, `scripts/idle-agent` fails, and SIGHUP ends a querier](81-tests-and-scripts.md) | fixed | yes |
+|  | [A monitor that gets no answers looks fine to its new webhook, and on the command line](new-a-blind-monitor-looks-fine.md) | fixed | yes |
 |  | [An agent is deaf while another program deletes network interfaces](new-a-busy-kernel-deafens-an-agent.md) | fixed | yes |
-|  | [A question waits at a deposed leader that never hears of its successor](new-a-deposed-leader-keeps-a-question.md) | fixed | no |
+|  | [A question waits at a deposed leader that never hears of its successor](new-a-deposed-leader-keeps-a-question.md) | fixed | yes |
+|  | [A hung disk stalls a relay, or an agent that gets new keys](new-a-hung-disk-stalls-a-relay.md) | fixed | yes |
+|  | [A large store on DSL is swamped in about one run in five](new-a-large-store-on-dsl-is-swamped.md) | open | no |
+|  | [A resumed querier takes questions on a fact that has become sensitive](new-a-mark-made-during-a-pause.md) | fixed | no |
+|  | [A program that keeps handing over to a child is never among the processes](new-a-process-hands-over-to-its-child.md) | fixed | no |
+|  | [A revoked token reads and asks at a querier that has caught up](new-a-revoked-token-reads-what-is-new.md) | fixed | yes |
+|  | [A test's save waits behind other writes to the disk](new-a-save-waits-behind-the-build.md) | not a bug | no |
 |  | [A new leader takes a host that has just come back for away](new-a-trial-forgets-returns.md) | fixed | yes |
-|  | [A stall dates an answer after its reply](new-an-answer-dated-after-its-reply.md) | fixed | no |
+|  | [One querier that is down or cut off silences the Prometheus alerts](new-alerts-that-one-querier-silences.md) | fixed | yes |
+|  | [A stall dates an answer after its reply](new-an-answer-dated-after-its-reply.md) | fixed | yes |
+|  | [An interval that assumed chance is shown as certain](new-an-old-interval-passes-for-certain.md) | fixed | yes |
+|  | [A dropped file that is a broken link leaves the default in its place](new-broken-link-leaves-a-default.md) | fixed | no |
 |  | [A crash at the first boot leaves the queriers waiting for an operator](new-half-made-store.md) | fixed | yes |
-|  | [A querier that lags calls a new host a stranger](new-lagging-querier-refuses-a-new-host.md) | fixed | no |
-|  | [Answers from a kept store make a host's search claim too much](new-late-answers-overstate-a-search.md) | fixed | no |
+|  | [Matches that all their relays hide look like crashed hosts](new-hidden-hosts-look-crashed.md) | open | yes |
+|  | [An answer from a kept store cannot be checked without its registry](new-kept-answer-of-a-lost-registry.md) | partly fixed | yes |
+|  | [A querier that lags calls a new host a stranger](new-lagging-querier-refuses-a-new-host.md) | fixed | yes |
+|  | [Answers from a kept store make a host's search claim too much](new-late-answers-overstate-a-search.md) | fixed | yes |
+|  | [A look-up by POST passes for current](new-look-ups-by-post-pass-for-current.md) | fixed | no |
 |  | [A monitor rests before it confirms that hosts are hidden](new-monitor-is-slow-to-say-suspect.md) | fixed | yes |
 |  | [An agent keeps a retired key on its disk](new-retired-key-on-the-disk.md) | fixed | yes |
-|  | [The guide's steps for replacing keys fail](new-steps-for-replacing-keys.md) | fixed | yes |
+|  | [A host denies a package whose rpm record is damaged](new-rpm-skips-a-damaged-record.md) | fixed | no |
+|  | [The guide's steps for replacing keys fail](new-steps-for-replacing-keys.md) | fixed | no |
+|  | [A querier that is told to stop drops the requests that it has yet to read](new-stopping-querier-drops-requests.md) | fixed | no |
+|  | [A host that has just come back, or its witness, gets a single chance](new-ten-thousand-fresh-seeds.md) | partly fixed | no |
