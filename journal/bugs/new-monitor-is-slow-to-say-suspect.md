@@ -14,3 +14,4 @@ That still left one period and two answers in turn, which is 7.6 s, or more behi
 **Cost.** Two groups of checks may run in a row. The two answers of such a monitor may overlap, so an outage of 3 to 4 s can now cause the event.
 
 **Checked.** A rest is put off once at most, so a monitor that flaps still leaves the fleet half of the time. But behind a queue the two questions shared one sweep, and that answer confirmed itself. By reading, one change of leader could also refuse both, or swap their order. The second now counts only if both were answered, by sweeps that one querier began in that order, and no other check was saved between. Otherwise the next check follows without a rest, as before. `no_answer_confirms_itself_when_both_questions_of_a_monitor_wait_for_one_sweep` in the same file shows the first case.
+A second checker read that rule against a refused answer, a change of leader and a check saved between, found no way for one sweep to count twice, and ran the lab's monitor tests. No new fault was played.

@@ -37,6 +37,9 @@ const OFFER_LASTS: Duration = Duration::from_secs(8);
 const HOLD: Duration = Duration::from_millis(800);
 /// A top relay that has been out of reach for this long is not so by chance.
 const LONGEST_BURST: Duration = Duration::from_millis(800);
+/// A trial that is ahead as an answer's time ends gets one part in this many more, from the time for
+/// saving. It is too late to ask again, and the leader's own sweep may yet show that the answer stands.
+const OVERTIME_PARTS: u32 = 8;
 
 pub struct Handover {
     ledger: Ledger,
@@ -159,7 +162,7 @@ impl Handover {
     }
 
     /// Holds a poor answer while this querier may be about to give way: another reaches more, or a
-    /// trial will show whose trouble it is. Returns false if time ran out with the trial ahead.
+    /// trial will show whose trouble it is. Returns false if the trial is still ahead after overtime.
     pub async fn settle(&self, answer: &Answer, began: Instant, until: Instant) -> bool {
         let since = Instant::now();
         let lacks_a_top_relay = self.overlay.read(Querier::lacks_a_top_relay).await;
@@ -170,7 +173,9 @@ impl Handover {
         if doubt.is_some_and(|(_, lacking)| !beats(unheard, lacking)) {
             self.state().last_poor = Some((since, unheard));
         }
-        while Instant::now() < until && !self.has_given_way_since(began) {
+        while self.state().has_time(Instant::now(), (began, until), has_fault)
+            && !self.has_given_way_since(began)
+        {
             // A trial that has just ended may have been for earlier trouble.
             self.doubt().await;
             let holds = {
@@ -182,7 +187,7 @@ impl Handover {
             }
             tokio::time::sleep(PING_EVERY / 4).await;
         }
-        !(has_fault && self.state().last_trial.as_ref().is_some_and(|it| it.is_ahead))
+        !(has_fault && self.state().is_trial_ahead())
     }
 
     /// Lets go of the answers that were held back for a trial, in which the other lacked this much.
@@ -216,21 +221,14 @@ impl Handover {
     }
 
     /// Resolves once an answer has lacked over twice as many receipts as a trial that has just ended,
-    /// and so near to it in time that the hosts cannot merely have come back, or its pings show why.
-    pub async fn is_outdone(&self, lacking: u32) -> u32 {
+    /// and so near to it in time that the hosts are unlikely to have come back, or its pings show why.
+    pub async fn is_outdone(&self, lacking: u32, gaps: Gaps) -> u32 {
         let reported = Instant::now();
         self.state().last_trial.iter_mut().for_each(|it| it.is_ahead = !it.has_ended);
         loop {
-            if let Some((ReachDoubt::Routes, own)) = self.doubt().await
-                && beats(lacking, own)
-            {
+            let doubt = self.doubt().await;
+            if let Some(own) = self.state().outdone(reported, (lacking, gaps), doubt) {
                 return own;
-            }
-            match self.state().last_poor {
-                Some((at, own)) if reported < at + REPORT_LASTS && beats(lacking, own) => {
-                    return own;
-                }
-                _ => {}
             }
             tokio::time::sleep(PING_EVERY / 4).await;
         }
@@ -338,6 +336,31 @@ impl State {
         (self.gave_at, self.last_trial) = (Some(now), None);
     }
 
+    /// What this querier lacks, once a trial is shown to have done better.
+    fn outdone(
+        &self,
+        reported: Instant,
+        (lacking, gaps): (u32, Gaps),
+        doubt: Option<(ReachDoubt, u32)>,
+    ) -> Option<u32> {
+        let by_pings = doubt.filter(|&(doubt, own)| {
+            doubt == ReachDoubt::Routes && beats(lacking, own) || gaps.are_fewer_than(self.gaps)
+        });
+        let by_answer =
+            self.last_poor.filter(|&(at, own)| reported < at + REPORT_LASTS && beats(lacking, own));
+        by_pings.map(|(_, own)| own).or(by_answer.map(|(_, own)| own))
+    }
+
+    fn is_trial_ahead(&self) -> bool {
+        self.last_trial.as_ref().is_some_and(|it| it.is_ahead)
+    }
+
+    /// Whether a poor answer can be held back any longer.
+    fn has_time(&self, now: Instant, (began, until): (Instant, Instant), has_fault: bool) -> bool {
+        let overtime = (until - began) / OVERTIME_PARTS;
+        now < until || has_fault && self.is_trial_ahead() && now < until + overtime
+    }
+
     /// Whether to go on holding back a poor answer, which has been ready `since`.
     fn holds(&self, now: Instant, since: Instant, has_fault: bool) -> bool {
         let is_behind = self.ahead.values().any(|it| now < it.at + REPORT_LASTS);
@@ -432,6 +455,53 @@ mod tests {
         assert!(!holds(&state, 6000), "the querier on trial has died");
         state.last_trial.as_mut().unwrap().has_ended = true;
         assert!(!holds(&state, 200));
+    }
+
+    /// Whether a poor answer stands if a trial is ahead from just before its time ends, and the
+    /// leader's own sweep takes this long to hear as much.
+    fn stands_if_the_leader_draws_level_after(ms: u64) -> bool {
+        let (mut state, began) = (State::default(), Instant::now());
+        let until = began + Duration::from_millis(2800);
+        assert!(state.wants_trial(began + Duration::from_secs(1), 2, true));
+        assert!(!state.has_time(until, (began, until), true), "the trial has shown nothing yet");
+        state.last_trial.as_mut().unwrap().is_ahead = true;
+        let now = until + Duration::from_millis(ms);
+        if state.has_time(now, (began, until), true) && state.holds(now, began, true) {
+            state.end_trial(2, 0, Gaps::default());
+        }
+        !state.is_trial_ahead()
+    }
+
+    /// Hosts that come back during a trial put it ahead, with no fault of the leader's.
+    #[test]
+    fn an_answer_is_not_refused_while_the_leader_draws_level_with_a_trial() {
+        assert!(stands_if_the_leader_draws_level_after(250), "refused, although the lead stayed");
+    }
+
+    #[test]
+    #[should_panic(expected = "refused, although the lead stayed")]
+    fn nor_is_it_if_the_leaders_sweep_takes_a_second() {
+        assert!(stands_if_the_leader_draws_level_after(1000), "refused, although the lead stayed");
+    }
+
+    /// A leader whose link is narrow has as little to show, and its own sweep would take seconds.
+    #[test]
+    #[should_panic(expected = "the lead moved")]
+    fn hosts_that_come_back_just_after_a_poor_answer_do_not_move_the_lead() {
+        let answered = Instant::now();
+        let state = State { last_poor: Some((answered, 15)), ..State::default() };
+        let (reported, doubt) = (answered + 4 * PING_EVERY, Some((ReachDoubt::Shortfall, 15)));
+        assert_eq!(state.outdone(reported, (0, Gaps::default()), doubt), None, "the lead moved");
+    }
+
+    #[test]
+    fn a_leader_that_finds_a_store_lost_only_after_the_trial_does_not_finish_its_own_sweep() {
+        let (mut state, now) = (State::default(), Instant::now());
+        let found = [(2, 0), (0, 1), (2, 1)].map(|(top_relays, stores)| {
+            state.note_trouble(1, 0, Gaps { top_relays, stores });
+            state.outdone(now, (0, Gaps::default()), Some((ReachDoubt::Late, 16)))
+        });
+        assert_eq!(found, [None, None, Some(16)]);
     }
 
     #[test]

@@ -152,7 +152,8 @@ impl Sweeper {
             goes_first,
         };
         let (mut partial, mut failed) = (None, None);
-        let least_time = TIME_TO_ASK_AGAIN.min(until.saturating_duration_since(Instant::now()) / 2);
+        let half = time_left(until) / 2;
+        let (least_time, mut is_late_try) = (TIME_TO_ASK_AGAIN.min(half), false);
         for _ in 0..MAX_LEADERS_TRIED {
             let Some(leader) = self.leader_other_than(failed, until).await else { break };
             let outcome = if leader == self.ledger.id() {
@@ -166,7 +167,9 @@ impl Sweeper {
                 }
             };
             match outcome {
-                Some(Outcome::Counted(counted)) => return Ok(counted),
+                Some(Outcome::Counted(counted)) => {
+                    return unless_rushed(counted, is_late_try, time_left(until));
+                }
                 Some(Outcome::Overloaded) => return fall_back(partial, Refusal::overloaded()),
                 Some(Outcome::CutShort(counted)) => partial = counted.or(partial),
                 Some(Outcome::Invalid(reason)) => return Err(Refusal::bad_request(reason)),
@@ -179,10 +182,13 @@ impl Sweeper {
             if until < Instant::now() + least_time {
                 return Err(leader_lost());
             }
-            failed = Some(leader);
+            (failed, is_late_try) = (Some(leader), time_left(until) < half);
         }
         let counted = self.count_here(count_request(until, &partial)).await;
-        counted.or_else(|refusal| fall_back(partial, refusal))
+        match counted {
+            Ok(counted) => unless_rushed(counted, is_late_try, time_left(until)),
+            Err(refusal) => fall_back(partial, refusal),
+        }
     }
 
     /// Reports this querier's reach to the leader. It is a separate task from [`Handover::ping`],
@@ -261,7 +267,7 @@ impl Sweeper {
             {
                 tokio::select! {
                     biased;
-                    own = self.handover.is_outdone(lacking) => own,
+                    own = self.handover.is_outdone(lacking, gaps) => own,
                     own = self.sweep_on_trial() => own.filter(|it| it.is_poor)?.lacking,
                 }
             }
@@ -537,6 +543,20 @@ fn fall_back(partial: Option<Counted>, refusal: Refusal) -> Result<Counted, Refu
     }
 }
 
+/// A late try is one for which an earlier leader has left under half of the time. If it needed all of
+/// that, it may lack only what the hosts had no time to send, and must not blame them.
+fn unless_rushed(counted: Counted, is_late_try: bool, left: Duration) -> Result<Counted, Refusal> {
+    let is_rushed = is_late_try && left < REPLY_TRAVEL * 3 / 2;
+    match counted.answer.status {
+        Status::Suspect if is_rushed && counted.is_current() => Err(leader_lost()),
+        _ => Ok(counted),
+    }
+}
+
+fn time_left(until: Instant) -> Duration {
+    until.saturating_duration_since(Instant::now())
+}
+
 fn leader_lost() -> Refusal {
     Refusal::unavailable("the leader was lost during this question: ask again")
 }
@@ -575,5 +595,18 @@ mod tests {
         };
         let replies = [Status::Verified, Status::Suspect, Status::Incomplete].map(reply);
         assert_eq!(replies, [Ok(()), Err(503), Err(503)]);
+    }
+
+    #[test]
+    fn a_question_that_is_asked_again_too_late_blames_no_host_for_running_out_of_time() {
+        let is_given = |status, is_late_try, left_ms| {
+            let answer = Answer { status, ..Answer::default() };
+            let counted = Counted { answer, evidence: Bytes::new() };
+            unless_rushed(counted, is_late_try, Duration::from_millis(left_ms)).is_ok()
+        };
+        assert!(!is_given(Status::Suspect, true, 100), "the hosts were blamed");
+        assert!(is_given(Status::Suspect, true, 300), "it did not need all its time");
+        assert!(is_given(Status::Suspect, false, 0), "it had time enough");
+        assert!(is_given(Status::Verified, true, 0) && is_given(Status::Incomplete, true, 0));
     }
 }

@@ -81,6 +81,15 @@ mod tests {
         }
     }
 
+    /// The question comes before they have all got their hellos through.
+    #[test]
+    #[should_panic(expected = "is in reach over links that lose nothing, and is unheard")]
+    fn so_does_one_in_which_many_hosts_resume_at_once_on_a_slow_link() {
+        let profile = Some(FleetProfile::Uneven);
+        let profile = ProfileOptions { profile, ..ProfileOptions::default() };
+        assert_eq!(play_all(9_704_651..9_704_652, &profile, 1).1, []);
+    }
+
     #[test]
     fn a_seed_replays_exactly() {
         for profile in [FleetProfile::Uniform, FleetProfile::Uneven] {
