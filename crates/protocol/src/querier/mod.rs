@@ -459,7 +459,7 @@ impl Querier {
         let is_closed = self.closed.iter().any(|it| it.signed.id() == id);
         let sweep =
             self.sweeps.iter_mut().chain(&mut self.closed).find(|it| it.signed.id() == id)?;
-        if sweep.seen.contains(&frame.mac) {
+        if sweep.seen.contains(&(top, frame.mac)) {
             sweep.spare_copies.take(top);
             return None;
         }
@@ -467,7 +467,7 @@ impl Querier {
         let is_top = sweep.receipts.topology.registry.relays.get(top.index())?.parents.is_empty();
         (is_top && !self.fleet.quarantined.contains_key(&top)).then_some(())?;
         let Up { replies, .. } = sweep.receipts.topology.relay_key(top)?.open(frame)?;
-        sweep.seen.insert(frame.mac);
+        sweep.seen.insert((top, frame.mac));
         if is_closed {
             sweep.take_late(now, (top, replies.into_owned()), &mut self.fleet);
             return Some(());

@@ -84,11 +84,57 @@ fn sweeps_that_only_wait_for_a_dead_host_leave_room_for_others() {
 #[test]
 fn hiding_that_looks_like_overload_is_soon_flagged_in_every_answer() {
     for (seed, late_ms) in [(7, 500), (8, 900)] {
-        let mut world = World::new(600, 12, 3, seed);
-        world.warm_up();
-        world.slow_down(0..12, late_ms);
-        world.unplug(|n| n % 12 < 3);
-        let letters = ask_steadily(&mut world, 100, 200);
+        let letters = hide_in_a_late_fleet(World::new(600, 12, 3, seed), late_ms);
         assert!(!letters.contains('v') && letters.ends_with(&"x".repeat(40)), "{letters}");
     }
+}
+
+/// The term changes the sweeps' IDs. Every answer is still flagged, but with some of them the window
+/// goes on being cut, and questions are refused in the queue.
+#[test]
+#[should_panic(expected = "questions are still refused")]
+fn so_it_is_in_any_term() {
+    for term in 1..=12 {
+        let mut world = World::new(600, 12, 3, 8);
+        world.querier.set_term(term);
+        let letters = hide_in_a_late_fleet(world, 900);
+        assert!(!letters.contains('v') && letters[60..].contains('x'), "{letters}");
+        assert!(letters.ends_with(&"x".repeat(40)), "questions are still refused: {letters}");
+    }
+}
+
+fn hide_in_a_late_fleet(mut world: World, late_ms: u64) -> String {
+    world.warm_up();
+    world.slow_down(0..12, late_ms);
+    world.unplug(|n| n % 12 < 3);
+    ask_steadily(&mut world, 100, 200)
+}
+
+#[test]
+fn hiding_that_looks_like_large_stores_on_full_links_is_flagged_too() {
+    let letters = hide_a_third_of_each_late_store((900, 2), 40, 1000);
+    assert!(!letters.contains('v') && letters.ends_with(&"x".repeat(10)), "{letters}");
+}
+
+/// A lone question has been flagged, but each sweep still takes all its time, and the window stays small.
+#[test]
+#[should_panic(expected = "most are still refused")]
+fn hiding_in_a_larger_late_fleet_has_few_questions_refused_in_the_end() {
+    let letters = hide_a_third_of_each_late_store((3000, 60), 150, 200);
+    assert!(!letters.contains('v') && letters.contains('x'), "{letters}");
+    assert!(letters[100..].matches('r').count() < 25, "most are still refused: {letters}");
+}
+
+fn hide_a_third_of_each_late_store(
+    (hosts, stores): (usize, usize),
+    questions: usize,
+    every_ms: u64,
+) -> String {
+    let mut world = World::with_stores(hosts, stores, 12, 3, 9);
+    (0..hosts).for_each(|n| world.plug(n, (n % stores) as u32));
+    world.wait(3);
+    world.warm_up();
+    world.slow_down(0..stores, 800);
+    world.unplug(move |n| (n / stores).is_multiple_of(3));
+    ask_steadily(&mut world, questions, every_ms)
 }

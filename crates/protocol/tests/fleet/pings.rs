@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyproof_protocol::{
-    Gaps, Outbox, ReachDoubt, TRIAL_QUESTION,
+    Gaps, Node, Outbox, ReachDoubt, TRIAL_QUESTION,
     wire::{Kind, Request, Work},
 };
 use tallyproof_registry::RelayId;
@@ -78,6 +78,43 @@ fn a_querier_doubts_its_reach_while_its_link_passes_pongs_and_few_replies() {
 /// Its replies then come late from everywhere, as those of an overloaded fleet do.
 #[test]
 fn a_busy_querier_whose_link_narrows_doubts_its_reach_in_time_to_ask_again() {
+    let mut world = behind_a_narrow_link();
+    for n in 0..4 {
+        world.submit(&format!("n % 10 == {n}"));
+        world.pass(ms(600));
+    }
+    assert!(world.querier.doubt_about_reach().is_some(), "it took its own link for overload");
+}
+
+/// Copies are not authenticated, and one that arrives is a sign that the link has room.
+#[test]
+fn a_top_relay_cannot_mask_a_full_link_with_copies_in_the_names_of_the_others() {
+    let mut world = behind_a_narrow_link();
+    let tops = tops(&world);
+    let liar = port(tops[0]);
+    let own = world.tap(move |sent| {
+        (sent.from == liar && sent.to() == 0)
+            .then(|| (sent.datagram.to, sent.datagram.bytes.to_vec()))
+    });
+    let mut is_full = false;
+    for step in 0..48 {
+        if step % 12 == 0 {
+            world.submit(&format!("n % 10 == {}", step / 12));
+        }
+        let sent = Vec::from_iter(own.try_iter());
+        world.pass(ms(50));
+        for (address, mut copy) in sent {
+            for other in tops[1..].repeat(30) {
+                copy[2..6].copy_from_slice(&other.0.to_be_bytes());
+                world.querier.receive(world.now, address, &copy, &mut Outbox::default());
+            }
+        }
+        is_full |= matches!(world.querier.doubt_about_reach(), Some((ReachDoubt::Routes, _)));
+    }
+    assert!(is_full, "one relay masked it");
+}
+
+fn behind_a_narrow_link() -> World {
     let mut world = World::with_stores(4000, 21, 30, 3, 6);
     world.warm_up();
     let mut free_at = world.now;
@@ -90,11 +127,7 @@ fn a_busy_querier_whose_link_narrows_doubts_its_reach_in_time_to_ask_again() {
         }
         Some(Duration::ZERO)
     });
-    for n in 0..4 {
-        world.submit(&format!("n % 10 == {n}"));
-        world.pass(ms(600));
-    }
-    assert!(world.querier.doubt_about_reach().is_some(), "it took its own link for overload");
+    world
 }
 
 /// Whether the querier doubts its reach after one answer that lacked many receipts.

@@ -21,7 +21,7 @@ use std::{
 };
 
 use rand::{CryptoRng, RngExt};
-use tallyproof_registry::{AgentId, Bytes, StoreId};
+use tallyproof_registry::{AgentId, Bytes, RelayId, StoreId};
 use tallyproof_sketch::Serial;
 
 use self::{
@@ -73,8 +73,9 @@ pub struct OpenSweep {
     pub unix_ms: u64,
     pub receipts: Arc<Receipts>,
     pub queries: Vec<OpenQuery>,
-    /// The MACs of the datagrams that have been taken, so that their copies are dropped cheaply.
-    pub seen: HashSet<Mac>,
+    /// The senders and MACs of the datagrams that have been taken, so that their copies are dropped
+    /// cheaply. A copy is not authenticated, so it counts only for the relay that sent the first.
+    pub seen: HashSet<(RelayId, Mac)>,
     pub spare_copies: SpareCopies,
     /// Whether it was late while the querier's own link was full. Another querier may then do better.
     pub is_choked: bool,
