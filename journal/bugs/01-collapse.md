@@ -36,13 +36,18 @@ Agents and relays do not drop stale requests themselves: they share no clock wit
 **Test.** `questions_that_an_overloaded_fleet_cannot_finish_are_refused_and_never_suspect`, and the others on stalls, silence and longer links in `crates/protocol/tests/fleet/overload.rs`. `crates/protocol/tests/fleet/modest_load.rs` has the loads that must not be refused, and `the_other_queriers_copy_the_leaders_pace` in `crates/lab/tests/interface/forwarding.rs` the call. `a_few_late_witnesses_start_no_trial_in_a_fleet_that_has_no_room_for_one` and `a_store_that_is_lost_with_a_top_relay_starts_one_there_only_if_it_stays_lost` show rule 12. `so_are_those_of_a_fleet_that_is_three_times_slower_still`, `so_does_the_leader_of_a_large_fleet` and `nor_has_a_larger_fleet_that_stays_slow` are expected to fail.
 
 **Cost.** A fleet that is behind refuses questions, some only after 3.9 s. An answer that lacks many witnesses takes all its time. A store whose link suddenly grows a second longer is listed as unheard for about 3 s.
-Relays that can make most of the fleet late can turn `suspect` answers into refusals, until a question has the fleet to itself and is flagged. A large, busy fleet holds no early trial for a fault that neither pings nor lost copies show. Queriers have a new call, which older ones refuse harmlessly. No datagram changed.
+Relays that can make most of the fleet late can turn `suspect` answers into refusals, but a question that has the fleet to itself is flagged. A large, busy fleet holds no early trial for a fault that neither pings nor lost copies show. Queriers have a new call, which older ones refuse harmlessly. No datagram changed.
 
 **Checked.** The window broke an ordinary use, with 20 of 1,131 questions refused on 240 hosts (`a_caller_in_a_hurry_is_not_refused_because_other_sweeps_are_under_way`), and hiding that made the fleet late had most questions refused for good.
 So a load of up to 12,000 hosts times queries is blamed only once it has spoiled an answer. That figure was found by trying, and protects only fleets of about a thousand hosts.
 Other terms, seeds and sizes then gave 3 to 14 `suspect` answers in five overloads of ten. Each was a small sweep that queued behind earlier ones, and was judged by its own load. Such a sweep is now refused too, but cuts no window, so hiding cannot keep that going (`nor_are_those_whose_sweep_queues_behind_the_ones_that_were_too_much`).
 Under rule 12 a leader whose link was slow and lost six stores saved `suspect` answers with no further trial. Now only a refusal is excused (`answers_that_are_saved_as_suspect_start_one_however_late_the_other_replies_are`).
 One top relay could fake a full link, and so bring back the trials, or mask one. It now takes most of them.
+Another checker read those three fixes, and ran their tests with the rest of the suite. One top relay could still mask a full link, by sending copies of its own replies in the others' names (`a_top_relay_cannot_mask_a_full_link_with_copies_in_the_names_of_the_others`, which fails without the fix). A copy now counts only for the relay that sent the first.
+With a term set, the test of hiding has late refusals in about half of twelve terms, whether or not relays serve present sweeps first. No relay took an open sweep for a past one, in those runs or in eight on DSL.
+The cause is here: after a lone question has been flagged, no answer is withheld, but the window stays small and questions are refused in the queue. To lift it then would also lift it in a fleet that is so far behind that a lone question fails, and was not tried.
+`so_it_is_in_any_term` and `hiding_in_a_larger_late_fleet_has_few_questions_refused_in_the_end` are expected to fail.
 
 **Still open.** At 400,000 agents on one machine, with loss in bursts and a tenth of the relays dead, a few of 200 questions a minute are still refused, where none should be, and most can be if other programs share the machine. A sudden load far beyond what a fleet can take can leave it over 15 s behind, with nearly all questions refused and the odd one `suspect`.
 In a fleet of thousands, a leader whose own link queues the replies, and drops few, refuses questions instead of handing over, and lateness with any other cause is taken for overload too.
+Relays that make most stores late and hide hosts can keep nine questions in ten refused, at five a second. The answers that are given are `suspect`.

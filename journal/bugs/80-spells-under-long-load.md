@@ -19,6 +19,17 @@ We found nothing unbounded by reading: the ledger's cache and memtables may take
 
 **Checked.** Both tests of a stalled machine still pass with the changes that the check of [bug 1](01-collapse.md) led to. Four minutes at 600 a minute on 40,000 uneven hosts, on a busy machine, gave 2,296 verified, 71 refused, none `suspect` or wrong, and no relay named. The leader grew from 96 to 119 MB after the first minute.
 A machine that cannot keep up at all still makes answers `suspect`: with three stores of thirty on it, 171 of 180 at 17 a second, and none at one a second. Its cause differs from that of bug 1. So few stores never make a sweep late, so nothing slows the sweeps, and each gives them up after 1.5 s as if they were hidden.
-`nor_are_those_that_are_too_many_for_one_machine` shows it, and is expected to fail. A fix would have to cut the window on a few stores' word, which lets their relays slow every question. It has not been tried.
+`nor_are_those_that_are_too_many_for_one_machine` shows it, and is expected to fail.
+
+The querier was then made to mark each part whose receipts came over 440 ms late. A shared sweep that mostly lacked marked parts waited longer for them, and if it was spoiled, it was refused and cut the window. That was not kept:
+
+| The next sweep waits for marked parts | One machine, 180 questions | What it broke |
+|---|---|---|
+| Always | One `suspect` in six seeds. With the machine 60% slower, spells of them in every run | Four stores that were 400 ms late spaced all sweeps 227 ms apart and not 100. Hiding in a late fleet went on being refused, and so were answers in outages |
+| Only once an answer was spoiled | Spells of `suspect` in each of six seeds | One store of twelve that let a few hosts through late had the whole fleet's questions refused for 12 s |
+| The same, but with a cut at 1.3 s, or at once down to one question, or no longer repeats | Some `suspect` in every run | Refusals for up to 12 s before the first flag, and the test of the spacing failed |
+
+The backlog is made in the first second, before any answer is spoiled, and takes longer to drain than a lone question can wait. To prevent it, the querier must slow down as soon as a few stores are late.
+But their relays can send just what such a machine would, so they could then slow every question, which `a_few_stores_cannot_change_the_spacing_of_sweeps_but_most_stores_do` forbids. That does not show that no fix is possible: the relays might instead ask such a store less.
 
 **Still open.** If one machine or link that serves a few stores cannot keep up with the questions, the queriers do not slow down for it, and answers are `suspect` for as long as that load lasts. The half hour at 600 questions a minute on 400,000 agents has not been run again, so it is not shown that its spells of `suspect` are gone.
