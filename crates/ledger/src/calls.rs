@@ -12,7 +12,7 @@ use bytes::Bytes;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until, timeout};
 
-use crate::consensus::LEASE;
+use crate::consensus::{HEARTBEAT, LEASE};
 use crate::node::{Handler, Node};
 use crate::peers::{Connection, Lane, Reply, Request, timeout_for};
 use crate::{NodeId, Unavailable};
@@ -22,6 +22,11 @@ const KEEPALIVE: Duration = Duration::from_millis(100);
 /// A call fails after this much silence on its connection, if the leader's heartbeats have also
 /// stopped.
 const LOST_LEADER_TIMEOUT: Duration = KEEPALIVE.saturating_mul(2);
+/// It goes on while another call has heard from that leader this lately. A lease outlasts the last
+/// word of a frozen leader by this much, so that leader's calls fail no later.
+const LATELY: Duration = LEASE.saturating_sub(HEARTBEAT);
+/// A querier that was busy itself first reads what has arrived meanwhile.
+const TIME_TO_READ: Duration = Duration::from_millis(10);
 /// A call fails after this much silence on its connection, even if heartbeats still arrive.
 const SILENCE: Duration = LEASE.saturating_mul(2);
 /// Extra time for each other open call. Calls queue at a busy leader, and abandoning them would
@@ -83,18 +88,20 @@ impl<'a> OpenCall<'a> {
         let (peers, leader) = (&self.node.peers, self.leader);
         let mut connection = match peers.take_idle(leader, Lane::Calls) {
             Some(connection) => connection,
-            None => self.within(SILENCE, peers.connect(leader)).await?,
+            None => self.within(SILENCE, peers.connect(leader)).await.inspect(|_| self.hear())?,
         };
         let limit = timeout_for(SILENCE, request.len());
         self.within(limit, connection.send(&Request::Call(request))).await?;
         loop {
             self.within(SILENCE, connection.readable()).await?;
+            self.hear();
             // A long reply has no time limit, as long as the leader's heartbeats arrive.
             let reply = tokio::select! {
                 biased;
                 reply = connection.receive() => reply?,
                 error = self.leader_falls_silent() => return Err(error),
             };
+            self.hear();
             if !matches!(reply, Reply::Running) {
                 peers.keep_idle(leader, Lane::Calls, connection);
                 return Ok(reply);
@@ -129,8 +136,21 @@ impl<'a> OpenCall<'a> {
             _ = timeout(LONGEST_ALLOWANCE, self.allow_for_others()) => {}
             _ = leaders.wait_for(|now| now.is_some_and(|id| id != self.leader)) => {}
         }
-        _ = leaders.wait_for(|now| *now != Some(self.leader)).await;
-        io::Error::other("it is no longer heard")
+        // So much work can cost a leader its place. It still replies to each call in turn.
+        let last_heard = || self.node.calls_heard.borrow().get(&self.leader).copied();
+        loop {
+            _ = leaders.wait_for(|now| *now != Some(self.leader)).await;
+            let heard = last_heard();
+            let left = heard.map_or(Duration::ZERO, |at| LATELY.saturating_sub(at.elapsed()));
+            sleep(left.max(TIME_TO_READ)).await;
+            if last_heard() == heard {
+                return io::Error::other("it is no longer heard");
+            }
+        }
+    }
+
+    fn hear(&self) {
+        self.node.calls_heard.send_modify(|all| _ = all.insert(self.leader, Instant::now()));
     }
 
     async fn allow_for_others(&self) {

@@ -14,6 +14,7 @@ use crate::{Change, Changed, NodeId, Unavailable};
 /// How long a leader may go unheard before the others replace it. This is twice the longest that a
 /// question keeps every core of a test machine busy.
 pub const LEASE: Duration = Duration::from_millis(600);
+pub const HEARTBEAT: Duration = Duration::from_millis(150);
 
 openraft::declare_raft_types!(pub Types: D = Command, R = Outcome, Node = EmptyNode);
 
@@ -89,7 +90,7 @@ pub fn raft_config(kept_log_entries: u64) -> Arc<openraft::Config> {
     let lease_ms = LEASE.as_millis() as u64;
     let config = openraft::Config {
         cluster_name: "tallyproof".into(),
-        heartbeat_interval: lease_ms / 4,
+        heartbeat_interval: HEARTBEAT.as_millis() as u64,
         election_timeout_min: lease_ms / 2,
         election_timeout_max: lease_ms,
         enable_pre_vote: Some(true),

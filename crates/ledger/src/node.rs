@@ -1,9 +1,9 @@
 //! What the parts of one querier's ledger share.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::StreamExt;
@@ -47,6 +47,8 @@ pub struct Node {
     pub handler: watch::Sender<Option<Handler>>,
     /// How many calls to the leader are open.
     pub open_calls: AtomicU32,
+    /// When any call last heard from each querier.
+    pub calls_heard: watch::Sender<BTreeMap<NodeId, Instant>>,
     pub clocks: Clocks,
     #[cfg(feature = "test-hooks")]
     pub hung: Arc<std::sync::RwLock<()>>,
@@ -112,6 +114,7 @@ impl Node {
             dead_leader: watch::Sender::new(None),
             handler: watch::Sender::new(None),
             open_calls: AtomicU32::new(0),
+            calls_heard: watch::Sender::default(),
             clocks: Clocks::default(),
             #[cfg(feature = "test-hooks")]
             hung: Default::default(),

@@ -126,6 +126,35 @@ async fn a_call_outlasts_a_handover_if_the_old_leader_still_works_at_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_call_that_waits_its_turn_outlasts_an_election_while_other_calls_are_heard() {
+    const OTHERS: usize = 50;
+    let cluster = Cluster::new(5).await;
+    let (leader, follower) = roles(&cluster).await;
+    let (old, successor) = (cluster.at(leader).clone(), cluster.all_but(&[leader, follower])[2]);
+    let (seen, all) = (cluster.at(follower).watch_leader(), Arc::new(Barrier::new(OTHERS + 1)));
+    cluster.at(leader).serve_calls(move |request| {
+        let (old, mut seen, all) = (old.clone(), seen.clone(), all.clone());
+        async move {
+            all.wait().await;
+            if !request.is_empty() {
+                old.hand_over(successor).await;
+                seen.wait_for(|now| now.is_some_and(|id| id != leader)).await.unwrap();
+                // Its connection is silent meanwhile.
+                tokio::task::block_in_place(|| std::thread::sleep(Duration::from_secs(1)));
+            }
+            all.wait().await;
+            request
+        }
+    });
+    let call = async |number| {
+        let request = if number == 0 { "?" } else { "" };
+        let reply = cluster.at(follower).call_leader(request.into(), long_deadline()).await;
+        assert_eq!(reply, Ok(request.into()));
+    };
+    join_all((0..=OTHERS).map(call)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_leader_that_has_not_heard_its_quorum_lately_refuses_no_call() {
     let cluster = Cluster::new(5).await;
     let (leader, follower) = roles(&cluster).await;
