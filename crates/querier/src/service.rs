@@ -119,7 +119,7 @@ async fn serve<L: Link>(
     let fleet = Arc::new(Fleet::new(ledger.clone(), keys, registry, config.registry_file.clone()));
     let core = Core { config, ledger, fleet, overlay, metrics: Arc::new(Metrics::new()) };
 
-    tokio::spawn(crate::tables::audit_restore(core.ledger()));
+    tokio::spawn(crate::fleet::restore::record(core.ledger()));
     let (edits, rotator) = core.start_registry();
     let rollout = Arc::new(Rollout::new(core.ledger(), core.fleet(), core.overlay()));
     let (leases, presence) = core.start_presence(rollout.clone(), topology, findings);

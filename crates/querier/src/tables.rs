@@ -101,19 +101,6 @@ pub fn also_audited(change: Change, by: &str, action: &str, subject: &str) -> Ch
     change.append(AUDIT, encode(&AuditEntry { at: now(), by, action, subject }))
 }
 
-/// Adds a restore to the audit log, once, if the backup was restored on this querier.
-pub async fn audit_restore(ledger: Ledger) {
-    loop {
-        ledger.ready().await;
-        let Some(key) = ledger.restored().map(|history| format!("{history:032x}")) else { return };
-        let change = audited(OPERATOR, "ledger.restore", "from a backup");
-        let change = change.expect(RESTORES, &key, None).put(RESTORES, &key, "");
-        if ledger.change(change, ledger_deadline()).await.is_ok() {
-            return;
-        }
-    }
-}
-
 /// Makes the change, or refuses with `conflict` if something that it expects does not hold.
 pub async fn commit(ledger: &Ledger, change: Change, conflict: &str) -> Result<(), Refusal> {
     callers::count_change()?;

@@ -7,11 +7,34 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use tallyproof_ledger::Ledger;
 use tallyproof_registry::Edit;
 
-use super::edits::{Edits, Pending};
+use super::edits::{Edits, Pending, pending_key};
 use super::registry::Fleet;
+use crate::deadlines::ledger_deadline;
 use crate::refusal::Refusal;
+use crate::tables::{self, OPERATOR, PENDING, RESTORES};
+
+const RENEW: &str = "registry.renew";
+
+/// If the backup was restored on this querier, adds that to the audit log, once, and requests a
+/// version. The ledger's term may have gone back, and only a new version outranks the lost ones.
+pub async fn record(ledger: Ledger) {
+    loop {
+        ledger.ready().await;
+        let Some(key) = ledger.restored().map(|history| format!("{history:032x}")) else { return };
+        let (by, action, subject) = (OPERATOR.into(), RENEW.into(), "after a restore".into());
+        let renewal = tables::encode(&Pending { edit: Edit::Renew, by, action, subject });
+        let change = tables::audited(OPERATOR, "ledger.restore", "from a backup")
+            .expect(RESTORES, &key, None)
+            .put(RESTORES, &key, "")
+            .put(PENDING, &pending_key("registry", "version"), renewal);
+        if ledger.change(change, ledger_deadline()).await.is_ok() {
+            return;
+        }
+    }
+}
 
 pub struct Renewal {
     fleet: Arc<Fleet>,
@@ -34,7 +57,7 @@ impl Renewal {
         // This querier may just be lagging. The look-up syncs it with the leader.
         let known = self.edits.look_up("registry", "version").await?;
         if have > known.registry.version {
-            let (by, action) = (self.edits.own_name.clone(), "registry.renew".into());
+            let (by, action) = (self.edits.own_name.clone(), RENEW.into());
             let subject = format!("a node holds version {have}, which the ledger lacks");
             self.edits.submit(&known, Pending { edit: Edit::Renew, by, action, subject }).await?;
             self.is_requested.store(true, Ordering::Relaxed);

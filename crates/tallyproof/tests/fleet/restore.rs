@@ -129,6 +129,17 @@ fn relays_follow_a_restored_registry_even_if_nobody_changes_it() {
     await_honestly(&rig, &["h0", "h1"]);
 }
 
+/// The restored ledger's term may be lower, and only a new version outranks the lost terms' sweeps.
+#[test]
+fn a_restore_that_loses_no_version_of_the_registry_publishes_one_too() {
+    let mut rig = Rig::start(3, 0, 0);
+    let version = |rig: &Rig| rig.get("/v1/status")["registry_version"].as_u64().unwrap();
+    let before = version(&rig);
+    ledger(&rig, "backup");
+    restore(&mut rig);
+    eventually("there is a newer version", || version(&rig) > before);
+}
+
 #[test]
 fn a_certificate_lets_in_neither_another_key_nor_other_labels_nor_a_revoked_host() {
     let rig = Rig::start(3, 1, 1);
