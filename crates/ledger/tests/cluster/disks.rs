@@ -422,6 +422,17 @@ async fn an_operator_can_accept_that_a_kept_store_has_lost_more() {
     cluster.ready().await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn changes_are_repeated_from_a_store_whose_note_has_no_digest() {
+    let cluster = cluster_with_later_changes([revocation()], with_judge).await;
+    let damaged = cluster.data_dir(3).join("damaged");
+    let note = fs::read(damaged.join("changes-to-repeat")).unwrap();
+    fs::write(damaged.join("changes-to-repeat"), &note[..note.len() - 33]).unwrap();
+    fs::rename(&damaged, damaged.with_file_name("kept-1")).unwrap();
+    cluster.ready().await;
+    assert_eq!(cluster.at(4).get("tokens", "ann").unwrap().unwrap().value, "revoked");
+}
+
 /// Querier 3 is lost before it has repeated anything, and is replaced. Returns its kept store.
 async fn replace_the_holder(cluster: &mut Cluster) -> PathBuf {
     let [journal, place] = keep_without_the_journal(cluster).await;
