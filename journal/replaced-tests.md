@@ -368,10 +368,10 @@ Somebody who had written neither the tests nor their changes broke the querier o
 | Test | Change |
 |---|---|
 | The lab's simulated fleets | Their queriers now send terms, as real ones do. That changes every sweep's ID, and no limit or assertion. |
-| `a_store_of_thousands_on_dsl_...` | It still sends none, so it plays exactly what it did. With terms it shows [an open bug](bugs/new-a-large-store-on-dsl-is-swamped.md). |
+| `a_store_of_thousands_on_dsl_...` | It still sends none, so it plays exactly what it did. With terms it showed [a bug](bugs/new-a-large-store-on-dsl-is-swamped.md). |
 | The protocol's tests | Most still send no term. With term 1 in every world, 401 of 404 gave the same result. `hiding_that_looks_like_overload_...` refused more questions, `aggregates_that_stolen_agents_spoil_...` lost some budget, and the expected failure `a_busy_querier_whose_link_narrows_...` flipped. Whether that is chance was not found out. |
 
-Somebody else read the change to `a_store_of_thousands_on_dsl_...`. It is as strict as it was: its seed, store, load and both assertions are the same, and so are the bytes that it sends. But real queriers send terms, so its passing says less than its name does. Its twin is the true statement, and the bug is listed as open. The twin expects only the message about swamping, so a wrong answer in any term that it reaches still fails it.
+Somebody else read the change to `a_store_of_thousands_on_dsl_...`. It is as strict as it was: its seed, store, load and both assertions are the same, and so are the bytes that it sends. Real queriers send terms, so its twin matters more. That was expected to fail, and since `0ffc8bcd` demands the same of all 32 terms, which is stricter.
 
 ## The tests of repeated changes and of rollbacks (`4d388d06`, `8c26cbc1`)
 
