@@ -10,7 +10,7 @@ The same mistake was in more places. An old welcome passed for the reply to a he
 **Fix.** The rules of [Links to agents](../../docs/protocol.md#links-to-agents). A hello changes a link only with a fresh cookie. Only false signatures count against a limit, so no replay does, on any link and from any release. Relays save which sweeps are over, and one that has lost that record serves last, and in turn, the sweeps that no host answers. A sweep carries the ledger's term, and says which of its querier's sweeps have ended. So a relay with no record serves the present ones first, and no recorded reply changes that. The term only orders the work, so a restore refuses no sweep. A restore can lower it, so each publishes a version of the registry, which outranks every term. An agent takes new sweeps by turns, and not in order of arrival. What 0.2.0 sends can add an address to a link, or count it as up, but never takes an address away or puts off a hello.
 A counter in the hello would have failed for a restored disk. Charging for each new sweep let those that a host had missed use up its limit. Ignoring hellos of 0.2.0 for two keepalives left an agent that went back to it unheard for 199 s. Having the agent take back a diverted link failed if one datagram was lost. Serving a crowd of sweeps last, alone, made no difference, since repeats got none of the budget. Taking turns, alone, lost to thousands of old orders. A date in place of the term would have let a clock that was once ahead outrank the present.
 
-**Test.** `crates/protocol/tests/fleet/replays.rs`, `crates/tallyproof/tests/fleet/replay.rs`, `crates/agent/src/backlog.rs`, `requests_that_a_host_has_missed_...` in `path_attacks.rs`, and the two `..._under_a_retired_key_...` in `rotation.rs`. `a_hello_replayed_from_elsewhere_diverts_no_path_even_if_it_is_of_an_earlier_release` in `attacks.rs` replaces the test that pinned the old limit. `thousands_of_old_orders_do_not_keep_out_a_new_leaders_first_sweep` and `old_replies_that_are_well_timed_...` fail without the term.
+**Test.** `crates/protocol/tests/fleet/replays.rs`, `crates/tallyproof/tests/fleet/replay.rs`, `crates/agent/src/backlog.rs`, `requests_that_a_host_has_missed_...` in `path_attacks.rs`, and the two `..._under_a_retired_key_...` in `rotation.rs`. `a_hello_replayed_from_elsewhere_diverts_no_path_even_if_it_is_of_an_earlier_release` in `attacks.rs` replaces the test that pinned the old limit. `thousands_of_old_orders_do_not_keep_out_a_new_leaders_first_sweep` and `old_replies_that_are_well_timed_...` fail without the term. `orders_of_a_term_that_a_restore_lost_keep_out_no_sweep_of_the_same_registry` is expected to fail.
 
 **Cost.** An agent that restarts or moves needs one more round trip to each relay, and one that goes back to 0.2.0 about two seconds. A hello grows by up to 20 bytes and a welcome by 11, at their ends, so they still work with 0.2.0. An agent says hello to a relay of 0.2.0 every 10 s. A sweep grows by 3 bytes, or 5 with under three layers. A deposed leader's sweeps get only the budget that its successor's leave. A relay writes a small file, at most once a second. Answers from after a restore need a newly fetched registry to verify. A node still works through the sweeps that it has missed, once each.
 

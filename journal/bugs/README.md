@@ -90,7 +90,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 |  | [An agent is deaf while another program deletes network interfaces](new-a-busy-kernel-deafens-an-agent.md) | fixed | yes |
 |  | [A question waits at a deposed leader that never hears of its successor](new-a-deposed-leader-keeps-a-question.md) | fixed | yes |
 |  | [A hung disk stalls a relay, or an agent that gets new keys](new-a-hung-disk-stalls-a-relay.md) | fixed | yes |
-|  | [A large store on DSL is swamped in about one run in five](new-a-large-store-on-dsl-is-swamped.md) | open | no |
+|  | [A large store on DSL is swamped in about one run in five](new-a-large-store-on-dsl-is-swamped.md) | fixed | no |
 |  | [A resumed querier takes questions on a fact that has become sensitive](new-a-mark-made-during-a-pause.md) | fixed | no |
 |  | [A program that keeps handing over to a child is never among the processes](new-a-process-hands-over-to-its-child.md) | fixed | no |
 |  | [A revoked token reads and asks at a querier that has caught up](new-a-revoked-token-reads-what-is-new.md) | fixed | yes |
@@ -100,6 +100,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 |  | [A stall dates an answer after its reply](new-an-answer-dated-after-its-reply.md) | fixed | yes |
 |  | [An interval that assumed chance is shown as certain](new-an-old-interval-passes-for-certain.md) | fixed | yes |
 |  | [A dropped file that is a broken link leaves the default in its place](new-broken-link-leaves-a-default.md) | fixed | no |
+|  | [Calls to a busy leader are given up while it is replying to them](new-calls-to-a-busy-leader-are-given-up.md) | fixed | no |
 |  | [A crash at the first boot leaves the queriers waiting for an operator](new-half-made-store.md) | fixed | yes |
 |  | [Matches that all their relays hide look like crashed hosts](new-hidden-hosts-look-crashed.md) | open | yes |
 |  | [An answer from a kept store cannot be checked without its registry](new-kept-answer-of-a-lost-registry.md) | partly fixed | yes |
@@ -111,4 +112,4 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 |  | [A host denies a package whose rpm record is damaged](new-rpm-skips-a-damaged-record.md) | fixed | no |
 |  | [The guide's steps for replacing keys fail](new-steps-for-replacing-keys.md) | fixed | no |
 |  | [A querier that is told to stop drops the requests that it has yet to read](new-stopping-querier-drops-requests.md) | fixed | no |
-|  | [A host that has just come back, or its witness, gets a single chance](new-ten-thousand-fresh-seeds.md) | partly fixed | no |
+|  | [A host that has just come back, or its witness, gets a single chance](new-ten-thousand-fresh-seeds.md) | partly fixed | yes |
