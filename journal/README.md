@@ -21,7 +21,7 @@ Each entry records one decision: the problem, the options with their figures, an
 Many figures are from one run on a busy machine, and each entry says which. Every audit and attack here is internal: its author was in the project, though not the author of the code.
 
 There have been four designs. The **baseline** (`de8f9df`) had every agent sign. The **first design** (`511407e`, also called round 1 or the first release) asked in waves, and judged the fleet by a secret roll call of 400 hosts.
-**Round 2** (`bcc8b30`, release 0.1.0) had every host return a receipt, in trips of the whole fleet. The present design keeps the receipts, counts from them, and gives each store a flow.
+**Round 2** (`bcc8b30`, release 0.1.0) had every host return a receipt, in trips of the whole fleet. The present design (`5bb9bfa`, release 0.2.0, and the fixes since) keeps the receipts, counts from them, and gives each store a flow.
 
 Entries marked † describe a design that was replaced, wholly or in part. Where later work showed a claim to be false, a note beside it says **Corrected**.
 [plain-words.md](plain-words.md) maps the older entries' words to today's. *Larkspur* is the lab's fleet of 400,000 hosts.
@@ -132,7 +132,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [attack-on-flows](attack-on-flows.md) | Two more, on the flows | Thirteen holes fixed, and the limits that are left. |
 | [attack-on-shards](attack-on-shards.md) | Another, on batched checks, wide sweeps and shared queries | Six holes, all fixed, and five limits. One let an analyst's short timeout hide matches from another. |
 | [audit](audit.md) | A separate recorder and checker, under faults | With flows, at 20,000 agents, no answer was wrong or lost. On an uneven fleet and a busy machine, some due answers were not `verified`. |
-| [audit-after-the-fixes](audit-after-the-fixes.md) | The listed promises again, with every node as its own process | No count was wrong, and nothing was lost. In eight runs of nine, a few answers that were due as `verified` were not. |
+| [audit-after-the-fixes](audit-after-the-fixes.md) | The listed promises again, with every node as its own process | No count was wrong, and nothing was lost. In most runs, some answers that were due as `verified` were not. |
 | [replaced-tests](replaced-tests.md) | A second person's review of changed fault tests | Most were as strict. Four are looser for a reason, and the rest were tightened. |
 | [attack](attack.md) † | Two attacks on the first design | Ten holes, all fixed. They missed the worst. |
 | [lying-relays](lying-relays.md) † | Six hostile modes | The targets were met, by attackers that were too weak. |
