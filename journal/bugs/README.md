@@ -112,4 +112,5 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 |  | [A host denies a package whose rpm record is damaged](new-rpm-skips-a-damaged-record.md) | fixed | no |
 |  | [The guide's steps for replacing keys fail](new-steps-for-replacing-keys.md) | fixed | no |
 |  | [A querier that is told to stop drops the requests that it has yet to read](new-stopping-querier-drops-requests.md) | fixed | no |
+|  | [Stores that are kept from saying that they have opened look closed](new-stores-kept-closed.md) | open | no |
 |  | [A host that has just come back, or its witness, gets a single chance](new-ten-thousand-fresh-seeds.md) | partly fixed | yes |

@@ -133,6 +133,18 @@ fn hidden_matches_give_the_querier_the_same_bytes_as_dead_hosts_that_do_not_matc
     assert!(!hidden.is_empty() && hidden == dead);
 }
 
+/// A third of the stores gave notice last night. Nothing that they send has got through since.
+#[test]
+#[should_panic(expected = "a verified count is too low")]
+fn stores_that_are_kept_from_saying_that_they_have_opened_are_flagged() {
+    let mut world = World::with_stores(600, 12, 12, 3, 4);
+    world.switch_off((0..600).filter(|n| n % 12 < 4));
+    world.unplug(|n| n % 12 < 4);
+    let answer = world.ask("n % 12 < 4");
+    assert_eq!((answer.switched_off, answer.interval), (200, Some([0, 200])));
+    assert_right_or_flagged(&answer, 200);
+}
+
 #[test]
 fn a_store_of_which_only_two_hosts_are_let_through_is_listed_and_widens_the_interval() {
     let mut world = fleet(3);
