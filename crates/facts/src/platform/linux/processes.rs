@@ -111,32 +111,37 @@ impl Processes {
             self.list = None;
         }
 
-        let (mut asleep, mut new) = (Vec::new(), Vec::new());
+        let (mut asleep, mut new, mut has_ended) = (Vec::new(), Vec::new(), false);
         for (pid, inode) in listed {
             match self.known.get(&pid) {
                 Some(process) if !process.has_run() => asleep.push((pid, inode, process.parent)),
-                Some(_) => self.describe_again(pid, inode)?,
+                Some(&Process { is_zombie, .. }) => {
+                    self.describe_again(pid, inode)?;
+                    has_ended |= !is_zombie && !self.is_alive(pid);
+                }
                 None => new.push((pid, inode)),
             }
         }
         // Add new processes last, so that one that reuses a dead parent's pid is not taken for that
         // parent.
-        let is_orphan = |parent: Option<u32>| {
-            let is_alive = |pid| self.known.get(&pid).is_some_and(|it| !it.is_zombie);
-            parent.is_some_and(|pid| pid != 0 && !is_alive(pid))
-        };
+        let is_orphan =
+            |parent: Option<u32>| parent.is_some_and(|pid| pid != 0 && !self.is_alive(pid));
         asleep.retain(|&(_, _, parent)| is_orphan(parent));
         asleep.into_iter().try_for_each(|(pid, inode, _)| self.describe_again(pid, inode))?;
-        self.describe_new(new)
+        self.describe_new(new, has_ended)
+    }
+
+    fn is_alive(&self, pid: u32) -> bool {
+        self.known.get(&pid).is_some_and(|it| !it.is_zombie)
     }
 
     /// One that has ended since it was listed may have left its work to a child that was not.
-    fn describe_new(&mut self, mut new: Vec<(u32, u64)>) -> Result<()> {
+    /// `has_ended` says that a known one has.
+    fn describe_new(&mut self, mut new: Vec<(u32, u64)>, mut has_ended: bool) -> Result<()> {
         for listings in 1.. {
             new.iter().rev().try_for_each(|&(pid, inode)| self.describe_again(pid, inode))?;
-            let is_alive =
-                |(pid, _): &(u32, u64)| self.known.get(pid).is_some_and(|it| !it.is_zombie);
-            if listings == MAX_LISTINGS || new.iter().all(is_alive) {
+            has_ended |= new.iter().any(|it| !self.is_alive(it.0));
+            if listings == MAX_LISTINGS || !std::mem::take(&mut has_ended) {
                 break;
             }
             new = self.directories().with_context(cannot_read(&self.proc))?;
@@ -292,9 +297,21 @@ mod tests {
 
     #[test]
     fn a_process_that_hands_over_to_a_child_during_a_reading_is_not_passed_over() {
+        hand_over_during_a_reading(|_| {});
+    }
+
+    #[test]
+    fn nor_is_one_that_was_already_known() {
+        hand_over_during_a_reading(|processes| processes.update().unwrap());
+    }
+
+    fn hand_over_during_a_reading(before: fn(&mut Processes)) {
         let (mut parent, _) = shell("echo; read x; exec 3<&0; cat <&3 & echo $!");
         let (mut processes, mut input) = (Processes::new("/".into()), parent.stdin.take().unwrap());
-        let (listed, mut child) = (processes.directories().unwrap(), String::new());
+        before(&mut processes);
+        let (mut listed, mut child) = (processes.directories().unwrap(), String::new());
+        // Any other that ends meanwhile would be a reason to list again.
+        listed.retain(|it| it.0 == parent.id());
         input.write_all(b"\n").unwrap();
         BufReader::new(parent.stdout.as_mut().unwrap()).read_line(&mut child).unwrap();
         parent.wait().unwrap();
