@@ -10,6 +10,7 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConnection, RootCertStore, StreamOwned};
 use socket2::{Domain, Socket, Type};
+use tallyproof_api::OUT_OF_DATE_HEADER;
 use tallyproof_api::client::ClientConfig;
 
 use crate::rig::{QUESTION, Rig, eventually};
@@ -100,6 +101,20 @@ fn a_caller_that_connected_before_a_querier_was_told_to_stop_is_served() {
     [Signal::TERM, Signal::CONT].into_iter().for_each(|it| rig.signal("q1", it));
     eventually("it stops listening", || TcpStream::connect(caller.querier).is_err());
     assert_eq!([&mut accepted, &mut waiting].map(|it| caller.whoami(it)), ["200", "200"]);
+}
+
+#[test]
+fn a_reply_to_head_is_marked_if_it_may_be_out_of_date() {
+    let mut rig = Rig::start(3, 0, 0);
+    ["q2", "q3"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    let caller = Caller::new(&rig);
+    eventually("a GET is marked", || rig.client.get_at(0, "/v1/tokens").unwrap().is_out_of_date);
+    let (mut stream, mut reply, token) = (caller.connect(1), Vec::new(), &caller.token);
+    let headers = format!("Authorization: Bearer {token}\r\nConnection: close");
+    write!(stream, "HEAD /v1/tokens HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
+    _ = stream.read_to_end(&mut reply);
+    let reply = String::from_utf8(reply).unwrap().to_lowercase();
+    assert!(reply.contains(&format!("{}: true", OUT_OF_DATE_HEADER.to_lowercase())), "{reply}");
 }
 
 #[test]

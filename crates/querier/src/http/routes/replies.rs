@@ -48,7 +48,8 @@ pub async fn catch_up(ledger: &Ledger) {
 
 /// Whether a request only reads. Two that do are POSTs, since they need a body.
 pub fn is_read(method: &Method, path: &str) -> bool {
-    method == Method::GET || (method == Method::POST && ["/v1/check", "/v1/places"].contains(&path))
+    [Method::GET, Method::HEAD].contains(method)
+        || (method == Method::POST && ["/v1/check", "/v1/places"].contains(&path))
 }
 
 /// Marks the reply to a read if it may be out of date.
