@@ -23,8 +23,8 @@ The querier says which writes are removals: revoked tokens, secrets that a rotat
 
 **Checked.** Several attacks on kept stores worked, and are mended. One whose last entry was damaged claimed to end before it (`a_damaged_store_is_not_said_to_end_before_…`). One brought back what retention had deleted (`a_kept_store_brings_back_nothing_…`), one was not read again after it changed (`a_kept_store_is_read_again_…`), and new answers passed for expired (`new_answers_come_back_from_a_kept_store_…`). A store of 30,000 answers, with up to 3,000 spoilt places in each file, gave no wrong evidence, and took at most 150 s to search.
 
-The repeating of changes was attacked twice, and broke both times. A renamed host outlived its revocation (`after_a_lost_version_keys_are_revoked_…`), and a second replay made a removal again (`a_replay_that_is_cut_short_…`). A store that was half copied in lost its later changes, so its note now has a digest of them (`changes_are_not_repeated_from_a_store_that_is_still_being_copied_in`). One that turned up late could put a version on top of another with the destroyed one's number (`a_store_that_turns_up_late_…`, which uses a stand-in for the registry). That test also shows that replacing a holder which is gone lets the others go on. Two holders of the same store made each change once. Two whose damage differs were only read, and may make a removal or an audit entry twice. `a_fact_stays_closed_…` and `no_answer_expires_before_a_longer_retention_is_back` fail without their mends. A token whose maker was destroyed was left to the operator, although its receipt shows that the maker worked then, and now comes back (`a_token_outlasts_the_destruction_of_the_token_that_made_it`). Somebody else read the last three mends, and found no fault. A note of an earlier build has no digest and is taken as it is (`changes_are_repeated_from_a_store_whose_note_has_no_digest`). A store that is damaged further after its note was written keeps all waiting until the operator acts, and only its holder's log says how.
+The repeating of changes was attacked twice, and broke both times. A renamed host outlived its revocation (`after_a_lost_version_keys_are_revoked_…`), and a second replay made a removal again (`a_replay_that_is_cut_short_…`). A store that was half copied in lost its later changes, so its note now has a digest of them (`changes_are_not_repeated_from_a_store_that_is_still_being_copied_in`). One that turned up late could put a version on top of another with the destroyed one's number (`a_store_that_turns_up_late_…`, which uses a stand-in for the registry). That test also shows that replacing a holder which is gone lets the others go on. Two holders of the same store made each change once. Two whose damage differs can make one twice, since one knows it by its receipt and the other only by its rows, and `so_do_two_whose_damage_differs` is expected to fail. To know it by its place in the log would skip a revocation where two histories share that place, so that was not tried. `nothing_is_compacted_while_changes_are_coming_back_from_a_damaged_store` fails without its mend. `a_fact_stays_closed_…` and `no_answer_expires_before_a_longer_retention_is_back` fail without their mends. A token whose maker was destroyed was left to the operator, although its receipt shows that the maker worked then, and now comes back (`a_token_outlasts_the_destruction_of_the_token_that_made_it`). Somebody else read the last three mends, and found no fault. A note of an earlier build has no digest and is taken as it is (`changes_are_repeated_from_a_store_whose_note_has_no_digest`). A store that is damaged further after its note was written keeps all waiting until the operator acts, and only its holder's log says how.
 
 **Why no fix is possible.** A destroyed change may have been anything, so two stores that differ only in it look alike. A version of the registry names hosts by number, and is only what differs from the version before, so it cannot be rebuilt without that one. A token before a gap may have been revoked in it. More could be guessed from names, but enrolled hosts come back by their certificates anyway.
 
-**Still open.** If damage destroys the last copy of a change and an operator accepts that, some later changes must be made again by hand, and a file lists them. Those are enrolments, moves and fleet key rotations after a destroyed version of the registry, monitors and the like that relied on a destroyed change, and tokens that one may have revoked or that lost their log entry. The destroyed change itself may have been a revocation.
+**Still open.** If damage destroys the last copy of a change and an operator accepts that, some later changes must be made again by hand, and a file lists them. Those are enrolments, moves and fleet key rotations after a destroyed version of the registry, monitors and the like that relied on a destroyed change, and tokens that one may have revoked or that lost their log entry. The destroyed change itself may have been a revocation. If two queriers hold the later changes and their damage differs, a removal or an audit entry can be made twice.

@@ -11,13 +11,13 @@ The querier looks at one report for each route, and no decoy can take that turn.
 A relay reports only the seats that it was asked for, and a seat keeps its host. So a report of an unknown host, like one that is too long, counts against its maker at once. A relay that only passed it on may be ahead of the querier, and is blamed only if the host is still unknown after a sync with the ledger.
 A first attempt named only top relays. A second passed up one rejected report of each child, which a forger could spend on a harmless one.
 
-**Test.** `crates/protocol/tests/fleet/forgers.rs`, which has the decoys, and also shows that one relay cannot get its children or its parent named. `relays_that_are_ahead_of_the_querier_are_not_named_for_a_new_host` guards the honest ones. `a_relay_that_forges_only_after_using_up_its_quota_is_named` is expected to fail.
+**Test.** `crates/protocol/tests/fleet/forgers.rs`, which has the decoys, and also shows that one relay cannot get its children or its parent named. `relays_that_are_ahead_of_the_querier_are_not_named_for_a_new_host` guards the honest ones. `a_relay_that_forges_only_after_using_up_its_quota_is_named` is expected to fail, as are the two `..._that_the_queriers_forgot...`.
 
-**Cost.** A new kind of reply, which travels in datagrams of its own since relays of 0.2.0 drop it. Evidence gains `suspected_forgers` when there are any, and `verify` of 0.2.0 refuses that evidence. Two hostile parents can now get an honest relay named as an unproven forger, as they already could as a dropper. So can a stolen agent that a restore forgot, if its seat is given out again and its relay has yet to hear of that. So can a hostile child, if every querier's disk was rolled back and a top relay still has its old view 90 s later.
+**Cost.** A new kind of reply, which travels in datagrams of its own since relays of 0.2.0 drop it. Evidence gains `suspected_forgers` when there are any, and `verify` of 0.2.0 refuses that evidence. Two hostile parents can now get an honest relay named as an unproven forger, as they already could as a dropper.
 
 **Why no fix is possible.** For forgeries beyond the quota. A parent can tell a false report only by checking its signature, and a relay can sign any number of true ones, by regrouping its witnesses. So whatever a parent checks, a forger can send more, and among those that go unread a false one looks like a true one. Checking all would let one child use up its parent. The excess itself cannot be the offence, since an honest child exceeds the quota of a parent that has restarted in the middle of a sweep. Such a forgery reaches no querier.
-After a restore, a relay with an old view passes on a report of a forgotten host in good faith. The querier lacks that host's key, so it cannot check the maker's signature, and an invented report looks the same.
+After a restore, a relay with an old view passes on a report of a forgotten host in good faith. The querier lacks that host's key, so it cannot check the maker's signature, and an invented report looks the same. So the querier names either both relays or neither. It names neither where it knows of a restore and the relay only passed the report on. Rolled-back disks leave it no such record, and to take a relay's word for one would let any forger turn the rule off. To excuse a report's maker would end the naming of forgers who do not sign. A sweep could tell a relay that its view is void, but one that then stopped reporting would be named as a dropper.
 
-**Checked.** One check found that a relay with a stolen agent could get its honest parent named, while that parent had another version of the registry than those above it. That is fixed. Another took out each of the rules for unknown hosts in turn, and each has a test that then fails. It found that after a restore, an honest top relay with an old view was named for passing on a child's report of a forgotten host, if the querier had run for 90 s. That rule is now off in a restored ledger, which `crates/tallyproof/tests/fleet/forgers.rs` shows with real queriers.
+**Checked.** One check found that a relay with a stolen agent could get its honest parent named, while that parent had another version of the registry than those above it. That is fixed. Another took out each of the rules for unknown hosts in turn, and each has a test that then fails. It found that after a restore, an honest top relay with an old view was named for passing on a child's report of a forgotten host, if the querier had run for 90 s. That rule is now off in a restored ledger, which `crates/tallyproof/tests/fleet/forgers.rs` shows with real queriers. A third played two ways to frame a relay that had only been read. Both work, and neither convicts it.
 
-**Still open.** A relay is not named for forgeries that it sends after using up its quota, which its parent drops unread. Nor is one that invents a host in another relay's name, if the ledger has been restored, or until the querier has run for 90 s, or a second for each relay if that is more. Neither is ever counted.
+**Still open.** A relay is not named for forgeries that it sends after using up its quota, which its parent drops unread. Nor is one that invents a host in another relay's name, if the ledger has been restored, or until the querier has run for 90 s, or a second for each relay if that is more. Neither is ever counted. An honest relay that still holds a version of the registry which the queriers have lost can be named as an unproven forger, but not convicted. That takes a forgotten, stolen agent whose seat has gone to another host, or a hostile child after every querier's disk was rolled back.

@@ -113,10 +113,13 @@ fn some_file_holds(dir: &Path, text: &str) -> bool {
 
 /// Spoils this answer's log entry in the journal of querier 3.
 fn damage_the_journal(cluster: &Cluster, id: &str) {
-    let path = cluster.data_dir(3).join("ledger/0.jnl");
-    let journal = fs::read(&path).unwrap();
-    let first = journal.windows(id.len()).position(|it| it == id.as_bytes()).unwrap();
-    scribble(&path, first as u64);
+    spoil_first(&cluster.data_dir(3).join("ledger/0.jnl"), id);
+}
+
+fn spoil_first(path: &Path, text: &str) {
+    let journal = fs::read(path).unwrap();
+    let first = journal.windows(text.len()).position(|it| it == text.as_bytes()).unwrap();
+    scribble(path, first as u64);
 }
 
 /// Spoils each write in the journal of querier 3 that has this text: in the log, and in the state.
@@ -481,6 +484,29 @@ async fn two_holders_of_a_damaged_store_make_each_change_once() {
     cluster.ready().await;
     assert_eq!(cluster.at(4).get("t", "k").unwrap().unwrap().value, "11");
     assert_eq!(cluster.at(4).scan(AUDIT, Scan::default()).unwrap().len(), 12);
+}
+
+/// One knows the change by its entry in the log, and the other only by its rows.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it is in the audit log twice")]
+async fn so_do_two_whose_damage_differs() {
+    let later = Change::new().put("tokens", "ann", "revoked").append(AUDIT, "only a row");
+    let cluster = cluster_with_later_changes([later], with_judge).await;
+    let (damaged, other) = (cluster.data_dir(3).join("damaged"), cluster.dir.path().join("other"));
+    copy_dir(&damaged, &other);
+    spoil_first(&other.join("0.jnl"), "only a row");
+    fs::write(other.join("the-rest-is-lost"), "").unwrap();
+    for (store, id) in [(damaged, 3), (other, 2)] {
+        let kept = cluster.data_dir(id).join("kept-1");
+        fs::rename(store, &kept).unwrap();
+        let is_done = || kept.join("changes-to-make-by-hand").exists().then_some(());
+        eventually("its changes are repeated", is_done).await;
+    }
+    cluster.at(4).sync(long_deadline()).await.unwrap();
+    assert_eq!(cluster.at(4).get("tokens", "ann").unwrap().unwrap().value, "revoked");
+    let entries = cluster.at(4).scan(AUDIT, Scan::default()).unwrap();
+    assert!(entries.len() < 2, "it is in the audit log twice");
+    assert_eq!(entries.len(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use tallyproof_protocol::wire::{Content, Kind, Reply, Up, WITNESSES_PER_REPORT};
+use tallyproof_protocol::Relay;
+use tallyproof_protocol::wire::{Content, FromAgent, Kind, Reply, Stamp, Up, WITNESSES_PER_REPORT};
 use tallyproof_registry::{AgentId, Bytes, Edit, Registry, RelayId, RelayViews, StoreId};
 use tallyproof_sketch::{NamedRelay, Offence, Report, Witness};
 
 use crate::{
-    interception::{matching_witness, report},
+    interception::{datagram, matching_witness, report},
     world::{World, key, ms, port},
 };
 
@@ -268,6 +269,70 @@ fn relays_that_are_ahead_of_the_querier_are_not_named_for_a_new_host() {
         assert!(named.iter().all(|it| *it == format!("r{}", forger.0)), "{named:?}");
         assert_eq!(named.len(), usize::from(layers_ahead != 2), "{layers_ahead} layers ahead");
     }
+}
+
+fn with_a_host_more(world: &World) -> Registry {
+    let mut lost = (*world.registry).clone();
+    lost.add_agent("forgotten".into(), "west".into(), StoreId(0), key(9999).public());
+    lost
+}
+
+/// Every querier's disk was rolled back, so they take their registry for the newest.
+#[test]
+#[should_panic(expected = "an honest relay was named")]
+fn a_child_cannot_get_a_top_relay_named_with_a_host_that_the_queriers_forgot() {
+    let mut world = World::new(1200, 150, 3, 72);
+    let (current, lost) = (world.registry.clone(), with_a_host_more(&world));
+    let parent = |relay: RelayId| lost.relays[relay.index()].parents[0];
+    let (child, views) = (world.store_relays(0)[0], RelayViews::new(&lost));
+    let top = parent(parent(child));
+    [top, parent(child)].iter().for_each(|&it| world.relays[it.index()].update(views.of(it)));
+    world.corrupt(&[child], move |sweep, reply| {
+        let (seal, signature) = (Bytes([0; 16]).into(), Bytes([1; 64]));
+        let witness = Witness { agent: AgentId(1200), seal, signature };
+        let report = report(&lost, (sweep, 0), child, &[witness]);
+        [Reply { content: Content::Witnesses { query: 0, report }, ..reply.clone() }, reply]
+    });
+    let named = named_by(&mut world, &current);
+    assert!(!named.contains(&format!("r{}", top.0)), "an honest relay was named");
+}
+
+/// Its seat has gone to another host, for whose witness the relay with the old view asks it.
+#[test]
+#[should_panic(expected = "an honest relay was named")]
+fn a_stolen_agent_that_the_queriers_forgot_cannot_get_its_relay_named() {
+    let mut world = World::new(1200, 150, 3, 72);
+    let lost = with_a_host_more(&world);
+    let (host, store, region) = ("h1200".into(), "s0".into(), "west".into());
+    world.amend(&[Edit::AddAgent {
+        host,
+        store,
+        region,
+        key: key(world.agent_port(1200)).public(),
+    }]);
+    let leaf = world.store_relays(0)[0];
+    let (relay, view) = (&mut world.relays[leaf.index()], RelayViews::new(&lost).of(leaf));
+    let contacts = relay.contacts();
+    *relay = Relay::new(key(port(leaf)), view, 0);
+    relay.restore(contacts);
+    let named = (0..10).flat_map(|_| {
+        let answer = world.ask_while("n == 1200", |world| {
+            let sweep = world.sweeps.last().unwrap();
+            let (agent, digest) = (AgentId(1200), sweep.query(0).unwrap().digest());
+            let Witness { seal, signature, .. } =
+                Witness::sign(&key(9999), &digest, agent, Bytes([0; 16]).into());
+            let sent_ms = (world.now.micros / 1000) as u16;
+            let (sweep, echo) = (sweep.id(), Stamp { sent_ms, is_counted: false });
+            let witness = FromAgent::Witness { sweep, query: 0, seal, signature, echo };
+            let link = (9999, port(leaf));
+            world.inject(link.0, link.1, datagram(link, (Kind::FromAgent, agent.0), &witness, &[]));
+        });
+        answer.named_relays
+    });
+    let is_forger = |it: &NamedRelay| it.offence == Offence::ForgedWitness;
+    let named = Vec::from_iter(named.filter(is_forger));
+    assert!(named.iter().all(|it| !it.proven), "{named:?}");
+    assert!(named.is_empty(), "an honest relay was named: {named:?}");
 }
 
 #[test]
