@@ -394,3 +394,14 @@ Somebody who had not written the change read it, and ran it three times beside a
 | Test | Verdict |
 |---|---|
 | `watch_shows_a_rise_while_its_answers_are_suspect` | As strict. It took for granted that the facts change within the watch's 9 s, which is the test's own speed and no promise. The fault, the interval and the assertions are the same. It still reads four answers at least, and the rise must show by the second answer after the change. Other tests show that `--times` ends a watch. |
+
+## Helpers that were split out of the protocol's tests
+
+Somebody who had not written the changes read every line that `9b888aa9..e68d868c` took out of `crates/protocol/tests`.
+
+| Tests | Verdict |
+|---|---|
+| `late_hosts.rs`, `modest_load.rs`, `overload.rs`, `pings.rs` | As strict. Each helper has the same fleet, seed, faults and steps in the same order, and no assertion changed. |
+| `thousands_of_old_orders_...`, and three others that lost `should_panic` | Stricter, with the same workload. A restarted querier now has a new term, as a real one does. |
+
+The same person split helpers out of `churn` in `history.rs` and `damage_the_journal` in `disks.rs`, with the same steps. `a_process_that_hands_over_...` now starts from a listing of its own process alone, so that no other's end can make it pass. Nobody else has read those three.

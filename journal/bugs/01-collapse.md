@@ -42,7 +42,7 @@ Relays that can make most of the fleet late can turn `suspect` answers into refu
 So a load of up to 12,000 hosts times queries is blamed only once it has spoiled an answer. That figure was found by trying, and protects only fleets of about a thousand hosts.
 Other terms, seeds and sizes then gave 3 to 14 `suspect` answers in five overloads of ten. Each was a small sweep that queued behind earlier ones, and was judged by its own load. Such a sweep is now refused too, but cuts no window, so hiding cannot keep that going (`nor_are_those_whose_sweep_queues_behind_the_ones_that_were_too_much`).
 Under rule 12 a leader whose link was slow and lost six stores saved `suspect` answers with no further trial. Now only a refusal is excused (`answers_that_are_saved_as_suspect_start_one_however_late_the_other_replies_are`).
-One top relay could fake a full link, and so bring back the trials, or mask one. It now takes most of them.
+One top relay could fake a full link, and so bring back the trials, or mask one. It now takes most of them (`a_few_top_relays_can_neither_fake_a_full_link_nor_hide_one`, which fails under the old rule).
 Another checker read those three fixes, and ran their tests with the rest of the suite. One top relay could still mask a full link, by sending copies of its own replies in the others' names (`a_top_relay_cannot_mask_a_full_link_with_copies_in_the_names_of_the_others`, which fails without the fix). A copy now counts only for the relay that sent the first.
 With a term set, the test of hiding has late refusals in about half of twelve terms, whether or not relays serve present sweeps first. No relay took an open sweep for a past one, in those runs or in eight on DSL.
 The cause is here: after a lone question has been flagged, no answer is withheld, but the window stays small and questions are refused in the queue. To lift it then would also lift it in a fleet that is so far behind that a lone question fails, and was not tried.

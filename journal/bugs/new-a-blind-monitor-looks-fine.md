@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Checked.** Somebody else gave a first webhook to a monitor that could not recover, and a new one to a monitor whose call had been given up. Both were told, and these are now tests.
+**Checked.** Somebody else gave a first webhook to a monitor that could not recover, and a new one to a monitor whose call had been given up. Both were told, and these are now tests. The console no longer says of a monitor with no events that its answers were fine, and `misread.test.js` fails if it does.

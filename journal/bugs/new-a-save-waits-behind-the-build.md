@@ -13,3 +13,5 @@ What stalled the disk is not proven. Other builds and two audits were using it. 
 **Test.** None was changed.
 
 **Cost.** CI takes some seconds longer.
+
+**Checked.** Somebody else read both scripts. Nothing is built after the sync until the Rust tests have ended, and no test's limit changed. The stall itself was not played again.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Checked.** Somebody else found that both verifiers use the same condition, and added tests for the column and for `ask.py` with an old querier.
+**Checked.** Somebody else found that both verifiers use the same condition, and added tests for the column and for `ask.py` with an old querier. The column's tests fail without the fix, for both the command line and the console.

@@ -10,4 +10,6 @@
 
 **Test.** `a_call_that_waits_its_turn_outlasts_an_election_while_other_calls_are_heard` in `crates/ledger/tests/cluster/calls.rs`.
 
-**Cost.** A call to a frozen leader fails 10 ms later.
+**Cost.** A call to a frozen leader fails 10 ms later. If that leader had just handed over, the call now lasts until 450 ms after its last word.
+
+**Checked.** Somebody else opened five slow calls, and cut the leader off from all, from the caller alone, and from all just after a handover. Each call failed within 0.54 s. With the leader cut off from all but the caller, each got its reply. The test fails with the wait taken out.

@@ -16,3 +16,5 @@
 **Test.** The three in `crates/tallyproof/tests/fleet/key_procedures.rs` follow the steps with real processes. They also quote each step that was missing, and fail if the guide no longer gives it.
 
 **Cost.** None.
+
+**Checked.** Somebody else replaced the queriers' key while questions were asked, and killed a querier in the middle of the rotation. All 88 answers were verified and saved, and the evidence of the first and the last verified. A backup from afterwards was restored without the old line, and the fleet then enrolled a host and rotated again.

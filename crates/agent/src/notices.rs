@@ -10,7 +10,7 @@ use anyhow::{Result, anyhow};
 use tallyproof_api::client::{Client, ClientConfig, Reply};
 use tallyproof_api::notice::{Notice, Notifier, Power, START_ANYWAY_AFTER, longest_retry};
 use tallyproof_daemon::stop::Stop;
-use tallyproof_protocol::{crowd_delay, says_hello_within};
+use tallyproof_protocol::{Agent, crowd_delay, says_hello_within};
 use tallyproof_registry::{Credentials, SecretKey};
 
 use crate::config::AgentConfig;
@@ -163,7 +163,11 @@ impl Notices {
 
     /// `has_moved` if a relay has just seen the key at another address. The original may have been
     /// frozen until now, so that counts even if the agent has seemed alone.
-    pub fn watch_relays(&mut self, has_a_link: bool, has_moved: bool, is_idle: bool) {
+    pub fn watch_relays(&mut self, agent: &Agent, has_moved: bool) {
+        self.watch(agent.has_a_link(), has_moved, agent.lacks_sweeps());
+    }
+
+    fn watch(&mut self, has_a_link: bool, has_moved: bool, is_idle: bool) {
         let is_alone = self.solitude.is_shown(has_a_link && !has_moved, is_idle, Instant::now());
         if has_moved || is_alone {
             self.notifier.set_unchecked(has_moved);
@@ -249,7 +253,12 @@ fn spawn(work: impl FnOnce() + Send + 'static) {
 
 #[cfg(test)]
 mod tests {
-    use tallyproof_registry::AgentId;
+    use tallyproof_protocol::wire::{Down, Frame, Kind, LinkKey, Request, Stamp, ToAgent};
+    use tallyproof_protocol::{Node, Outbox, Querier, Relay, Time, Topology};
+    use tallyproof_question::Host;
+    use tallyproof_registry::{
+        AgentId, Edit, QuerierEntry, QuerierId, Registry, RelayId, RelayViews, Settings,
+    };
 
     use super::*;
 
@@ -296,12 +305,74 @@ mod tests {
         assert_eq!([0..0, 23..999].map(|it| alone_at(6000, it)), [283, 110]);
     }
 
+    /// Its store has moved, and its old relay has just told it so in a sweep.
+    fn agent_with_an_old_relay() -> Agent {
+        let ([fleet, own], now) = ([(); 2].map(|()| SecretKey::generate()), Time::default());
+        let relay_keys = [(); 2].map(|()| SecretKey::generate());
+        let address = ([127, 0, 0, 1], 1).into();
+        let mut registry = Registry::new(fleet.public(), Settings { paths: 1, ..<_>::default() });
+        registry.queriers.push(QuerierEntry { name: "q".into(), address });
+        for (name, key) in ["r0", "r1"].into_iter().zip(&relay_keys) {
+            registry.add_relay(name.into(), key.public(), address);
+        }
+        let store = registry.add_store("s".into());
+        registry.add_agent("h".into(), "west".into(), store, own.public());
+        registry.lay_paths();
+        let old = registry.stores[0].relays[0];
+        let (new, relay_key) = (RelayId(1 - old.0), relay_keys[old.index()].clone());
+
+        let link = LinkKey::between(&relay_key, &own.public()).unwrap();
+        let mut relay = Relay::new(relay_key, RelayViews::new(&registry).of(old), 0);
+        let host = Host::new("h", "s", "west", <_>::default()).into();
+        let credentials = registry.credentials(&fleet, AgentId(0));
+        let mut agent = Agent::new(own, credentials, host, <_>::default(), 0, now);
+        while !agent.has_a_link() {
+            let (now, [mut up, mut down]) = (agent.wake_at().unwrap(), <[Outbox; 2]>::default());
+            agent.wake(now, &mut up);
+            up.iter().for_each(|it| relay.receive(now, address, it.bytes, &mut down));
+            down.iter().for_each(|it| agent.receive(now, address, it.bytes, &mut up));
+        }
+
+        registry.amend(registry.amendment(&[Edit::MoveStore(store, vec![new])]));
+        let topology = Topology::new(&fleet, registry.into(), None).into();
+        let mut querier = Querier::new(QuerierId(0), topology, [0; 32]);
+        // A sweep tells of the move once the store has gone unheard.
+        for ms in 0..20_000 {
+            let (at, mut out) = (now + Duration::from_millis(ms), Outbox::default());
+            if ms % 5000 == 0 {
+                querier.ask_with(at, ms, "true", <_>::default(), Duration::from_secs(4)).unwrap();
+            }
+            querier.wake(at, &mut out);
+            for frame in out.iter().filter_map(|it| Frame::parse(it.bytes)) {
+                let Some(Down::Orders { sweep, .. }) = frame.peek() else { continue };
+                let (stamp, request, mut ask) = (Stamp::default(), Request::Receipt, Vec::new());
+                let message = ToAgent::Ask { relay: old, sweep, stamp, copies: 1, request };
+                link.write(&mut ask, Kind::ToAgent, 0, &message, frame.sweep);
+                agent.receive(at, address, &ask, &mut Outbox::default());
+            }
+        }
+        agent
+    }
+
+    /// Another agent with its key gets those sweeps too, and so greets the relays no more often.
+    #[test]
+    fn an_agent_is_alone_no_sooner_for_getting_its_sweeps_through_old_relays() {
+        let agent = agent_with_an_old_relay();
+        assert!(agent.is_idle() && agent.has_a_link());
+        let (keepalive, idle_pause, delay) = (HOUR, Duration::ZERO, Duration::ZERO);
+        let since = Instant::now();
+        let mut notices =
+            unchecked(Solitude { since, idle_since: None, keepalive, idle_pause, delay });
+        notices.watch_relays(&agent, false);
+        assert!(notices.may_be_a_clone());
+    }
+
     #[test]
     fn an_agent_without_leave_is_unchecked_again_when_its_key_turns_up_elsewhere() {
         let solitude = Solitude { delay: Duration::ZERO, ..Solitude::new(0, 1, Instant::now()) };
         let mut notices = unchecked(solitude);
         let unchecked = [false, true, false].map(|has_moved| {
-            notices.watch_relays(true, has_moved, false);
+            notices.watch(true, has_moved, false);
             notices.may_be_a_clone()
         });
         assert_eq!(unchecked, [false, true, false]);

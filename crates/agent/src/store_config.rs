@@ -137,7 +137,7 @@ impl StoreConfigUpdater {
             self.fetcher.expedite(within, self.key_spread.max(RELAY_CLAIM_BACKOFF));
         }
         let has_moved = agent.take_moved();
-        notices.watch_relays(agent.has_a_link(), has_moved, agent.lacks_sweeps());
+        notices.watch_relays(agent, has_moved);
         if let Some(within) = agent.take_roll_call() {
             notices.answer_roll_call(within);
         }

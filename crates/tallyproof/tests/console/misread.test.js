@@ -46,6 +46,13 @@ test("a watch shows no upper bound from an interval that assumed chance", async 
   assert.equal(await figures.nth(2).textContent(), "");
 });
 
+test("a monitor with no events is not said to have had fine answers", async (t) => {
+  await lab.tallyproof("monitor", "set", "uneventful", "size(signatures) > 9", "--every", "1h");
+  const page = await signedIn(t, "monitors?name=uneventful");
+  const sentence = page.locator("p.quiet", { hasText: /no events|never fired/ });
+  assert.equal(await sentence.textContent(), "It has had no events.");
+});
+
 test("editing a monitor's period leaves its question and its alert alone", async (t) => {
   const where = '"dropper" in signatures // the first stage\r\n|| "skimmer" in signatures';
   await lab.tallyproof("monitor", "set", "edited", where, "--every", "1s");
