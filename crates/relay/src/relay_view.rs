@@ -27,7 +27,8 @@ const RETRY_AT_MOST: Duration = Duration::from_secs(10);
 /// Anyone can send a datagram under an unknown key, so such datagrams trigger a fetch at most this
 /// often.
 const UNKNOWN_KEY_BACKOFF: Duration = Duration::from_secs(15);
-/// A large relay view is megabytes, and an old copy only means a longer delta after a restart.
+/// A large relay view is megabytes. It is saved sooner than this only for new keys, or with the
+/// addresses of its agents.
 const SAVE_AT_MOST_EVERY: Duration = Duration::from_secs(60);
 
 /// The relay's certificate, which is kept in the same directory as `chart_file`.

@@ -1,6 +1,5 @@
 //! The relay service: one thread, one socket, and no secret but its own key.
 
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -16,7 +15,7 @@ use crate::relay_view::{self, RelayViewUpdater};
 use crate::window::WindowFile;
 
 /// Agents' addresses are saved to disk when they have changed. The pause between checks is short
-/// while agents are arriving, and doubles once they stop.
+/// after a hello has brought a new one, and then doubles.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
@@ -61,6 +60,18 @@ pub fn run<L: Link, N: RelayNode>(
     drop(view);
 
     let mut saved = Vec::new();
+    // Returns whether they had changed. The view goes first, since a restart drops the addresses of
+    // agents that the saved view lacks.
+    let mut save_addresses = |relay: &Relay, updater: &mut RelayViewUpdater| {
+        let bytes = postcard::to_stdvec(&relay.contacts()).expect("addresses always encode");
+        let changed = bytes != saved;
+        if changed {
+            updater.save(relay.view());
+            saver.save(&addresses, bytes.clone(), files::write);
+            saved = bytes;
+        }
+        changed
+    };
     let mut pause = SHORTEST_PAUSE;
     let mut save_at = Instant::now() + pause;
     while !stop.requested() {
@@ -68,28 +79,20 @@ pub fn run<L: Link, N: RelayNode>(
         driver.run_once_until(&mut node, Some(until)).context("the relay's socket failed")?;
         updater.update(node.relay());
         window.update(node.relay());
+        if node.relay().take_has_new_contact() {
+            save_at = save_at.min(Instant::now() + SHORTEST_PAUSE);
+        }
         if Instant::now() >= save_at {
-            let changed = save_addresses(node.relay(), &addresses, &mut saved, &saver);
+            let changed = save_addresses(node.relay(), &mut updater);
             pause = if changed { SHORTEST_PAUSE } else { LONGEST_PAUSE.min(pause * 2) };
             save_at = Instant::now() + pause;
         }
     }
-    save_addresses(node.relay(), &addresses, &mut saved, &saver);
+    save_addresses(node.relay(), &mut updater);
     window.close(node.relay(), &saver);
     updater.save(node.relay().view());
     if !saver.wait(LAST_WAIT) {
         tracing::warn!("the disk is not finishing its writes, so a restart will take longer");
     }
     Ok(())
-}
-
-/// Saves the agents' addresses if they have changed, and returns whether they had.
-fn save_addresses(relay: &Relay, path: &Path, saved: &mut Vec<u8>, saver: &Saver) -> bool {
-    let bytes = postcard::to_stdvec(&relay.contacts()).expect("addresses always encode");
-    let changed = bytes != *saved;
-    if changed {
-        saver.save(path, bytes.clone(), files::write);
-        *saved = bytes;
-    }
-    changed
 }

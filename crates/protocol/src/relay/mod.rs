@@ -65,6 +65,7 @@ pub struct Relay {
     /// Whether the agents still have to be told that the fleet's keys have changed.
     has_new_keys: bool,
     saw_unknown_key: bool,
+    has_new_contact: bool,
     seed: u64,
 }
 
@@ -87,6 +88,7 @@ impl Relay {
             used_version: 0,
             has_new_keys: false,
             saw_unknown_key: false,
+            has_new_contact: false,
             seed,
         }
     }
@@ -136,6 +138,11 @@ impl Relay {
     /// agent's next hello.
     pub fn contacts(&self) -> Vec<(AgentId, Contact)> {
         self.stores.contacts()
+    }
+
+    /// Whether a hello has changed [`Self::contacts`] since the last call.
+    pub fn take_has_new_contact(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_contact)
     }
 
     pub fn restore(&mut self, contacts: Vec<(AgentId, Contact)>) {
@@ -355,7 +362,10 @@ impl Relay {
             FromAgent::Hello { keepalive_s, segment, freshness } => {
                 let contact = Contact { address: from, segment };
                 let hello = Hello { contact, keepalive_s, freshness };
-                return link.take_hello(now, hello, (&self.view, self.seed), out);
+                let before = link.contact;
+                link.take_hello(now, hello, (&self.view, self.seed), out);
+                self.has_new_contact |= link.contact != before;
+                return Some(());
             }
             FromAgent::Receipt { sweep, echo, .. } | FromAgent::Witness { sweep, echo, .. } => {
                 (sweep, Some(echo))

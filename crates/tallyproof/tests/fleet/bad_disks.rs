@@ -99,6 +99,25 @@ fn a_relay_whose_writes_hang_still_relays_and_stops() {
     assert!(rig.stop("r0", Signal::TERM));
 }
 
+/// Nobody is left to tell it again: neither a querier, of the host, nor the host, of its address.
+#[test]
+fn a_relay_that_is_killed_reads_back_the_address_of_a_host_that_has_just_enrolled() {
+    let mut rig = Rig::start(3, 1, 1);
+    rig.add(&["h1".into()]);
+    rig.await_hosts(0, 2);
+    let (path, log) = (rig.path("r0/data/contacts.bin"), rig.path("r0.log"));
+    // The file begins with their number.
+    let addresses = || fs::read(&path).map_or(0, |it| it[0]);
+    eventually("both addresses are saved", || addresses() == 2);
+    for node in ["r0", "h0", "h1", "q1", "q2", "q3"] {
+        rig.stop(node, Signal::KILL);
+    }
+    rig.launch("r0");
+    eventually("it is back", || fs::read_to_string(&log).unwrap().matches("relaying").count() > 1);
+    assert!(rig.stop("r0", Signal::TERM));
+    assert_eq!(addresses(), 2, "it forgot a host");
+}
+
 #[test]
 fn a_host_that_cannot_finish_saving_new_keys_is_counted() {
     let mut rig = Rig::start(3, 1, 1);
