@@ -116,6 +116,19 @@ fn hiding_that_looks_like_large_stores_on_full_links_is_flagged_too() {
     assert!(!letters.contains('v') && letters.ends_with(&"x".repeat(10)), "{letters}");
 }
 
+/// Much is lacking and some replies are very late, as on a full link, but the load is not the cause.
+#[test]
+fn an_outage_in_large_stores_that_have_a_few_slow_hosts_has_no_question_refused() {
+    let mut world = World::with_stores(900, 2, 12, 3, 9);
+    (0..900).for_each(|n| world.plug(n, (n % 2) as u32));
+    world.wait(3);
+    world.warm_up();
+    world.unplug(|n| (n / 2).is_multiple_of(12));
+    let slow = world.agent_port(2)..world.agent_port(14);
+    world.hold_back(move |port| slow.contains(&port), 900);
+    assert_eq!(ask_steadily(&mut world, 12, 1000), "x".repeat(12));
+}
+
 /// A lone question has been flagged, but each sweep still takes all its time, and the window stays small.
 #[test]
 #[should_panic(expected = "most are still refused")]

@@ -107,33 +107,16 @@ impl OpenSweep {
             return false;
         }
         fleet.fails_alone |= !self.is_shared();
-        let is_unfinished = !fleet.fails_alone && self.is_unfinished();
         let request = &self.queries[index].request;
         if request.deadline - request.asked_at > 2 * TUNING.longest_outage {
             self.has_failed = true;
-            self.is_swamped |= lacks_witnesses || is_unfinished;
+            self.is_swamped |= lacks_witnesses;
         }
-        if self.strain == Strain::Late || is_unfinished {
+        if self.strain == Strain::Late {
             self.strain = Strain::Overloaded;
         }
         let is_own_doing = self.is_crowded() || (self.meets_backlog && self.is_shared());
         is_own_doing && !fleet.fails_alone && !self.queries[index].is_trial()
-    }
-
-    /// Whether most of the fleet is in large stores whose receipts have come very late, and those alone
-    /// still lack too many. A store's parts share its link, so the last can starve while most keep up.
-    fn is_unfinished(&self) -> bool {
-        let topology = &self.receipts.topology;
-        let (mut hosts, mut unheard) = (0, 0);
-        for (_, parts) in topology.stores().filter(|(_, parts)| parts.len() > 1) {
-            if self.flows[parts.clone()].iter().any(|it| it.late > TUNING.few_hosts) {
-                let counts = self.receipts.counts_in(parts);
-                (hosts, unheard) = (hosts + counts.total(), unheard + counts.unheard);
-            }
-        }
-        let all = topology.hosts.len() as f64;
-        hosts as f64 > all / 2.0
-            && f64::from(unheard) > all * topology.registry.settings.tolerance()
     }
 
     /// Whether the load explains what it lacks. A trial would then only add to the load, and would
