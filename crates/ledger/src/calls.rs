@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until, timeout};
 
@@ -52,12 +53,17 @@ pub enum CallError {
     TimedOut,
 }
 
-pub async fn call(node: &Node, request: Bytes, deadline: Instant) -> Result<Bytes, CallError> {
+pub async fn call(
+    node: &Node,
+    request: Bytes,
+    deadline: Instant,
+    silent: Option<&Notify>,
+) -> Result<Bytes, CallError> {
     let leader = node.leader.borrow().ok_or(CallError::NoLeader)?;
     if leader == node.config.id {
         return Err(CallError::IsLeader);
     }
-    let open = OpenCall::new(node, leader);
+    let open = OpenCall::new(node, leader, silent);
     tokio::select! {
         biased;
         () = sleep_until(deadline.into()) => Err(CallError::TimedOut),
@@ -76,12 +82,14 @@ pub async fn call(node: &Node, request: Bytes, deadline: Instant) -> Result<Byte
 struct OpenCall<'a> {
     node: &'a Node,
     leader: NodeId,
+    /// If there is one, silence is told to it, and does not end the call.
+    silent: Option<&'a Notify>,
 }
 
 impl<'a> OpenCall<'a> {
-    fn new(node: &'a Node, leader: NodeId) -> Self {
+    fn new(node: &'a Node, leader: NodeId, silent: Option<&'a Notify>) -> Self {
         node.open_calls.fetch_add(1, Relaxed);
-        Self { node, leader }
+        Self { node, leader, silent }
     }
 
     async fn exchange(&self, request: Bytes) -> io::Result<Reply> {
@@ -117,6 +125,7 @@ impl<'a> OpenCall<'a> {
         let waiting = async {
             sleep(limit).await;
             self.allow_for_others().await;
+            self.leave_it_to_the_caller().await;
         };
         tokio::select! {
             biased;
@@ -144,8 +153,16 @@ impl<'a> OpenCall<'a> {
             let left = heard.map_or(Duration::ZERO, |at| LATELY.saturating_sub(at.elapsed()));
             sleep(left.max(TIME_TO_READ)).await;
             if last_heard() == heard {
+                self.leave_it_to_the_caller().await;
                 return io::Error::other("it is no longer heard");
             }
+        }
+    }
+
+    async fn leave_it_to_the_caller(&self) {
+        if let Some(silent) = self.silent {
+            silent.notify_one();
+            std::future::pending().await
         }
     }
 

@@ -194,7 +194,18 @@ impl Ledger {
     /// call. A silent leader may only be busy, so until it has a successor, each other open call
     /// extends the timeout by 100 ms.
     pub async fn call_leader(&self, request: Bytes, deadline: Instant) -> Result<Bytes, CallError> {
-        calls::call(&self.node, request, deadline).await
+        calls::call(&self.node, request, deadline, None).await
+    }
+
+    /// The same, but a leader that falls silent may only be frozen for a moment. So `silent` is
+    /// notified, and the call goes on.
+    pub async fn call_leader_patiently(
+        &self,
+        request: Bytes,
+        deadline: Instant,
+        silent: &tokio::sync::Notify,
+    ) -> Result<Bytes, CallError> {
+        calls::call(&self.node, request, deadline, Some(silent)).await
     }
 
     /// `Ok` only once the record is on three disks, or on a majority if that is more.

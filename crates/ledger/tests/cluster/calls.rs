@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use tallyproof_ledger::*;
-use tokio::sync::Barrier;
+use tokio::sync::{Barrier, Notify};
 use tokio::task::JoinHandle;
 
 use crate::rig::*;
@@ -123,6 +123,31 @@ async fn a_call_outlasts_a_handover_if_the_old_leader_still_works_at_it() {
     assert_eq!(cluster.at(follower).call_leader("?".into(), long_deadline()).await.unwrap(), "?");
     cluster.save(leader, 0..3).await;
     cluster.assert_all_hold(0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_patient_call_tells_of_and_outlasts_a_freeze_that_deposes_the_leader() {
+    let cluster = Cluster::new(5).await;
+    let (leader, follower) = roles(&cluster).await;
+    let (old, successor) = (cluster.at(leader).clone(), cluster.all_but(&[leader, follower])[2]);
+    let (thaw, thawed) = std::sync::mpsc::channel();
+    let thawed = Arc::new(std::sync::Mutex::new(thawed));
+    cluster.at(leader).serve_calls(move |request| {
+        let (old, thawed) = (old.clone(), thawed.clone());
+        async move {
+            old.hand_over(successor).await;
+            tokio::task::block_in_place(|| thawed.lock().unwrap().recv().ok());
+            request
+        }
+    });
+    let (caller, silent) = (cluster.at(follower), Notify::new());
+    let mut call =
+        std::pin::pin!(caller.call_leader_patiently("?".into(), long_deadline(), &silent));
+    tokio::select! {
+        reply = &mut call => panic!("it told of no silence: {reply:?}"),
+        () = silent.notified() => thaw.send(()).unwrap(),
+    }
+    assert_eq!(call.await, Ok("?".into()));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -325,6 +325,14 @@ impl Querier {
         }
     }
 
+    /// How many hosts this querier's open sweep on trial has yet to hear, and whether they are due.
+    pub fn progress_on_trial(&self) -> Option<(u32, bool)> {
+        let is_on_trial =
+            |it: &&OpenSweep| it.queries.iter().any(|it| it.is_trial() && !it.is_answered);
+        let sweep = self.sweeps.iter().rfind(is_on_trial)?;
+        Some((sweep.receipts.counts().unheard, sweep.is_usually_done()))
+    }
+
     /// The number of the latest spell of trouble. What a trial showed in one says nothing of the next.
     pub fn spell(&self) -> u32 {
         self.fleet.shortfalls.spell

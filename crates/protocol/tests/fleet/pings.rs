@@ -75,6 +75,27 @@ fn a_querier_doubts_its_reach_while_its_link_passes_pongs_and_few_replies() {
     assert_eq!(world.querier.doubt_about_reach(), None);
 }
 
+#[test]
+fn a_sweep_on_trial_soon_shows_whether_the_hosts_that_an_answer_lacked_are_back() {
+    for (are_back, unheard) in [(true, 0..8), (false, 15..23)] {
+        let mut world = World::new(240, 12, 3, 4);
+        world.warm_up();
+        world.unplug(|n| n < 15);
+        assert_eq!(world.ask("true").status, Status::Suspect);
+        if are_back {
+            world.heal();
+        }
+        world.submit(TRIAL_QUESTION);
+        world.pass(ms(2));
+        assert!(matches!(world.querier.progress_on_trial(), Some((_, false))));
+        while let Some((_, false)) = world.querier.progress_on_trial() {
+            world.tick();
+        }
+        let lacking = world.querier.progress_on_trial().map_or(0, |it| it.0);
+        assert!(unheard.contains(&lacking), "{lacking}");
+    }
+}
+
 /// Its replies then come late from everywhere, as those of an overloaded fleet do.
 #[test]
 fn a_busy_querier_whose_link_narrows_doubts_its_reach_in_time_to_ask_again() {

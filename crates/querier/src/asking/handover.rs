@@ -66,6 +66,22 @@ struct State {
     offered_at: Option<Instant>,
     /// When the latest answer that was poor for lack of receipts was ready, and how many it lacked.
     last_poor: Option<(Instant, u32)>,
+    /// How many receipts its own sweep lacks, once that has had its time after a trial that is ahead.
+    still_lacking: Option<u32>,
+    /// Whether the last trial to end was for earlier trouble.
+    was_outdated: bool,
+}
+
+/// Forgets a trial that has not ended when this is dropped. The call that reported it has then been
+/// given up, and a trial that stayed ahead would have every poor answer refused.
+pub struct Judging<'a>(&'a Mutex<State>, NodeId);
+
+impl Drop for Judging<'_> {
+    fn drop(&mut self) {
+        if let Ok(mut state) = self.0.lock() {
+            state.last_trial.take_if(|it| it.querier == self.1 && !it.has_ended);
+        }
+    }
 }
 
 struct Trial {
@@ -173,7 +189,8 @@ impl Handover {
         if doubt.is_some_and(|(_, lacking)| !beats(unheard, lacking)) {
             self.state().last_poor = Some((since, unheard));
         }
-        while self.state().has_time(Instant::now(), (began, until), has_fault)
+        let is_at_stake = has_fault && is_refused_if_cut_short(answer);
+        while self.state().has_time(Instant::now(), (began, until), is_at_stake)
             && !self.has_given_way_since(began)
         {
             // A trial that has just ended may have been for earlier trouble.
@@ -188,6 +205,11 @@ impl Handover {
             tokio::time::sleep(PING_EVERY / 4).await;
         }
         !(has_fault && self.state().is_trial_ahead())
+    }
+
+    /// Keep it from the report of a trial until [`Self::end_trial`].
+    pub fn judge(&self, from: NodeId) -> Judging<'_> {
+        Judging(&self.state, from)
     }
 
     /// Lets go of the answers that were held back for a trial, in which the other lacked this much.
@@ -221,14 +243,20 @@ impl Handover {
     }
 
     /// Resolves once an answer has lacked over twice as many receipts as a trial that has just ended,
-    /// and so near to it in time that the hosts are unlikely to have come back, or its pings show why.
-    pub async fn is_outdone(&self, lacking: u32, gaps: Gaps) -> u32 {
+    /// and this querier's own sweep on trial shows that the hosts have not merely come back, or its
+    /// pings show why. Resolves to `None` once the trial turns out to prove nothing.
+    pub async fn is_outdone(&self, lacking: u32, gaps: Gaps) -> Option<u32> {
         let reported = Instant::now();
         self.state().last_trial.iter_mut().for_each(|it| it.is_ahead = !it.has_ended);
         loop {
             let doubt = self.doubt().await;
+            if self.state().proves_nothing(gaps, doubt) {
+                return None;
+            }
+            let own_sweep = self.overlay.read(Querier::progress_on_trial).await.ok().flatten();
+            self.state().still_lacking = still_lacking(own_sweep, reported.elapsed());
             if let Some(own) = self.state().outdone(reported, (lacking, gaps), doubt) {
-                return own;
+                return Some(own);
             }
             tokio::time::sleep(PING_EVERY / 4).await;
         }
@@ -285,6 +313,18 @@ pub fn beats(lacking: u32, other: u32) -> bool {
     lacking < other.div_ceil(2)
 }
 
+/// Any other answer stands, and needs its time for saving.
+fn is_refused_if_cut_short(answer: &Answer) -> bool {
+    answer.status != Status::Verified
+}
+
+/// What the leader's own sweep lacks, once its receipts are due. On a link that is narrow, it may be
+/// slow even to start.
+fn still_lacking(own_sweep: Option<(u32, bool)>, waited: Duration) -> Option<u32> {
+    let (unheard, is_due) = own_sweep.unwrap_or((u32::MAX, false));
+    (is_due || waited >= REPORT_LASTS).then_some(unheard)
+}
+
 /// A sweep that is late may yet bring everything.
 fn surely_lacking((doubt, lacking): (ReachDoubt, u32)) -> u32 {
     if doubt == ReachDoubt::Late { 0 } else { lacking }
@@ -319,6 +359,7 @@ impl State {
     }
 
     fn end_trial(&mut self, from: NodeId, lacking: u32, gaps: Gaps) {
+        self.was_outdated = self.is_outdated();
         if let Some(trial) = self.last_trial.as_mut().filter(|it| it.querier == from) {
             (trial.has_ended, trial.is_ahead, trial.vouches_for.1) = (true, false, lacking);
             trial.gaps = Some(gaps);
@@ -336,6 +377,18 @@ impl State {
         (self.gave_at, self.last_trial) = (Some(now), None);
     }
 
+    /// A trial from before this spell of trouble may have heard hosts that everybody has lost since.
+    /// But no two in a row are, or a link that comes and goes could escape them all.
+    fn is_outdated(&self) -> bool {
+        let is_earlier = |it: &Trial| it.vouches_for.0 != self.spell;
+        !self.was_outdated && self.last_trial.as_ref().is_some_and(is_earlier)
+    }
+
+    fn proves_nothing(&self, gaps: Gaps, doubt: Option<(ReachDoubt, u32)>) -> bool {
+        let has_lost_routes = matches!(doubt, Some((ReachDoubt::Routes, _)));
+        self.is_outdated() && !has_lost_routes && !gaps.are_fewer_than(self.gaps)
+    }
+
     /// What this querier lacks, once a trial is shown to have done better.
     fn outdone(
         &self,
@@ -346,8 +399,10 @@ impl State {
         let by_pings = doubt.filter(|&(doubt, own)| {
             doubt == ReachDoubt::Routes && beats(lacking, own) || gaps.are_fewer_than(self.gaps)
         });
-        let by_answer =
-            self.last_poor.filter(|&(at, own)| reported < at + REPORT_LASTS && beats(lacking, own));
+        let by_answer = self.last_poor.filter(|&(at, own)| {
+            let is_lasting = self.still_lacking.is_some_and(|it| !beats(it, own));
+            reported < at + REPORT_LASTS && beats(lacking, own) && is_lasting
+        });
         by_pings.map(|(_, own)| own).or(by_answer.map(|(_, own)| own))
     }
 
@@ -356,9 +411,14 @@ impl State {
     }
 
     /// Whether a poor answer can be held back any longer.
-    fn has_time(&self, now: Instant, (began, until): (Instant, Instant), has_fault: bool) -> bool {
+    fn has_time(
+        &self,
+        now: Instant,
+        (began, until): (Instant, Instant),
+        is_at_stake: bool,
+    ) -> bool {
         let overtime = (until - began) / OVERTIME_PARTS;
-        now < until || has_fault && self.is_trial_ahead() && now < until + overtime
+        now < until || is_at_stake && self.is_trial_ahead() && now < until + overtime
     }
 
     /// Whether to go on holding back a poor answer, which has been ready `since`.
@@ -484,14 +544,70 @@ mod tests {
         assert!(stands_if_the_leader_draws_level_after(1000), "refused, although the lead stayed");
     }
 
-    /// A leader whose link is narrow has as little to show, and its own sweep would take seconds.
     #[test]
-    #[should_panic(expected = "the lead moved")]
     fn hosts_that_come_back_just_after_a_poor_answer_do_not_move_the_lead() {
         let answered = Instant::now();
         let state = State { last_poor: Some((answered, 15)), ..State::default() };
         let (reported, doubt) = (answered + 4 * PING_EVERY, Some((ReachDoubt::Shortfall, 15)));
         assert_eq!(state.outdone(reported, (0, Gaps::default()), doubt), None, "the lead moved");
+    }
+
+    /// A leader whose link is narrow would take seconds to finish its own sweep.
+    #[test]
+    fn the_lead_moves_once_the_leaders_own_sweep_has_had_its_time_and_lacks_about_as_many() {
+        let moves = |(own_sweep, waited_ms)| {
+            let still_lacking = still_lacking(own_sweep, Duration::from_millis(waited_ms));
+            let (now, doubt) = (Instant::now(), Some((ReachDoubt::Shortfall, 15)));
+            let state = State { last_poor: Some((now, 15)), still_lacking, ..State::default() };
+            state.outdone(now, (0, Gaps::default()), doubt).is_some()
+        };
+        let stays = [(None, 0), (Some((200, false)), 50), (Some((2, true)), 600)];
+        assert_eq!(stays.map(moves), [false; 3]);
+        let gives_way = [(Some((15, true)), 100), (Some((200, false)), 500), (None, 500)];
+        assert_eq!(gives_way.map(moves), [true; 3]);
+    }
+
+    #[test]
+    fn hosts_that_everybody_loses_after_a_trial_has_heard_them_do_not_move_the_lead() {
+        let (mut state, now) = (State::default(), Instant::now());
+        let is_passed_over = |(began_in, ended_in)| {
+            state.last_trial = None;
+            state.note_trouble(began_in, 5, Gaps::default());
+            assert!(state.wants_trial(now, 2, true));
+            state.note_trouble(ended_in, 5, Gaps::default());
+            assert!(!state.proves_nothing(Gaps::default(), Some((ReachDoubt::Routes, 5))));
+            let proves_nothing = state.proves_nothing(Gaps::default(), Some((ReachDoubt::Late, 5)));
+            state.end_trial(2, 0, Gaps::default());
+            proves_nothing
+        };
+        let spells = [(1, 1), (1, 2), (2, 3), (3, 4)];
+        assert_eq!(spells.map(is_passed_over), [false, true, false, true]);
+    }
+
+    #[test]
+    fn a_trial_does_not_stay_ahead_if_its_querier_hangs_up_before_it_is_judged() {
+        let (state, now) = (Mutex::new(State::default()), Instant::now());
+        assert!(state.lock().unwrap().wants_trial(now, 2, true));
+        state.lock().unwrap().last_trial.as_mut().unwrap().is_ahead = true;
+        drop(Judging(&state, 2));
+        assert!(!state.lock().unwrap().is_trial_ahead(), "poor answers are refused");
+        assert!(state.lock().unwrap().wants_trial(now, 3, true));
+        state.lock().unwrap().end_trial(3, 0, Gaps::default());
+        drop(Judging(&state, 3));
+        assert!(!state.lock().unwrap().wants_trial(now, 4, true), "one that has ended vouches");
+    }
+
+    #[test]
+    fn a_verified_answer_gives_a_trial_none_of_its_time_for_saving() {
+        let (mut state, began) = (State::default(), Instant::now());
+        assert!(state.wants_trial(began, 2, true));
+        state.last_trial.as_mut().unwrap().is_ahead = true;
+        let until = began + Duration::from_millis(3800);
+        let waits = [Status::Verified, Status::Suspect].map(|status| {
+            let is_at_stake = is_refused_if_cut_short(&Answer { status, ..Answer::default() });
+            state.has_time(until, (began, until), is_at_stake)
+        });
+        assert_eq!(waits, [false, true]);
     }
 
     #[test]

@@ -5,6 +5,7 @@
 //! way, its questions go to the next. Only if there is none does a querier sweep for itself, which
 //! costs more, and is saved only if that querier is in touch: see [`super::standing`].
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,7 +16,7 @@ use tallyproof_ledger::{Ledger, NodeId};
 use tallyproof_protocol::{Collected, Gaps, Health, LastHeard, ReachDoubt, TRIAL_QUESTION};
 use tallyproof_registry::{AgentId, Registry};
 use tallyproof_sketch::{Answer, AskOptions, Evidence, Status};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep_until, timeout_at};
 
 use super::handover::{Handover, PING_EVERY, beats};
@@ -38,6 +39,10 @@ const TIME_TO_ASK_AGAIN: Duration = Duration::from_millis(1000);
 const MAX_LEADERS_TRIED: usize = 3;
 /// How long a leader that has a successor gets to reply, or to say who has testified.
 const ONCE_REPLACED: Duration = Duration::from_millis(400);
+
+/// A leader that is found silent this long into a question had waited out an outage before it froze.
+/// The answer of one that froze sooner could blame the hosts for that.
+const SWEPT_BEFORE_SILENCE: Duration = Duration::from_millis(2000);
 
 /// The time that a sweep on trial gets, which is about that of a question.
 const TRIAL_TIME: Duration = Duration::from_millis(3900);
@@ -122,6 +127,9 @@ enum Outcome {
     Invalid(String),
 }
 
+/// A question that has been forwarded to a leader.
+type OpenCount = Pin<Box<dyn Future<Output = Option<Outcome>> + Send>>;
+
 impl Sweeper {
     pub fn new(
         ledger: Ledger,
@@ -139,8 +147,22 @@ impl Sweeper {
         &self,
         expression: &str,
         options: &AskOptions,
+        asker: Asker,
+        times: (Instant, Instant),
+    ) -> Result<Counted, Refusal> {
+        let mut frozen = None;
+        let counted = self.try_leaders(expression, options, asker, times, &mut frozen).await;
+        or_once_thawed(counted, frozen).await
+    }
+
+    /// Leaves in `frozen` the call to a leader that fell silent after it had had the time to sweep.
+    async fn try_leaders(
+        &self,
+        expression: &str,
+        options: &AskOptions,
         Asker { held, name, goes_first }: Asker,
         (until, reply_by): (Instant, Instant),
+        frozen: &mut Option<OpenCount>,
     ) -> Result<Counted, Refusal> {
         let count_request = |until: Instant, partial: &Option<Counted>| CountRequest {
             expression: expression.into(),
@@ -160,9 +182,15 @@ impl Sweeper {
                 self.count_as_leader(count_request(until, &partial)).await
             } else {
                 let call = Call::Count(count_request(until - REPLY_TRAVEL, &partial));
+                let (began, silent) = (Instant::now(), Arc::new(Notify::new()));
+                let mut reply = self.forward_patiently(&call, reply_by, silent.clone());
                 tokio::select! {
                     biased;
-                    outcome = self.forward(&call, reply_by) => outcome,
+                    outcome = &mut reply => outcome,
+                    () = silent.notified() => {
+                        *frozen = (began.elapsed() >= SWEPT_BEFORE_SILENCE).then_some(reply);
+                        None
+                    }
                     true = is_replaced(leader, self.ledger.watch_leader(), until) => None,
                 }
             };
@@ -267,8 +295,8 @@ impl Sweeper {
             {
                 tokio::select! {
                     biased;
-                    own = self.handover.is_outdone(lacking, gaps) => own,
                     own = self.sweep_on_trial() => own.filter(|it| it.is_poor)?.lacking,
+                    own = self.handover.is_outdone(lacking, gaps) => own?,
                 }
             }
             (_, own) => own,
@@ -484,6 +512,14 @@ impl Sweeper {
         postcard::from_bytes(&reply).ok()?
     }
 
+    fn forward_patiently(&self, call: &Call, deadline: Instant, silent: Arc<Notify>) -> OpenCount {
+        let (ledger, request) = (self.ledger.clone(), encode(call));
+        Box::pin(async move {
+            let reply = ledger.call_leader_patiently(request, deadline, &silent).await.ok()?;
+            postcard::from_bytes(&reply).ok()?
+        })
+    }
+
     async fn reply(&self, call: Call) -> Bytes {
         match call {
             Call::Count(count_request) => encode(self.count_as_leader(count_request).await),
@@ -510,6 +546,7 @@ impl Sweeper {
             }
             Call::WantsTrial { from } => encode(Some(self.handover.wants_trial(from).await)),
             Call::Trial { from, lacking, gaps } => {
+                let _judging = self.handover.judge(from);
                 let pause = self.take_trial(from, lacking, gaps).await;
                 self.handover.end_trial(from, lacking, gaps).await;
                 encode(pause)
@@ -540,6 +577,20 @@ fn fall_back(partial: Option<Counted>, refusal: Refusal) -> Result<Counted, Refu
         Some(it) if it.answer.status == Status::Verified || !it.is_current() => Ok(it),
         Some(_) => Err(leader_lost()),
         None => Err(refusal),
+    }
+}
+
+/// A leader that froze for a moment may hold the answer for which its successor had no time.
+async fn or_once_thawed(
+    counted: Result<Counted, Refusal>,
+    frozen: Option<OpenCount>,
+) -> Result<Counted, Refusal> {
+    match (counted, frozen) {
+        (Err(refusal), Some(reply)) if refusal.is_temporary() => match reply.await {
+            Some(Outcome::Counted(counted)) => Ok(counted),
+            _ => Err(refusal),
+        },
+        (counted, _) => counted,
     }
 }
 
@@ -595,6 +646,33 @@ mod tests {
         };
         let replies = [Status::Verified, Status::Suspect, Status::Incomplete].map(reply);
         assert_eq!(replies, [Ok(()), Err(503), Err(503)]);
+    }
+
+    /// Whether a question that no later leader could answer has one, by what a frozen leader replies.
+    async fn is_answered_by(reply: Option<Outcome>) -> bool {
+        let frozen: OpenCount = Box::pin(async { reply });
+        or_once_thawed(Err(leader_lost()), Some(frozen)).await.is_ok()
+    }
+
+    #[tokio::test]
+    async fn the_answer_of_a_leader_that_froze_stands_in_for_a_refusal_unless_it_was_cut_short() {
+        let answer = Answer { status: Status::Suspect, ..Answer::default() };
+        let counted = || Counted { answer: answer.clone(), evidence: Bytes::new() };
+        assert!(is_answered_by(Some(Outcome::Counted(counted()))).await);
+        assert!(!is_answered_by(Some(Outcome::CutShort(Some(counted())))).await);
+        let never: OpenCount = Box::pin(std::future::pending());
+        assert!(or_once_thawed(Ok(counted()), Some(never)).await.is_ok());
+    }
+
+    /// The next leader needs 1.4 s to find that hosts are really down.
+    #[tokio::test]
+    #[should_panic(expected = "the outage was not reported")]
+    async fn a_question_is_answered_even_if_its_leader_is_lost_for_good_late_in_an_outage() {
+        let answer = Answer { status: Status::Suspect, ..Answer::default() };
+        let rushed =
+            unless_rushed(Counted { answer, evidence: Bytes::new() }, true, Duration::ZERO);
+        let lost: OpenCount = Box::pin(async { None });
+        assert!(or_once_thawed(rushed, Some(lost)).await.is_ok(), "the outage was not reported");
     }
 
     #[test]

@@ -388,6 +388,11 @@ impl OpenSweep {
         self.queries.iter().all(|it| it.is_answered)
     }
 
+    /// Whether a sweep of its age has usually brought its receipts and witnesses.
+    pub fn is_usually_done(&self) -> bool {
+        self.usually_done_at <= self.tick_at
+    }
+
     pub fn wake_at(&self) -> Time {
         let unanswered = self.queries.iter().filter(|it| !it.is_answered);
         unanswered.map(|it| it.request.deadline).fold(self.tick_at, Time::min)

@@ -1,0 +1,19 @@
+# A question is refused although its leader only froze for a moment with the answer in hand
+
+**State:** partly fixed
+
+**How it showed.** In an audit a store went dark, and two leaders in turn froze for under a second. Two questions got 503 after 3.1 and 3.5 s. The second leader gave other callers their answers a moment later.
+
+**Cause.** An answer about an outage takes 1.4 s, and then waits for a trial. The leader froze with it, another was elected, and the forwarding querier gave up its call. Under a second was left, so it refused at once.
+
+**Fix.** A call to a leader that is found silent 2 s or more into it stays open while the next leader is asked. Its answer is taken if the question would otherwise be refused. A leader that froze sooner has not waited out an outage, and its answer could blame the hosts for the freeze.
+Merely waiting for the old leader when it was too late to ask again still left those refused that were asked again and ran out of time.
+
+**Test.** `a_patient_call_tells_of_and_outlasts_a_freeze_that_deposes_the_leader` in `crates/ledger/tests/cluster/calls.rs`, and `the_answer_of_a_leader_that_froze_stands_in_for_a_refusal_unless_it_was_cut_short` in `crates/querier/src/asking/sweeper.rs`. `a_question_is_answered_even_if_its_leader_is_lost_for_good_late_in_an_outage` beside it shows what is left.
+With real processes, a dark store and a leader that froze for 0.8 s after 1.5 s, 64 of 80 questions were refused before, and 5 after. Those five were not traced.
+
+**Cost.** If the leader stays silent, such a refusal comes after 4.5 s, which is up to 1.5 s later. An answer that comes at the last moment has 0.15 s to be saved.
+
+**Why no fix is possible.** Hosts are given up only after 1.33 s of silence and a round trip, since a link can be out for that long. A leader is given up after 0.6 s. So one that is lost for good over 2 s into a question's 4 s leaves too little time to tell hosts that are down from hosts that are late.
+
+**Still open.** While many hosts are down, a question can be refused with 503 if its leader is lost with under two seconds of its time left, unless that had the answer ready and comes back in time.
