@@ -13,7 +13,7 @@ A fresh trial on a drained fleet then beat the leader, and its successor did it 
 - The querier keeps a window on the work in flight, which falls after an overload and which followers copy. An answer that its own load spoiled is refused.
 - An overloaded sweep sends nothing after its answers, rests no host and blames no relay. A fleet with no room holds a trial only on evidence against the leader.
 - A small load is blamed only once it has spoiled an answer. The figure of 12,000 hosts times queries was found by trying.
-- A modest load is not blamed while sweeps are just as late as a light one was, and lack just as many hosts. So steady hiding is flagged in every answer: on 3,000 hosts none is refused after 18 s, where nine in ten were for good.
+- A modest load is not blamed while sweeps are just as late as a light one was, and lack just as many hosts. So steady hiding is flagged. On 3,000 hosts that are 800 ms late, no question is refused after 18 s, where nine in ten were for good. At 500 ms one in six still is, and at 1.1 s some.
 
 | 400,000 agents, all before the last of those rules | |
 |---|---|
