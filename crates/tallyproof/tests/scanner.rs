@@ -565,6 +565,24 @@ fn a_file_that_is_moved_where_no_moves_are_reported_is_never_clean() {
 }
 
 #[test]
+fn a_link_or_directory_that_is_renamed_back_and_forth_without_a_watch_hides_nothing() {
+    let Some(host) = Host::new("cpu_percent = 100").after(UNWATCHED[0]) else { return };
+    // A long path takes long to follow, and the name can go and come back meanwhile.
+    let deep = format!("opt{}", "/d".repeat(20));
+    let at = |name: &str| host.path(&format!("{deep}/{name}"));
+    host.plant("opt/till/kworker", "");
+    host.plant(&format!("{deep}/directory-0/skimmer"), "");
+    symlink("/opt/till", at("link-0")).unwrap();
+    for (kind, file) in [("link", "kworker"), ("directory", "skimmer")] {
+        let name = |n: u64| at(&format!("{kind}-{}", n % 2));
+        let wanted = ["--path", &format!("/{deep}/{kind}*/{file}")];
+        let verdicts = host.scan_while(40, &wanted, |n| fs::rename(name(n), name(n + 1)).unwrap());
+        let is_right = |it: &String| it.starts_with("found") || it.contains("cannot read /opt");
+        assert!(verdicts.iter().all(is_right), "{kind}: {verdicts:?}");
+    }
+}
+
+#[test]
 fn a_directory_that_never_keeps_still_is_clean_even_without_a_watch() {
     for host in UNWATCHED[..2].iter().filter_map(|it| Host::new("cpu_percent = 100").after(it)) {
         if !host.lists_at_one_moment() {

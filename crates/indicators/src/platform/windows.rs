@@ -1,5 +1,5 @@
 use std::alloc::System;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::fs::{self, File, Metadata};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::os::windows::fs::{MetadataExt, OpenOptionsExt};
@@ -15,13 +15,12 @@ use notify::event::ModifyKind;
 use notify::{Event, EventKind, RecommendedWatcher, RecursiveMode, Watcher};
 use winsafe::{HPROCESS, co};
 
+use super::cover::Cover;
 use crate::scanner::moves::{Change, Place};
 use crate::scanner::times::{FileSystem, Stamp, TICK};
 use crate::scanner::walk::{FileId, Listed};
 
 pub const NAMES_HAVE_CASE: bool = false;
-/// Besides whole trees. Each takes 64 KiB.
-const MAX_WATCHED: usize = 512;
 
 /// Has no limit, except in a scanner.
 #[global_allocator]
@@ -129,8 +128,7 @@ fn open_attributes(path: &Path) -> Option<File> {
 /// Windows reports. Those do not say what was moved where, as a move looks like a deletion.
 pub struct Stamps {
     watcher: Option<RecommendedWatcher>,
-    trees: Vec<PathBuf>,
-    watched: HashSet<PathBuf>,
+    cover: Cover,
     /// The directory that changed, or `None` if reports were lost.
     reports: Receiver<Option<FileId>>,
     counts: HashMap<Option<FileId>, u64>,
@@ -155,16 +153,17 @@ impl Stamps {
                     .as_mut()
                     .is_some_and(|it| it.watch(tree, RecursiveMode::Recursive).is_ok())
         });
-        Self { watcher, trees, watched: HashSet::new(), reports, counts: HashMap::new() }
+        Self { watcher, cover: Cover::of(trees), reports, counts: HashMap::new() }
     }
 
     pub fn of(&mut self, directory: &Path) -> Option<Stamp> {
-        if let Some(watcher) = &mut self.watcher
-            && !self.trees.iter().any(|it| directory.starts_with(it))
-            && self.watched.len() < MAX_WATCHED
-            && self.watched.insert(directory.into())
-        {
-            watcher.watch(directory, RecursiveMode::NonRecursive).ok();
+        let mut watch = |path: &Path, is_tree| {
+            let mode = if is_tree { RecursiveMode::Recursive } else { RecursiveMode::NonRecursive };
+            self.watcher.as_mut().is_some_and(|it| it.watch(path, mode).is_ok())
+        };
+        // A tree's watch replaces that of its top directory, whose last reports may be lost.
+        if directory.is_dir() && self.cover.add(directory, &mut watch) {
+            *self.counts.entry(None).or_default() += 1;
         }
         self.reports.try_iter().for_each(|it| *self.counts.entry(it).or_default() += 1);
         let metadata = fs::metadata(directory).ok()?;

@@ -68,7 +68,10 @@ pub fn search(
         outcome.then(Search { rule, ..search }.under(&scope.locate(top), patterns))
     });
     let followed = match &watched {
-        Some(watched) if outcome == Outcome::Clean => search.follow_moves(watched),
+        Some(watched) if outcome == Outcome::Clean => search.follow_moves(watched).and_then(|()| {
+            let mut directories = watched.borrow().times.spot_checks();
+            directories.try_for_each(|it| search.again(watched, &it, None).map(drop))
+        }),
         _ => return Ok(outcome),
     };
     Ok(followed.err().unwrap_or(Outcome::Clean))
@@ -225,6 +228,14 @@ impl Search<'_> {
                 _ => self.at(&path, rest),
             };
             outcome = outcome.clone().then(next);
+            // It may have been away for a moment, which shows only in the times of `directory`.
+            if let Some(watched) = self.watched
+                && !rest.is_empty()
+                && before.as_ref().is_ok_and(|it| it.is_dir() || it.is_symlink())
+                && !watched.borrow().times.has_noted(&path)
+            {
+                watched.borrow_mut().times.note_steps(directory);
+            }
             has_stopped = matches!(outcome, Outcome::Found(_)) || !self.budget.rest();
             // Otherwise it was renamed while it was searched.
             let is_there = |it: io::Result<_>| {

@@ -5,6 +5,7 @@
 //! until they all keep still together, which takes a few hundredths of a second.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::repeat_n;
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -15,6 +16,9 @@ use crate::platform::{self, Stamps};
 /// Two changes that are this far apart get different times, unless those are in whole seconds.
 pub const TICK: Duration = Duration::from_millis(20);
 const COARSE_TICK: Duration = Duration::from_millis(2020);
+/// A file that is moved at random among many directories escapes a pass about one time in three.
+const SPOT_CHECKS: usize = 20;
+const MAX_SPOT_CHECK_TIME: Duration = Duration::from_secs(3);
 
 /// Changes whenever a name in the directory does, unless that is within a tick of the last change.
 #[derive(PartialEq)]
@@ -35,6 +39,8 @@ pub enum FileSystem {
 
 pub struct Times {
     stamps: Stamps,
+    stamp_of: fn(&mut Stamps, &Path) -> Option<Stamp>,
+    file_system_at: fn(&Path) -> FileSystem,
     directories: BTreeMap<PathBuf, Directory>,
     /// When the present pass began, by both clocks.
     began: (Instant, i64),
@@ -48,6 +54,7 @@ struct Directory {
     listing: Listing,
     /// Whether it was listed at one moment, in the present pass.
     is_exact: bool,
+    is_shared: bool,
     is_busy: bool,
 }
 
@@ -63,29 +70,67 @@ enum Listing {
 impl Times {
     /// `trees` are the paths that will be searched to any depth.
     pub fn new(trees: &[PathBuf]) -> Self {
-        let began = (Instant::now(), now_s());
-        Self { stamps: Stamps::new(trees), directories: BTreeMap::new(), began }
+        Self {
+            stamps: Stamps::new(trees),
+            stamp_of: Stamps::of,
+            file_system_at: platform::file_system_at,
+            directories: BTreeMap::new(),
+            began: (Instant::now(), now_s()),
+        }
+    }
+
+    /// As on a file server that gives every directory the same time for ever.
+    #[cfg(test)]
+    pub fn frozen() -> Self {
+        Self {
+            stamp_of: |_, _| Some(Stamp { version: [0; 5], changed_at: TICK }),
+            file_system_at: |_| FileSystem::Shared,
+            ..Self::new(&[])
+        }
     }
 
     /// Call it before the directory is listed.
     pub fn note(&mut self, path: &Path) {
-        let stamp = self.stamps.of(path);
-        let (file_system, before) = (platform::file_system_at(path), self.directories.remove(path));
+        let stamp = (self.stamp_of)(&mut self.stamps, path);
+        let (file_system, before) = ((self.file_system_at)(path), self.directories.remove(path));
+        let is_shared = file_system == FileSystem::Shared;
         let is_busy = before.as_ref().is_some_and(|it| it.is_busy);
         let since = before.filter(|it| it.stamp == stamp).map_or_else(Instant::now, |it| it.since);
         let is_good = stamp.as_ref().is_some_and(|it| {
             let is_old = (it.changed_at.as_secs() as i64) < self.began.1 - SETTLED_S;
-            (is_old && file_system != FileSystem::Shared) || since + it.tick() <= self.began.0
+            (is_old && !is_shared) || since + it.tick() <= self.began.0
         });
         let listing = if is_good { Listing::Good } else { Listing::Doubtful };
         let is_exact = file_system == FileSystem::Exact;
         self.directories
-            .insert(path.into(), Directory { stamp, since, listing, is_exact, is_busy });
+            .insert(path.into(), Directory { stamp, since, listing, is_exact, is_shared, is_busy });
+    }
+
+    /// Call it when a name has gone from the directory. True if its file server's times deny that.
+    pub fn hides_changes(&mut self, path: &Path) -> bool {
+        let is_trusted = |it: &&Directory| it.is_shared && it.listing == Listing::Good;
+        self.directories.get(path).filter(is_trusted).is_some_and(|directory| {
+            self.stamps.catch_up();
+            (self.stamp_of)(&mut self.stamps, path) == directory.stamp
+        })
+    }
+
+    /// The directories to search again once all seem to have kept still. Not every file server keeps
+    /// their times, and some let an owner set them back.
+    pub fn spot_checks(&self) -> impl Iterator<Item = PathBuf> + use<> {
+        let shared = self.directories.iter().filter(|it| it.1.is_shared).map(|it| it.0.clone());
+        let (passes, began) = (repeat_n(Vec::from_iter(shared), SPOT_CHECKS), Instant::now());
+        passes.flatten().take_while(move |_| began.elapsed() < MAX_SPOT_CHECK_TIME)
     }
 
     /// Says that the directory has just been searched in several steps.
     pub fn note_steps(&mut self, path: &Path) {
         self.directories.get_mut(path).into_iter().for_each(|it| it.is_exact = false);
+    }
+
+    /// Whether a change to the directory would be noticed.
+    pub fn has_noted(&self, path: &Path) -> bool {
+        self.directories.get(path).is_some_and(|it| it.listing != Listing::AskedFor)
     }
 
     /// Those of the directories that `wants` takes which may have changed since they were listed.
@@ -145,7 +190,7 @@ impl Times {
             if directory.listing == Listing::AskedFor || !wants(path, directory) {
                 return directory.listing != Listing::AskedFor;
             }
-            let stamp = self.stamps.of(path);
+            let stamp = (self.stamp_of)(&mut self.stamps, path);
             directory.is_exact &= stamp.is_some();
             if stamp != directory.stamp {
                 (directory.stamp, directory.since) = (stamp, Instant::now());

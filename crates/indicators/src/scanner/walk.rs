@@ -74,17 +74,17 @@ struct Walk<'a, V> {
 
 /// Returns the paths that do not exist.
 pub fn walk<'a>(paths: &'a [PathBuf], max_bytes: u64, visitor: &mut impl Visitor) -> Vec<&'a Path> {
-    walk_with(platform::max_watches(), paths, max_bytes, visitor)
+    walk_with((platform::max_watches(), Times::new(paths)), paths, max_bytes, visitor)
 }
 
 fn walk_with<'a>(
-    max_watches: usize,
+    (max_watches, times): (usize, Times),
     paths: &'a [PathBuf],
     max_bytes: u64,
     visitor: &mut impl Visitor,
 ) -> Vec<&'a Path> {
     let (directories, visited, escaped) = Default::default();
-    let (large, moves, times) = (Some(Vec::new()), None, Times::new(paths));
+    let (large, moves) = (Some(Vec::new()), None);
     let mut walk =
         Walk { visitor, paths, directories, times, visited, escaped, max_bytes, large, moves };
     let absent = paths.iter().map(|it| &**it).filter(|path| !walk.at(path, None, true)).collect();
@@ -109,6 +109,7 @@ fn walk_with<'a>(
     for path in walk.escaped.values().filter_map(|it| it.get(MAX_MOVES - 1)).chain(&restless) {
         walk.visitor.cannot_read(path, io::Error::other("something is moved all the time"));
     }
+    walk.times.spot_checks().for_each(|directory| walk.enter_all_again([directory].into()));
     absent
 }
 
@@ -207,6 +208,9 @@ impl<V: Visitor> Walk<'_, V> {
         let list = || platform::list(path, opened);
         let walked = each_listed(list, |Listed { name, id }| {
             let is_done = self.at(&path.join(name), *id, false);
+            if !is_done && self.times.hides_changes(path) {
+                self.visitor.cannot_read(path, io::Error::other("its times hide its changes"));
+            }
             match id {
                 Some(id) if is_done => _ = self.escaped.remove(id),
                 Some(id) => {
@@ -460,11 +464,11 @@ mod tests {
     /// Whenever the walk is about to look at the file or its directory, `flee` takes it from there,
     /// given a new number, and says where to. Gives whether it was read, and whether there was a gap.
     fn walk_after(flee: impl Fn(&Path, &Path, usize) -> PathBuf) -> (bool, bool) {
-        walk_after_with(platform::max_watches(), flee)
+        walk_after_with((platform::max_watches(), Times::new(&[])), flee)
     }
 
     fn walk_after_with(
-        max_watches: usize,
+        means: (usize, Times),
         flee: impl Fn(&Path, &Path, usize) -> PathBuf,
     ) -> (bool, bool) {
         let dir = tempfile::tempdir().unwrap();
@@ -481,7 +485,7 @@ mod tests {
         };
         let mut visitor =
             Stalked(meddle, Reader { meddle: |_| {}, read: BTreeSet::new(), has_gap: false });
-        walk_with(max_watches, &[dir.path().into()], 100, &mut visitor);
+        walk_with(means, &[dir.path().into()], 100, &mut visitor);
         (visitor.1.read.contains("hidden"), visitor.1.has_gap)
     }
 
@@ -517,8 +521,44 @@ mod tests {
     fn a_file_is_not_passed_over_where_there_are_too_few_watches() {
         for max_watches in [0, 2, 4] {
             let flee = |file: &Path, other: &Path, _| moved(file, other.join("file"));
-            assert_eq!(walk_after_with(max_watches, flee), (false, true), "{max_watches} watches");
+            let means = (max_watches, Times::new(&[]));
+            assert_eq!(walk_after_with(means, flee), (false, true), "{max_watches} watches");
         }
+    }
+
+    /// Walks `a` and `b` on a file server that keeps no times. Whenever the walk is about to look at
+    /// the file or its directory, it goes to the other if `flees` says so, given that path.
+    fn walk_with_frozen_times(flees: impl Fn(&Path, usize) -> bool) -> (bool, bool) {
+        let dir = tempfile::tempdir().unwrap();
+        let paths = ["a", "b"].map(|name| dir.path().join(name));
+        paths.iter().for_each(|path| fs::create_dir(path).unwrap());
+        let (file, moves) = (|n: usize| paths[n % 2].join("file"), std::cell::Cell::new(0));
+        fs::write(file(0), "hidden").unwrap();
+        let meddle = |path: &Path| {
+            let n = moves.get();
+            if file(n).starts_with(path) && flees(path, n) {
+                moved(&file(n), file(n + 1));
+                moves.set(n + 1);
+            }
+        };
+        let mut visitor =
+            Stalked(meddle, Reader { meddle: |_| {}, read: BTreeSet::new(), has_gap: false });
+        walk_with((0, Times::frozen()), &paths, 100, &mut visitor);
+        (visitor.1.read.contains("hidden"), visitor.1.has_gap)
+    }
+
+    #[test]
+    fn a_file_that_is_ever_listed_is_not_passed_over_where_directories_keep_no_times() {
+        assert_eq!(walk_with_frozen_times(|_, _| false), (true, false));
+        assert_eq!(walk_with_frozen_times(|_, moves| moves < 16), (true, false));
+        assert_eq!(walk_with_frozen_times(|path, _| path.ends_with("file")), (false, true));
+    }
+
+    #[test]
+    #[should_panic(expected = "passed over")]
+    fn a_file_that_leaves_before_every_listing_is_not_passed_over_where_directories_keep_no_times()
+    {
+        assert_ne!(walk_with_frozen_times(|_, _| true), (false, false), "the file was passed over");
     }
 
     #[test]
@@ -536,7 +576,7 @@ mod tests {
         };
         let mut visitor =
             Stalked(work, Reader { meddle: |_| {}, read: BTreeSet::new(), has_gap: false });
-        walk_with(0, &[dir.path().into()], 100, &mut visitor);
+        walk_with((0, Times::new(&[])), &[dir.path().into()], 100, &mut visitor);
         assert!(!visitor.1.has_gap);
     }
 
@@ -550,7 +590,7 @@ mod tests {
         let work = |_: &Path| fs::write(&lock, "").and_then(|()| fs::remove_file(&lock)).unwrap();
         let mut visitor =
             Stalked(work, Reader { meddle: |_| {}, read: BTreeSet::new(), has_gap: false });
-        walk_with(8, &[dir.path().into()], 100, &mut visitor);
+        walk_with((8, Times::new(&[])), &[dir.path().into()], 100, &mut visitor);
         assert!(!visitor.1.has_gap);
     }
 
