@@ -92,3 +92,17 @@ ctypes.CDLL(None).pthread_exit(None)";
     let process = all.iter().find(|it| it["pid"] == child.id()).unwrap();
     assert!(process["command"].as_str().is_none_or(|it| it.contains("--pool=evil")), "{process}");
 }
+
+#[test]
+fn a_package_database_that_cannot_be_reached_is_not_taken_to_be_absent() {
+    let root = tempfile::tempdir().unwrap();
+    let at = |path: &str| root.path().join("var/lib").join(path);
+    let packages =
+        || collect(&Config { root: root.path().into(), ..Config::default() }).remove("packages");
+    fs::create_dir_all(at("dpkg")).unwrap();
+    fs::write(at("dpkg/status"), "Package: a\nStatus: install ok installed\nVersion: 1\n").unwrap();
+    assert_eq!(packages(), Some(json!({"a": "1"})), "the control");
+    // Unlike a lack of permission, a loop also stops root.
+    std::os::unix::fs::symlink("rpm", at("rpm")).unwrap();
+    assert_eq!(packages(), None);
+}

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io::ErrorKind::{NotADirectory, NotFound};
 use std::io::{self, BufRead, BufReader};
 use std::mem;
 use std::path::{self, Path, PathBuf};
@@ -34,7 +35,7 @@ impl Packages {
 
 impl Reader for Packages {
     fn read(&mut self) -> Result<Facts> {
-        let dpkg = Some(self.root.join(DPKG_STATUS)).filter(|status| status.exists());
+        let dpkg = Some(self.root.join(DPKG_STATUS)).filter(|status| size(status).is_some());
         let mut rpm_directories = RPM_DIRECTORIES.iter().map(|directory| self.root.join(directory));
         let rpm = rpm_directories.find(|directory| rpm_files(directory).next().is_some());
         ensure!(dpkg.is_some() || rpm.is_some(), "there is neither a dpkg nor an rpm database");
@@ -59,7 +60,7 @@ impl Reader for Packages {
 /// `status`, and then the journal of the changes that dpkg has yet to write there.
 fn dpkg_files(status: &Path) -> io::Result<Vec<PathBuf>> {
     let mut files = match fs::read_dir(status.with_file_name("updates")) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        Err(error) if error.kind() == NotFound => Vec::new(),
         entries => entries?.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>()?,
     };
     let number = |path: &PathBuf| path.file_name()?.to_str()?.parse::<u32>().ok();
@@ -84,7 +85,7 @@ fn read_dpkg(files: &[PathBuf], packages: &mut Versions) -> Result<()> {
     for (number, path) in files.iter().enumerate() {
         let records = match dpkg_records(path) {
             // dpkg has just moved its journal into `status`, and may have begun another.
-            Err(error) if number > 0 && error.kind() == io::ErrorKind::NotFound => {
+            Err(error) if number > 0 && error.kind() == NotFound => {
                 return read_dpkg(&dpkg_files(&files[0])?, packages);
             }
             records => records.with_context(cannot_read(path))?,
@@ -146,7 +147,16 @@ fn read_rpm(directory: &Path, packages: &mut Versions) -> Result<()> {
 /// look like a change.
 fn rpm_files(directory: &Path) -> impl Iterator<Item = PathBuf> {
     let paths = RPM_FILES.iter().map(|file| directory.join(file));
-    paths.filter(|path| fs::metadata(path).is_ok_and(|file| file.len() > 0))
+    paths.filter(|path| size(path).is_some_and(|it| !it.is_ok_and(|bytes| bytes == 0)))
+}
+
+/// `None` only if there is no such file. One that is out of reach must fail the reading, or the other
+/// database would pass for all that is installed.
+fn size(path: &Path) -> Option<io::Result<u64>> {
+    match fs::metadata(path) {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => None,
+        file => Some(file.map(|it| it.len())),
+    }
 }
 
 /// What a program prints, if it succeeds.

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Read};
-use std::os::unix::fs::DirEntryExt;
+use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -82,7 +82,12 @@ impl Processes {
         self.command_bytes -= before.as_ref().map_or(0, |process| process.command_bytes);
         let before = before.and_then(|process| process.description);
         let now = match describe(pid, &directory, inode, cpu) {
-            Err(error) if has_exited(&error) => None,
+            Err(error) if has_exited(&error) => {
+                let device = |path| fs::metadata(path).ok().map(|it| it.dev());
+                let is_hidden = device(&directory).is_some_and(|it| Some(it) != device(&self.proc));
+                ensure!(!is_hidden, "something is mounted on {}", directory.display());
+                None
+            }
             process => {
                 let process = process.with_context(cannot_read(&directory))?;
                 self.command_bytes += process.command_bytes;
@@ -317,6 +322,19 @@ mod tests {
         parent.wait().unwrap();
         processes.describe_all(listed).unwrap();
         assert!(processes.known.contains_key(&child.trim().parse().unwrap()));
+    }
+
+    #[test]
+    fn a_process_that_something_is_mounted_on_is_not_taken_to_have_ended() {
+        let root = tempfile::tempdir().unwrap();
+        let at = |path: &str| root.path().join("proc").join(path);
+        fs::create_dir_all(at("1")).unwrap();
+        ["1/status", "1/cmdline"].iter().for_each(|it| fs::write(at(it), "x").unwrap());
+        let mut processes = Processes::new(root.path().into());
+        assert!(processes.read().is_ok());
+        // Like a mount, it leads to another file system.
+        std::os::unix::fs::symlink("/proc/sys", at("7")).unwrap();
+        assert!(processes.read().is_err());
     }
 
     #[test]
