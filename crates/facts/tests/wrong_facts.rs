@@ -63,6 +63,17 @@ fn a_later_dropped_file_that_is_empty_does_not_leave_the_default() {
 }
 
 #[test]
+fn a_later_dropped_file_that_is_not_json_does_not_leave_the_default() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("00-defaults.json"), r#"{"infected": false}"#).unwrap();
+    for later in ["{'infected': True}", "{infected: true}", "scan: permission denied", "null"] {
+        fs::write(dir.path().join("50-scanner.json"), later).unwrap();
+        let facts = collect(&Config { directory: dir.path().into(), ..Config::default() });
+        assert_eq!(facts.get("infected"), None, "{later}");
+    }
+}
+
+#[test]
 fn a_listener_on_an_ipv4_address_has_that_address_even_with_an_ipv6_socket() {
     // Java opens every socket in this way.
     let Ok(listener) = TcpListener::bind("[::ffff:127.0.0.1]:0") else { return };

@@ -82,23 +82,27 @@ fn load(files: &[PathBuf], stamp: Stamp, now: Timestamp) -> Loaded {
                 tracing::warn!("no facts from {}: it expired at {expiry}", path.display());
                 facts.retain(|name, _| !stale.contains_key(name));
             }
-            Err(error) if is_cut_short(&bytes) => {
+            Err(error) if may_stand_for_anything(&bytes) => {
                 tracing::warn!("no facts from {} or earlier files: {error:#}", path.display());
                 facts.clear();
             }
             Err(error) => {
                 tracing::warn!("no facts from {}: {error:#}", path.display());
                 let text = String::from_utf8_lossy(&bytes);
-                facts.retain(|name, _| !text.contains(&format!("\"{name}\"")));
+                facts.retain(|name, _| !text.contains(name.as_str()));
             }
         }
     }
     Loaded { stamp, next_expiry, facts }
 }
 
-/// As on a full disk. After a power cut, zeros may stand for what was not written.
-fn is_cut_short(bytes: &[u8]) -> bool {
-    bytes.contains(&0) || serde_json::from_slice::<Value>(bytes).is_err_and(|it| it.is_eof())
+/// It is cut short, as on a full disk, or holds something like an error message in place of an
+/// object. After a power cut, zeros may stand for what was not written.
+fn may_stand_for_anything(bytes: &[u8]) -> bool {
+    let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes).trim_ascii_start();
+    !text.starts_with(b"{")
+        || bytes.contains(&0)
+        || serde_json::from_slice::<Value>(bytes).is_err_and(|it| it.is_eof())
 }
 
 fn read(path: &Path, bytes_left: usize) -> Result<Vec<u8>> {
