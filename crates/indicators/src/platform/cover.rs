@@ -21,24 +21,23 @@ impl Cover {
         Self { trees, ..Self::default() }
     }
 
-    /// `watch` is told whether to take the whole tree, and says whether it could. True if a tree had
-    /// to stand in for the directory.
-    pub fn add(&mut self, directory: &Path, mut watch: impl FnMut(&Path, bool) -> bool) -> bool {
+    /// `watch` is told whether to take the whole tree, and says whether it could.
+    pub fn add(&mut self, directory: &Path, mut watch: impl FnMut(&Path, bool) -> bool) {
         if self.trees.iter().any(|it| directory.starts_with(it))
             || !self.tried.insert(directory.into())
             || (self.tried.len() <= MAX_WATCHED && watch(directory, false))
         {
-            return false;
+            return;
         }
         let mut ancestors = Vec::from_iter(directory.ancestors());
         let level = (1 + self.widenings / TREES_PER_LEVEL).min(ancestors.len() - 1);
         // If all those are refused, one that is nearer will do.
         ancestors[..level].reverse();
         ancestors.rotate_left(level);
-        let Some(tree) = ancestors.into_iter().find(|it| watch(it, true)) else { return false };
-        self.trees.push(tree.into());
-        self.widenings += 1;
-        true
+        if let Some(tree) = ancestors.into_iter().find(|it| watch(it, true)) {
+            self.trees.push(tree.into());
+            self.widenings += 1;
+        }
     }
 }
 

@@ -127,7 +127,8 @@ fn open_attributes(path: &Path) -> Option<File> {
 /// Whoever may write to a directory may set its times back. So a stamp also counts the changes that
 /// Windows reports. Those do not say what was moved where, as a move looks like a deletion.
 pub struct Stamps {
-    watcher: Option<RecommendedWatcher>,
+    /// For single directories and for trees, since a second watch of a path would end the first.
+    watchers: [Option<RecommendedWatcher>; 2],
     cover: Cover,
     /// The directory that changed, or `None` if reports were lost.
     reports: Receiver<Option<FileId>>,
@@ -146,6 +147,7 @@ impl Stamps {
             }
             _ => _ = sender.send(None),
         };
+        let single = notify::recommended_watcher(report.clone()).ok();
         let (mut watcher, mut trees) = (notify::recommended_watcher(report).ok(), trees.to_vec());
         trees.retain(|tree| {
             tree.is_dir()
@@ -153,17 +155,23 @@ impl Stamps {
                     .as_mut()
                     .is_some_and(|it| it.watch(tree, RecursiveMode::Recursive).is_ok())
         });
-        Self { watcher, cover: Cover::of(trees), reports, counts: HashMap::new() }
+        Self {
+            watchers: [single, watcher],
+            cover: Cover::of(trees),
+            reports,
+            counts: HashMap::new(),
+        }
     }
 
     pub fn of(&mut self, directory: &Path) -> Option<Stamp> {
-        let mut watch = |path: &Path, is_tree| {
+        let watch = |path: &Path, is_tree: bool| {
             let mode = if is_tree { RecursiveMode::Recursive } else { RecursiveMode::NonRecursive };
-            self.watcher.as_mut().is_some_and(|it| it.watch(path, mode).is_ok())
+            self.watchers[usize::from(is_tree)]
+                .as_mut()
+                .is_some_and(|it| it.watch(path, mode).is_ok())
         };
-        // A tree's watch replaces that of its top directory, whose last reports may be lost.
-        if directory.is_dir() && self.cover.add(directory, &mut watch) {
-            *self.counts.entry(None).or_default() += 1;
+        if directory.is_dir() {
+            self.cover.add(directory, watch);
         }
         self.reports.try_iter().for_each(|it| *self.counts.entry(it).or_default() += 1);
         let metadata = fs::metadata(directory).ok()?;
