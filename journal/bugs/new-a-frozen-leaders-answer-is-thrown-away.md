@@ -11,9 +11,10 @@ Merely waiting for the old leader when it was too late to ask again still left t
 
 **Test.** `a_patient_call_tells_of_and_outlasts_a_freeze_that_deposes_the_leader` in `crates/ledger/tests/cluster/calls.rs`, and `the_answer_of_a_leader_that_froze_stands_in_for_a_refusal_unless_it_was_cut_short` in `crates/querier/src/asking/sweeper.rs`. `a_question_is_answered_even_if_its_leader_is_lost_for_good_late_in_an_outage` beside it shows what is left.
 With real processes, a dark store and a leader that froze for 0.8 s after 1.5 s, 64 of 80 questions were refused before, and 5 after. Those five were not traced.
+It gained nothing where one leader after another freezes. An audit that played that eleven times beside a dark store broke the promise for 33 of 625 questions before, and for 39 of 603 after, on a busy machine. Six of the 39 got 429, all in one play, which was not traced either.
 
 **Cost.** If the leader stays silent, such a refusal comes after 4.5 s, which is up to 1.5 s later. An answer that comes at the last moment has 0.15 s to be saved.
 
-**Why no fix is possible.** Hosts are given up only after 1.33 s of silence and a round trip, since a link can be out for that long. A leader is given up after 0.6 s. So one that is lost for good over 2 s into a question's 4 s leaves too little time to tell hosts that are down from hosts that are late.
+**Why no fix is possible.** This holds for a leader that stays away, and not for all of those questions. Hosts are given up only after 1.33 s of silence and a round trip, since a link can be out for that long. A leader is given up after 0.6 s. So one that is lost for good over 2 s into a question's 4 s leaves too little time to tell hosts that are down from hosts that are late.
 
-**Still open.** While many hosts are down, a question can be refused with 503 if its leader is lost with under two seconds of its time left, unless that had the answer ready and comes back in time.
+**Still open.** While a store is down, a question can be refused with 503 if its leader is lost with under two seconds of its time left, unless that had the answer ready and comes back in time. If one leader after another freezes during such an outage, some questions are refused, with 503 or 429, or are `incomplete`.

@@ -161,6 +161,7 @@ impl<'a> OpenCall<'a> {
 
     async fn leave_it_to_the_caller(&self) {
         if let Some(silent) = self.silent {
+            self.node.peers.close_idle(self.leader, Lane::Calls);
             silent.notify_one();
             std::future::pending().await
         }
