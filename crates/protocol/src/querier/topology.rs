@@ -125,6 +125,13 @@ impl Topology {
         })
     }
 
+    /// The positions of all the parts of this part's store.
+    pub(super) fn parts_beside(&self, part: usize) -> std::ops::Range<usize> {
+        let store = self.parts[part].id.store;
+        self.parts.partition_point(|it| it.id.store < store)
+            ..self.parts.partition_point(|it| it.id.store <= store)
+    }
+
     /// The cheapest way to gather a part's receipts.
     pub(super) fn method(&self, part: usize) -> Method {
         if self.registry.uses_lan(self.parts[part].id.store) {

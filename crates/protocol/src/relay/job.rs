@@ -34,6 +34,9 @@ const MANY_HOSTS: f64 = 16.0;
 /// More hosts than this are seldom missing by chance.
 const LOST_BY_CHANCE: usize = 8;
 
+/// Even a narrow link has room to ask this many hosts at once.
+const CHEAP_TO_ASK: usize = 64;
+
 /// A reply that comes later than this after the order is too late for any answer.
 const USEFUL_FOR: Duration = Duration::from_secs(3);
 
@@ -330,6 +333,12 @@ impl Job {
             self.recent.retain(|&(at, _)| cx.now - at < TUNING.longest_pause);
             if in_turn.len() > LOST_BY_CHANCE && !cx.budget.is_short(cx.now) {
                 self.recent.iter().for_each(|&(_, asked)| own -= asked);
+            }
+            // A far store has no time for its last hosts to wait their turns for a first request.
+            let is_far = cx.budget.least_trip() > 2 * TUNING.longest_pause;
+            let is_primary = matches!(&self.goods, Goods::Receipts(it) if it.is_primary);
+            if is_far && is_primary && in_turn.len() <= CHEAP_TO_ASK {
+                own |= in_turn - self.asked[0];
             }
             if self.is_too_late(cx) {
                 own = self.probe(own, in_turn, cx);

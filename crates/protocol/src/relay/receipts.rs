@@ -86,7 +86,9 @@ impl Receipts {
             && (self.in_reach.is_empty() || !expected.is_empty())
         {
             self.plan(expected, absent, cx);
-            self.is_primary = round == 0;
+            // Of a part that was dark, only the primary was first asked for every host.
+            let had_all = self.is_primary && self.absent == cx.part.seats_where(|_| true);
+            self.is_primary = round == 0 || had_all;
         }
         (self.expected, self.absent, self.method) =
             (expected, (self.absent | absent) - expected, method);

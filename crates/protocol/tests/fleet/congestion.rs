@@ -255,3 +255,18 @@ fn limit_a_hostile_relay_gets_two_kilobytes_for_each_witness() {
     let most = bytes.into_values().max().unwrap() / 64;
     assert!((1000..2500).contains(&most), "{most} bytes for each witness");
 }
+
+/// A store's parts share its link, so the first can keep the others silent for longer than an outage.
+#[test]
+fn parts_that_are_queued_behind_another_of_their_store_are_waited_for() {
+    let mut world = World::with_stores(1280, 1, 3, 3, 1);
+    world.querier.set_term(1);
+    world.warm_up();
+    let (first, began) = (world.agent_port(0), world.now);
+    world.queue = Box::new(move |sent| {
+        let turn_ms =
+            sent.from.checked_sub(first).map_or(0, |n| if n < 256 { 5 * n } else { 2200 });
+        Some(began + ms(turn_ms as u64) - sent.now)
+    });
+    assert_eq!(world.ask("n < 0").unheard_count, 0);
+}

@@ -243,7 +243,20 @@ fn a_round_trip_that_was_measured_in_a_stall_is_measured_again() {
 
 #[test]
 fn aggregates_that_stolen_agents_spoil_are_not_taken_for_congestion() {
-    let mut world = World::with_stores(3000, 20, 45, 3, 3);
+    spoil_aggregates(World::with_stores(3000, 20, 45, 3, 3));
+}
+
+/// The next relay would start with a lower budget. A term changes every sweep, and so what is lost.
+#[test]
+fn nor_do_they_depose_the_primary_in_any_term() {
+    for term in [1, 4] {
+        let mut world = World::with_stores(3000, 20, 45, 3, 3);
+        world.querier.set_term(term);
+        spoil_aggregates(world);
+    }
+}
+
+fn spoil_aggregates(mut world: World) {
     world.warm_up();
     let before = budget(&world);
     for n in 1000..1008 {

@@ -81,13 +81,29 @@ mod tests {
         }
     }
 
-    /// The question comes before they have all got their hellos through.
+    /// The store was dark, is on a satellite link, and has hosts that no collector reaches.
     #[test]
-    #[should_panic(expected = "is in reach over links that lose nothing, and is unheard")]
     fn so_does_one_in_which_many_hosts_resume_at_once_on_a_slow_link() {
         let profile = Some(FleetProfile::Uneven);
         let profile = ProfileOptions { profile, ..ProfileOptions::default() };
         assert_eq!(play_all(9_704_651..9_704_652, &profile, 1).1, []);
+    }
+
+    /// Its 1,917 hosts share a cellular link with no LAN, and only one relay has their addresses.
+    #[test]
+    fn so_does_one_in_which_a_large_store_is_in_two_sweeps_at_once() {
+        let profile = Some(FleetProfile::Uneven);
+        let profile = ProfileOptions { profile, ..ProfileOptions::default() };
+        assert_eq!(play_all(9_801_022..9_801_023, &profile, 1).1, []);
+    }
+
+    /// Its 3,548 hosts share a cellular link with no LAN, and one of its relays uses up a share.
+    #[test]
+    #[should_panic(expected = "is in reach over links that lose nothing, and is unheard")]
+    fn so_does_one_in_which_a_single_sweep_nearly_fills_a_link() {
+        let profile = Some(FleetProfile::Uneven);
+        let profile = ProfileOptions { profile, ..ProfileOptions::default() };
+        assert_eq!(play_all(9_800_917..9_800_918, &profile, 1).1, []);
     }
 
     #[test]

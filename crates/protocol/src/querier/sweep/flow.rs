@@ -220,16 +220,24 @@ impl Flow {
         }
     }
 
-    /// Whether this relay alone has brought anything, though the others have had time to.
-    pub fn depends_on(&self, now: Time, relay: Option<&RelayId>) -> bool {
-        self.bringers.iter().eq(relay)
-            && self.helped_at.is_some_and(|at| at + self.round_trip < now)
+    /// The relay that alone has brought anything, though the others have had time to.
+    pub fn sole_bringer(&self, now: Time) -> Option<RelayId> {
+        let [relay] = self.bringers[..] else { return None };
+        self.helped_at.is_some_and(|at| at + self.round_trip < now).then_some(relay)
     }
 
     /// Whether the other relays have outdone the primary by more than a few hosts, or by most of a
     /// small part. On a narrow link all of them are slow, and a new primary would have less budget.
     pub fn has_primary_failed(&self) -> bool {
         self.rescued > self.shared + TUNING.few_hosts.min(self.heard / 2)
+    }
+
+    /// Whether the next relay is to become the primary. Any stolen agent can spoil what the primary
+    /// has folded, and the others then bring some hosts first. So it must also have left them most.
+    pub fn needs_new_primary(&self) -> bool {
+        let is_primary = |it: &Route| it.last() == self.primary.as_ref().map(|it| &it.0);
+        self.has_primary_failed()
+            && (self.rescued * 2 > self.heard || !self.spoiled.iter().any(is_primary))
     }
 
     /// How much longer than usual its median host took, if it should have had any. A queue that has

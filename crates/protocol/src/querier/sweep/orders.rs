@@ -52,6 +52,11 @@ impl OpenSweep {
     /// The work is the primary's, and the other relays only probe. Once it is late, all share it.
     fn order_receipts(&mut self, now: Time, part: usize, fleet: &FleetState) -> bool {
         let (is_stalled, is_scout) = (self.is_stalled, self.is_scout(part));
+        // A part that has yet to bring anything goes by the rest of its store.
+        let is_silent = self.flows[part].is_silent();
+        let mut alike =
+            if is_silent { self.receipts.topology.parts_beside(part) } else { part..part + 1 };
+        let sole_bringer = alike.find_map(|it| self.flows[it].sole_bringer(now));
         let (topology, flow) = (&*self.receipts.topology, &mut self.flows[part]);
         let is_repeat = !flow.receipt_orders.is_unsent();
         if is_repeat && !flow.lacks_receipts(now, self.last_moment) {
@@ -86,7 +91,7 @@ impl OpenSweep {
             let probes = if is_audit || is_open { flow.absent } else { flow.probes };
             let (mut expected, mut absent, mut turn) = (flow.expected, probes, Turn::ALONE);
             let (routes, copies) = if is_late {
-                if !flow.depends_on(now, routes[0].last()) {
+                if sole_bringer.as_ref() != routes[0].last() {
                     turn = Turn::among(at, relays.len(), expected.len());
                 }
                 // While the fleet is stalled, a scout's relays ask only a host or two at a time.

@@ -9,6 +9,7 @@ use super::{Flow, OpenSweep, Presence, Receipts, receipts::Opened};
 use crate::{
     Time,
     querier::{Cores, fleet_state::FleetState},
+    tuning::TUNING,
     wire::{Aggregate, Content, MAX_COPIES, Packed, Readings, Reply, Route, SignedSweep},
 };
 
@@ -114,6 +115,8 @@ impl OpenSweep {
         Arc::make_mut(&mut self.receipts).insert(new);
         flow.credit(arrival.at, &arrival.route, seats);
         let is_very_late = flow.is_very_late(arrival.at);
+        let is_working =
+            flow.expected.len() > TUNING.few_hosts && !(seats & flow.expected).is_empty();
         let median = flow.hear(arrival.at, seats);
         let overdue = seats & flow.overdue;
         self.late_replies.take_receipts(arrival.at, flow, seats.len());
@@ -123,6 +126,21 @@ impl OpenSweep {
         let id = self.receipts.topology.parts[part].id;
         fleet.hear(arrival.at, id, seats, median, arrival.readings);
         fleet.note_slow(arrival.at, id, overdue, is_very_late);
+        if is_working {
+            self.excuse_neighbours(arrival.at, part);
+        }
+    }
+
+    /// A store's parts share its link and its relays' budgets. So while the hosts of one are coming
+    /// in, another that has yet to bring most of its own is probably just behind them in the queue.
+    fn excuse_neighbours(&mut self, now: Time, part: usize) {
+        for other in self.receipts.topology.parts_beside(part) {
+            if other != part && self.flows[other].lacks_most() {
+                self.flows[other].excuse_until(now);
+                self.awaited.push(other);
+                self.lacking.push(other);
+            }
+        }
     }
 }
 
