@@ -18,8 +18,8 @@ The fourth is a trade-off, and was not attempted: to wait a satellite's round tr
 
 **Cost.** The first answer after a dark store has partly come back waits up to 1.3 s for the rest of it. Withheld witnesses can hold an answer for 0.4 s longer.
 
-After these fixes 5,000 more uniform seeds passed. Among over 4,600 uneven ones, 9704651 failed, as it did before them. Many hosts resume at once on a slow link, and the one that was traced had yet to get its hellos through when the question came 1.6 s later. That has no fix yet, and `so_does_one_in_which_many_hosts_resume_at_once_on_a_slow_link` in `seeds/mod.rs` shows it.
+After these fixes 5,000 more uniform seeds passed. Among over 4,600 uneven ones, only 9704651 failed, for [another reason](new-the-last-hosts-of-large-and-far-stores.md).
 
 **Checked.** A second checker read the first two fixes, found no fault, and made no new runs against them. The first only adds to the hosts that are awaited. A cookie is dropped only by the agent's own idle timer or a change of subnet, so a relay gets at most one more hello each time. The third was not checked.
 
-**Still open.** A small store on a satellite link that has been dark for as long as the leader has led can be left out of the first answer after it comes back. It is listed as unheard, and the interval holds it. One whose receipts are held up for 3 s is counted, but has no time to sign, so the answer can be `suspect`. Hosts of a large store on a slow link can also be listed as unheard for a few seconds after they all come back.
+**Still open.** A small store on a satellite link that has been dark for as long as the leader has led can be left out of the first answer after it comes back. It is listed as unheard, and the interval holds it. One whose receipts are held up for 3 s is counted, but has no time to sign, so the answer can be `suspect`.
