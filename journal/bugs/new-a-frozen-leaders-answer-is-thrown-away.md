@@ -11,7 +11,7 @@ Merely waiting for the old leader when it was too late to ask again still left t
 
 **Test.** `a_patient_call_tells_of_and_outlasts_a_freeze_that_deposes_the_leader` in `crates/ledger/tests/cluster/calls.rs`, and `the_answer_of_a_leader_that_froze_stands_in_for_a_refusal_unless_it_was_cut_short` in `crates/querier/src/asking/sweeper.rs`. `a_question_is_answered_even_if_its_leader_is_lost_for_good_late_in_an_outage` beside it shows what is left.
 With real processes, a dark store and a leader that froze for 0.8 s after 1.5 s, 64 of 80 questions were refused before, and 5 after. Those five were not traced.
-It gained nothing where one leader after another freezes. An audit that played that eleven times beside a dark store broke the promise for 33 of 625 questions before, and for 39 of 603 after, on a busy machine. Six of the 39 got 429, all in one play, which was not traced either.
+It gained nothing where one leader after another freezes. An audit that played that eleven times beside a dark store broke the promise for 33 of 625 questions before, and for 39 of 603 after, on a busy machine. Six of the 39 got 429, all in one play, which was not traced either. A shorter run of the same seed broke it for 15 of 472, with no 429.
 
 **Cost.** If the leader stays silent, such a refusal comes after 4.5 s, which is up to 1.5 s later. An answer that comes at the last moment has 0.15 s to be saved.
 
