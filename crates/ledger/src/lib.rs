@@ -46,5 +46,6 @@ pub use ledger::Ledger;
 pub use operator::Operator;
 pub use peers::PeerTls;
 pub use record::{AnswerPage, HistoryFilter, HistoryPage, Keyed, Record, Saved, Summary};
+pub use recovery::CALL_FOR_OPERATOR;
 pub use status::{OpenError, Status, Unavailable};
 pub use tables::{AUDIT, Change, Changed, Revision, Row, Scan};

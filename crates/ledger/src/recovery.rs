@@ -20,6 +20,9 @@ use crate::{NodeId, Unavailable, history};
 
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Queriers that will not go on without an operator have this in their reason.
+pub const CALL_FOR_OPERATOR: &str = "rename the `damaged` directory";
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Watermarks {
     pub vote: Option<Vote>,
@@ -184,7 +187,7 @@ fn judge(
         let damaged: Vec<_> = damaged.iter().map(|it| it.id).collect();
         return Err(Unavailable::new(format!(
             "the disks of queriers {damaged:?} are damaged, so saved answers may be lost; restore a backup, \
-             or rename the `damaged` directory in each data_dir to `kept-1` to carry on with what can be read, \
+             or {CALL_FOR_OPERATOR} in each data_dir to `kept-1` to carry on with what can be read, \
              and then check the latest revocations, and make what `changes-to-make-by-hand` there lists"
         )));
     }

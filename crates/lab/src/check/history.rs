@@ -43,7 +43,7 @@ pub enum Event {
         until_ms: u64,
         unready: Vec<String>,
     },
-    /// The queriers asked for an operator, and the check removed these queriers' `damaged`
+    /// The queriers asked for an operator, and the check renamed these queriers' `damaged`
     /// directories.
     Operator {
         at_ms: u64,

@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use rand::{RngExt, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
+use tallyproof_ledger::CALL_FOR_OPERATOR;
 
 use super::{
     disk,
@@ -22,7 +23,6 @@ use crate::{Fault, Lab, Manifest, Seed, clock, manifest::State};
 const CLOCK_JUMPS_S: [i64; 4] = [7, 3600, 86_400, 30 * 86_400];
 /// How long the queriers may take to be ready once nothing is wrong.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
-const CALL_FOR_OPERATOR: &str = "move the `damaged` directory";
 
 pub struct FaultInjector<'a> {
     lab: &'a Lab,
@@ -84,8 +84,11 @@ impl<'a> FaultInjector<'a> {
     /// a restart, so three disks may turn out damaged at once.
     fn act_as_operator(&self) {
         let mut damaged = self.queriers();
-        damaged
-            .retain(|querier| fs::remove_dir_all(self.data_dir(querier).join("damaged")).is_ok());
+        damaged.retain(|querier| {
+            let dir = self.data_dir(querier);
+            let kept = (1..).map(|n| dir.join(format!("kept-{n}"))).find(|it| !it.exists());
+            kept.is_some_and(|kept| fs::rename(dir.join("damaged"), kept).is_ok())
+        });
         if !damaged.is_empty() {
             self.recorder.record(Event::Operator { at_ms: self.recorder.now_ms(), damaged });
         }
