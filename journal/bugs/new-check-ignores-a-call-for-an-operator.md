@@ -8,6 +8,6 @@
 
 **Fix.** The ledger and the check share the phrase. The check renames each damaged store as the guide now says, where it used to delete them.
 
-**Test.** That seed, which takes minutes and is not in the suite. The two can no longer differ.
+**Test.** That seed met the same three damaged disks again, called the operator once, and kept every promise. It takes minutes, and is not in the suite.
 
 **Cost.** None.
