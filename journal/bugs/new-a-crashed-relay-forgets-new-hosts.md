@@ -11,3 +11,5 @@
 **Test.** `a_relay_that_is_killed_reads_back_the_address_of_a_host_that_has_just_enrolled` in `crates/tallyproof/tests/fleet/bad_disks.rs`, and `a_relay_has_addresses_to_save_when_a_host_comes_or_moves_and_not_at_each_keepalive` in `crates/protocol/tests/fleet/replays.rs`.
 
 **Cost.** While hosts enrol, their relays write each new version of the view, which is at most one a second.
+
+**Checked.** Relays of 0.2.0 and new ones took over each other's files, in both directions, and every host was counted. By reading, hosts that keep moving cause at most four writes a second, as before, and a view is written only once. A disk that hangs holds only the latest copy of each file, on another thread.

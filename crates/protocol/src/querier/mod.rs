@@ -406,7 +406,7 @@ impl Querier {
         let withheld = sampled.withheld();
         let mut collected =
             Collected::new(asked, sampled, Arc::clone(&sweep.receipts), self.earlier.clone());
-        collected.complete = complete;
+        (collected.complete, collected.was_interrupted) = (complete, sweep.is_cut_short);
         let unsigned = if complete { withheld.len() } else { query.unsigned_matches() };
         collected.parts_not_awaited =
             sweep.awaited().iter().copied().filter(|&it| !query.waits_for(it)).collect();

@@ -1,13 +1,16 @@
 //! Questions that are queued together share a sweep, and those that are alike share a query.
 
-use std::{cell::Cell, collections::BTreeSet, rc::Rc};
+use std::{cell::Cell, collections::BTreeSet, rc::Rc, time::Duration};
 
 use rand::{
     SeedableRng,
     distr::{Alphanumeric, SampleString},
     rngs::SmallRng,
 };
-use tallyproof_protocol::wire::{FromAgent, Kind};
+use tallyproof_protocol::{
+    Event, Node, Outbox,
+    wire::{FromAgent, Kind},
+};
 use tallyproof_question::MAX_EXPRESSION_BYTES;
 use tallyproof_sketch::{Answer, Status};
 
@@ -230,4 +233,44 @@ fn a_question_that_is_short_of_time_is_not_refused_while_the_fleet_is_idle() {
     for ticket in tickets {
         assert_exactly(&world.replies.remove(&ticket).unwrap().expect("it was refused"), 2);
     }
+}
+
+/// What the answer says of a querier that next runs when all of a question's time has passed.
+fn was_interrupted(budget: Duration) -> bool {
+    let mut world = World::new(120, 3, 3, 91);
+    world.warm_up();
+    world.submit_within("n < 2", budget).unwrap();
+    world.tick();
+    world.querier.wake(world.now + budget, &mut Outbox::default());
+    let Some(Event::Collected(_, it)) = world.querier.poll() else { panic!("no answer") };
+    it.was_interrupted
+}
+
+#[test]
+fn an_answer_says_whether_its_querier_was_frozen_until_the_time_was_up() {
+    assert_eq!([ms(2), BUDGET].map(was_interrupted), [false, true]);
+}
+
+#[test]
+#[should_panic(expected = "the hosts are blamed")]
+fn and_says_so_after_a_freeze_of_one_second() {
+    assert!(was_interrupted(ms(1000)), "the hosts are blamed");
+}
+
+/// The whole world's time jumps, and what was in flight is lost. Without the jumps, none is refused.
+#[test]
+#[should_panic(expected = "refused as overload")]
+fn a_querier_that_keeps_freezing_for_a_second_while_hosts_are_down_refuses_nothing_as_overload() {
+    let mut world = World::new(240, 12, 3, 91);
+    world.warm_up();
+    world.unplug(|n| n < 7);
+    for n in 0..22 {
+        world.submit(&format!("n < 200 && n != {n}")).expect("refused as overload");
+        world.pass(ms(120));
+        if n % 8 == 5 {
+            world.now = world.now + ms(1200);
+        }
+    }
+    world.pass(BUDGET);
+    assert!(world.replies.values().all(Option::is_some), "refused as overload");
 }

@@ -40,9 +40,10 @@ const MAX_LEADERS_TRIED: usize = 3;
 /// How long a leader that has a successor gets to reply, or to say who has testified.
 const ONCE_REPLACED: Duration = Duration::from_millis(400);
 
-/// A leader that is found silent this long into a question had waited out an outage before it froze.
-/// The answer of one that froze sooner could blame the hosts for that.
+/// A leader that is found silent sooner into a question cannot have waited out an outage.
 const SWEPT_BEFORE_SILENCE: Duration = Duration::from_millis(2000);
+/// A leader has been frozen for at least this long when it is found silent.
+const SILENCE_NOTICED: Duration = Duration::from_millis(400);
 
 /// The time that a sweep on trial gets, which is about that of a question.
 const TRIAL_TIME: Duration = Duration::from_millis(3900);
@@ -130,6 +131,9 @@ enum Outcome {
 /// A question that has been forwarded to a leader.
 type OpenCount = Pin<Box<dyn Future<Output = Option<Outcome>> + Send>>;
 
+/// A call whose leader has fallen silent, and how long into the call that was found.
+type Frozen = (OpenCount, Duration);
+
 impl Sweeper {
     pub fn new(
         ledger: Ledger,
@@ -162,7 +166,7 @@ impl Sweeper {
         options: &AskOptions,
         Asker { held, name, goes_first }: Asker,
         (until, reply_by): (Instant, Instant),
-        frozen: &mut Option<OpenCount>,
+        frozen: &mut Option<Frozen>,
     ) -> Result<Counted, Refusal> {
         let count_request = |until: Instant, partial: &Option<Counted>| CountRequest {
             expression: expression.into(),
@@ -188,7 +192,9 @@ impl Sweeper {
                     biased;
                     outcome = &mut reply => outcome,
                     () = silent.notified() => {
-                        *frozen = (began.elapsed() >= SWEPT_BEFORE_SILENCE).then_some(reply);
+                        if began.elapsed() >= SWEPT_BEFORE_SILENCE {
+                            *frozen = Some((reply, began.elapsed()));
+                        }
                         None
                     }
                     true = is_replaced(leader, self.ledger.watch_leader(), until) => None,
@@ -484,7 +490,7 @@ impl Sweeper {
                 break (collected, known, asked);
             }
         };
-        let doubts = self.clones.doubts(asked);
+        let (doubts, was_interrupted) = (self.clones.doubts(asked), collected.was_interrupted);
         let registry = self.fleet.registry();
         let turned_away = self.standing.turned_away.borrow().clone();
         let conclude = move || {
@@ -503,7 +509,7 @@ impl Sweeper {
             let evidence = serde_json::to_vec(&evidence).expect("evidence always encodes").into();
             Counted { answer, evidence }
         };
-        Ok(run_blocking(conclude).await)
+        unless_rushed(run_blocking(conclude).await, was_interrupted, time_left(until))
     }
 
     /// Calls the leader. Returns `None` if the call failed, or the leader could not serve it.
@@ -583,21 +589,29 @@ fn fall_back(partial: Option<Counted>, refusal: Refusal) -> Result<Counted, Refu
 /// A leader that froze for a moment may hold the answer for which its successor had no time.
 async fn or_once_thawed(
     counted: Result<Counted, Refusal>,
-    frozen: Option<OpenCount>,
+    frozen: Option<Frozen>,
 ) -> Result<Counted, Refusal> {
     match (counted, frozen) {
-        (Err(refusal), Some(reply)) if refusal.is_temporary() => match reply.await {
-            Some(Outcome::Counted(counted)) => Ok(counted),
+        (Err(refusal), Some((reply, silent_at))) if refusal.is_temporary() => match reply.await {
+            Some(Outcome::Counted(it)) if !may_blame_hosts(&it.answer, silent_at) => Ok(it),
             _ => Err(refusal),
         },
         (counted, _) => counted,
     }
 }
 
-/// A late try is one for which an earlier leader has left under half of the time. If it needed all of
-/// that, it may lack only what the hosts had no time to send, and must not blame them.
-fn unless_rushed(counted: Counted, is_late_try: bool, left: Duration) -> Result<Counted, Refusal> {
-    let is_rushed = is_late_try && left < REPLY_TRAVEL * 3 / 2;
+/// A sweep that was still open when its leader froze lacks what that leader failed to ask for.
+fn may_blame_hosts(answer: &Answer, silent_at: Duration) -> bool {
+    let times = [&answer.asked_at, &answer.answered_at].map(|it| it.parse::<jiff::Timestamp>());
+    let [Ok(asked), Ok(answered)] = times else { return true };
+    answer.status != Status::Verified
+        && answered.duration_since(asked).unsigned_abs() + SILENCE_NOTICED > silent_at
+}
+
+/// A sweep has lost time if its querier froze, or an earlier leader left it under half. If it needed all
+/// the rest, it may lack only what the hosts had no time to send, and must not blame them.
+fn unless_rushed(counted: Counted, lost_time: bool, left: Duration) -> Result<Counted, Refusal> {
+    let is_rushed = lost_time && left < REPLY_TRAVEL * 3 / 2;
     match counted.answer.status {
         Status::Suspect if is_rushed && counted.is_current() => Err(leader_lost()),
         _ => Ok(counted),
@@ -651,17 +665,31 @@ mod tests {
     /// Whether a question that no later leader could answer has one, by what a frozen leader replies.
     async fn is_answered_by(reply: Option<Outcome>) -> bool {
         let frozen: OpenCount = Box::pin(async { reply });
-        or_once_thawed(Err(leader_lost()), Some(frozen)).await.is_ok()
+        or_once_thawed(Err(leader_lost()), Some((frozen, SWEPT_BEFORE_SILENCE))).await.is_ok()
+    }
+
+    fn swept_for(ms: i64, status: Status) -> Counted {
+        let [asked_at, answered_at] =
+            [0, ms].map(|it| jiff::Timestamp::from_millisecond(it).unwrap().to_string());
+        let answer = Answer { status, asked_at, answered_at, ..Answer::default() };
+        Counted { answer, evidence: Bytes::new() }
+    }
+
+    #[tokio::test]
+    async fn a_leader_that_froze_in_mid_sweep_blames_no_host_for_that() {
+        let stands = |status| is_answered_by(Some(Outcome::Counted(swept_for(3900, status))));
+        assert!(!stands(Status::Suspect).await);
+        assert!(!stands(Status::Incomplete).await);
+        assert!(stands(Status::Verified).await);
     }
 
     #[tokio::test]
     async fn the_answer_of_a_leader_that_froze_stands_in_for_a_refusal_unless_it_was_cut_short() {
-        let answer = Answer { status: Status::Suspect, ..Answer::default() };
-        let counted = || Counted { answer: answer.clone(), evidence: Bytes::new() };
+        let counted = || swept_for(1400, Status::Suspect);
         assert!(is_answered_by(Some(Outcome::Counted(counted()))).await);
         assert!(!is_answered_by(Some(Outcome::CutShort(Some(counted())))).await);
         let never: OpenCount = Box::pin(std::future::pending());
-        assert!(or_once_thawed(Ok(counted()), Some(never)).await.is_ok());
+        assert!(or_once_thawed(Ok(counted()), Some((never, Duration::ZERO))).await.is_ok());
     }
 
     /// The next leader needs 1.4 s to find that hosts are really down.
@@ -672,7 +700,10 @@ mod tests {
         let rushed =
             unless_rushed(Counted { answer, evidence: Bytes::new() }, true, Duration::ZERO);
         let lost: OpenCount = Box::pin(async { None });
-        assert!(or_once_thawed(rushed, Some(lost)).await.is_ok(), "the outage was not reported");
+        assert!(
+            or_once_thawed(rushed, Some((lost, SWEPT_BEFORE_SILENCE))).await.is_ok(),
+            "the outage was not reported"
+        );
     }
 
     #[test]

@@ -44,6 +44,8 @@ pub struct Collected {
     /// and were not heard, count as not asked. Those in its scope are unheard all the same.
     pub(super) parts_not_awaited: Vec<usize>,
     pub(super) complete: bool,
+    /// Whether the querier was frozen in the sweep, or ended it early.
+    pub was_interrupted: bool,
     pub(super) proofs: Vec<Proof>,
     pub(super) suspected_relays: Vec<String>,
     pub(super) suspected_forgers: Vec<String>,
@@ -112,6 +114,7 @@ impl Collected {
             distrusted: 0,
             parts_not_awaited: Vec::new(),
             complete: false,
+            was_interrupted: false,
             proofs: Vec::new(),
             suspected_relays: Vec::new(),
             suspected_forgers: Vec::new(),
