@@ -41,6 +41,7 @@ pub struct Times {
     stamps: Stamps,
     stamp_of: fn(&mut Stamps, &Path) -> Option<Stamp>,
     file_system_at: fn(&Path) -> FileSystem,
+    max_spot_check_time: Duration,
     directories: BTreeMap<PathBuf, Directory>,
     /// When the present pass began, by both clocks.
     began: (Instant, i64),
@@ -74,6 +75,7 @@ impl Times {
             stamps: Stamps::new(trees),
             stamp_of: Stamps::of,
             file_system_at: platform::file_system_at,
+            max_spot_check_time: MAX_SPOT_CHECK_TIME,
             directories: BTreeMap::new(),
             began: (Instant::now(), now_s()),
         }
@@ -85,6 +87,7 @@ impl Times {
         Self {
             stamp_of: |_, _| Some(Stamp { version: [0; 5], changed_at: TICK }),
             file_system_at: |_| FileSystem::Shared,
+            max_spot_check_time: Duration::MAX,
             ..Self::new(&[])
         }
     }
@@ -120,7 +123,8 @@ impl Times {
     pub fn spot_checks(&self) -> impl Iterator<Item = PathBuf> + use<> {
         let shared = self.directories.iter().filter(|it| it.1.is_shared).map(|it| it.0.clone());
         let (passes, began) = (repeat_n(Vec::from_iter(shared), SPOT_CHECKS), Instant::now());
-        passes.flatten().take_while(move |_| began.elapsed() < MAX_SPOT_CHECK_TIME)
+        let max_time = self.max_spot_check_time;
+        passes.flatten().take_while(move |_| began.elapsed() < max_time)
     }
 
     /// Says that the directory has just been searched in several steps.

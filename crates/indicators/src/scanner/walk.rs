@@ -552,6 +552,8 @@ mod tests {
         assert_eq!(walk_with_frozen_times(|_, _| false), (true, false));
         assert_eq!(walk_with_frozen_times(|_, moves| moves < 16), (true, false));
         assert_eq!(walk_with_frozen_times(|path, _| path.ends_with("file")), (false, true));
+        let is_listed_once = |path: &Path, moves| moves != 16 || path.ends_with("file");
+        assert_eq!(walk_with_frozen_times(is_listed_once), (false, true));
     }
 
     #[test]
