@@ -27,6 +27,8 @@ The suite runs on Linux alone, so Windows was tried by hand under Wine. A file t
 
 Somebody else then attacked that mend, and the rule for one busy directory. Without watches, a link or directory that was renamed back and forth could be away just while it was followed: 2 scans of 300 were `clean`, and 6 of 40 with a long path. That is mended, and the link was then found in 600 scans of 600.
 
+A third check saw the tests for Windows' watches and for a file server's further passes fail without their fixes. Nothing tested that a name which goes while the times stay is a gap, and now a case does. A time forger on FUSE was never `clean` in 40 scans. Quiet and busy overlayfs, tmpfs and FUSE stayed `clean`, but a quiet scan of 400 directories on FUSE took about 3 s longer. A search by path on such a server has been tried only by hand.
+
 **Why no fix is possible.** Take a program that deletes its file whenever the scanner comes near, and writes it again elsewhere. Take another that does just the same with a harmless temporary file. The scanner can open neither, and the kernel reports the same for both, so it must clear both hosts or neither. The second is any busy `/tmp`. A new hard link is reported just as a new file is. A file that goes from one new directory to the next before either can be watched leaves only the events of temporary directories. Watching a whole file system needs privileges that the agent does not have.
 
 Without watches the same choice goes the other way, since a move and a temporary file change two directories' times alike. But take a file server that keeps no times, and a file that leaves each directory just before it is listed. Every reply to the scanner is the same as from a quiet server without that file, so it must clear both or no file server at all. A file that moves blindly escapes each further pass only by luck, but a large or slow server has time for few passes.

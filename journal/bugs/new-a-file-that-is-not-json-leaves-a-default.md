@@ -11,3 +11,5 @@
 **Test.** `a_later_dropped_file_that_is_not_json_does_not_leave_the_default` in `crates/facts/tests/wrong_facts.rs`.
 
 **Cost.** More facts may be missing until the file is mended.
+
+**Checked.** The test fails on the old code. Editors' lock, swap and backup files took no fact away, and nor did a later object with a stray comma that names other facts. A later `.json` file that is half written, an array or plain text takes away all earlier files' facts, as the documents say.
