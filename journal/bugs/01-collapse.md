@@ -13,9 +13,8 @@ A fresh trial on a drained fleet then beat the leader, and its successor did it 
 - The querier keeps a window on the work in flight, which falls after an overload and which followers copy. An answer that its own load spoiled is refused.
 - An overloaded sweep sends nothing after its answers, rests no host and blames no relay. A fleet with no room holds a trial only on evidence against the leader.
 - A small load is blamed only once it has spoiled an answer. The figure of 12,000 hosts times queries was found by trying.
-- A modest load is not blamed while sweeps are just as late as a light one was, and lack just as many hosts. So steady hiding is flagged. On 3,000 hosts that are 800 ms late, no question is refused after 18 s, where nine in ten were for good. At 500 ms one in six still is, and at 1.1 s some.
 
-| 400,000 agents, all before the last of those rules | |
+| 400,000 agents | |
 |---|---|
 | 120 a minute: from the start, after three queriers froze, and after the relays stalled. Before rule 12 | 240 of 240, three times on 32 cores and twice on 24. The slowest took 3.5 s |
 | The same with rule 12, once on 32 cores | 240 of 240, the slowest in 1.9 s |
@@ -39,16 +38,17 @@ These attempts failed:
 - Agents and relays cannot drop stale requests: they share no clock with the querier, and the relay needs the late replies to measure the queue.
 - Sparing the window once a lone question has been flagged changed almost nothing, since at five questions a second there may never be a lone one.
 - Letting the load off after one light sweep, by the missing hosts alone, lengthened the mean queue of an honest fleet with an outage by half. A bolder form left a slower one 94 s behind, and not 37.
+- Letting it off while sweeps are just as late as a light one was, and lack just as many hosts, ended the refusals in two tests of hiding. It was undone, since an honest machine that is far behind looks the same: see below.
 
 **Why no fix is possible** for hiding that imitates a queue. Relays that can make most stores late can also time each reply just as a slow, honest fleet with an outage would. That fleet must be asked less, or it falls ever further behind, and the querier gets the same datagrams from both.
 So such relays can always have most questions refused. The answers that are given are still flagged.
 
-**Test.** `questions_that_an_overloaded_fleet_cannot_finish_are_refused_and_never_suspect`, and the others on stalls, silence, trials and longer links in `crates/protocol/tests/fleet/overload.rs`. `crates/protocol/tests/fleet/modest_load.rs` has the loads that must not be refused, with `so_it_is_in_any_term` and `hiding_in_a_larger_late_fleet_has_few_questions_refused_in_the_end` for hiding. `the_other_queriers_copy_the_leaders_pace` in `crates/lab/tests/interface/forwarding.rs` shows the call.
-`so_are_those_of_a_fleet_that_is_three_times_slower_still`, `so_does_the_leader_of_a_large_fleet`, `nor_has_a_larger_fleet_that_stays_slow` and `so_has_hiding_whose_lateness_varies` are expected to fail.
+**Test.** `questions_that_an_overloaded_fleet_cannot_finish_are_refused_and_never_suspect`, and the others on stalls, silence, trials and longer links in `crates/protocol/tests/fleet/overload.rs`. `crates/protocol/tests/fleet/modest_load.rs` has the loads that must not be refused. `the_other_queriers_copy_the_leaders_pace` in `crates/lab/tests/interface/forwarding.rs` shows the call.
+`so_are_those_of_a_fleet_that_is_three_times_slower_still`, `so_does_the_leader_of_a_large_fleet`, `nor_has_a_larger_fleet_that_stays_slow`, `so_it_is_in_any_term` and `hiding_in_a_larger_late_fleet_has_few_questions_refused_in_the_end` are expected to fail.
 
 **Cost.** A fleet that is behind refuses questions, some only after 3.9 s. An answer that lacks many witnesses takes all its time. A store whose link suddenly grows a second longer is listed as unheard for about 3 s.
 A large, busy fleet holds no early trial for a fault that neither pings nor lost copies show. Queriers have a new call, which older ones refuse harmlessly. No datagram changed.
-The rule for steady hiding never applied in twelve overloads of 1,500 hosts on virtual time, or in six of 20,000. In twelve of 1,500 that also had an outage, it added at most 5% to the requests, and nothing to the longest queue.
+Relays that can make most of the fleet late can turn `suspect` answers into refusals, but a question that has the fleet to itself is flagged.
 
 **Checked.** Checks found these faults in the fix, and each is mended.
 
@@ -56,7 +56,8 @@ The rule for steady hiding never applied in twelve overloads of 1,500 hosts on v
 - A small sweep that queued behind earlier ones was judged by its own load, and was `suspect` (`nor_are_those_whose_sweep_queues_behind_the_ones_that_were_too_much`).
 - A leader with a slow link saved `suspect` answers with no further trial (`answers_that_are_saved_as_suspect_start_one_however_late_the_other_replies_are`).
 - One top relay could fake a full link, or mask one (`a_few_top_relays_can_neither_fake_a_full_link_nor_hide_one`, `a_top_relay_cannot_mask_a_full_link_with_copies_in_the_names_of_the_others`).
+- The rule for steady hiding harmed honest fleets of 1,500 hosts that were 400 or 600 ms late, when a machine with a fifth of them stalled for 10 s and stayed slow. In seven runs of 150 questions it gave 26 to 66 `suspect` answers, against 6 to 42 without it. In two of them, 27 and 29 of the next 30 were `suspect` too, at one a second, against 2 and 3. It also did little where a fifth of 3,000 hosts were missing and the rest 800 ms late. So it was undone (`one_machine_that_stalls_in_a_late_fleet_is_not_taken_for_hiding` fails with it).
 
 **Still open.** At 400,000 agents on one machine, with loss in bursts and a tenth of the relays dead, a few of 200 questions a minute are still refused, where none should be, and most can be if other programs share the machine. A sudden load far beyond what a fleet can take can leave it over 15 s behind, with nearly all questions refused and the odd one `suspect`.
 In a fleet of thousands, a leader whose own link queues the replies, and drops few, refuses questions instead of handing over, and lateness with any other cause is taken for overload too.
-Relays that make most stores late and hide hosts can have most questions refused for about 20 s, or for good if they vary the lateness as a queue would. The answers that are given are `suspect`.
+Relays that make most stores late and hide hosts can keep nine questions in ten refused, at five a second. The answers that are given are `suspect`.

@@ -15,7 +15,7 @@ use super::{
     blame::{CutOffStores, Droppers, Forgers, Strangers},
     pace::Pace,
     pings::{Pings, Shortfalls},
-    sweep::{Absences, OpenSweep, Presence, Strain, Trouble, next_round_trip},
+    sweep::{Absences, OpenSweep, Presence, Strain, next_round_trip},
 };
 use crate::{
     Time,
@@ -61,8 +61,6 @@ pub struct FleetState {
     pub unheard_hosts: u32,
     /// Whether a lone question's answer has been spoiled since the last sound sweep.
     pub fails_alone: bool,
-    /// How a light sweep fared, while every answer since has fared the same.
-    pub trouble: Option<Trouble>,
     /// Whether the latest sweep heard nobody. Primaries are then not to blame, and only scouts are probed.
     pub was_dark: bool,
     /// Whether that sweep ended after this querier began to watch the fleet.
@@ -305,7 +303,7 @@ impl FleetState {
             self.parts.entry(part).or_default().lossy_until = sweep.started_at + SLOW_FOR;
         }
         // Hosts that are only queued must be waited for next time, or sweeps would come faster still.
-        if sweep.strain < Strain::Overloaded || sweep.is_harmless {
+        if sweep.strain < Strain::Overloaded {
             let unheard = (0..topology.parts.len()).map(|it| receipts.seats(it, Presence::Unheard));
             self.miss(topology, unheard);
         }

@@ -160,7 +160,7 @@ impl Pace {
 }
 
 /// Work in flight that is enough for a few hundred questions a minute.
-pub fn modest_load(hosts: usize) -> f64 {
+fn modest_load(hosts: usize) -> f64 {
     3.0 * work(hosts, 6)
 }
 

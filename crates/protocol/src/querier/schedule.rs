@@ -123,11 +123,7 @@ impl Schedule {
         {
             self.in_flight.remove(at);
             if is_current && !sweep.is_too_much() && !sweep.is_silent() {
-                let is_late = sweep.strain >= Strain::Late && !sweep.is_harmless;
-                pace.adjust((hosts, sweep.queries.len()), sweep.load, is_late);
-                if sweep.is_harmless {
-                    pace.follow(sweep.queries.len(), false);
-                }
+                pace.adjust((hosts, sweep.queries.len()), sweep.load, sweep.strain >= Strain::Late);
             }
             let (queries, unheard) = (sweep.queries.len(), sweep.receipts.counts().unheard);
             let (load, strain, choked) = (sweep.load, sweep.strain, sweep.is_choked);

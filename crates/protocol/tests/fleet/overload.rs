@@ -80,6 +80,21 @@ fn one_machine_that_stalls_for_longer_than_a_sweep_is_remembered_recovers_too() 
     assert!(letters.ends_with("vvvvvvvvvv"), "{letters}");
 }
 
+/// Each sweep then lacks the same hosts and is just as late, as if they were hidden. But they are
+/// queued, so to stop shedding would only give `suspect` answers.
+#[test]
+fn one_machine_that_stalls_in_a_late_fleet_is_not_taken_for_hiding() {
+    let mut world = World::with_stores(1500, 30, 24, 3, 20);
+    (0..1500).for_each(|n| world.plug(n, (n % 30) as u32));
+    world.querier.set_term(11);
+    world.wait(3);
+    world.warm_up();
+    world.slow_down(0..30, 600);
+    share_a_processor(&mut world, 5, 1000).set(world.now + ms(10_000));
+    let letters = ask_steadily(&mut world, 60, 400); println!("L {letters}");
+    assert!(letters.matches('x').count() < 20 && letters.contains('v'), "{letters}");
+}
+
 /// Its replies come well within a sweep's time. The first few sweeps may be spent learning that.
 #[test]
 fn a_store_whose_link_grows_much_longer_is_still_heard() {

@@ -33,7 +33,7 @@ pub struct Flow {
     /// When the other relays were first asked for the expected hosts.
     helped_at: Option<Time>,
     /// The time to its median host in this sweep.
-    pub sample: Option<Duration>,
+    sample: Option<Duration>,
     /// The hosts that should be running, and have yet to be heard.
     pub expected: Seats,
     /// The other hosts that have yet to be heard.

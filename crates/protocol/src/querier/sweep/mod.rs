@@ -11,7 +11,6 @@ mod receipts;
 mod replies;
 mod reports;
 mod strain;
-mod trouble;
 
 use std::{
     cmp::Reverse,
@@ -37,7 +36,6 @@ pub use self::{
     query::OpenQuery,
     receipts::{Absences, Presence, Presences, Receipts},
     strain::Strain,
-    trouble::Trouble,
 };
 use super::{Cores, Topology, fleet_state::FleetState, pings::weigh, queue::Request};
 use crate::{
@@ -135,8 +133,6 @@ pub struct OpenSweep {
     has_failed: bool,
     /// Whether hosts that are running were too late, which mere silence does not show.
     is_swamped: bool,
-    /// Whether the fleet has lately fared just as badly under a light load, so that this one is not to blame.
-    pub is_harmless: bool,
     /// Whether the fleet was still working off earlier sweeps, which its own load does not show.
     pub meets_backlog: bool,
     /// The most work that has been in flight while it was, its own included.
@@ -214,7 +210,6 @@ impl OpenSweep {
             is_spoiled: false,
             has_failed: false,
             is_swamped: false,
-            is_harmless: false,
             meets_backlog: false,
             load: 0.0,
             is_cut_short: false,
@@ -281,7 +276,6 @@ impl OpenSweep {
         self.shortfall = weight.filter(|_| self.is_poor || self.lost_stores > 0).map(|it| it.0);
 
         self.weigh_silence(now, fleet.pace.is_behind());
-        self.weigh_harm(fleet);
         self.weigh_strain(now, &fleet.pace);
         self.find_held_up(now);
         // A fleet that is overloaded is spared all that no answer needs.

@@ -100,7 +100,6 @@ impl OpenSweep {
         fleet: &mut FleetState,
     ) -> bool {
         let is_spoiled = lacks_hosts || lacks_witnesses;
-        self.compare_trouble(lacks_hosts && !lacks_witnesses, fleet);
         self.is_spoiled |= is_spoiled;
         fleet.fails_alone &= self.is_spoiled || !self.is_answered();
         // A caller in a hurry has only itself to blame.
@@ -147,7 +146,7 @@ impl OpenSweep {
     }
 
     fn could_be_too_much(&self) -> bool {
-        !self.is_harmless && (self.load > SMALL_LOAD || (self.has_failed && self.is_swamped))
+        self.load > SMALL_LOAD || (self.has_failed && self.is_swamped)
     }
 
     /// Whether it has work left for the fleet. It has none if it only waits for a few silent hosts.
