@@ -404,4 +404,4 @@ Somebody who had not written the changes read every line that `9b888aa9..e68d868
 | `late_hosts.rs`, `modest_load.rs`, `overload.rs`, `pings.rs` | As strict. Each helper has the same fleet, seed, faults and steps in the same order, and no assertion changed. |
 | `thousands_of_old_orders_...`, and three others that lost `should_panic` | Stricter, with the same workload. A restarted querier now has a new term, as a real one does. |
 
-The same person split helpers out of `churn` in `history.rs` and `damage_the_journal` in `disks.rs`, with the same steps. `a_process_that_hands_over_...` now starts from a listing of its own process alone, so that no other's end can make it pass. Nobody else has read those three.
+The same person split helpers out of `churn` in `history.rs` and `damage_the_journal` in `disks.rs`, with the same steps. `a_process_that_hands_over_...` now starts from a listing of its own process alone, so that no other's end can make it pass. Somebody else read those three, and the renamed call in `notices.rs`: the last of the three is stricter, and the rest are as strict.

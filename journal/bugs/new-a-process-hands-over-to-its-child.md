@@ -12,4 +12,4 @@
 
 **Cost.** Up to 7 more listings in a reading, on a host with many short-lived processes.
 
-**Checked.** Somebody else found that only new processes counted. One that an earlier reading had seen, and that handed over between the listing and its turn, was missing from that reading. That is mended, and the second test fails without the mend.
+**Checked.** Somebody else found that only new processes counted. One that an earlier reading had seen, and that handed over between the listing and its turn, was missing from that reading. That is mended, and the second test fails without the mend. A third person took 534 readings beside six shells that started processes without pause. None failed or lost one of 306 lasting processes, and the slowest took 95 ms.

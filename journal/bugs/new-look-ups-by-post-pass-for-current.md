@@ -12,4 +12,4 @@
 
 **Cost.** A round trip to the leader for each, or up to 0.3 s without one.
 
-**Checked.** Somebody else asked a querier whose peers were dead. Both routes were marked, also with a query string or a bad question, and other spellings of the path are not routes. The dry runs of an expiry and of an import need the leader. But HEAD, which every GET route serves, was not marked. That is mended, and its test failed first.
+**Checked.** Somebody else asked a querier whose peers were dead. Both routes were marked, also with a query string or a bad question, and other spellings of the path are not routes. The dry runs of an expiry and of an import need the leader. But HEAD, which every GET route serves, was not marked. That is mended, and its test failed first. A third person ran that test, and read the other two uses of `is_read`: a HEAD now also catches up and has its token confirmed, as a GET does.
