@@ -30,9 +30,8 @@ Before that rule, the narrow link was run again with the limit on work in flight
 With a dead top relay and bursts of 100 or 400 ms, a minute of questions caused 0 and 8 trials, as before the rule for small stores, and the lead stayed. Notices that come at any point of a sweep hid no match that was heard (`a_notice_that_comes_during_a_sweep_hides_no_match_that_is_heard` in `pings.rs`).
 An audit's 503s around a change of leader came from the small store and the hosts that switched off. Its 429s were for questions that had waited about 1.5 s, as the queue then allowed behind a busy sweep. A small load is no longer held back so long.
 A second checker went over the longer wait and the refusal of a rushed question, and kept both. The wait also held `verified` answers, which stand anyway and only lost time for saving. They no longer wait (`a_verified_answer_gives_a_trial_none_of_its_time_for_saving`). By reading, a trial also stayed ahead if its querier died while the leader swept to compare, so that poor answers were refused until the next, up to 2 minutes later. It is now forgotten (`a_trial_does_not_stay_ahead_if_its_querier_hangs_up_before_it_is_judged`). An audit's two 503s that were put down to that refusal had [another cause](new-a-frozen-leaders-answer-is-thrown-away.md).
+A third ran the reproductions of bugs 73 to 78 again, and all were gone, with 1 and 6 of 60 questions refused while leaders were cut off. On a starved machine that was 5 or more, with these changes and without. On 4,000 agents, all 52 questions were verified while the leader's link narrowed, and a dark fleet kept its leader.
 
 **Why no fix is possible.** Relays can hide hosts from each leader in turn, and let a sweep through between the moves. Every querier then receives just what it would if each leader's link had failed in turn, and had been mended once it gave way. The audit plays that very history when it repeats a scene, and the promises need a handover each time. Any bound on the moves would save `suspect` answers there, where another querier hears every host. The relays gain little: each move takes a trial that they must let through, the question is asked again, and the new leader's first poor answers go out at once.
-
-A third ran the reproductions of bugs 73 to 78 again, and all were gone, with one refusal in 60 questions while leaders were cut off. On 4,000 agents, all 52 questions were verified while the leader's link narrowed, and a dark fleet kept its leader.
 
 **Still open.** A busy leader whose link queues the replies, and drops few, can take that for overload, and refuse questions for 8 s or more before it gives way. Relays that can hide 2% of the fleet, five witnesses, or a store and a top relay from the leader alone can make the lead move again after each sweep that they let through. After any move, a question with under two seconds left can be refused with 503, where it would have been `suspect` or, with more time, `verified`. So can one whose time ends while a trial is ahead only because hosts have come back, if the leader's own sweep needs more than about 0.4 s longer to show that. No wrong answer is given, and the log shows each move.
