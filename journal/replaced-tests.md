@@ -405,3 +405,13 @@ Somebody who had not written the changes read every line that `9b888aa9..e68d868
 | `thousands_of_old_orders_...`, and three others that lost `should_panic` | Stricter, with the same workload. A restarted querier now has a new term, as a real one does. |
 
 The same person split helpers out of `churn` in `history.rs` and `damage_the_journal` in `disks.rs`, with the same steps. `a_process_that_hands_over_...` now starts from a listing of its own process alone, so that no other's end can make it pass. Somebody else read those three, and the renamed call in `notices.rs`: the last of the three is stricter, and the rest are as strict.
+
+The same person split helpers out of `churn` in `history.rs` and `damage_the_journal` in `disks.rs`, with the same steps. `a_process_that_hands_over_...` now starts from a listing of its own process alone, so that no other's end can make it pass. Nobody else has read those three.
+
+## The fault check's operator
+
+Somebody who had not written the change read it, with the rules that judge its history.
+
+| Test | Verdict |
+|---|---|
+| `tallyproof-lab check` | As strict. No rule, limit, seed or choice of faults changed. It acts only when every unready querier calls for an operator, as it did before the call was reworded. A call while most disks are undamaged still breaks promise 6, and every saved answer must still read back from every querier afterwards. Renaming `damaged` is what the guide says, and now has the queriers read the kept store too. Later damage may fall on that store and not the live one, as it can on a real disk. |

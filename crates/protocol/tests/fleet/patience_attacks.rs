@@ -107,6 +107,31 @@ fn nor_does_one_that_a_stolen_agent_helps() {
     }
 }
 
+/// A stolen agent could have caused its wrong tag. If that excused it, it could do this in every sweep.
+#[test]
+fn a_primary_that_leaves_hosts_out_is_replaced_though_it_also_brings_a_wrong_tag() {
+    let mut world = World::with_stores(400, 4, 20, 3, 1);
+    world.loss = 0.0;
+    world.warm_up();
+    let route = world.primary_routes().remove(&0).unwrap();
+    let primary = *route.last().unwrap();
+    world.wait(2);
+    leave_out(&mut world, primary, |n| n % 4 == 0 && n < 160);
+    let (began, part) = (world.now, PartId { store: StoreId(0), number: 0 });
+    let answer = world.ask_while("n < 4", |world| {
+        if world.now - began == ms(40) {
+            let key = ReceiptKey::new(&world.registry.agent_secret(&key(0), AgentId(4)));
+            let verdicts = [Verdict::NoMatch].into_iter().collect();
+            let wrong = key.seal(&world.sweeps.last().unwrap().digest, AgentId(0), 1, verdicts);
+            let content = receipts_of(part, Aggregate::single(0, wrong));
+            world.reply_from(route[0], reply(&route, content));
+        }
+    });
+    assert_exactly(&answer, 4);
+    world.wait(2);
+    assert_ne!(primary_of_s0(&mut world), primary);
+}
+
 /// The stores are 300 ms further than the rest. Only a fleet whose flows start over at least as long
 /// leaves time to gather their receipts.
 #[test]

@@ -232,14 +232,6 @@ impl Flow {
         self.rescued > self.shared + TUNING.few_hosts.min(self.heard / 2)
     }
 
-    /// Whether the next relay is to become the primary. Any stolen agent can spoil what the primary
-    /// has folded, and the others then bring some hosts first. So it must also have left them most.
-    pub fn needs_new_primary(&self) -> bool {
-        let is_primary = |it: &Route| it.last() == self.primary.as_ref().map(|it| &it.0);
-        self.has_primary_failed()
-            && (self.rescued * 2 > self.heard || !self.spoiled.iter().any(is_primary))
-    }
-
     /// How much longer than usual its median host took, if it should have had any. A queue that has
     /// overflowed shows only as silence.
     pub fn delay(&self) -> Option<Duration> {

@@ -486,7 +486,7 @@ impl OpenSweep {
     pub fn failed_primaries(&self) -> impl Iterator<Item = (PartId, usize)> {
         let flows = self.receipts.topology.parts.iter().zip(&self.flows);
         flows
-            .filter(|(_, flow)| flow.needs_new_primary())
+            .filter(|(_, flow)| flow.has_primary_failed())
             .filter_map(|(part, flow)| Some((part.id, flow.primary?.1)))
     }
 
