@@ -15,6 +15,8 @@ For the third, budgets were held at their initial rate, with and without droppin
 
 **Test.** `parts_that_are_queued_behind_another_of_their_store_are_waited_for` in `crates/protocol/tests/fleet/congestion.rs`. `so_does_one_in_which_a_large_store_is_in_two_sweeps_at_once` and `so_does_one_in_which_many_hosts_resume_at_once_on_a_slow_link` in `crates/lab/src/simulator/seeds/mod.rs`. `so_does_one_in_which_a_single_sweep_nearly_fills_a_link` there shows what is left.
 
-**Cost.** If one part of a large store has just died, its 1.3 s run from when the other parts have come in, and still end at the last moment.
+**Cost.** If one part of a large store has just died, its 1.3 s run from when the other parts have come in, and still end at the last moment. An overloaded fleet with no LANs may get slightly fewer verified answers: see below.
+
+**Checked.** `simulate --agents 20000 --machines 2` was run before and after on 41 fleets, of both profiles, at 100 to 1,500 questions a minute, some with bursts of loss or killed relays. It gave 1,719 verified answers before and 1,724 after, none wrong, with no more traffic. With `--profile uneven --direct 1 --rate 100`, giving a silent part to another's sole bringer may cost a little: 384 verified answers of 480, against 400 without, on 12 further seeds. It stays, since 9801022 fails without it. 400 fresh seeds passed. By reading, trickled receipts hold a neighbour no longer than they could already hold their own part.
 
 **Still open.** A store of thousands of hosts on a link of 1 Mbit/s, whose hosts cannot use their LAN, may not be heard in full within one question's time. The rest are listed as unheard, the interval holds them, and the answer can be `suspect`.
