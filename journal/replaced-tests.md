@@ -406,8 +406,6 @@ Somebody who had not written the changes read every line that `9b888aa9..e68d868
 
 The same person split helpers out of `churn` in `history.rs` and `damage_the_journal` in `disks.rs`, with the same steps. `a_process_that_hands_over_...` now starts from a listing of its own process alone, so that no other's end can make it pass. Somebody else read those three, and the renamed call in `notices.rs`: the last of the three is stricter, and the rest are as strict.
 
-The same person split helpers out of `churn` in `history.rs` and `damage_the_journal` in `disks.rs`, with the same steps. `a_process_that_hands_over_...` now starts from a listing of its own process alone, so that no other's end can make it pass. Nobody else has read those three.
-
 ## The fault check's operator
 
 Somebody who had not written the change read it, with the rules that judge its history.
