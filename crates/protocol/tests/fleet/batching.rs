@@ -257,6 +257,20 @@ fn and_says_so_after_a_freeze_of_one_second() {
     assert!(was_interrupted(ms(1000)), "the hosts are blamed");
 }
 
+/// The querier that forwarded the question takes such an answer, since over half of the time was left.
+#[test]
+#[should_panic(expected = "the hosts are blamed")]
+fn a_new_leader_with_just_over_half_of_the_time_blames_no_host_of_a_far_fleet() {
+    let mut world = World::new(120, 3, 3, 91);
+    world.delay = Box::new(|_| ms(300));
+    world.warm_up();
+    assert_exactly(&world.ask("n < 30"), 30);
+    let ticket = world.submit_within("n < 31", BUDGET / 2 + ms(100)).unwrap();
+    world.pass(BUDGET);
+    let answer = world.replies.remove(&ticket).unwrap();
+    assert!(answer.is_none_or(|it| it.status != Status::Suspect), "the hosts are blamed");
+}
+
 /// The whole world's time jumps, and what was in flight is lost. Without the jumps, none is refused.
 #[test]
 #[should_panic(expected = "refused as overload")]
