@@ -88,29 +88,37 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 | 81 | [Two tests failed once, the fuzzer's harness overflows, `scripts/idle-agent` fails, and SIGHUP ends a querier](81-tests-and-scripts.md) | fixed | yes |
 |  | [A monitor that gets no answers looks fine to its new webhook, and on the command line](new-a-blind-monitor-looks-fine.md) | fixed | yes |
 |  | [An agent is deaf while another program deletes network interfaces](new-a-busy-kernel-deafens-an-agent.md) | fixed | yes |
+|  | [A relay that crashes forgets the addresses of hosts that have just enrolled](new-a-crashed-relay-forgets-new-hosts.md) | fixed | yes |
 |  | [A question waits at a deposed leader that never hears of its successor](new-a-deposed-leader-keeps-a-question.md) | fixed | yes |
+|  | [A dropped file that is not JSON leaves the default in its place](new-a-file-that-is-not-json-leaves-a-default.md) | fixed | yes |
+|  | [A question is refused although its leader only froze for a moment with the answer in hand](new-a-frozen-leaders-answer-is-thrown-away.md) | partly fixed | yes |
 |  | [A hung disk stalls a relay, or an agent that gets new keys](new-a-hung-disk-stalls-a-relay.md) | fixed | yes |
-|  | [A large store on DSL is swamped in about one run in five](new-a-large-store-on-dsl-is-swamped.md) | fixed | no |
-|  | [A resumed querier takes questions on a fact that has become sensitive](new-a-mark-made-during-a-pause.md) | fixed | no |
-|  | [A program that keeps handing over to a child is never among the processes](new-a-process-hands-over-to-its-child.md) | fixed | no |
+|  | [A large store on DSL is swamped in about one run in five](new-a-large-store-on-dsl-is-swamped.md) | open | yes |
+|  | [A resumed querier takes questions on a fact that has become sensitive](new-a-mark-made-during-a-pause.md) | fixed | yes |
+|  | [A program that keeps handing over to a child is never among the processes](new-a-process-hands-over-to-its-child.md) | fixed | yes |
 |  | [A revoked token reads and asks at a querier that has caught up](new-a-revoked-token-reads-what-is-new.md) | fixed | yes |
-|  | [A test's save waits behind other writes to the disk](new-a-save-waits-behind-the-build.md) | not a bug | no |
+|  | [A test's save waits behind other writes to the disk](new-a-save-waits-behind-the-build.md) | not a bug | yes |
+|  | [A stolen agent can have an honest primary replaced](new-a-stolen-agent-deposes-the-primary.md) | open | yes |
 |  | [A new leader takes a host that has just come back for away](new-a-trial-forgets-returns.md) | fixed | yes |
 |  | [One querier that is down or cut off silences the Prometheus alerts](new-alerts-that-one-querier-silences.md) | fixed | yes |
+|  | [A Windows file's alternate data streams are not read](new-alternate-data-streams-are-not-read.md) | not a bug | no |
 |  | [A stall dates an answer after its reply](new-an-answer-dated-after-its-reply.md) | fixed | yes |
 |  | [An interval that assumed chance is shown as certain](new-an-old-interval-passes-for-certain.md) | fixed | yes |
-|  | [A dropped file that is a broken link leaves the default in its place](new-broken-link-leaves-a-default.md) | fixed | no |
-|  | [Calls to a busy leader are given up while it is replying to them](new-calls-to-a-busy-leader-are-given-up.md) | fixed | no |
+|  | [A dropped file that is a broken link leaves the default in its place](new-broken-link-leaves-a-default.md) | fixed | yes |
+|  | [Calls to a busy leader are given up while it is replying to them](new-calls-to-a-busy-leader-are-given-up.md) | fixed | yes |
+|  | [`check` ignores the queriers' call for an operator](new-check-ignores-a-call-for-an-operator.md) | fixed | no |
 |  | [A crash at the first boot leaves the queriers waiting for an operator](new-half-made-store.md) | fixed | yes |
 |  | [Matches that all their relays hide look like crashed hosts](new-hidden-hosts-look-crashed.md) | open | yes |
 |  | [An answer from a kept store cannot be checked without its registry](new-kept-answer-of-a-lost-registry.md) | partly fixed | yes |
 |  | [A querier that lags calls a new host a stranger](new-lagging-querier-refuses-a-new-host.md) | fixed | yes |
 |  | [Answers from a kept store make a host's search claim too much](new-late-answers-overstate-a-search.md) | fixed | yes |
-|  | [A look-up by POST passes for current](new-look-ups-by-post-pass-for-current.md) | fixed | no |
+|  | [A look-up by POST passes for current](new-look-ups-by-post-pass-for-current.md) | fixed | yes |
 |  | [A monitor rests before it confirms that hosts are hidden](new-monitor-is-slow-to-say-suspect.md) | fixed | yes |
+|  | [A package database or a process that is out of reach passes for absent](new-out-of-reach-passes-for-absent.md) | fixed | yes |
 |  | [An agent keeps a retired key on its disk](new-retired-key-on-the-disk.md) | fixed | yes |
-|  | [A host denies a package whose rpm record is damaged](new-rpm-skips-a-damaged-record.md) | fixed | no |
-|  | [The guide's steps for replacing keys fail](new-steps-for-replacing-keys.md) | fixed | no |
-|  | [A querier that is told to stop drops the requests that it has yet to read](new-stopping-querier-drops-requests.md) | fixed | no |
+|  | [A host denies a package whose rpm record is damaged](new-rpm-skips-a-damaged-record.md) | fixed | yes |
+|  | [The guide's steps for replacing keys fail](new-steps-for-replacing-keys.md) | fixed | yes |
+|  | [A querier that is told to stop drops the requests that it has yet to read](new-stopping-querier-drops-requests.md) | fixed | yes |
 |  | [Stores that are kept from saying that they have opened look closed](new-stores-kept-closed.md) | open | no |
 |  | [A host that has just come back, or its witness, gets a single chance](new-ten-thousand-fresh-seeds.md) | partly fixed | yes |
+|  | [The last hosts of a large or far store are given up while they are in reach](new-the-last-hosts-of-large-and-far-stores.md) | partly fixed | yes |
