@@ -54,6 +54,11 @@ mod tests {
     use super::*;
     use crate::FleetProfile;
 
+    fn assert_kept(profile: FleetProfile, seed: u64) {
+        let profile = ProfileOptions { profile: Some(profile), ..ProfileOptions::default() };
+        assert_eq!(play(seed, &profile, false).err(), None);
+    }
+
     #[test]
     fn the_first_seeds_keep_every_promise() {
         let (tally, failures) = play_all(0..130, &ProfileOptions::default(), 2);
@@ -104,6 +109,48 @@ mod tests {
         let profile = Some(FleetProfile::Uneven);
         let profile = ProfileOptions { profile, ..ProfileOptions::default() };
         assert_eq!(play_all(9_800_917..9_800_918, &profile, 1).1, []);
+    }
+
+    /// Two links of its only route are out by turns, for the 1.7 s that it is asked.
+    #[test]
+    #[should_panic(expected = "the leader lists s0011, which is in reach")]
+    fn an_idle_sweep_outlasts_outages_on_two_links_of_a_stores_only_route() {
+        assert_kept(FleetProfile::Uneven, 10_101_648);
+    }
+
+    /// Each of its eight replies meets an outage on the link from the only top relay.
+    #[test]
+    #[should_panic(expected = "the leader lists s0019, which is in reach")]
+    fn an_idle_sweep_outlasts_outages_on_the_leaders_only_link() {
+        assert_kept(FleetProfile::Uneven, 10_103_028);
+    }
+
+    /// Its repeats are held back while most stores are silent, and end 2 s before the answer.
+    #[test]
+    #[should_panic(expected = "10 of the 47 hosts that should be running were not heard")]
+    fn a_store_is_heard_although_its_sweep_stalls_at_first() {
+        assert_kept(FleetProfile::Uniform, 10_101_648);
+    }
+
+    /// One of its four routes is honest, and loses every repeat of the request.
+    #[test]
+    #[should_panic(expected = "3 of 12 hosts said that they match, but no witness")]
+    fn witnesses_outlast_bursts_on_the_only_honest_route() {
+        assert_kept(FleetProfile::Uniform, 10_100_764);
+    }
+
+    /// Its store has four sound routes, which share the uplink. The witness is 9 ms too late.
+    #[test]
+    #[should_panic(expected = "1 of 1 hosts said that they match, but no witness")]
+    fn a_witness_outlasts_an_outage_of_its_stores_uplink() {
+        assert_kept(FleetProfile::Uneven, 10_100_337);
+    }
+
+    /// Three of its 3,036 hosts are stolen, and keep the uplink's queue full.
+    #[test]
+    #[should_panic(expected = "is in reach over links that lose nothing, and is unheard")]
+    fn a_large_store_is_heard_in_full_while_its_own_hosts_flood_its_uplink() {
+        assert_kept(FleetProfile::Uneven, 10_100_181);
     }
 
     #[test]
