@@ -6,7 +6,7 @@
 
 **Cause.** Each store had one route, and bursts on the link to the only top relay took the first orders. With most stores silent, the sweep counted as stalled, and repeated only its scouts. That lasted until 1.5 s, and counted towards the other stores' wait all the same. So a store of eight hosts was asked again for only 0.36 s. Its hosts replied, the reply was lost, and no order followed, although the answer went on waiting for 2 s. The other store had just come back, and was not waited for.
 
-**Fix.** None yet.
+**Fix.** None has been kept. Starting the other silent stores' wait afresh when a stall ends, unless the fleet is behind, made this seed pass, and the protocol's tests passed with it. But it adds repeats just when a fleet may be overloaded, and came too late for the runs at full size that this needs.
 
 **Test.** `a_store_is_heard_although_its_sweep_stalls_at_first` in `crates/lab/src/simulator/seeds/mod.rs` shows it.
 
