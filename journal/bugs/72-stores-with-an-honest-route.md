@@ -6,13 +6,13 @@
 
 **Cause.** While many flows lacked something, each repeated every third of a second over one route to each relay. So each of a silent store's nine routes got a single try.
 In the seed, relays were dropping or isolated, and each link was out for a fifth of the time, in spells of 100 ms. The store was given up after 1.7 s, with over half of the question's time unused. That wait suits a store whose routes all work.
-Three of 10,000 later seeds are what is left of this. In uneven 10101648 and 10103028, an idle sweep asked a store with a single route 34 times in about 1.6 s. Its host replied, but several short outages, on two links or on the leader's only one, met each reply on the way up. The leader's list of unheard stores is that of its latest sweep, so it named the store. In uniform 10100764, one route of four was honest, and bursts on it took all seven repeats of a request for witnesses that its top relay sent, so the answer was `suspect`.
+Three of 10,000 later seeds are what is left of this. In uneven 10101648 and 10103028, an idle sweep asked a store with a single route 34 times in about 1.6 s. Its host replied, but several short outages, on two links or on the leader's only one, met each reply on the way up. The leader's list of unheard stores is that of its latest sweep, so it named the store. The first has passed since [stalls were mended](new-a-stalled-sweep-gives-up-early.md), perhaps only by timing. In uniform 10100764, one route of four was honest, and bursts on it took all seven repeats of a request for witnesses that its top relay sent, so the answer was `suspect`.
 
 **Fix.** A part that has brought no receipt, or none of its witnesses, is repeated over every route at least every 160 ms. If over a tenth of the parts are like it, up to three tenths share that many repeats, so the most load that this can cause is as before. A relay that alone brings anything is given all of the part's hosts. The first run then gave 0 of 150.
 A silent store that may have few routes left is sought until the question's last moment, and if its receipts were late, its witnesses get longer too. That includes one that a sweep has lost in the last ten minutes, so a long burst is a surprise only once.
 The seed's failing question was then verified, but a later one failed, after eleven more relays have died. A trace shows stores with one working route of 27, of which a round takes nine, so that route had only seven tries. Always adding the route that last worked, or taking all 27, only moved the failure to another store, and neither was kept.
 
-**Test.** `a_silent_store_gets_several_tries_over_every_route_however_busy_the_querier_is` and `it_gets_them_while_many_other_stores_are_silent_too` in `crates/protocol/tests/fleet/overload.rs`. `a_near_store_that_may_have_few_routes_left_is_sought_until_the_last_moment` in `late_hosts.rs` there, and `a_store_that_one_burst_has_cost_an_answer_outlasts_the_next` in `overload.rs`. The seed has since passed, but only because other changes moved its timing. `a_store_that_has_just_been_left_one_route_outlasts_a_long_burst_of_losses` in `overload.rs` shows what is left. So do `an_idle_sweep_outlasts_outages_on_two_links_of_a_stores_only_route`, `an_idle_sweep_outlasts_outages_on_the_leaders_only_link` and `witnesses_outlast_bursts_on_the_only_honest_route` in `crates/lab/src/simulator/seeds/mod.rs`.
+**Test.** `a_silent_store_gets_several_tries_over_every_route_however_busy_the_querier_is` and `it_gets_them_while_many_other_stores_are_silent_too` in `crates/protocol/tests/fleet/overload.rs`. `a_near_store_that_may_have_few_routes_left_is_sought_until_the_last_moment` in `late_hosts.rs` there, and `a_store_that_one_burst_has_cost_an_answer_outlasts_the_next` in `overload.rs`. The seed has since passed, but only because other changes moved its timing. `a_store_that_has_just_been_left_one_route_outlasts_a_long_burst_of_losses` in `overload.rs` shows what is left. So do `an_idle_sweep_outlasts_outages_on_the_leaders_only_link` and `witnesses_outlast_bursts_on_the_only_honest_route` in `crates/lab/src/simulator/seeds/mod.rs`.
 
 **Cost.** More orders for silent stores. A store that goes dark holds its second answer for 2.7 s instead of 1.7 s, and its first too under a new leader, or after its primary has once failed.
 

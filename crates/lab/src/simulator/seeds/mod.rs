@@ -113,7 +113,6 @@ mod tests {
 
     /// Two links of its only route are out by turns, for the 1.7 s that it is asked.
     #[test]
-    #[should_panic(expected = "the leader lists s0011, which is in reach")]
     fn an_idle_sweep_outlasts_outages_on_two_links_of_a_stores_only_route() {
         assert_kept(FleetProfile::Uneven, 10_101_648);
     }
@@ -125,9 +124,8 @@ mod tests {
         assert_kept(FleetProfile::Uneven, 10_103_028);
     }
 
-    /// Its repeats are held back while most stores are silent, and end 2 s before the answer.
+    /// Its repeats are held back for as long as most stores are silent.
     #[test]
-    #[should_panic(expected = "10 of the 47 hosts that should be running were not heard")]
     fn a_store_is_heard_although_its_sweep_stalls_at_first() {
         assert_kept(FleetProfile::Uniform, 10_101_648);
     }

@@ -362,7 +362,16 @@ impl OpenSweep {
                 silent_scouts += usize::from(self.is_scout(part) && flow.is_silent());
             }
         }
+        let was_stalled = self.is_stalled;
         self.is_stalled = silent > (all * 3 / 4).max(FEW_STORES) && silent_scouts * 4 >= scouts * 3;
+        // Only the scouts were repeated, so the silence of the others has said little so far.
+        if was_stalled && !self.is_stalled && !is_behind {
+            for part in 0..self.flows.len() {
+                if !self.is_scout(part) && self.flows[part].is_silent() {
+                    self.flows[part].excuse_until(now);
+                }
+            }
+        }
         let few = (self.flows.len() / PARTS_PER_RESCUE).max(FEW_STORES);
         let most = if is_behind || self.is_stalled { few } else { few * ROUTES_TO_RELAY };
         let pause = |parts: usize| {
