@@ -98,6 +98,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 |  | [A program that keeps handing over to a child is never among the processes](new-a-process-hands-over-to-its-child.md) | fixed | yes |
 |  | [A revoked token reads and asks at a querier that has caught up](new-a-revoked-token-reads-what-is-new.md) | fixed | yes |
 |  | [A test's save waits behind other writes to the disk](new-a-save-waits-behind-the-build.md) | not a bug | yes |
+|  | [A sweep that stalls at first gives up stores that it has hardly asked](new-a-stalled-sweep-gives-up-early.md) | fixed | yes |
 |  | [A stolen agent can have an honest primary replaced](new-a-stolen-agent-deposes-the-primary.md) | open | yes |
 |  | [A new leader takes a host that has just come back for away](new-a-trial-forgets-returns.md) | fixed | yes |
 |  | [One querier that is down or cut off silences the Prometheus alerts](new-alerts-that-one-querier-silences.md) | fixed | yes |
