@@ -88,6 +88,31 @@ fn a_host_that_comes_back_while_keys_are_staged_does_not_wait_its_turn_for_them(
     assert_eq!(world.agents[1].lacks_keys(), Some(MissingKeys::Staged));
 }
 
+/// Only a welcome tells a host that it lacks keys, and its hellos have slowed down. Here the keys
+/// then come at once, although a real check-in may be backing off too.
+#[test]
+#[should_panic(expected = "they are back, and still unheard")]
+fn hosts_that_were_cut_off_during_a_rotation_are_heard_within_seconds_of_their_return() {
+    let mut world = staged(12);
+    world.loss = 0.0;
+    world.unplug(|n| n >= AGENTS - 12);
+    world.wait(100);
+    take(&mut world, RotationStep::Switch(new_key().public()));
+    world.heal();
+    let mut unheard_after = |seconds| {
+        world.wait(seconds);
+        for (id, agent) in (0..).map(AgentId).zip(&mut world.agents) {
+            if agent.lacks_keys() == Some(MissingKeys::InForce) {
+                agent.update(world.registry.credentials(&new_key(), id));
+            }
+        }
+        world.ask("true").unheard_count
+    };
+    let (soon, later) = (unheard_after(3), unheard_after(10));
+    assert_eq!(later, 0);
+    assert_eq!(soon, 0, "they are back, and still unheard");
+}
+
 #[test]
 fn agents_stop_obeying_the_old_key_by_themselves_even_if_their_relays_still_do() {
     let mut world = staged(0);

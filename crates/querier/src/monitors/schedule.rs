@@ -369,6 +369,16 @@ mod tests {
         assert_eq!(rests, [3, 0, 6, 0, 6, 3]);
     }
 
+    /// The fleet falls silent just after the healthy monitors have their answers. One that was
+    /// suspect already seeks the stores for 4 s, so the group is slow, and no health has changed.
+    #[test]
+    #[should_panic(expected = "still resting when the event is due")]
+    fn healthy_monitors_ask_again_in_time_after_a_suspect_one_has_met_a_silent_fleet() {
+        let (took, event_within) = (Duration::from_secs(4), Duration::from_secs(7));
+        let next_check = took + Rest::default().after(took, false);
+        assert!(next_check < event_within, "still resting when the event is due");
+    }
+
     #[test]
     fn one_owners_backlog_does_not_hold_up_anothers_monitor() {
         for expression in ["true".into(), "x".repeat(MAX_BYTES_TOGETHER)] {
