@@ -43,11 +43,14 @@ pub fn stand_by(
     let mut fetcher = BackgroundFetch::new(caller, waker.clone(), Duration::ZERO);
     // A report that is on its way is waited for, or it could arrive after its withdrawal.
     let mut leave_by = None;
+    // Until a report is noted, answers can call this machine's host clean.
+    let mut is_noted = false;
     while leave_by.is_none_or(|by| fetcher.due().is_none() && Instant::now() < by) {
         let request = |caller: &Caller| {
             let (report, identity, key) = (report.clone(), identity.clone(), caller.key.clone());
             move |client: &Client| -> Result<News> {
-                let reply = client.post("/v1/clones", &report)?;
+                let post = if is_noted { Client::post } else { Client::post_urgently };
+                let reply = post(client, "/v1/clones", &report)?;
                 if reply.status != 401 {
                     return Ok(News::Noted(reply.success()?.json()?));
                 }
@@ -64,6 +67,7 @@ pub fn stand_by(
                 Ok(News::Identity(new)) if !new.is_same_agent(identity) => return Some(*new),
                 Ok(News::Identity(_)) => {}
                 Ok(News::Noted(it)) => {
+                    is_noted = true;
                     should_leave |= it.host_is_off && sign == Sign::HeardElsewhere
                 }
                 Err(error) => tracing::warn!("cannot report this clone: {error:#}"),

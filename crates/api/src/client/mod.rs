@@ -8,8 +8,9 @@ use std::collections::BTreeSet;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, mpsc};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -38,6 +39,8 @@ const DOWNLOADS: [&str; 3] = ["/v1/fleet", "/v1/chart", "/v1/indicator-list"];
 const CHALLENGE: &str = "/v1/challenge";
 const QUERIES: &str = "/v1/queries";
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long an urgent request waits for one querier, before it goes to the next as well.
+const NEXT_QUERIER_AFTER: Duration = Duration::from_millis(500);
 const MAX_REPLY_BYTES: u64 = 1 << 30;
 
 /// Cheap to clone. Clones share connections.
@@ -160,6 +163,36 @@ impl Client {
         self.send_to_any(Method::POST, path, &serde_json::to_vec(body)?)
     }
 
+    /// Like `post`, but a querier that is frozen or cut off holds up the next only briefly, so
+    /// several may act on the request. It returns once every attempt has ended, so that none
+    /// arrives after the caller's next request.
+    pub fn post_urgently(&self, path: &str, body: &impl Serialize) -> Result<Reply> {
+        let (body, (sender, outcomes)) = (&serde_json::to_vec(body)?, mpsc::channel());
+        let mut ended = Vec::new();
+        let is_final = |outcome: &Result<Reply>| outcome.as_ref().is_ok_and(Reply::is_final);
+        thread::scope(|scope| {
+            for querier in self.in_order() {
+                let sender = &sender;
+                let attempt = move || {
+                    let outcome = self.send(querier, Method::POST, path, body, None, REPLY_TIMEOUT);
+                    sender.send((querier, outcome)).ok();
+                };
+                if thread::Builder::new().spawn_scoped(scope, attempt).is_err() {
+                    attempt();
+                }
+                ended.extend(outcomes.recv_timeout(NEXT_QUERIER_AFTER));
+                if ended.iter().any(|(_, outcome)| is_final(outcome)) {
+                    break;
+                }
+            }
+        });
+        ended.extend(outcomes.try_iter());
+        let best = ended.into_iter().max_by_key(|(_, it)| (is_final(it), worth(it)));
+        let (querier, outcome) = best.context("no querier was tried")?;
+        self.prefer(querier);
+        outcome
+    }
+
     pub fn put(&self, path: &str, body: &impl Serialize) -> Result<Reply> {
         self.send_to_any(Method::PUT, path, &serde_json::to_vec(body)?)
     }
@@ -195,7 +228,7 @@ impl Client {
                 outcome?.success()?;
                 bail!("the change is saved but has not taken effect yet: run this again to check");
             }
-            std::thread::sleep(pause.mul_f64(rand::random_range(0.75..1.25)));
+            thread::sleep(pause.mul_f64(rand::random_range(0.75..1.25)));
             // Back off further from a querier in trouble, since thousands of clients may be
             // waiting.
             let healthy = outcome.is_ok_and(|reply| reply.status == 202);

@@ -1,5 +1,7 @@
 //! Agents whose directory was copied to another machine, as from a disk image.
 
+use std::io::{self, ErrorKind, Read};
+use std::net::{TcpListener, TcpStream};
 use std::process::Command;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -221,6 +223,72 @@ fn a_copy_on_other_hardware_never_answers_as_the_original_even_if_that_is_off() 
     rig.run(&enrol_copy("h0", &["--move"]));
     eventually("it answers", || rig.ask(QUESTION).1["hosts"] == json!(["h0"]));
     assert!(clones(&rig).is_empty());
+}
+
+/// Copies `h0`, which goes on running, to other hardware.
+fn copy_to_other_hardware(rig: &mut Rig) {
+    rig.stop("h0", Signal::TERM);
+    fs::remove_file(rig.path("h0/data/machine.json")).unwrap();
+    install(rig, "h0", "02:00:00:00:00:01");
+    rig.launch("h0");
+    eventually("it knows its hardware", || rig.path("h0/data/machine.json").exists());
+    rig.await_hosts(0, HOSTS);
+    rig.signal("h0", Signal::STOP);
+    copy(rig);
+    rig.signal("h0", Signal::CONT);
+    install(rig, "copy", "02:00:00:00:00:02");
+}
+
+/// A URL that leaves a call unanswered. Only while that caller waits do others reach `querier`.
+fn stalling_the_first_call(querier: &str) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("https://{}", listener.local_addr().unwrap());
+    let querier = querier.trim_start_matches("https://").to_owned();
+    let is_open = |mut call: &TcpStream| {
+        call.set_nonblocking(true).unwrap();
+        call.read_to_end(&mut Vec::new()).is_err_and(|it| it.kind() == ErrorKind::WouldBlock)
+    };
+    thread::spawn(move || {
+        let mut stalled = None;
+        for call in listener.incoming().flatten() {
+            if !stalled.as_ref().is_some_and(is_open) {
+                stalled = Some(call);
+            } else if let Ok(onward) = TcpStream::connect(&querier) {
+                let back = (onward.try_clone().unwrap(), call.try_clone().unwrap());
+                for (mut from, mut to) in [(call, onward), back] {
+                    thread::spawn(move || io::copy(&mut from, &mut to));
+                }
+            }
+        }
+    });
+    url
+}
+
+#[test]
+fn a_clone_reports_to_the_next_querier_while_the_first_keeps_it_waiting() {
+    let mut rig = Rig::start(3, 3, HOSTS);
+    copy_to_other_hardware(&mut rig);
+    configure(&rig, "copy", |it| it.queriers = vec![stalling_the_first_call(&it.queriers[0]); 3]);
+    rig.launch("copy");
+    assert_eq!(await_clone(&rig)["sign"], "other_hardware");
+    assert_not_clean(&rig);
+}
+
+/// It sends nothing to the relays, so the fleet is just as it would be without it.
+#[test]
+#[should_panic(expected = "the copy's match is missed")]
+fn the_match_of_a_copy_on_other_hardware_that_reaches_no_querier_is_not_missed() {
+    let mut rig = Rig::start(3, 3, HOSTS);
+    copy_to_other_hardware(&mut rig);
+    configure(&rig, "copy", |it| it.queriers = vec!["https://127.0.0.1:9".into()]);
+    rig.launch("copy");
+    eventually("the copy has tried to report", || {
+        fs::read_to_string(rig.path("copy.log")).unwrap().contains("cannot report this clone")
+    });
+    let is_missed = is_missed_within(&rig, 60);
+    // A rig that is dropped by a panic keeps its logs.
+    drop(rig);
+    assert!(!is_missed, "the copy's match is missed");
 }
 
 #[test]

@@ -1,0 +1,17 @@
+# A clone waits at a querier that is cut off
+
+**State:** partly fixed
+
+**How it showed.** In a fault run, a matching clone on other hardware started while two of five queriers were cut off from the rest. 3.0 s later a saved answer was a `verified` 0, with the interval [0, 0]. The clone's report failed after 8.4 s, by when the majority was gone.
+
+**Cause.** Such a clone sends nothing to the relays, so only its report puts its host in doubt. It tried the queriers in turn. One that is cut off waits 2 s for the ledger before it refuses, and one that is frozen takes 3 s or more to give up on. The 8.4 s fit two that were cut off, one that was frozen and two that were starting.
+
+**Fix.** Until one of its reports has been noted, a clone gives each querier half a second, and then calls the next as well (`Client::post_urgently`). Renewals still go in turn. So do notices, since every agent gives those, and slow queriers would get several times as many.
+
+**Test.** `a_clone_reports_to_the_next_querier_while_the_first_keeps_it_waiting` in `crates/tallyproof/tests/fleet/clones.rs`. `the_match_of_a_copy_on_other_hardware_that_reaches_no_querier_is_not_missed` is expected to fail. The fault run was not repeated.
+
+**Cost.** On a slow link a clone's first report can go to several queriers, and be in the audit log more than once.
+
+**Why no fix is possible.** Until a report arrives, the leader receives exactly what it would if the copy were switched off, and there the right answer is "no". That argument does not cover the waits before it arrives, which are a trade against load.
+
+**Still open.** The match of a copy of a disk on other hardware is missed until its report has been saved, which takes half a second longer for each cut-off or frozen querier that it tries first, and cannot happen without a majority. An exact copy still tries the queriers in turn, and can wait seconds at each of those.
