@@ -14,4 +14,6 @@
 
 **Why no fix is possible.** Until a report arrives, the leader receives exactly what it would if the copy were switched off, and there the right answer is "no". That argument does not cover the waits before it arrives, which are a trade against load.
 
+**Checked.** The first test above passes, and the reproductions of the clock that was ahead and of the new leader that forgets a clone show neither bug. The rest was read, not run. Duplicates write the same row, and every thread is joined. A 429 or 401 still stops further calls, as in `post`, but a success from any call already made wins. The limit on changes does not refuse a report. The new code uses only portable parts of `std`, but was not built for Windows. Two costs remain. As before, a clone that stops waits only a second for a report in flight, so a late one can follow the withdrawal, and keep a healthy host in doubt for ten minutes or until it is dismissed. And while queriers are slow, each clone not yet noted can hold a connection to every querier, so many copies of one image multiply their load, and use up their key's allowance of changes sooner, which withdrawals need. That load was not measured.
+
 **Still open.** The match of a copy of a disk on other hardware is missed until its report has been saved, which takes half a second longer for each cut-off or frozen querier that it tries first, and cannot happen without a majority. An exact copy still tries the queriers in turn, and can wait seconds at each of those.
