@@ -151,6 +151,38 @@ mod tests {
         assert_kept(FleetProfile::Uneven, 10_100_181);
     }
 
+    // The next five have not been traced.
+
+    #[test]
+    #[should_panic(expected = "22 of 59 hosts said that they match, but no witness")]
+    fn many_witnesses_arrive_over_an_honest_path() {
+        assert_kept(FleetProfile::Uniform, 10_203_651);
+    }
+
+    #[test]
+    #[should_panic(expected = "1 of the 3 hosts that should be running were not heard")]
+    fn one_of_three_hosts_is_heard_over_an_honest_path() {
+        assert_kept(FleetProfile::Uniform, 10_204_678);
+    }
+
+    #[test]
+    #[should_panic(expected = "1 of 8 hosts said that they match, but no witness")]
+    fn the_last_of_eight_witnesses_arrives_over_an_honest_path() {
+        assert_kept(FleetProfile::Uniform, 10_204_787);
+    }
+
+    #[test]
+    #[should_panic(expected = "is in reach over links that lose nothing, and is unheard")]
+    fn a_host_is_heard_over_uneven_links_that_lose_nothing() {
+        assert_kept(FleetProfile::Uneven, 10_200_397);
+    }
+
+    #[test]
+    #[should_panic(expected = "2 of 3 hosts said that they match, but no witness")]
+    fn two_of_three_witnesses_arrive_over_an_honest_path() {
+        assert_kept(FleetProfile::Uneven, 10_202_136);
+    }
+
     #[test]
     fn a_seed_replays_exactly() {
         for profile in [FleetProfile::Uniform, FleetProfile::Uneven] {
