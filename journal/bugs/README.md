@@ -92,6 +92,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 |  | [A question waits at a deposed leader that never hears of its successor](new-a-deposed-leader-keeps-a-question.md) | fixed | yes |
 |  | [A dropped file that is not JSON leaves the default in its place](new-a-file-that-is-not-json-leaves-a-default.md) | fixed | yes |
 |  | [A question is refused although its leader only froze for a moment with the answer in hand](new-a-frozen-leaders-answer-is-thrown-away.md) | partly fixed | yes |
+|  | [A host that was cut off when a rotation began is slow to be heard again](new-a-host-is-slow-to-return-after-a-rotation.md) | open | no |
 |  | [A hung disk stalls a relay, or an agent that gets new keys](new-a-hung-disk-stalls-a-relay.md) | fixed | yes |
 |  | [A large store on DSL is swamped in about one run in five](new-a-large-store-on-dsl-is-swamped.md) | open | yes |
 |  | [A resumed querier takes questions on a fact that has become sensitive](new-a-mark-made-during-a-pause.md) | fixed | yes |
@@ -108,13 +109,15 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 |  | [A dropped file that is a broken link leaves the default in its place](new-broken-link-leaves-a-default.md) | fixed | yes |
 |  | [Calls to a busy leader are given up while it is replying to them](new-calls-to-a-busy-leader-are-given-up.md) | fixed | yes |
 |  | [`check` ignores the queriers' call for an operator](new-check-ignores-a-call-for-an-operator.md) | fixed | no |
+|  | [A clone waits at a querier that is cut off](new-clone-waits-at-a-cut-off-querier.md) | partly fixed | yes |
+|  | [Five more seeds leave a host or a witness out](new-five-seeds-that-are-not-traced.md) | open | no |
 |  | [A crash at the first boot leaves the queriers waiting for an operator](new-half-made-store.md) | fixed | yes |
 |  | [Matches that all their relays hide look like crashed hosts](new-hidden-hosts-look-crashed.md) | open | yes |
 |  | [An answer from a kept store cannot be checked without its registry](new-kept-answer-of-a-lost-registry.md) | partly fixed | yes |
 |  | [A querier that lags calls a new host a stranger](new-lagging-querier-refuses-a-new-host.md) | fixed | yes |
 |  | [Answers from a kept store make a host's search claim too much](new-late-answers-overstate-a-search.md) | fixed | yes |
 |  | [A look-up by POST passes for current](new-look-ups-by-post-pass-for-current.md) | fixed | yes |
-|  | [A monitor rests before it confirms that hosts are hidden](new-monitor-is-slow-to-say-suspect.md) | fixed | yes |
+|  | [A monitor rests before it confirms that hosts are hidden](new-monitor-is-slow-to-say-suspect.md) | partly fixed | yes |
 |  | [A package database or a process that is out of reach passes for absent](new-out-of-reach-passes-for-absent.md) | fixed | yes |
 |  | [An agent keeps a retired key on its disk](new-retired-key-on-the-disk.md) | fixed | yes |
 |  | [A host denies a package whose rpm record is damaged](new-rpm-skips-a-damaged-record.md) | fixed | yes |
