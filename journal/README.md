@@ -132,7 +132,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [attack-on-flows](attack-on-flows.md) | Two more, on the flows | Thirteen holes fixed, and the limits that are left. |
 | [attack-on-shards](attack-on-shards.md) | Another, on batched checks, wide sweeps and shared queries | Six holes, all fixed, and five limits. One let an analyst's short timeout hide matches from another. |
 | [audit](audit.md) | A separate recorder and checker, under faults | With flows, at 20,000 agents, no answer was wrong or lost. On an uneven fleet and a busy machine, some due answers were not `verified`. |
-| [audit-after-the-fixes](audit-after-the-fixes.md) | The listed promises again, with every node as its own process | No count was wrong, and nothing was lost. In most runs, some answers that were due as `verified` were not. |
+| [audit-after-the-fixes](audit-after-the-fixes.md) | The listed promises again, with every node as its own process | Nothing was lost. One saved answer missed a new clone, and in most early runs some answers that were due as `verified` were not. |
 | [replaced-tests](replaced-tests.md) | A second person's review of changed fault tests | Most were as strict. Four are looser for a reason, and the rest were tightened. |
 | [attack](attack.md) † | Two attacks on the first design | Ten holes, all fixed. They missed the worst. |
 | [lying-relays](lying-relays.md) † | Six hostile modes | The targets were met, by attackers that were too weak. |

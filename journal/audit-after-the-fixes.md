@@ -1,12 +1,13 @@
 # The audit after the fixes
 
 Someone in the project who wrote none of the audited code repeated the audit of the 85 promises that were listed at `5bb9bfa`, and added the faults behind the known bugs. It is now [in the project](../audit/README.md).
-In no run was a count wrong, a `verified` interval missed or anything confirmed lost. But in ten of 13 full runs some questions that were due an answer were refused, unsaved or `suspect` (D1). In each of the last two that was three questions, around a change of leader.
+In no run was anything confirmed lost. In one of the last six, a saved answer missed a clone that had started 3 s before (D19), and that is only partly fixed. No other `verified` interval was found to miss.
+In 12 of the first 16 full runs, some questions that were due an answer were refused, unsaved or `suspect` (D1). The last six kept that for all 7,365, but three of them had a late monitor or a host that was slow to return.
 
 ## The runs
 
 Five queriers, the relays and about 240 agents in 20 stores were each a process of the release programs. Links and LANs lost 20% of datagrams.
-The first checker has 67 rows, and its runs take 11 minutes. The project's has 74, and its runs take 15. None of these seeds was run twice.
+The first checker has 67 rows, and its runs take 11 minutes. The project's has 74, and its runs take 15. Only seed 8803 was run twice, before and after a fix.
 
 | Seed | Commit | Checker | Relays | Scenes | Questions | Broken rows | D1: due answers missed |
 |---|---|---|--:|--:|--:|---|--:|
@@ -23,14 +24,28 @@ The first checker has 67 rows, and its runs take 11 minutes. The project's has 7
 | 8402 | `9b888aa` | first | 24 | 54 | 2,890 | none | 0 of 1,109 |
 | 8501 | `e3009bd` | project's | 24 | 66 | 4,355 | D1 | 3 of 1,603 |
 | 8502 | `e3009bd` | first | 24 | 51 | 2,845 | D1 | 3 of 1,138 |
+| 8601 | `e68d868` | project's | 24 | 66 | 3,915 | D1 | 2 of 1,473 |
+| 8602 | `e68d868` | project's | 110 | 66 | 3,874 | none | 0 |
+| 8603 | `e68d868` | first | 24 | 53 | 2,929 | D1 | 1 of 1,113 |
+| 8701 | `b466dcc` | project's | 24 | 66 | 3,793 | none | 0 of 1,464 |
+| 8801 | `24c7881` | project's | 24 | 66 | 3,765 | none | 0 of 1,354 |
+| 8802 | `24c7881` | project's | 110 | 66 | 3,656 | D67 | 0 of 1,380 |
+| 8803 | `24c7881` | first | 24 | 56 | 2,920 | D19, D63 | 0 of 1,018 |
+| 8803 | `8b89a3d` | first | 24 | 57 | 2,962 | D63 | 0 of 1,038 |
+| 8901 | `8b89a3d` | first | 24 | 55 | 2,884 | none | 0 of 1,111 |
 
-Builds and tests shared the cores throughout, at a lower priority, and 8301 to 8303 ran side by side on six cores each, as did 8501 and 8502. The recorder never stalled for over 0.7 s. Seed 8502 gave D34 nothing to judge, and had no time for one scene of replays.
+Builds and tests shared the cores in most runs, at a lower priority, and 8301 to 8303 ran side by side on six cores each, as did 8501 and 8502. Up to 8502, the recorder never stalled for over 0.7 s. Seed 8502 and the second 8803 gave D34 nothing to judge, nor 8801 A4, and 8502 had no time for one scene of replays.
 
 ## What broke them
 
 | Rows | Seeds | What happened | Since then |
 |---|---|---|---|
-| D1 | 8501 | Fifteen crashed agents came back during a trial, which therefore heard more than the leader had. By the timing, three questions ran out of time while the leader swept again to compare. They got 503 after 3.8 s, though that leader kept the lead and `suspect` would have been right. | Open, under [bug 74](bugs/74-a-leader-that-hears-less.md). |
+| D19 | 8803 | [A clone waited at queriers that were cut off](bugs/new-clone-waits-at-a-cut-off-querier.md), so a saved answer was a `verified` 0. A querier that is cut off also gives unsaved ones, with a warning, which the checker does not judge. | Partly fixed. |
+| D63 | 8803, both times | [A monitor rested](bugs/new-monitor-is-slow-to-say-suspect.md) while the fleet was silent. | Open. |
+| D67 | 8802 | [A host took 15 s to return](bugs/new-a-host-is-slow-to-return-after-a-rotation.md) after it had missed a rotation. | Open. |
+| D1 | 8601 | [A leader froze with the answer in hand](bugs/new-a-frozen-leaders-answer-is-thrown-away.md). | Partly fixed. Repeating that scene cost 3 to 7% of its due answers. |
+| D1 | 8603 | [A relay that had crashed forgot new hosts](bugs/new-a-crashed-relay-forgets-new-hosts.md). | Fixed. |
+| D1 | 8501 | Fifteen crashed agents came back during a trial, which therefore heard more than the leader had. By the timing, three questions ran out of time while the leader swept again to compare. They got 503 after 3.8 s, though that leader kept the lead and `suspect` would have been right. | Partly fixed, under [bug 74](bugs/74-a-leader-that-hears-less.md). |
 | D1 | 8502 | A leader that was left with one top relay took 2.7 s to give way, of which 1.2 s went on a sweep of its own after the trial. Ten questions were asked again at once, on cores that were over 90% busy. Three had about 1.5 s left, and were saved as `suspect`. | Open, under bug 74. Why the leader needed that sweep is not known. In ten more plays (seed 8511) it gave way within 0.9 s, and 248 of 248 were kept. |
 | D1 | 7101, 7103, 8103 | A leader that was left with one top relay saved `suspect` answers before it gave way. | [Bug 74](bugs/74-a-leader-that-hears-less.md). Such answers now wait for a trial. |
 | D1 | 8301, and short runs | A question got 503 after about 3 s, as the lead was handed over. Once there was no fault, but only hosts switching off. | Both causes are mended under bug 74. |

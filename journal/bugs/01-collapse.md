@@ -17,12 +17,13 @@ A fresh trial on a drained fleet then beat the leader, and its successor did it 
 | 400,000 agents | |
 |---|---|
 | 120 a minute: from the start, after three queriers froze, and after the relays stalled. Before rule 12 | 240 of 240, three times on 32 cores and twice on 24. The slowest took 3.5 s |
-| The same with rule 12, once on 32 cores | 240 of 240, the slowest in 1.9 s |
+| The same with rule 12, on the last protocol | 240 of 240, twice on 32 cores and twice on 24 |
 | 1,000 a minute with loss in bursts of 200 ms, the leader and a tenth of the relays killed, and then 200 a minute. An early build | 324 to 351 a minute verified. From 10 s after the load fell, 94 of 94 |
 | The same just before rule 12 | 106 to 146 a minute, and then 67 of 103 |
 | With rule 12, and late pongs as a sign of a full link. Compilers had a share of the cores | 200 to 268 a minute, with no trial for 77 s, and then 31 of 115. Two answers were `suspect`, none was wrong, and all came within 4.6 s |
 | With rule 12 on an otherwise idle machine, under the fault for 40 s, and with sweeps held back as below | 324 to 381 a minute, and then 109 of 109, all within 4.7 s |
 | The same fleet for 40 s more at 200 a minute, with nothing held back, which is how it now runs | 127 of 133. The other six were refused together in its first seconds |
+| The last code on an idle machine, once, under the fault for 60 s | 552 to 584 a minute, and then 102 of 102, all within 4.3 s |
 
 That load takes three quarters of the machine or more, so the result depends on having all of it.
 
@@ -58,6 +59,6 @@ Relays that can make most of the fleet late can turn `suspect` answers into refu
 - One top relay could fake a full link, or mask one (`a_few_top_relays_can_neither_fake_a_full_link_nor_hide_one`, `a_top_relay_cannot_mask_a_full_link_with_copies_in_the_names_of_the_others`).
 - The rule for steady hiding harmed honest fleets of 1,500 hosts that were 400 or 600 ms late, when a machine with a fifth of them stalled for 10 s and stayed slow. In seven runs of 150 questions it gave 26 to 66 `suspect` answers, against 6 to 42 without it. In two of them, 26 and 29 of the next 30 were `suspect` too, at one a second, against 2 and 3. It also did little where a fifth of 3,000 hosts were missing and the rest 800 ms late. So it was undone (`one_machine_that_stalls_in_a_late_fleet_is_not_taken_for_hiding` fails with it).
 
-**Still open.** At 400,000 agents on one machine, with loss in bursts and a tenth of the relays dead, a few of 200 questions a minute are still refused, where none should be, and most can be if other programs share the machine. A sudden load far beyond what a fleet can take can leave it over 15 s behind, with nearly all questions refused and the odd one `suspect`.
+**Still open.** At 400,000 agents on one machine, with loss in bursts and a tenth of the relays dead, a few of 200 questions a minute can be refused, though none was in the latest run, and most can be if other programs share the machine. A sudden load far beyond what a fleet can take can leave it over 15 s behind, with nearly all questions refused and the odd one `suspect`.
 In a fleet of thousands, a leader whose own link queues the replies, and drops few, refuses questions instead of handing over, and lateness with any other cause is taken for overload too.
 Relays that make most stores late and hide hosts can keep nine questions in ten refused, at five a second. The answers that are given are `suspect`.

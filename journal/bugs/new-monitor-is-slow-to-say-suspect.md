@@ -18,4 +18,4 @@ No fix was tried for the case of seed 8803, which was found last. One might put 
 **Checked.** A rest is put off once at most, so a monitor that flaps still leaves the fleet half of the time. But behind a queue the two questions shared one sweep, and that answer confirmed itself. By reading, one change of leader could also refuse both, or swap their order. The second now counts only if both were answered, by sweeps that one querier began in that order, and no other check was saved between. Otherwise the next check follows without a rest, as before. `no_answer_confirms_itself_when_both_questions_of_a_monitor_wait_for_one_sweep` in the same file shows the first case.
 A second checker read that rule against a refused answer, a change of leader and a check saved between, found no way for one sweep to count twice, and ran the lab's monitor tests. No new fault was played.
 
-**Still open.** Monitors that are checked together wait for the slowest of them, and then rest as long again. If hosts fall silent during a check, and only a monitor that is already `suspect` notices, the others say `suspect` late: after 11.6 s in one audit, with a period of 2 s.
+**Still open.** Monitors that are checked together wait for the slowest of them, and then rest as long again. One that passes its check just as hosts fall silent says `suspect` late, or not at all if they are back by its next check. With a period of 2 s, one took 11.6 s, and one missed a silence of 12.7 s, which another monitor reported.
