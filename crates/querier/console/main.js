@@ -88,7 +88,9 @@ session.addEventListener("change", () => {
   showFreshness();
   if (session.user !== shownTo) showPage(session.problem);
 });
-addEventListener("hashchange", () => showPage());
+// `popstate` fires as the address changes. `hashchange` can wait behind the user's next keys, which
+// would then go to the page that is about to be replaced.
+addEventListener("popstate", () => showPage());
 addEventListener("keydown", focusOnSlash);
 showSession();
 showPage(problem);

@@ -66,10 +66,10 @@ export function historyPage({ text = "", asked_by = "", status = "" }) {
   return [h("h1.unseen", "History"), questionsView(), saved];
 }
 
-/** Fires `hashchange` by hand, so that repeating the same search loads newer answers. */
+/** Fires `popstate` by hand, so that repeating the same search loads newer answers. */
 function search(fields) {
   history.pushState(null, "", link("history", fields));
-  dispatchEvent(new HashChangeEvent("hashchange"));
+  dispatchEvent(new PopStateEvent("popstate"));
 }
 
 function row(answer) {

@@ -85,6 +85,25 @@ test("an earlier question's answer is not shown under a later question", async (
   assert.equal(keys.size, 2, "a question that is unchanged is not asked twice");
 });
 
+test("a question that is asked just after a link is followed gets its answer", async (t) => {
+  const page = await signedIn(t, "ask?where=false");
+  await page.getByLabel("How many hosts match").waitFor();
+  // A busy browser handles keys before it fires `hashchange`.
+  const isKept = await page
+    .getByRole("link", { name: "Ask", exact: true })
+    .evaluate(async (tab) => {
+      const changed = new Promise((resolve) => addEventListener("hashchange", resolve));
+      tab.click();
+      const input = document.querySelector("#where");
+      input.value = '"skimmer" in signatures';
+      input.form.requestSubmit();
+      await changed;
+      return input.isConnected;
+    });
+  assert.ok(isKept, "the page was drawn again, without the question");
+  assert.equal(await page.locator(".headline").textContent(), "3 hosts match");
+});
+
 test("a host that is revoked while its page is open is not said to say no", async (t) => {
   const page = await signedIn(t, "host?name=till-1");
   const verdict = async () => {
