@@ -172,3 +172,34 @@ fn tls(config: &QuerierConfig) -> Result<TlsAcceptor> {
     server.alpn_protocols = vec![b"http/1.1".to_vec()];
     Ok(Arc::new(server).into())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+
+    use rustix::event::{PollFd, PollFlags, poll};
+    use rustls::server::ResolvesServerCertUsingSni;
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_that_is_still_in_the_kernels_queue_at_the_stop_is_not_reset() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut caller = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        listener.set_nonblocking(true).unwrap();
+        poll(&mut [PollFd::new(&listener, PollFlags::IN)], None).unwrap();
+        // The runtime has yet to hear of that connection, so the ordinary loop cannot take it.
+        let listener = TcpListener::from_std(listener).unwrap();
+        let tls = rustls::ServerConfig::builder_with_provider(tallyproof_api::tls::provider())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_no_client_auth()
+            .with_cert_resolver(Arc::new(ResolvesServerCertUsingSni::new()));
+
+        let (server, stopped) = (Server { listener, tls: Arc::new(tls).into() }, Instant::now());
+        server.serve(Router::new(), &Connections::default(), async {}).await;
+        assert!(stopped.elapsed() >= LAST_HANDSHAKE_WITHIN, "it had no time for its request");
+        assert_eq!(caller.read(&mut [0]).unwrap(), 0);
+    }
+}
