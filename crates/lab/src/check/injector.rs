@@ -266,3 +266,70 @@ impl<'a> FaultInjector<'a> {
         self.manifest.queriers.iter().any(|querier| querier.name == node)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io::{BufRead, BufReader, Write},
+        net::TcpListener,
+        path::Path,
+        sync::Arc,
+    };
+
+    use rustls::{ServerConfig, ServerConnection, StreamOwned, pki_types::PrivateKeyDer};
+    use serde_json::json;
+
+    use super::*;
+    use crate::{check::history, manifest};
+
+    /// A lab of one querier, which calls for an operator for as long as it has a damaged store.
+    fn lab_that_needs_an_operator(dir: &Path) -> Lab {
+        let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+        fs::write(dir.join("ca.pem"), identity.cert.pem()).unwrap();
+        let key = PrivateKeyDer::try_from(identity.signing_key.serialize_der()).unwrap();
+        let tls = ServerConfig::builder_with_provider(tallyproof_api::tls::provider())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_no_client_auth()
+            .with_single_cert(vec![identity.cert.into()], key);
+        let (tls, listener) = (Arc::new(tls.unwrap()), TcpListener::bind("127.0.0.1:0").unwrap());
+        let (address, damaged) = (listener.local_addr().unwrap(), dir.join("damaged"));
+        thread::spawn(move || {
+            for socket in listener.incoming().flatten() {
+                let mut call =
+                    StreamOwned::new(ServerConnection::new(tls.clone()).unwrap(), socket);
+                BufReader::new(&mut call).lines().map_while(Result::ok).find(String::is_empty);
+                let status = if damaged.exists() { 503 } else { 200 };
+                let body = json!({ "reason": format!("or {CALL_FOR_OPERATOR} to carry on") });
+                let body = body.to_string();
+                let headers = format!("Connection: close\r\nContent-Length: {}", body.len());
+                write!(call, "HTTP/1.1 {status} \r\n{headers}\r\n\r\n{body}").ok();
+            }
+        });
+        let manifest = json!({
+            "token": "t", "ca_cert": dir.join("ca.pem"), "pid": 0, "control": address,
+            "queriers": [
+                { "name": "q1", "url": format!("https://{address}"), "state": "running", "data_dir": dir },
+            ],
+            "relays": [], "stores": [], "absent": "",
+        });
+        fs::write(dir.join(manifest::FILE), manifest.to_string()).unwrap();
+        Lab::attach(dir).unwrap()
+    }
+
+    #[test]
+    fn each_call_for_an_operator_is_answered_by_keeping_the_damaged_store() {
+        let dir = tempfile::tempdir().unwrap();
+        let (lab, at) = (lab_that_needs_an_operator(dir.path()), |name| dir.path().join(name));
+        let recorder = Recorder::create(&at("history")).unwrap();
+        let injector = FaultInjector::new(&lab, &recorder, Seed(1)).unwrap();
+        for kept in ["kept-1", "kept-2"] {
+            fs::create_dir(at("damaged")).unwrap();
+            fs::write(at("damaged/0.jnl"), kept).unwrap();
+            assert!(injector.await_recovery().unwrap(), "the call was not answered");
+            assert_eq!(fs::read_to_string(at(kept).join("0.jnl")).unwrap(), kept);
+        }
+        let events = history::load(&at("history")).unwrap();
+        assert_eq!(events.iter().filter(|it| matches!(it, Event::Operator { .. })).count(), 2);
+    }
+}
