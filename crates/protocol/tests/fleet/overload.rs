@@ -93,6 +93,8 @@ fn one_machine_that_stalls_in_a_late_fleet_is_not_taken_for_hiding() {
     share_a_processor(&mut world, 5, 1000).set(world.now + ms(10_000));
     let letters = ask_steadily(&mut world, 60, 400);
     assert!(letters.matches('x').count() < 20, "{letters}");
+    let later = ask_steadily(&mut world, 15, 1000);
+    assert!(later.contains('v'), "it does nothing but refuse: {later}");
 }
 
 /// Its replies come well within a sweep's time. The first few sweeps may be spent learning that.
