@@ -56,7 +56,7 @@ fn such_a_value_that_an_earlier_release_saved_reads_back() {
     let saved = answer.to_string().replace("\"VALUE\"", RESERVED);
     QUERIERS.iter().for_each(|querier| _ = rig.stop(querier, Signal::TERM));
     save(&rig, &id, &saved);
-    QUERIERS.iter().for_each(|querier| rig.launch(querier));
+    QUERIERS.iter().for_each(|querier| rig.launch_in_our_place(querier));
     (0..3).for_each(|querier| rig.await_ready(querier));
 
     assert_eq!(rig.run(&["answer", "show", &id, "--json"]), saved);

@@ -112,7 +112,7 @@ fn nothing_is_compacted_while_changes_are_coming_back_from_a_damaged_store() {
 
     runtime.block_on(ledger.shutdown());
     fs::remove_file(kept.join("changes-to-repeat")).unwrap();
-    rig.launch("q3");
+    rig.launch_in_our_place("q3");
     (0..3).for_each(|querier| rig.await_ready(querier));
     eventually("the amendments are compacted", || amendments_kept(&rig) == 0);
 }

@@ -314,7 +314,7 @@ fn answers_that_come_back_late_hide_no_newer_match() {
 fn save_old_copies(rig: &mut Rig, answer: Value, evidence: &Value, copies: u64) {
     QUERIERS.iter().for_each(|querier| _ = rig.stop(querier, Signal::TERM));
     save_in_the_ledgers(rig, answer, evidence, copies);
-    QUERIERS.iter().for_each(|querier| rig.launch(querier));
+    QUERIERS.iter().for_each(|querier| rig.launch_in_our_place(querier));
     (0..3).for_each(|querier| rig.await_ready(querier));
 }
 

@@ -58,7 +58,7 @@ fn a_rotation_under_load_misses_no_host_and_evidence_from_either_side_verifies()
 fn overhear(rig: &mut Rig, read: impl Fn(&SignedSweep) -> bool) -> SignedSweep {
     let address = rig.get("/v1/relays")["relays"][0]["address"].as_str().unwrap().to_owned();
     rig.stop("r0", Signal::TERM);
-    let socket = UdpSocket::bind(address).unwrap();
+    let socket = UdpSocket::bind(&address).unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(90))).unwrap();
     rig.client.ask_at(0, QUESTION, None).unwrap();
     let next = || {
@@ -70,6 +70,8 @@ fn overhear(rig: &mut Rig, read: impl Fn(&SignedSweep) -> bool) -> SignedSweep {
     };
     let sweep = std::iter::repeat_with(next).flatten().find(read).unwrap();
     drop(socket);
+    // A program that another test is starting holds all our ports for a moment.
+    eventually("the relay's port is free", || UdpSocket::bind(&address).is_ok());
     rig.launch("r0");
     sweep
 }

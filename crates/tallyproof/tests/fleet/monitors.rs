@@ -145,7 +145,7 @@ fn forget_matches(rig: &mut Rig) {
     });
     runtime.block_on(ledger.shutdown());
     drop((ledger, runtime));
-    rig.launch("q3");
+    rig.launch_in_our_place("q3");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::net::{TcpListener, UdpSocket};
+use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::Mutex;
@@ -15,6 +15,7 @@ use tallyproof_agent::AgentConfig;
 use tallyproof_api::client::{Client, ClientConfig};
 use tallyproof_api::enrolment::Member;
 use tallyproof_api::identity::Identity;
+use tallyproof_querier::config::QuerierConfig;
 use tallyproof_registry::{Secret, SecretKey};
 use tempfile::TempDir;
 
@@ -73,6 +74,15 @@ impl Rig {
 
     pub fn launch(&mut self, name: &str) {
         self.launch_under(name, &[]);
+    }
+
+    /// Starts a querier whose ledger the test has just had open. A program that another test is
+    /// starting holds all our ports for a moment.
+    pub fn launch_in_our_place(&mut self, querier: &str) {
+        let config = QuerierConfig::load(&self.path(&format!("fleet/{querier}/querier.toml")));
+        let address = tallyproof_querier::ledger_config(&config.unwrap()).unwrap().listen;
+        eventually("its ledger's port is free", || TcpStream::connect(address).is_err());
+        self.launch(querier);
     }
 
     /// `wrapper` is a command that ends by running its remaining arguments.
