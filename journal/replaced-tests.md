@@ -413,3 +413,20 @@ Somebody who had not written the change read it, with the rules that judge its h
 | Test | Verdict |
 |---|---|
 | `tallyproof-lab check` | As strict. No rule, limit, seed or choice of faults changed. It acts only when every unready querier calls for an operator, as it did before the call was reworded. A call while most disks are undamaged still breaks promise 6, and every saved answer must still read back from every querier afterwards. Renaming `damaged` is what the guide says, and now has the queriers read the kept store too. Later damage may fall on that store and not the live one, as it can on a real disk. |
+
+## Two rules that were undone (`fbb97869`, `9df3167d`), and the file server's test (`d94bb3ff`)
+
+Somebody who had not written the changes read them, and ran the five protocol tests with and without the rules. With the rules put back, the two new tests fail, and the three that are expected to fail do not. Nothing of either rule is left in the code.
+
+| Test | Verdict |
+|---|---|
+| `so_it_is_in_any_term`, `hiding_in_a_larger_late_fleet_...` | As strict. Both are line for line as they were before the rule, and are expected to fail again. |
+| `so_has_hiding_whose_lateness_varies` | Rightly removed. It showed a way round the rule, and without the rule steady hiding is enough. |
+| `nor_do_they_depose_the_primary_in_any_term` | The same body. It is expected to fail, and its bug is listed as open. |
+| `a_primary_that_leaves_hosts_out_is_replaced_...` | New, and sound. It demands the exact count and another primary. |
+| `one_machine_that_stalls_in_a_late_fleet_...` | New. `57cfd097` dropped its demand for a verified answer, so that refusing everything would have passed. Only one of its 60 is verified, which is too few to lean on. It now asks 15 more, a second apart, and demands one among those. Five are. |
+| `a_file_that_is_ever_listed_is_not_passed_over_...` | Stricter about wrong answers. It has one more case, and fails without `hides_changes` or without the extra passes. But it no longer runs under their limit of 3 s, which made it depend on the machine's speed. So no test in `walk.rs` would notice if that limit were too short. |
+
+## Ports that a test hands to a node
+
+Some tests open a querier's ledger themselves and then start that querier, and some do the same with a relay's port. A program that another test is starting holds copies of all the tests' sockets for a moment, so the node could find its port taken, and exit. That was not seen in those tests. A small program that does the same on two busy cores failed 20 times in 1,868, and never in 1,509 once it waited for the port. The tests now wait too, and nothing else in them changed.

@@ -21,6 +21,6 @@ At first the doubt lapsed for the one question in progress as the leader began t
 
 **Cost.** A host that starts during an outage fails the questions that it does not match until it is called on: two sweeps and a second after the outage, and a second more for each 2,000 hosts that are unchecked or unheard, but never over 75 s. If most of a question's scope does, the answer is `incomplete`. One that had crashed is in doubt meanwhile, and then silent for about 40 s. A host that has run for a minute with no querier sweeping pays neither. Up to seven more sweeps after an outage. A new table, `newcomers`, and `?unchecked=true` on a notice. Agents of earlier releases fail a roll call, which only spreads the calls more. Until the leader is upgraded, other queriers cannot put a waiting agent to it.
 
-**Checked.** Two holes, both mended. A copy with no HTTPS that had once seemed alone, as when its original was frozen, said no for good, and a real run saved a false 0 for each machine in turn. Now a relay's word of a move makes it unchecked again. And the first argument overlooked that relays tell the original: it gets a welcome for another run's hello, and then one that gives its link back. When every relay that answers has shown that, it too fails what it does not match, for five keepalives. The same run then saved none. A copy that only one querier knew of was doubted from the first answer after each of five outages. Ten agents that lost power with the queriers gave no wrong answer, but were silent for 30 s after a 15 s outage, against 10 s after a brief one. The allowance for slow hellos in a store of thousands had two gaps, both mended: the leader stopped listening after 60 s, which could be before the first sweep that might hear the original, and an unchecked agent made no such allowance. After a 70 s outage of a fleet of 20,000, six hosts that had started in it, two after a crash, said no in the first answer, and a copy was doubted throughout and then found. The 50 s also applied to an agent that got sweeps through relays that its store had left, although its original then greets them no more often. Now only a lack of all sweeps counts (`an_agent_is_alone_no_sooner_for_getting_its_sweeps_through_old_relays`). That test, and the agent's tests of the roll call and of the 50 s, each fail with their rule taken out. Among 40,000 hosts on four busy cores, those that had started in a 30 s outage failed questions for 10 s with the roll call, against 18 s without. After a 45 s outage, on starved cores, it was 13 and 24 s against 31 and 36 s. In the slower of those the first question was refused as one too many, perhaps because of the roll call.
+**Checked.** Two holes, both mended. A copy with no HTTPS that had once seemed alone, as when its original was frozen, said no for good, and a real run saved a false 0 for each machine in turn. Now a relay's word of a move makes it unchecked again. And the first argument overlooked that relays tell the original: it gets a welcome for another run's hello, and then one that gives its link back. When every relay that answers has shown that, it too fails what it does not match, for five keepalives. The same run then saved none. A copy that only one querier knew of was doubted from the first answer after each of five outages. Ten agents that lost power with the queriers gave no wrong answer, but were silent for 30 s after a 15 s outage, against 10 s after a brief one. The allowance for slow hellos in a store of thousands had two gaps, both mended: the leader stopped listening after 60 s, which could be before the first sweep that might hear the original, and an unchecked agent made no such allowance. After a 70 s outage of a fleet of 20,000, six hosts that had started in it, two after a crash, said no in the first answer, and a copy was doubted throughout and then found. The 50 s also applied to an agent that got sweeps through relays that its store had left, although its original then greets them no more often. Now only a lack of all sweeps counts (`an_agent_is_alone_no_sooner_for_getting_its_sweeps_through_old_relays`). That test, the agent's tests of the roll call and of the 50 s, and the querier's of how the calls are spread, each fail with their rule taken out. Among 40,000 hosts on four busy cores, those that had started in a 30 s outage failed questions for 10 s with the roll call, against 18 s without. After a 45 s outage, on starved cores, it was 13 and 24 s against 31 and 36 s. In the slower of those the first question was refused as one too many, perhaps because of the roll call.
 
 **Still open.** The match of an exact copy of a disk can be missed until the copy has reached a querier, or has reached all its relays and they have told the original. If all the queriers were down when it started, the first waits for two sweeps after they are back, and up to 75 s if much of a large fleet started with it or is unheard.

@@ -29,7 +29,7 @@ With real processes, 4,000 agents and the leader's link cut to 10, 30 or 60 kB/s
 Before that rule, the narrow link was run again with the limit on work in flight of [bug 1](01-collapse.md), which holds no early trial. The leader then kept the lead for over 8 s in three of four scenes. Nearly all their questions were refused, and two answers were `suspect`. In two longer runs it gave way after about 5 and 7 s. With the rule, one run had all 52 verified, and the lead moved in each scene.
 With a dead top relay and bursts of 100 or 400 ms, a minute of questions caused 0 and 8 trials, as before the rule for small stores, and the lead stayed. Notices that come at any point of a sweep hid no match that was heard (`a_notice_that_comes_during_a_sweep_hides_no_match_that_is_heard` in `pings.rs`).
 An audit's 503s around a change of leader came from the small store and the hosts that switched off. Its 429s were for questions that had waited about 1.5 s, as the queue then allowed behind a busy sweep. A small load is no longer held back so long.
-A second checker went over the longer wait and the refusal of a rushed question, and kept both. The wait also held `verified` answers, which stand anyway and only lost time for saving. They no longer wait (`a_verified_answer_gives_a_trial_none_of_its_time_for_saving`). By reading, a trial also stayed ahead if its querier died while the leader swept to compare, so that poor answers were refused until the next, up to 2 minutes later. It is now forgotten (`a_trial_does_not_stay_ahead_if_its_querier_hangs_up_before_it_is_judged`). An audit's two 503s that were put down to that refusal had [another cause](new-a-frozen-leaders-answer-is-thrown-away.md).
+A second checker went over the longer wait and the refusal of a rushed question, and kept both. The wait also held `verified` answers, which stand anyway and only lost time for saving. They no longer wait (`a_verified_answer_gives_a_trial_none_of_its_time_for_saving`). By reading, a trial also stayed ahead if its querier died while the leader swept to compare, so that poor answers were refused until the next, up to 2 minutes later. It is now forgotten (`a_trial_does_not_stay_ahead_if_its_querier_hangs_up_before_it_is_judged`). An audit's two 503s that were put down to that refusal had [another cause](new-a-frozen-leaders-answer-is-thrown-away.md). A third undid the essential line of those two mends, and of both rules for comparing sweeps, and each one's test failed. Those tests show the rules alone, and not that they are called.
 A third ran the reproductions of bugs 73 to 78 again, and all were gone, with 1 and 6 of 60 questions refused while leaders were cut off. On a starved machine that was 5 or more, with these changes and without. On 4,000 agents, all 52 questions were verified while the leader's link narrowed, and a dark fleet kept its leader.
 
 **Why no fix is possible.** Relays can hide hosts from each leader in turn, and let a sweep through between the moves. Every querier then receives just what it would if each leader's link had failed in turn, and had been mended once it gave way. The audit plays that very history when it repeats a scene, and the promises need a handover each time. Any bound on the moves would save `suspect` answers there, where another querier hears every host. The relays gain little: each move takes a trial that they must let through, the question is asked again, and the new leader's first poor answers go out at once.

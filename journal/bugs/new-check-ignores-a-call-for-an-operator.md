@@ -8,6 +8,6 @@
 
 **Fix.** The ledger and the check share the phrase. The check renames each damaged store as the guide now says, where it used to delete them.
 
-**Test.** That seed met the same three damaged disks again, called the operator once, and kept every promise. It takes minutes, and is not in the suite.
+**Test.** `each_call_for_an_operator_is_answered_by_keeping_the_damaged_store` in `crates/lab/src/check/injector.rs` has a stand-in for the querier. It fails with the old phrase, and if the store is deleted. The seed above met the same three damaged disks again, called the operator once, and kept every promise. It takes minutes, and is not in the suite.
 
 **Cost.** None.
