@@ -1,20 +1,22 @@
-# A clone waits at a querier that is cut off
+# A clone waits at a querier that is cut off, and that querier says no
 
 **State:** partly fixed
 
-**How it showed.** In a fault run, a matching clone on other hardware started while two of five queriers were cut off from the rest. 3.0 s later a saved answer was a `verified` 0, with the interval [0, 0]. The clone's report failed after 8.4 s, by when the majority was gone.
+**How it showed.** In a fault run, a matching clone on other hardware started while two of five queriers were cut off from the rest. 3.0 s later a saved answer was a `verified` 0, with the interval [0, 0]. In the next run, a querier that was cut off gave seven such answers, unsaved and with a warning, after the majority had noted the clone.
 
-**Cause.** Such a clone sends nothing to the relays, so only its report puts its host in doubt. It tried the queriers in turn. One that is cut off waits 2 s for the ledger before it refuses, and one that is frozen takes 3 s or more to give up on. The 8.4 s fit two that were cut off, one that was frozen and two that were starting.
+**Cause.** Such a clone sends nothing to the relays, so only its report puts its host in doubt. It tried the queriers in turn, and waited 2 s or more at each that was cut off or frozen. A querier that could not save the report forgot it, and the clone's next try was up to two minutes later. And a querier that was out of touch still took its own lists of hosts and clones for complete.
 
-**Fix.** Until one of its reports has been noted, a clone gives each querier half a second, and then calls the next as well (`Client::post_urgently`). Renewals still go in turn. So do notices, since every agent gives those, and slow queriers would get several times as many.
+**Fix.** Three rules.
 
-**Test.** `a_clone_reports_to_the_next_querier_while_the_first_keeps_it_waiting` in `crates/tallyproof/tests/fleet/clones.rs`. `the_match_of_a_copy_on_other_hardware_that_reaches_no_querier_is_not_missed` is expected to fail. The fault run then kept that promise, though the clone probably called a sound querier first.
-In it, a querier that was cut off gave seven unsaved answers that missed the clone, each with its warning that it was out of touch. It knows no more than the queriers of the second test do, and has no test of its own.
+1. A querier that is out of touch rules nothing out (`rule_nothing_out` in `asking/standing.rs`). Its intervals run up to all the hosts that it knows of, and what would be a `verified` 0 is `incomplete`, with a reason and a headline that say why. That covers hosts that were enrolled or moved without its knowing too. A count above 0 stays `verified`, since its matches signed, and a count is promised without a majority. Such an answer is never saved, so no evidence changes.
+2. A querier that cannot save a report doubts the host, and tells the next leader, as it does for an agent that asks to start (`clones/unjudged.rs`).
+3. Until one of its reports has been noted, a clone gives each querier half a second before it calls the next as well (`Client::post_urgently`), and tries again as often as a notice would. Renewals still go in turn. So do notices, since every agent gives those, and slow queriers would get several times as many.
 
-**Cost.** On a slow link a clone's first report can go to several queriers, and be in the audit log more than once.
+**Test.** `a_querier_that_missed_a_clones_report_does_not_rule_its_match_out`, `a_clones_report_that_could_not_be_saved_keeps_its_host_in_doubt_after_the_outage`, `a_clone_reports_to_the_next_querier_while_the_first_keeps_it_waiting` and `a_clone_whose_report_has_never_been_taken_keeps_trying_without_long_pauses` in `crates/tallyproof/tests/fleet/clones.rs`, and `a_querier_that_is_out_of_touch_verifies_matches_but_rules_none_out` in `out_of_touch.rs` beside it. Three are expected to fail: `the_match_of_a_copy_on_other_hardware_that_reaches_no_querier_is_not_missed`, `an_exact_copy_asks_the_next_querier_while_the_first_keeps_it_waiting` and `a_report_that_arrives_after_its_withdrawal_is_ignored`.
+`a_copy_that_started_in_an_outage_is_found_after_it_and_hosts_that_restarted_are_counted` required a `verified` [0, 0] of a lone querier, which is this very bug: that querier cannot tell dead peers from ones that have noted a clone. It now requires the reason that replaces only such an answer, and that neither host is failed, unheard or off.
 
-**Why no fix is possible.** Until a report arrives, the leader receives exactly what it would if the copy were switched off, and there the right answer is "no". That argument does not cover the waits before it arrives, which are a trade against load.
+**Cost.** Without a majority there is no "no": `ask` exits with 4 where it exited with 6, and every interval is as wide as the fleet. A report that is never saved doubts its host, unlisted, for 31 to 105 s by the size of the fleet, and dismissing does not end that. A clone's first report can be in the audit log more than once. While queriers are slow or down, each clone not yet noted calls all of them every 1 to 60 s. That load was not measured.
 
-**Checked.** The first test above passes, and the reproductions of the clock that was ahead and of the new leader that forgets a clone show neither bug. The rest was read, not run. Duplicates write the same row, and every thread is joined. A 429 or 401 still stops further calls, as in `post`, but a success from any call already made wins. The limit on changes does not refuse a report. The new code uses only portable parts of `std`. Two costs remain. As before, a clone that stops waits only a second for a report in flight, so a late one can follow the withdrawal, and keep a healthy host in doubt for ten minutes or until it is dismissed. And while queriers are slow, each clone not yet noted can hold a connection to every querier, so many copies of one image multiply their load, and use up their key's allowance of changes sooner, which withdrawals need. That load was not measured.
+**Why no fix is possible.** Until a report arrives, the leader receives exactly what it would if the copy were switched off, and there the right answer is "no". That argument does not cover the waits before it arrives, which are a trade against load. Nor can a querier that is cut off bound how many hosts have enrolled since, so its interval holds only those that it knows of.
 
-**Still open.** The match of a copy of a disk on other hardware is missed until its report has been saved, which takes half a second longer for each cut-off or frozen querier that it tries first, and cannot happen without a majority. A querier that is cut off misses it even then, and can give a `verified` 0 that is not saved, with a warning to ask another. An exact copy still tries the queriers in turn, and can wait seconds at each of those.
+**Still open.** The match of a copy of a disk on other hardware is missed until its report reaches the leader, which takes half a second longer for each cut-off or frozen querier that it tries first. An exact copy still tries the queriers in turn, and can wait seconds at each of those. A report that arrives after its withdrawal keeps a healthy host in doubt for ten minutes, or until it is dismissed.

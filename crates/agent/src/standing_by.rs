@@ -8,6 +8,7 @@ use anyhow::Result;
 use tallyproof_api::client::Client;
 use tallyproof_api::clones::{ADVICE, CloneNoted, CloneReport, REPORT_EVERY_S, Sign};
 use tallyproof_api::identity::{CheckIn, Identity, READMISSION};
+use tallyproof_api::notice::longest_retry;
 use tallyproof_daemon::background_fetch::{BackgroundFetch, Caller, Fetched, get_or_ask_back_in};
 use tallyproof_daemon::stop::Stop;
 use tallyproof_net::Waker;
@@ -24,6 +25,8 @@ enum News {
     Noted(CloneNoted),
     /// The host has been moved or renamed since this copy was made.
     Identity(Box<Identity>),
+    /// No querier replied, or none could save the report.
+    Unsaved(anyhow::Error),
 }
 
 /// Returns when the agent is stopped, or has reason to start afresh: it has been enrolled again, or
@@ -44,13 +47,19 @@ pub fn stand_by(
     // A report that is on its way is waited for, or it could arrive after its withdrawal.
     let mut leave_by = None;
     // Until a report is noted, answers can call this machine's host clean.
-    let mut is_noted = false;
+    let (mut is_noted, mut was_urgent) = (false, false);
     while leave_by.is_none_or(|by| fetcher.due().is_none() && Instant::now() < by) {
         let request = |caller: &Caller| {
             let (report, identity, key) = (report.clone(), identity.clone(), caller.key.clone());
             move |client: &Client| -> Result<News> {
                 let post = if is_noted { Client::post } else { Client::post_urgently };
-                let reply = post(client, "/v1/clones", &report)?;
+                let reply = post(client, "/v1/clones", &report);
+                let reply = match reply
+                    .and_then(|it| if it.status == 503 { it.success() } else { Ok(it) })
+                {
+                    Ok(reply) => reply,
+                    Err(error) => return Ok(News::Unsaved(error)),
+                };
                 if reply.status != 401 {
                     return Ok(News::Noted(reply.success()?.json()?));
                 }
@@ -62,7 +71,11 @@ pub fn stand_by(
         };
         let mut should_leave = stop.requested() || enrolled_at(config) != was_enrolled_at;
         if let Some(news) = fetcher.poll(request) {
-            fetcher.back_off_up_to(LONGEST_PAUSE);
+            // A querier that could not save the report doubts the host only until the next is due.
+            let is_urgent = !is_noted && matches!(news, Ok(News::Unsaved(_)));
+            let longest_retry = longest_retry(identity.credentials.agent.0);
+            fetcher.back_off_up_to(if is_urgent { longest_retry } else { LONGEST_PAUSE });
+            let is_repeat = std::mem::replace(&mut was_urgent, is_urgent) && is_urgent;
             match news {
                 Ok(News::Identity(new)) if !new.is_same_agent(identity) => return Some(*new),
                 Ok(News::Identity(_)) => {}
@@ -70,7 +83,10 @@ pub fn stand_by(
                     is_noted = true;
                     should_leave |= it.host_is_off && sign == Sign::HeardElsewhere
                 }
-                Err(error) => tracing::warn!("cannot report this clone: {error:#}"),
+                Ok(News::Unsaved(_)) if is_repeat => {}
+                Ok(News::Unsaved(error)) | Err(error) => {
+                    tracing::warn!("cannot report this clone: {error:#}")
+                }
             }
         }
         leave_by = leave_by.or(should_leave.then(|| Instant::now() + Duration::from_secs(1)));

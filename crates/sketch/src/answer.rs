@@ -10,6 +10,15 @@ use utoipa::ToSchema;
 
 use crate::{AskOptions, Group, OtherGroups, QueryId};
 
+/// The warning on an answer whose querier could not confirm what it knows of the fleet.
+pub const OUT_OF_TOUCH: &str = "This querier was out of touch with the others. Hosts may have \
+    enrolled, switched on or been cloned without its knowing, so the answer is not saved. Ask \
+    another querier.";
+
+/// Why such an answer is `incomplete`, if it would otherwise be a `verified` 0.
+pub const CANNOT_RULE_OUT: &str =
+    "the querier was out of touch with the others, so it cannot rule a match out";
+
 /// What the analyst is told.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Answer {
@@ -48,6 +57,7 @@ pub struct Answer {
     pub matching_receipts: Option<u64>,
     /// Holds the true count, whoever chose the hosts that were not heard. It allows that every
     /// host in scope matches that was unheard, away or switched off, or on which the question failed.
+    /// If the querier was out of touch with the others, it runs up to `registered`.
     pub interval: Option<[u64; 2]>,
     /// Holds the true count 95% of the time, but only if chance chose the hosts that were not
     /// heard. An attacker can make it wrong, so use it for trends, and `interval` to rule things
@@ -132,6 +142,10 @@ impl Answer {
         self.registered == 0 || self.warnings.iter().any(|it| it == crate::NO_HOST_IN_SCOPE)
     }
 
+    pub fn is_out_of_touch(&self) -> bool {
+        self.warnings.iter().any(|it| it == OUT_OF_TOUCH)
+    }
+
     pub fn options(&self) -> AskOptions {
         AskOptions { group_by: self.group_by.clone() }
     }
@@ -144,7 +158,8 @@ pub enum Status {
     Verified,
     /// Every witness is valid, but too much is unaccounted for, so the count may be low.
     Suspect,
-    /// Time ran out, or the question failed on too many hosts.
+    /// Time ran out, the question failed on too many hosts, or a querier that was out of touch
+    /// with the others found no match.
     Incomplete,
     /// The question was not put to the fleet.
     #[default]

@@ -18,7 +18,7 @@ mod tally;
 mod witness;
 
 pub use agent_set::AgentSet;
-pub use answer::{Answer, NamedRelay, Offence, Status};
+pub use answer::{Answer, CANNOT_RULE_OUT, NamedRelay, OUT_OF_TOUCH, Offence, Status};
 pub use ask_options::{AskOptions, Wording};
 pub use coverage::{Coverage, HostCounts, Tolerance, chance_of_at_least};
 pub use evidence::{

@@ -33,7 +33,9 @@ pub fn verdict(answer: &Answer) -> Option<&'static str> {
         _ if answer.hosts.iter().chain(&answer.withheld_hosts).any(|it| it == host) => {
             "Yes, it matches"
         }
-        _ if answer.warnings.iter().any(|it| it == NO_HOST_IN_SCOPE) => {
+        _ if answer.warnings.iter().any(|it| it == NO_HOST_IN_SCOPE)
+            && !answer.is_out_of_touch() =>
+        {
             "No enrolled host of this name could match"
         }
         _ if answer.failed_count > 0 => "The question failed on it, so it may match",

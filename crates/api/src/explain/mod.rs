@@ -95,6 +95,8 @@ pub fn fixed_sentences() -> Value {
 
 #[cfg(test)]
 mod tests {
+    use tallyproof_sketch::{CANNOT_RULE_OUT, NO_HOST_IN_SCOPE, OUT_OF_TOUCH, Status};
+
     use super::*;
 
     #[test]
@@ -128,7 +130,22 @@ mod tests {
         assert!(said(1, &["a"], &[]).starts_with("Yes"));
         assert!(!said(1, &["b"], &[]).starts_with("Yes"));
         assert!(said(0, &[], &[]).starts_with("No, "));
-        assert!(!said(0, &[], &[tallyproof_sketch::NO_HOST_IN_SCOPE]).starts_with("No, "));
+        assert!(!said(0, &[], &[NO_HOST_IN_SCOPE]).starts_with("No, "));
+    }
+
+    #[test]
+    fn a_querier_that_is_out_of_touch_says_so_and_not_that_no_host_matches() {
+        let answer = Answer {
+            expression: r#"host == "a" && (x)"#.into(),
+            status: Status::Incomplete,
+            reason: Some(CANNOT_RULE_OUT.into()),
+            count: Some(0),
+            warnings: vec![NO_HOST_IN_SCOPE.into(), OUT_OF_TOUCH.into()],
+            ..Answer::default()
+        };
+        assert!(headline(&answer).starts_with("This querier was out of touch"));
+        assert!(account(&answer).starts_with("There may be hosts"));
+        assert!(verdict(&answer).unwrap().ends_with("it may match"));
     }
 
     /// The console's tests show this explanation, since no querier now makes such an answer.

@@ -1,6 +1,6 @@
 //! The sentences about an answer.
 
-use tallyproof_sketch::{Answer, MAX_LISTED_HOSTS, NamedRelay, Offence, Status};
+use tallyproof_sketch::{Answer, CANNOT_RULE_OUT, MAX_LISTED_HOSTS, NamedRelay, Offence, Status};
 
 use super::reading::{
     NEARLY_ALL, Split, fails_too_often, has_full_lists, has_receipts, is_sample, is_whole, split,
@@ -83,6 +83,9 @@ pub fn headline(answer: &Answer) -> String {
         _ if fails_too_often(answer) => {
             format!("The question failed on {}; {matches}", plural(split(answer).failed, "host"))
         }
+        Status::Incomplete if answer.reason.as_deref() == Some(CANNOT_RULE_OUT) => {
+            "This querier was out of touch; no match among the hosts that it knows of".into()
+        }
         Status::Incomplete if count == 0 => "Time ran out before any match was proven".into(),
         Status::Incomplete => format!("Time ran out; so far, {matches}"),
         _ if count > 0 => matches[..1].to_uppercase() + &matches[1..] + &lacking_stores(answer),
@@ -106,6 +109,9 @@ fn lacking_stores(answer: &Answer) -> String {
 pub fn account(answer: &Answer) -> String {
     match gaps(answer).join(", ") {
         gaps if !gaps.is_empty() => format!("Not in the count: {gaps}."),
+        _ if answer.is_out_of_touch() => {
+            "There may be hosts that this querier does not know of.".into()
+        }
         _ if answer.not_asked > 0 => "Every host that could match was heard.".into(),
         _ if has_receipts(answer) => "Every registered host was heard.".into(),
         _ => "No host was seen to be missing, but only a sample was checked.".into(),

@@ -12,6 +12,7 @@ use tallyproof_ledger::{Change, Ledger};
 use tallyproof_presence::State;
 use tallyproof_protocol::Collected;
 use tallyproof_registry::AgentId;
+use tallyproof_sketch::{Answer, CANNOT_RULE_OUT, OUT_OF_TOUCH, Status};
 use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
@@ -25,9 +26,6 @@ use crate::overlay::{Overlay, unix_ms};
 use crate::refusal::Refusal;
 use crate::tables::{self, SETTLING};
 
-/// The warning on an answer that must not be saved.
-pub const OUT_OF_TOUCH: &str = "This querier was out of touch with the others. Hosts may have \
-    enrolled or switched on without its knowing, so the answer is not saved. Ask another querier.";
 const JUST_BACK: &str = "The queriers have just come back from an outage. Hosts may have switched \
     on during it, so those that were off before it count as unheard for up to 80 seconds.";
 
@@ -91,6 +89,24 @@ impl Known {
         match self.is_out_of_touch || is_outdated {
             true => Some(OUT_OF_TOUCH.into()),
             false => (has_doubted && self.is_settling).then(|| JUST_BACK.into()),
+        }
+    }
+}
+
+/// For an answer that was made out of touch. Its matches stand, but any other host may have a clone
+/// or new labels that only the others know of. Its evidence does not show that, and is never given out.
+pub fn rule_nothing_out(answer: &mut Answer) {
+    let Some([_, most]) = &mut answer.interval else { return };
+    let ruled_out = answer.registered.saturating_sub(*most);
+    *most += ruled_out;
+    let groups = answer.groups.iter_mut().flatten().map(|it| &mut it.interval);
+    for [_, most] in groups.chain(answer.other_groups.as_mut().map(|it| &mut it.interval)) {
+        *most = answer.registered.min(*most + ruled_out);
+    }
+    if answer.count == Some(0) {
+        answer.likely_interval = answer.interval;
+        if answer.status == Status::Verified {
+            (answer.status, answer.reason) = (Status::Incomplete, Some(CANNOT_RULE_OUT.into()));
         }
     }
 }
@@ -262,7 +278,27 @@ fn retried_within(pause: Duration) -> Duration {
 
 #[cfg(test)]
 mod tests {
+    use tallyproof_sketch::OtherGroups;
+
     use super::*;
+
+    #[test]
+    fn any_host_that_was_ruled_out_may_be_in_any_group() {
+        let group = serde_json::json!([{ "value": "a", "count": 3, "interval": [3, 4] }]);
+        let mut answer = Answer {
+            status: Status::Verified,
+            count: Some(5),
+            interval: Some([5, 6]),
+            registered: 100,
+            groups: serde_json::from_value(group).unwrap(),
+            other_groups: Some(OtherGroups { values: 1, count: 2, interval: [2, 3] }),
+            ..Answer::default()
+        };
+        rule_nothing_out(&mut answer);
+        assert_eq!((answer.status, answer.interval), (Status::Verified, Some([5, 100])));
+        let groups = [answer.groups.unwrap()[0].interval, answer.other_groups.unwrap().interval];
+        assert_eq!(groups, [[3, 98], [2, 97]]);
+    }
 
     #[test]
     fn leases_are_in_doubt_after_an_outage_and_not_after_an_election() {

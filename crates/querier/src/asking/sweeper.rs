@@ -21,7 +21,7 @@ use tokio::time::{sleep_until, timeout_at};
 
 use super::handover::{Handover, PING_EVERY, beats};
 use super::spelling;
-use super::standing::{OUT_OF_TOUCH, Standing};
+use super::standing::{Standing, rule_nothing_out};
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::fleet::clones::{Clones, Finding, Newcomer};
@@ -72,7 +72,7 @@ pub struct Counted {
 impl Counted {
     /// Whether it went by what the ledger knew of the fleet. No other answer is saved.
     pub fn is_current(&self) -> bool {
-        self.answer.warnings.iter().all(|it| it != OUT_OF_TOUCH)
+        !self.answer.is_out_of_touch()
     }
 }
 
@@ -156,7 +156,11 @@ impl Sweeper {
     ) -> Result<Counted, Refusal> {
         let mut frozen = None;
         let counted = self.try_leaders(expression, options, asker, times, &mut frozen).await;
-        or_once_thawed(counted, frozen).await
+        let mut counted = or_once_thawed(counted, frozen).await?;
+        if !counted.is_current() {
+            rule_nothing_out(&mut counted.answer);
+        }
+        Ok(counted)
     }
 
     /// Leaves in `frozen` the call to a leader that fell silent after it had had the time to sweep.

@@ -9,9 +9,11 @@ use std::{fs, thread};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tallyproof_agent::AgentConfig;
+use tallyproof_api::client::{Client, ClientConfig};
 use tallyproof_api::clones::{CloneReport, Sign};
 use tallyproof_api::notice::{LISTENING_LAPSES, Notifier, Power};
 use tallyproof_registry::AgentId;
+use tallyproof_sketch::CANNOT_RULE_OUT;
 
 use crate::rig::{Rig, eventually};
 
@@ -274,6 +276,103 @@ fn a_clone_reports_to_the_next_querier_while_the_first_keeps_it_waiting() {
     assert_not_clean(&rig);
 }
 
+/// Every agent gives such a notice, so slow queriers would get several times as many.
+#[test]
+#[should_panic(expected = "it waits at each querier in turn")]
+fn an_exact_copy_asks_the_next_querier_while_the_first_keeps_it_waiting() {
+    let rig = Rig::start(3, 1, 1);
+    let config = ClientConfig::load(&rig.path("fleet/client.toml")).unwrap();
+    let url = vec![stalling_the_first_call(&config.url[0]); 2];
+    let reply = newcomer(&rig).send(&Client::new(&ClientConfig { url, ..config }).unwrap(), 0);
+    drop(rig);
+    assert!(reply.is_ok(), "it waits at each querier in turn");
+}
+
+#[test]
+#[should_panic(expected = "a clone that has gone keeps its host in doubt")]
+fn a_report_that_arrives_after_its_withdrawal_is_ignored() {
+    let rig = Rig::start(3, 1, 1);
+    let client = rig.client_as("h0");
+    for running in [false, true] {
+        let report =
+            CloneReport { run: 7, sign: Sign::OtherHardware, machine: "m".into(), running };
+        eventually("it is taken", || {
+            client.post("/v1/clones", &report).is_ok_and(|it| it.status == 200)
+        });
+    }
+    let answer = answer_where(&rig, 0, |it| it["saved"] == true);
+    drop(rig);
+    assert!(!warns_of_the_clone(&answer), "a clone that has gone keeps its host in doubt");
+}
+
+#[test]
+fn a_querier_that_missed_a_clones_report_does_not_rule_its_match_out() {
+    let mut rig = Rig::start(3, 3, HOSTS);
+    copy_to_other_hardware(&mut rig);
+    rig.signal("q3", Signal::STOP);
+    configure(&rig, "copy", |it| it.queriers.truncate(2));
+    rig.launch("copy");
+    eventually("the majority has noted the clone", || {
+        let list = rig.client.get_at(0, "/v1/clones").and_then(|it| it.json::<Value>());
+        list.is_ok_and(|it| it["clones"][0]["host"] == "h0")
+    });
+    ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    rig.signal("q3", Signal::CONT);
+    let answer = answer_where(&rig, 2, |it| it["complement"] == HOSTS || warns_of_the_clone(it));
+    assert!(answer["status"] != "verified" && answer["interval"][1] != 0, "{answer}");
+}
+
+#[test]
+fn a_clones_report_that_could_not_be_saved_keeps_its_host_in_doubt_after_the_outage() {
+    let mut rig = Rig::start(3, 3, HOSTS);
+    ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    // By then it has stopped leading, so the report is not in its log either.
+    answer_where(&rig, 2, |it| it["warnings"].to_string().contains("out of touch"));
+    let report =
+        CloneReport { run: 7, sign: Sign::OtherHardware, machine: "m".into(), running: true };
+    let clone = rig.client_as("h0");
+    assert_eq!(clone.post("/v1/clones", &report).unwrap().status, 503);
+    let answer = answer_where(&rig, 2, |it| it["complement"] == HOSTS || warns_of_the_clone(it));
+    assert!(warns_of_the_clone(&answer), "{answer}");
+
+    // The next leader never hears from it. In a large fleet, its next try can be a minute later.
+    assert_eq!(clone.post("/v1/clones", &report).unwrap().status, 503);
+    ["q1", "q2"].iter().for_each(|querier| rig.launch(querier));
+    let answer = answer_where(&rig, 0, |it| it["saved"] == true && warns_of_the_clone(it));
+    assert_eq!(answer["status"], "suspect", "{answer}");
+}
+
+/// With a pause that doubled each time, these would take over four minutes.
+#[test]
+fn a_clone_whose_report_has_never_been_taken_keeps_trying_without_long_pauses() {
+    let mut rig = Rig::start(3, 3, HOSTS);
+    copy_to_other_hardware(&mut rig);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let url = format!("https://{}", listener.local_addr().unwrap());
+    configure(&rig, "copy", |it| it.queriers = vec![url]);
+    rig.launch("copy");
+    let mut calls = 0;
+    eventually("it has tried nine times, with at most two calls each", || {
+        calls += usize::from(listener.accept().is_ok());
+        calls == 17
+    });
+}
+
+fn answer_where(rig: &Rig, querier: usize, holds: impl Fn(&Value) -> bool) -> Value {
+    let mut answer = Value::Null;
+    eventually("it gives such an answer", || {
+        let reply = rig.client.ask_at(querier, QUESTION, None);
+        answer = reply.and_then(|it| it.json()).unwrap_or_default();
+        holds(&answer)
+    });
+    answer
+}
+
+fn warns_of_the_clone(answer: &Value) -> bool {
+    answer["warnings"].to_string().contains("clones of h0")
+}
+
 /// It sends nothing to the relays, so the fleet is just as it would be without it.
 #[test]
 #[should_panic(expected = "the copy's match is missed")]
@@ -484,7 +583,12 @@ fn a_copy_that_started_in_an_outage_is_found_after_it_and_hosts_that_restarted_a
     eventually("the others say no while there is no majority", || {
         let question = format!(r#"host in ["h2", "h3"] && {QUESTION}"#);
         let answer: Value = rig.client.ask_at(2, &question, None).unwrap().json().unwrap();
-        answer["status"] == "verified" && answer["interval"] == json!([0, 0])
+        // Only an answer that would otherwise be a verified 0 has this reason.
+        let missing = [&answer["failed_count"], &answer["switched_off"]];
+        let unheard = answer["unheard_hosts"].to_string();
+        answer["reason"] == CANNOT_RULE_OUT
+            && missing == [0, 0]
+            && !["h2", "h3"].iter().any(|host| unheard.contains(host))
     });
     ["q1", "q2"].iter().for_each(|querier| rig.launch(querier));
     (0..3).for_each(|querier| rig.await_ready(querier));

@@ -71,6 +71,25 @@ fn hosts_that_opened_while_there_was_no_majority_do_not_pass_for_switched_off() 
     });
 }
 
+#[test]
+fn a_querier_that_is_out_of_touch_verifies_matches_but_rules_none_out() {
+    let mut rig = Rig::start(3, 3, 3);
+    ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    let hearing_all = |expression| {
+        let mut asked = (0, Value::Null);
+        eventually("it hears every host", || {
+            asked = rig.ask(expression);
+            let missing = [&asked.1["unheard_count"], &asked.1["failed_count"]];
+            asked.1["exact"] == true && missing == [0, 0] && asked.0 != 3
+        });
+        json!([asked.0, asked.1["count"], asked.1["interval"]])
+    };
+    assert_eq!(hearing_all("patch == '9'"), json!([4, 0, [0, 3]]));
+    // It may have enrolled at the others.
+    assert_eq!(hearing_all("host == 'h3'"), json!([4, 0, [0, 3]]));
+    assert_eq!(hearing_all("patch == '7.2'"), json!([6, 2, [2, 3]]));
+}
+
 /// The alert rules take the least that any querier reports, so one old 0 would silence them.
 #[test]
 fn a_querier_that_is_out_of_touch_has_no_gauges_of_who_is_missing() {

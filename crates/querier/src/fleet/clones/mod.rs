@@ -59,7 +59,7 @@ pub struct Clones {
     leases: Mutex<(Revision, Table)>,
 }
 
-/// Each row's key and revision, and its lease.
+/// Each row's key and revision, and its lease, in order of key.
 type Table = (Arc<Vec<(String, Revision)>>, Arc<Vec<Lease>>);
 
 /// The hosts that have clones, or may have, just now.
@@ -161,14 +161,22 @@ impl Clones {
         self.unjudged().note(newcomer, Some(now), now + longest_pause(newcomer) + TRIES_ALL_WITHIN);
     }
 
+    /// Treats a clone whose report could not be saved as an agent that no leader has heard of.
+    pub fn note_unsaved(&self, clone: Newcomer) {
+        if !self.has_lease()(&clone) {
+            self.note_unjudged(clone);
+        }
+    }
+
     pub fn forget_unjudged(&self, newcomer: Newcomer) {
         self.unjudged().forget(newcomer);
     }
 
     /// Returns the agents of which the leader must be told. None lapses while there is no leader.
     pub fn tidy_unjudged(&self) -> Vec<(Newcomer, Duration)> {
-        let now = Instant::now();
-        self.unjudged().tidy(self.ledger.status().ready.then_some(now), |it| self.has_started(it));
+        let (now, has_lease) = (Instant::now(), self.has_lease());
+        let is_settled = |it: &Newcomer| self.has_started(it) || has_lease(it);
+        self.unjudged().tidy(self.ledger.status().ready.then_some(now), is_settled);
         self.unjudged().before(now).filter(|(it, _)| self.has_a_rival(it)).collect()
     }
 
@@ -256,7 +264,7 @@ impl Clones {
         report: CloneReport,
         address: String,
     ) -> Result<(), Refusal> {
-        let (row_key, now) = (format!("{}/{}", key.0, report.run), tables::now());
+        let (row_key, now) = (row_key(key, report.run), tables::now());
         if !report.running {
             // A lease that another querier has just written may not be in our copy yet.
             self.ledger.sync(ledger_deadline()).await?;
@@ -338,6 +346,16 @@ impl Clones {
         self.notices.latest(newcomer.agent).is_some_and(|notice| notice.run == newcomer.run)
     }
 
+    /// Tells whether a run has a lease in this querier's copy of the ledger.
+    fn has_lease(&self) -> impl Fn(&Newcomer) -> bool {
+        let (rows, registry) = (self.leases().0, self.fleet.registry());
+        move |it| {
+            let entry = registry.agents.get(it.agent.index()).filter(|_| !rows.is_empty());
+            let wanted = entry.map(|entry| row_key(&entry.key, it.run));
+            wanted.is_some_and(|wanted| rows.binary_search_by(|row| row.0.cmp(&wanted)).is_ok())
+        }
+    }
+
     /// The newcomers that the ledger has here. They outlast an outage, in which none can ask.
     fn listed(&self) -> Vec<Newcomer> {
         let mut cached = self.listed.lock().expect("nothing panics while holding the newcomers");
@@ -378,6 +396,10 @@ impl Clones {
             self.ledger.scan(CLONES, Scan { prefix: format!("{}/", key.0), ..<_>::default() })?;
         rows.iter().map(|row| Ok((row.key.clone(), tables::decode(row)?))).collect()
     }
+}
+
+fn row_key(key: &PublicKey, run: u32) -> String {
+    format!("{}/{run}", key.0)
 }
 
 /// Between an agent's notices while they fail, with its jitter.

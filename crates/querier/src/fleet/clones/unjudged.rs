@@ -1,7 +1,7 @@
 //! Agents that have asked this querier for leave to answer, and that no leader has heard of.
 //!
 //! Without a majority nothing can be saved. But an agent tries every querier in turn, so each
-//! remembers it by itself, and tells the next leader.
+//! remembers it by itself, and tells the next leader. The same goes for a clone's report.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -49,12 +49,11 @@ impl Unjudged {
         self.0.entry(newcomer.agent).and_modify(|it| it.retain(|it| it.run != newcomer.run));
     }
 
-    /// Forgets those that have started, and those that have stopped asking by `now`, if it is given.
-    pub fn tidy(&mut self, now: Option<Instant>, has_started: impl Fn(&Newcomer) -> bool) {
+    /// Forgets those that are settled, and those that have stopped asking by `now`, if it is given.
+    pub fn tidy(&mut self, now: Option<Instant>, is_settled: impl Fn(&Newcomer) -> bool) {
         self.0.retain(|&agent, callers| {
-            callers.retain(|it| {
-                Some(it.until) > now && !has_started(&Newcomer { agent, run: it.run })
-            });
+            callers
+                .retain(|it| Some(it.until) > now && !is_settled(&Newcomer { agent, run: it.run }));
             !callers.is_empty()
         });
     }

@@ -12,7 +12,7 @@ use tallyproof_api::enrolment::Member;
 use super::extract::{Admin, Body, Path, Reader};
 use super::signed::EnrolledOrReplaced;
 use crate::blocking::run_blocking;
-use crate::fleet::clones::Clones;
+use crate::fleet::clones::{Clones, Newcomer};
 use crate::fleet::edits::Edits;
 use crate::fleet::leases::Leases;
 use crate::fleet::registry::Fleet;
@@ -56,7 +56,13 @@ pub async fn report(
     let is_plain = |c: &char| c.is_ascii_graphic() || *c == ' ';
     report.machine = report.machine.chars().filter(is_plain).take(MAX_MACHINE_CHARS).collect();
     let (registry, address) = (fleet.registry(), connection.source.to_string());
-    clones.record(&registry.agents[agent.index()], report, address).await?;
+    let (clone, is_running) = (Newcomer { agent, run: report.run }, report.running);
+    let recorded = clones.record(&registry.agents[agent.index()], report, address).await;
+    match recorded {
+        Err(_) if is_running => clones.note_unsaved(clone),
+        _ => clones.forget_unjudged(clone),
+    }
+    recorded?;
     // An agent that was replaced cannot take the host's place again.
     let notice = leases.latest(agent).filter(|_| !is_replaced);
     let host_is_off = notice.is_some_and(|it| it.is_off_at(Timestamp::now().as_second()));
