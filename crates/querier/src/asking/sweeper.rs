@@ -196,9 +196,7 @@ impl Sweeper {
                     biased;
                     outcome = &mut reply => outcome,
                     () = silent.notified() => {
-                        if began.elapsed() >= SWEPT_BEFORE_SILENCE {
-                            *frozen = Some((reply, began.elapsed()));
-                        }
+                        keep_if_swept(frozen, (reply, began.elapsed()));
                         None
                     }
                     true = is_replaced(leader, self.ledger.watch_leader(), until) => None,
@@ -590,6 +588,13 @@ fn fall_back(partial: Option<Counted>, refusal: Refusal) -> Result<Counted, Refu
     }
 }
 
+/// A call that cannot have an answer yet must not take the place of one that may.
+fn keep_if_swept(frozen: &mut Option<Frozen>, call: Frozen) {
+    if call.1 >= SWEPT_BEFORE_SILENCE {
+        *frozen = Some(call);
+    }
+}
+
 /// A leader that froze for a moment may hold the answer for which its successor had no time.
 async fn or_once_thawed(
     counted: Result<Counted, Refusal>,
@@ -694,6 +699,14 @@ mod tests {
         assert!(!is_answered_by(Some(Outcome::CutShort(Some(counted())))).await);
         let never: OpenCount = Box::pin(std::future::pending());
         assert!(or_once_thawed(Ok(counted()), Some((never, Duration::ZERO))).await.is_ok());
+    }
+
+    #[tokio::test]
+    async fn it_does_so_even_if_the_next_leader_falls_silent_too() {
+        let (mut frozen, answer) = (None, Outcome::Counted(swept_for(1400, Status::Suspect)));
+        keep_if_swept(&mut frozen, (Box::pin(async { Some(answer) }), SWEPT_BEFORE_SILENCE));
+        keep_if_swept(&mut frozen, (Box::pin(async { None }), SILENCE_NOTICED));
+        assert!(or_once_thawed(Err(leader_lost()), frozen).await.is_ok(), "its call was dropped");
     }
 
     /// The next leader needs 1.4 s to find that hosts are really down.
