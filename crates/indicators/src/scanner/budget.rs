@@ -32,6 +32,13 @@ impl Budget {
         Ok(Self { started: Instant::now(), cpu_percent, stop: stop.into() })
     }
 
+    #[cfg(test)]
+    pub fn endless() -> Self {
+        let (sender, stop) = mpsc::channel();
+        std::mem::forget(sender);
+        Self { started: Instant::now(), cpu_percent: u8::MAX, stop: stop.into() }
+    }
+
     /// Call it between files and pieces. It sleeps until the CPU time so far is within the share, and returns
     /// whether the scan may go on.
     pub fn rest(&self) -> bool {

@@ -48,6 +48,16 @@ pub fn search(
     budget: &Budget,
     collector: &Collector,
 ) -> Result<Outcome> {
+    search_with(Times::new, scan, scope, budget, collector)
+}
+
+fn search_with(
+    new_times: fn(&[PathBuf]) -> Times,
+    scan: &Scan,
+    scope: &Scope,
+    budget: &Budget,
+    collector: &Collector,
+) -> Result<Outcome> {
     let resolve = |path: &PathBuf| {
         let path = scope.locate(path);
         scope.resolve(&path).unwrap_or(path)
@@ -60,7 +70,7 @@ pub fn search(
     }
     let has_many_names = rules.len() > 1 || rules.iter().any(|it| it.1.1.iter().any(is_wild));
     let watched = has_many_names.then(|| {
-        let (moves, times) = (Moves::new(platform::max_watches()), Times::new(&[]));
+        let (moves, times) = (Moves::new(platform::max_watches()), new_times(&[]));
         RefCell::new(Watched { moves, times, sought: HashMap::new() })
     });
     let search = Search { scope, budget, collector, allowed, rule: "", watched: watched.as_ref() };
@@ -277,5 +287,37 @@ impl Search<'_> {
 
     fn failed(&self, path: &Path, error: &io::Error) -> Outcome {
         if is_gone(error) { Outcome::Clean } else { Outcome::Unreadable(self.scope.shown(path)) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use super::super::times::{Stamp, TICK};
+    use super::*;
+    use crate::{Definition, Limits};
+
+    /// Another client of the file server moves it, which neither a watch nor the times show.
+    #[test]
+    fn a_file_that_dodges_the_first_listings_is_found_where_directories_keep_no_times() {
+        static LOOKS: AtomicUsize = AtomicUsize::new(0);
+        let new_times = |_: &[PathBuf]| {
+            Times::frozen().stamped_by(|_, directory| {
+                if directory.ends_with("share") && LOOKS.fetch_add(1, Relaxed) == 15 {
+                    fs::write(directory.join("skimmer"), "").unwrap();
+                }
+                Some(Stamp { version: [0; 5], changed_at: TICK })
+            })
+        };
+        let root = tempfile::tempdir().unwrap();
+        fs::create_dir(root.path().join("share")).unwrap();
+        let definition = Definition { paths: vec!["/share/skim*".into()], ..<_>::default() };
+        let (limits, cleared) = (Limits::default(), PathBuf::new());
+        let scan = Scan { definition, limits, root: root.path().into(), cleared };
+        let scope = Scope::new(&scan.root, &scan.limits).unwrap();
+        let outcome = search_with(new_times, &scan, &scope, &Budget::endless(), &Collector::of(1));
+        let found = Match { path: "/share/skimmer".into(), rule: "/share/skim*".into() };
+        assert_eq!(outcome.unwrap(), Outcome::Found(found));
     }
 }

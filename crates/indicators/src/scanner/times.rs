@@ -92,6 +92,11 @@ impl Times {
         }
     }
 
+    #[cfg(test)]
+    pub fn stamped_by(self, stamp_of: fn(&mut Stamps, &Path) -> Option<Stamp>) -> Self {
+        Self { stamp_of, ..self }
+    }
+
     /// Call it before the directory is listed.
     pub fn note(&mut self, path: &Path) {
         let stamp = (self.stamp_of)(&mut self.stamps, path);
