@@ -54,7 +54,12 @@ impl Account<'_> {
         let Self { world, faults, asked, .. } = self;
         let (plan, settings) = (world.plan, world.ledger.topology.registry.settings);
         let is_absent = |agent: &AgentId| !self.is_in_reach(*agent);
-        let is_silent = |agent: &AgentId| is_absent(agent) && !asked.noticed.contains(agent);
+        // A notice is void once its host has answered, and churn may then take it before it signs.
+        let has_left =
+            |agent: &AgentId| self.statement.withheld.contains(agent) && world.away.contains(agent);
+        let is_silent = |agent: &AgentId| {
+            is_absent(agent) && (!asked.noticed.contains(agent) || has_left(agent))
+        };
         let is_tolerable = |hosts: Vec<AgentId>| {
             let running = hosts.iter().filter(|it| !asked.noticed.contains(it)).count();
             hosts.into_iter().filter(is_silent).count() as f64
