@@ -336,8 +336,9 @@ impl Job {
             }
             // A far store has no time for its last hosts to wait their turns for a first request.
             let is_far = cx.budget.least_trip() > 2 * TUNING.longest_pause;
+            let is_urgent = is_far && in_turn.len() <= CHEAP_TO_ASK;
             let is_primary = matches!(&self.goods, Goods::Receipts(it) if it.is_primary);
-            if is_far && is_primary && in_turn.len() <= CHEAP_TO_ASK {
+            if is_urgent && is_primary {
                 own |= in_turn - self.asked[0];
             }
             if self.is_too_late(cx) {
@@ -349,6 +350,11 @@ impl Job {
                 self.unanswered = 0;
             } else if own.len() > TUNING.few_hosts {
                 own = self.probe(own, in_turn, cx);
+            }
+            // Nor to wait for probes, once a helper has been given all of them.
+            let has_all = self.is_helping() && self.turn == Turn::ALONE && self.round > 0;
+            if is_urgent && has_all && !self.is_too_late(cx) {
+                own |= in_turn - self.asked[0];
             }
             (self.queue, self.unlisted) = (collectors | own, Seats::default());
             self.turns = self.turns.wrapping_add(u8::from(!in_turn.is_empty()));

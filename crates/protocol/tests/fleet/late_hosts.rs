@@ -1,6 +1,8 @@
 //! A host that is much slower than its store may miss one answer, if that hardly changes the count.
 //! It must be counted in the next.
 
+use tallyproof_protocol::wire::Request;
+
 use crate::world::{World, assert_exactly, ms};
 
 fn with_a_late_match(delay_ms: u64) -> World {
@@ -211,4 +213,41 @@ fn a_near_store_that_may_have_few_routes_left_is_sought_until_the_last_moment() 
 #[should_panic(expected = "the store was given up")]
 fn a_far_store_is_counted_however_long_its_losses_last() {
     assert_eq!(count_after_an_outage(3200), Some(10), "the store was given up");
+}
+
+/// The primary of `s0`, which is far, and its next relay have just died.
+fn with_one_relay_left(hosts: usize, delay_ms: u64) -> World {
+    let mut world = World::new(12 * hosts, 12, 3, 1);
+    world.loss = 0.0;
+    world.slow_down(0..1, delay_ms);
+    world.warm_up();
+    world.kill(&world.store_relays(0)[..2]);
+    world
+}
+
+#[test]
+fn the_last_relay_of_a_far_store_asks_all_its_hosts_in_time_for_them_to_sign() {
+    assert_exactly(&with_one_relay_left(30, 650).ask("n % 12 == 0"), 30);
+}
+
+/// Waiting for their turns would take a third of a second more.
+#[test]
+fn the_last_relay_of_a_store_leaves_no_witnesses_to_the_dead_ones() {
+    let wait = with_one_relay_left(60, 400).time("n % 12 == 0", 60);
+    assert!(wait < ms(2450), "{wait:?}");
+}
+
+#[test]
+fn witnesses_that_an_answer_needs_outlast_a_second_of_their_stores_losses() {
+    for seed in 0..3 {
+        let mut world = World::new(480, 12, 3, seed);
+        world.warm_up();
+        let (first, mut ends_at) = (world.agent_port(0), None);
+        world.drop_if(move |sent| {
+            matches!(sent.request(), Some(Request::Witness(_)))
+                && (sent.to() - first).is_multiple_of(12)
+                && sent.now < *ends_at.get_or_insert(sent.now + ms(1000))
+        });
+        assert_exactly(&world.ask("n % 12 == 0 && n < 36"), 3);
+    }
 }

@@ -97,6 +97,24 @@ fn a_store_that_is_partly_back_is_asked_in_full_although_its_first_order_is_lost
     }
 }
 
+/// `h0` and `h12` are all of their store.
+#[test]
+fn an_outage_of_its_store_does_not_use_up_the_wait_for_a_host_that_was_down() {
+    for seed in 0..3 {
+        let mut world = World::new(24, 12, 3, seed);
+        world.warm_up();
+        world.unplug(|n| n == 0);
+        (0..3).for_each(|_| assert_eq!(world.ask("n < 0").unheard_count, 1));
+        world.wait(3);
+        world.heal();
+        for (n, outage_ms) in [(0, 1600), (12, 1000)] {
+            let (port, ends_at) = (world.agent_port(n), world.now + ms(outage_ms));
+            world.drop_if(move |sent| sent.to() == port && sent.now < ends_at);
+        }
+        assert_exactly(&world.ask("n == 0"), 1);
+    }
+}
+
 #[test]
 #[should_panic(expected = "the store is back, and was not waited for")]
 fn a_small_far_store_that_this_querier_has_never_heard_is_counted_as_soon_as_it_is_back() {

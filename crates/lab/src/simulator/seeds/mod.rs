@@ -137,9 +137,8 @@ mod tests {
         assert_kept(FleetProfile::Uniform, 10_100_764);
     }
 
-    /// Its store has four sound routes, which share the uplink. The witness is 9 ms too late.
+    /// Its store has four sound routes, which share the uplink. That is out for half a second.
     #[test]
-    #[should_panic(expected = "1 of 1 hosts said that they match, but no witness")]
     fn a_witness_outlasts_an_outage_of_its_stores_uplink() {
         assert_kept(FleetProfile::Uneven, 10_100_337);
     }
@@ -151,34 +150,32 @@ mod tests {
         assert_kept(FleetProfile::Uneven, 10_100_181);
     }
 
-    // The next five have not been traced.
-
+    /// One relay is left to ask the 85 hosts of their store.
     #[test]
-    #[should_panic(expected = "22 of 59 hosts said that they match, but no witness")]
     fn many_witnesses_arrive_over_an_honest_path() {
         assert_kept(FleetProfile::Uniform, 10_203_651);
     }
 
+    /// It has been down, and bursts hold up its store's first receipts for 2.2 s.
     #[test]
-    #[should_panic(expected = "1 of the 3 hosts that should be running were not heard")]
     fn one_of_three_hosts_is_heard_over_an_honest_path() {
         assert_kept(FleetProfile::Uniform, 10_204_678);
     }
 
+    /// The host has given notice, answers all the same, and then goes.
     #[test]
-    #[should_panic(expected = "1 of 8 hosts said that they match, but no witness")]
-    fn the_last_of_eight_witnesses_arrives_over_an_honest_path() {
+    fn no_witness_is_promised_of_a_host_that_has_gone() {
         assert_kept(FleetProfile::Uniform, 10_204_787);
     }
 
+    /// Its store is on a satellite link, has lost its primary, and is in two sweeps at once.
     #[test]
-    #[should_panic(expected = "is in reach over links that lose nothing, and is unheard")]
     fn a_host_is_heard_over_uneven_links_that_lose_nothing() {
         assert_kept(FleetProfile::Uneven, 10_200_397);
     }
 
+    /// Their store's uplink is out for most of a second.
     #[test]
-    #[should_panic(expected = "2 of 3 hosts said that they match, but no witness")]
     fn two_of_three_witnesses_arrive_over_an_honest_path() {
         assert_kept(FleetProfile::Uneven, 10_202_136);
     }

@@ -45,6 +45,8 @@ pub struct Flow {
     pub probes: Seats,
     returned: usize,
     resting_until: Time,
+    /// The same counted from its first news, if that was late. Their silence said nothing until then.
+    resting_anew_until: Time,
     /// The share of the fleet's tolerance that one unheard host uses up.
     weight: f64,
     heard: usize,
@@ -177,6 +179,7 @@ impl Flow {
             probes: resting.iter().sample(rng, PROBES).into_iter().collect(),
             returned: 0,
             resting_until: asked_at + (round_trip + TUNING.longest_outage).mul_f64(resting_weight),
+            resting_anew_until: Time::default(),
             weight,
             heard,
             late: 0,
@@ -224,6 +227,11 @@ impl Flow {
     pub fn sole_bringer(&self, now: Time) -> Option<RelayId> {
         let [relay] = self.bringers[..] else { return None };
         self.helped_at.is_some_and(|at| at + self.round_trip < now).then_some(relay)
+    }
+
+    /// The same, if that relay has had to take over from the primary.
+    pub fn stand_in(&self, now: Time) -> Option<RelayId> {
+        self.sole_bringer(now).filter(|&relay| self.primary.is_some_and(|(it, _)| it != relay))
     }
 
     /// Whether the other relays have outdone the primary by more than a few hosts, or by most of a
@@ -278,7 +286,7 @@ impl Flow {
 
     /// Whether nobody has been heard, and its resting hosts still have time to come back.
     pub fn awaits_return(&self, now: Time) -> bool {
-        self.heard == 0 && now < self.resting_until()
+        self.heard == 0 && now < self.resting_until(now)
     }
 
     /// Whether all the store's relays are to share the next round. They do once the primary is
@@ -325,6 +333,9 @@ impl Flow {
     pub fn hear(&mut self, now: Time, seats: Seats) -> Option<Duration> {
         let had_most = self.heard > self.expected.len();
         self.woke_late |= self.heard == 0 && now > self.due_at + TUNING.longest_outage;
+        if self.heard == 0 && now > self.due_at + TUNING.longest_outage / 2 {
+            self.resting_anew_until = now + (self.resting_until - self.asked_at);
+        }
         if !self.overdue.is_empty() || self.allows(TUNING.patience, now) < now {
             self.overdue |= seats;
         }
@@ -456,9 +467,9 @@ impl Flow {
         };
         match self.absent.is_empty() {
             true => for_expected,
-            false => {
-                for_expected.max(until(self.absent_due_at, patience)).max(self.resting_until())
-            }
+            false => for_expected
+                .max(until(self.absent_due_at, patience))
+                .max(self.resting_until(last_moment)),
         }
     }
 
@@ -478,13 +489,14 @@ impl Flow {
             }
             true => {
                 let until = (self.absent_due_at + TUNING.patience).max(self.slow_until());
-                (self.heard == 0 && now < until) || now < self.resting_until()
+                (self.heard == 0 && now < until) || now < self.resting_until(last_moment)
             }
         }
     }
 
-    fn resting_until(&self) -> Time {
-        if self.resting.is_empty() { Time::default() } else { self.resting_until }
+    fn resting_until(&self, last_moment: Time) -> Time {
+        let until = self.resting_until.max(self.resting_anew_until.min(last_moment));
+        if self.resting.is_empty() { Time::default() } else { until }
     }
 
     pub fn request(&mut self, now: Time, seat: u8, query: usize) {
@@ -534,6 +546,13 @@ impl Flow {
             Time::default()
         });
         (self.witness_news_at + wait).min(last_moment).max(first_due_at)
+    }
+
+    /// Whether one outage of its uplink could still explain the missing witnesses. A host that
+    /// alone is missing has more likely crashed, or will never sign.
+    pub fn may_be_out(&self, now: Time) -> bool {
+        self.witnesses.len() > 1
+            && now < self.witnesses_late_at.max(self.witness_news_at) + TUNING.longest_outage
     }
 
     pub fn spoil(&mut self, route: &Route) {

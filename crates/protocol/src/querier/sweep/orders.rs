@@ -185,7 +185,10 @@ impl OpenSweep {
         );
         for (at, routes) in relays.iter().enumerate() {
             let lacking = if is_check { &requests[..] } else { &requests[..flow.witnesses.len()] };
-            let turn = Turn::among(at, relays.len(), lacking.len());
+            let turn = match flow.stand_in(now).as_ref() == routes[0].last() {
+                true => Turn::ALONE,
+                false => Turn::among(at, relays.len(), lacking.len()),
+            };
             // One route to each relay is nearly always enough, and each costs a signature check.
             let (routes, copies) = match is_repeat {
                 true => (repeat_over(routes, wait, is_rescue), copies(&relays)),

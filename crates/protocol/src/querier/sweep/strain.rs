@@ -167,22 +167,25 @@ impl OpenSweep {
     }
 
     /// Finds the queries that would be `suspect` for lack of witnesses that are probably only held up.
-    /// Their hosts have just been heard, and they are in several stores or behind a queue.
+    /// Their hosts have just been heard, and they are in several stores, behind a queue, or have yet
+    /// to be silent for as long as an outage lasts.
     pub(super) fn find_held_up(&mut self, now: Time) {
         let topology = &self.receipts.topology;
-        let are_held_up = |lacking: Vec<AgentId>| {
+        let are_held_up = |lacking: Vec<AgentId>, last_moment: Time| {
             let parts =
                 lacking.into_iter().filter_map(|it| Some(topology.place(it)?.part as usize));
             let is_queued =
                 |it: usize| self.flows[it].measured_delay() > Some(TUNING.longest_pause);
             self.strain >= Strain::Late
                 || parts.clone().any(is_queued)
+                || (now < last_moment && parts.clone().any(|it| self.flows[it].may_be_out(now)))
                 || BTreeSet::from_iter(parts.map(|it| topology.parts[it].id.store)).len() > 2
         };
         for query in &mut self.queries {
             query.is_held_up = !query.is_answered && now >= self.usually_done_at && {
                 let lacking = query.unsigned();
-                lacking.len() * 10 > query.sketch.iter().count() && are_held_up(lacking)
+                lacking.len() * 10 > query.sketch.iter().count()
+                    && are_held_up(lacking, query.last_moment)
             };
         }
     }
