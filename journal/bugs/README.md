@@ -110,7 +110,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 |  | [Calls to a busy leader are given up while it is replying to them](new-calls-to-a-busy-leader-are-given-up.md) | fixed | yes |
 |  | [`check` ignores the queriers' call for an operator](new-check-ignores-a-call-for-an-operator.md) | fixed | no |
 |  | [A clone waits at a querier that is cut off](new-clone-waits-at-a-cut-off-querier.md) | partly fixed | yes |
-|  | [Five more seeds leave a host or a witness out](new-five-seeds-that-are-not-traced.md) | open | no |
+|  | [Five more seeds left a host or a witness out](new-five-seeds-that-left-a-host-or-a-witness-out.md) | fixed | no |
 |  | [A crash at the first boot leaves the queriers waiting for an operator](new-half-made-store.md) | fixed | yes |
 |  | [Matches that all their relays hide look like crashed hosts](new-hidden-hosts-look-crashed.md) | open | yes |
 |  | [An answer from a kept store cannot be checked without its registry](new-kept-answer-of-a-lost-registry.md) | partly fixed | yes |

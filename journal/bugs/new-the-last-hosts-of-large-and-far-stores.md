@@ -7,7 +7,7 @@
 **Cause.** Traces show four.
 1. In 9801022, two sweeps met on the cellular link of 1,917 hosts with no LAN. The store's last part waited behind the others, was silent for 1.3 s, and was given up as if it were in an outage. Its one working relay also asked it at half speed, to leave a share to a relay that had no addresses.
 2. In 9704651, a store on a satellite link had been dark, and 35 of its hosts were off the LAN. The relays had their addresses, so the hellos that were first blamed played no part. A primary took itself for a helper once a dark part came back, and so only probed for a whole round trip. Then all three relays' turns fell on the same third of the hosts.
-3. In 9800917, 3,548 hosts with no LAN share 1 Mbit/s upwards. One sweep needs about 2.7 s of that with no repeat at all, and a stalling relay uses up a share. Two of the relays had also first timed the link while its queue was full, so they saw no queue and raised their budgets to five times its rate.
+3. In 9800917, 3,548 hosts with no LAN share 1 Mbit/s upwards. One sweep needs about 2.7 s of that with no repeat at all, and a stalling relay uses up a share. Two of the relays had also first timed the link while its queue was full, so they saw no queue and raised their budgets to five times its rate. A later seed, 10304317, is like it: two relays of three were left to ask 2,289 hosts with no LAN, whose link was full for about a second.
 4. In 10100181, three stolen agents flood the uplink of their own store of 3,036 hosts, and keep its queue full. A question that half the hosts match left 139 witnesses withheld, and running hosts unheard. The simulator counts such a link as one that loses nothing, so it asks more here than the [threat model](../../docs/threat-model.md#denial-of-service) promises.
 
 **Fix.** A part that lacks most of its hosts is asked and waited for while another of its store is coming in. A silent part is given wholly to a relay that alone has brought another. A primary stays one when its part comes back, and asks a far store's last 64 hosts without waiting for their turns.
