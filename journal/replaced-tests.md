@@ -430,3 +430,9 @@ Somebody who had not written the changes read them, and ran the five protocol te
 ## Ports that a test hands to a node
 
 Some tests open a querier's ledger themselves and then start that querier, and some do the same with a relay's port. A program that another test is starting holds copies of all the tests' sockets for a moment, so the node could find its port taken, and exit. That was not seen in those tests. A small program that does the same on two busy cores failed 20 times in 1,868, and never in 1,509 once it waited for the port. The tests now wait too, and nothing else in them changed.
+
+## A session that ends while its page loads
+
+| Test | Change |
+|---|---|
+| `groups decide the role, and an admin can end a person's sessions` in `sign-on.test.js` | It ended the session about 50 ms after the page was drawn, and then clicked "History". If the page's first requests were later than that, they were refused, and the console rightly showed the sign-in page, which has no such link. With delayed requests it failed in that way. It now waits until the page has loaded. Its other steps and its assertions are the same. |

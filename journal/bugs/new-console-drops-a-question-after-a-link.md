@@ -11,3 +11,5 @@
 **Test.** `a question that is asked just after a link is followed gets its answer` in `crates/tallyproof/tests/console/misread.test.js`, which forces the order.
 
 **Cost.** A link to the page that is already shown draws it afresh.
+
+**Checked.** Somebody else made the browser late, by pausing its GPU process or keeping the page busy during a real click. The old console then lost 11 questions of 12, and the new one none, though `hashchange` came after the keys in 10. Back, forward, links from the keyboard, a watch and a webhook's secret behaved, with one drawing for each change of address. With the page's querier killed, 45 questions of 45 were answered, and in 25 it was the leader. The whole suite with late frames and slow requests found one other race, which was [a test's own](../replaced-tests.md#a-session-that-ends-while-its-page-loads).

@@ -91,6 +91,8 @@ test("groups decide the role, and an admin can end a person's sessions", async (
   assert.deepEqual(await statuses(await secretIn(page), ["/v1/sessions"]), [200]);
   assert.match(await sessions(), /cy@example.com +admin.*\n.*bob@example.com +reader/);
 
+  // A request that the page still had to make would be refused, and take its links away.
+  await see(page, ".help", "Examples");
   await lab.tallyproof("session", "end", "cy@example.com");
   await everywhere(await secretIn(page), 401);
   await page.getByRole("link", { name: "History" }).click();
