@@ -436,3 +436,5 @@ Some tests open a querier's ledger themselves and then start that querier, and s
 | Test | Change |
 |---|---|
 | `groups decide the role, and an admin can end a person's sessions` in `sign-on.test.js` | It ended the session about 50 ms after the page was drawn, and then clicked "History". If the page's first requests were later than that, they were refused, and the console rightly showed the sign-in page, which has no such link. With delayed requests it failed in that way. It now waits until the page has loaded. Its other steps and its assertions are the same. |
+
+Somebody who had not written the change read it. The test still requires the 401 at every querier and the message on the page, so it is as strict.
