@@ -11,6 +11,7 @@ mod first_boot;
 mod guard;
 mod identity;
 mod indicators;
+mod key_fetch;
 mod lan;
 mod machine;
 mod missed;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use tallyproof_api::client::Client;
-use tallyproof_api::enrolment::{Member, key_spread};
+use tallyproof_api::enrolment::Member;
 use tallyproof_api::identity::{CheckIn, Identity, READMISSION};
 use tallyproof_api::rollout::own_build;
 use tallyproof_daemon::background_fetch::{
@@ -15,11 +15,12 @@ use tallyproof_daemon::saver::Saver;
 use tallyproof_files as files;
 use tallyproof_net::Waker;
 use tallyproof_presence::{Period, Routine};
-use tallyproof_protocol::{Agent, MissingKeys};
+use tallyproof_protocol::Agent;
 use tallyproof_registry::{Credentials, SecretKey, Settings};
 
 use crate::config::AgentConfig;
 use crate::identity;
+use crate::key_fetch::KeyFetch;
 use crate::missed::Missed;
 use crate::notices::Notices;
 
@@ -30,12 +31,6 @@ const UNLINKED_TIMEOUT: Duration = Duration::from_secs(5);
 const FIRST_CHECK_IN_WITHIN: Duration = Duration::from_secs(10);
 /// An unlinked agent waits between check-ins as long as the querier last said, up to this limit.
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
-/// How soon an agent checks in when it comes back and finds that it lacks keys. Agents learn this
-/// from their hellos, which are already spread out in time.
-const AT_ONCE: Duration = Duration::from_millis(100);
-/// Relays may lie about new keys or addresses, so after a check-in that brought nothing, the agent
-/// does not act on such claims for at least this long.
-const RELAY_CLAIM_BACKOFF: Duration = Duration::from_secs(10);
 /// A healthy disk has a new identity before it is used. The sweeps wait no longer for any other.
 const SAVED_WITHIN: Duration = Duration::from_millis(100);
 
@@ -51,11 +46,7 @@ pub struct StoreConfigUpdater {
     is_retirement_saved: bool,
     /// When the agent lost its last working relay.
     unlinked_since: Option<Instant>,
-    /// The keys that relays say the agent lacks. Cleared when a later check-in succeeds.
-    missing_keys: Option<MissingKeys>,
-    missing_keys_after: Instant,
-    /// The time over which the fleet's agents fetch staged keys.
-    key_spread: Duration,
+    keys: KeyFetch,
     missed: Missed,
 }
 
@@ -63,7 +54,6 @@ pub struct StoreConfigUpdater {
 struct Reasons {
     routine: bool,
     unlinked: bool,
-    lacks_keys: bool,
     /// It stays set until such a check-in succeeds.
     missed: bool,
 }
@@ -96,9 +86,7 @@ impl StoreConfigUpdater {
             identity,
             is_retirement_saved: false,
             unlinked_since: None,
-            missing_keys: None,
-            missing_keys_after: Instant::now(),
-            key_spread: AT_ONCE,
+            keys: KeyFetch::new(Instant::now()),
             missed: Missed::new(),
         }
     }
@@ -128,14 +116,8 @@ impl StoreConfigUpdater {
         if unlinked {
             self.fetcher.expedite(UNLINKED_TIMEOUT, LONGEST_PAUSE);
         }
-        self.missing_keys = self
-            .missing_keys
-            .max(agent.lacks_keys().filter(|_| Instant::now() >= self.missing_keys_after));
-        if let Some(missing_keys) = self.missing_keys {
-            let within =
-                if missing_keys == MissingKeys::Staged { self.key_spread } else { AT_ONCE };
-            self.fetcher.expedite(within, self.key_spread.max(RELAY_CLAIM_BACKOFF));
-        }
+        self.keys.note(Instant::now(), agent.lacks_keys());
+        self.keys.hurry(&mut self.fetcher);
         let has_moved = agent.take_moved();
         notices.watch_relays(agent, has_moved);
         if let Some(within) = agent.take_roll_call() {
@@ -148,15 +130,15 @@ impl StoreConfigUpdater {
         }
         let request = |caller: &Caller| {
             let (have, routine) = (self.identity.version(), Instant::now() >= self.routine.due);
-            let (lacks_keys, missed) =
-                (self.missing_keys.is_some(), was_missed || self.reasons.missed);
-            self.reasons = Reasons { routine, unlinked, lacks_keys, missed };
+            let missed = was_missed || self.reasons.missed;
+            self.reasons = Reasons { routine, unlinked, missed };
+            self.keys.checking_in();
             let mut path = format!(
                 "/v1/card?have={have}&unlinked={unlinked}&routine={routine}&{}",
                 own_build()
             );
             if was_missed {
-                self.missed.checking_in(self.key_spread.max(RELAY_CLAIM_BACKOFF));
+                self.missed.checking_in(self.keys.claim_gap());
             }
             if let Some(run) = notices.run().filter(|_| missed) {
                 path += &format!("&missed_run={run}");
@@ -176,14 +158,14 @@ impl StoreConfigUpdater {
         }
         let reply = outcome.inspect_err(|error| tracing::warn!("cannot check in: {error:#}")).ok();
         self.schedule(reply.as_ref());
-        let CheckIn { identity, registered, latest_notice, .. } = reply?;
-        (self.key_spread, self.reasons.missed) = (key_spread(registered), false);
-        if self.reasons.lacks_keys {
-            self.missing_keys = None;
-            if identity.credentials.all_keys().eq(self.identity.credentials.all_keys()) {
-                self.missing_keys_after = Instant::now() + self.key_spread.max(RELAY_CLAIM_BACKOFF);
-            }
-        }
+        let Some(CheckIn { identity, registered, again_in_s, latest_notice, .. }) = reply else {
+            self.keys.failed();
+            return None;
+        };
+        self.reasons.missed = false;
+        let has_new_keys = identity.credentials.all_keys().ne(self.identity.credentials.all_keys());
+        let pause_s = again_in_s.filter(|_| self.reasons.unlinked);
+        self.keys.checked_in(Instant::now(), (registered, pause_s), has_new_keys);
         // Ignore an older identity: it comes from a querier that lags, or that was restored from a
         // backup and is about to publish a newer version.
         let is_current = identity.version() >= self.identity.version();

@@ -108,7 +108,7 @@ impl CheckIns {
     pub fn note_missing_keys(&mut self, now: Time, seat: usize, agent: &Agent) {
         let Some(keys) = agent.lacks_keys() else { return };
         if self.waiting.insert((seat, Reason::Lacks(keys))) {
-            let within = if keys == MissingKeys::Staged { self.key_spread } else { Duration::ZERO };
+            let within = if keys <= MissingKeys::Swept { self.key_spread } else { Duration::ZERO };
             let at = now + within.mul_f64(rand::random());
             self.due.push(Reverse((at, seat, Reason::Lacks(keys))));
         }

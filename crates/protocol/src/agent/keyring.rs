@@ -27,13 +27,17 @@ pub struct Held {
     pub lan: LinkKey,
 }
 
-/// Which keys the agent lacks, according to a relay. Only the queriers can hand keys out.
+/// Which keys the agent lacks, according to a relay or a neighbour, least urgent first. Only the
+/// queriers can hand keys out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum MissingKeys {
     /// The missing keys are not in use yet.
     Staged,
-    /// The same, but the agent has just reconnected. The others were told earlier, and the switch
-    /// would wait for it, so it should fetch them at once.
+    /// A new sweep has come that the agent cannot open. Many hosts can learn this in the same
+    /// instant, so they must spread their fetches.
+    Swept,
+    /// The missing keys are not in use yet, but the agent has just reconnected. The others were told
+    /// earlier, and the switch would wait for it, so it should fetch them at once.
     StagedWhileCutOff,
     /// The missing keys are in use, so the agent cannot answer until it has fetched them.
     InForce,

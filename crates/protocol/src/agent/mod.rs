@@ -180,7 +180,7 @@ impl Agent {
         &self.credentials
     }
 
-    /// The keys that a relay has reported missing since the last [`Self::update`].
+    /// The keys that have been reported missing since the last [`Self::update`].
     pub fn lacks_keys(&self) -> Option<MissingKeys> {
         self.keyring.missing_keys
     }
@@ -390,7 +390,14 @@ impl Agent {
         let poll =
             frame.peek::<Poll>().filter(|poll| poll.part == part && poll.wanted.contains(seat))?;
         self.segment.as_ref().filter(|segment| segment.contains(from))?;
-        let key = self.keyring.iter().find(|held| held.lan.verifies(frame))?.lan;
+        let Some(&Held { lan: key, .. }) = self.keyring.iter().find(|it| it.lan.verifies(frame))
+        else {
+            // Anyone on the LAN may have sent it. But relays ask nothing of a host whose hellos have
+            // stopped, so one with no link has no other news.
+            (!self.has_a_link()).then_some(())?;
+            self.note_unreadable(self.cache.peek(poll.sweep, frame.sweep)?.1);
+            return None;
+        };
         let uplink = self.uplinks.iter().position(|it| it.relay.relay == poll.relay)?;
         let at = self.evaluate(now, (poll.sweep, frame.sweep), None)?;
         let number =
@@ -446,6 +453,9 @@ impl Agent {
         (self.evaluated.is_new(serial) && checks.allows(now, is_current)).then_some(())?;
         let Some(opened) = self.cache.open(id, bytes, &self.keyring) else {
             checks.note_failure(now, is_current);
+            if uplink.is_some() {
+                self.note_unreadable(registry_version);
+            }
             return None;
         };
         self.keyring.note_use(now, &opened.signed_by);
@@ -493,6 +503,14 @@ impl Agent {
             witnesses,
         });
         Some(self.open.len() - 1)
+    }
+
+    /// A sweep that the agent cannot open is under keys that it lacks, or is a lie. A recording from
+    /// before its own keys says nothing.
+    fn note_unreadable(&mut self, registry_version: u32) {
+        if registry_version > self.credentials.store_config.version.max(self.swept_version) {
+            self.keyring.missing_keys = self.keyring.missing_keys.max(Some(MissingKeys::Swept));
+        }
     }
 
     /// The keys of an open sweep, unless they have been retired since.

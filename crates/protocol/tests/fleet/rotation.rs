@@ -3,13 +3,16 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tallyproof_protocol::{MissingKeys, Node, Outbox, Topology, key_check, wire::Kind};
+use tallyproof_protocol::{
+    Agent, MissingKeys, Node, Outbox, Subnet, Topology, key_check,
+    wire::{Kind, ToAgent},
+};
 use tallyproof_registry::{
     AgentId, Credentials, Edit, RelayId, RelayViews, RotationStep, SecretKey,
 };
 use tallyproof_sketch::{Rejection, Status};
 
-use crate::world::{World, address, assert_exactly, key, ms};
+use crate::world::{BROADCAST, World, address, assert_exactly, key, ms};
 
 const AGENTS: usize = 120;
 
@@ -88,8 +91,94 @@ fn a_host_that_comes_back_while_keys_are_staged_does_not_wait_its_turn_for_them(
     assert_eq!(world.agents[1].lacks_keys(), Some(MissingKeys::Staged));
 }
 
-/// Only a welcome tells a host that it lacks keys, and its hellos have slowed down. Here the keys
-/// then come at once, although a real check-in may be backing off too.
+/// Cuts the last 12 agents off both ways, one in each store, and rotates the keys without them.
+fn rotate_during_outage(mut world: World, seconds: u64) -> World {
+    world.loss = 0.0;
+    world.warm_up();
+    let away = world.agent_port(AGENTS - 12)..world.agent_port(AGENTS);
+    world.queue = Box::new(move |sent| {
+        (!away.contains(&sent.from) && !away.contains(&sent.to())).then_some(ms(0))
+    });
+    world.wait(seconds);
+    rotate_for(&mut world, AGENTS - 12);
+    world
+}
+
+fn rotate_for(world: &mut World, agents: usize) {
+    take(world, RotationStep::stage(&key(0), new_key().public()));
+    world.pass(ms(100));
+    for (id, agent) in (0..).map(AgentId).zip(&mut world.agents).take(agents) {
+        let newer_keys = Some(world.registry.agent_keys(&new_key(), id));
+        agent.update(Credentials { newer_keys, ..world.registry.credentials(&key(0), id) });
+    }
+    take(world, RotationStep::Switch(new_key().public()));
+}
+
+fn on_lans() -> World {
+    let mut world = World::new(AGENTS, 12, 3, 1);
+    (0..AGENTS).for_each(|n| world.plug(n, world.registry.agents[n].store.0));
+    world
+}
+
+#[test]
+fn the_first_sweep_after_an_outage_tells_a_host_that_it_has_missed_a_rotation() {
+    // After a short outage a relay asks the host, and after a long one only its neighbours do.
+    for (world, seconds) in [(World::new(AGENTS, 12, 3, 1), 1), (on_lans(), 1), (on_lans(), 220)] {
+        let mut world = rotate_during_outage(world, seconds);
+        (0..3).for_each(|_| assert_eq!(world.ask("true").unheard_count, 12));
+        world.heal();
+        world.drop_if(|sent| matches!(sent.message(Kind::ToAgent), Some(ToAgent::Welcome { .. })));
+        world.ask("true");
+        world.pass(ms(500));
+        for n in AGENTS - 12..AGENTS {
+            assert_eq!(world.agents[n].lacks_keys(), Some(MissingKeys::Swept), "{seconds} s");
+            world.agents[n].update(world.registry.credentials(&new_key(), AgentId(n as u32)));
+        }
+        assert_eq!(world.ask("true").unheard_count, 0, "{seconds} s");
+    }
+}
+
+#[test]
+fn recorded_sweeps_and_a_strangers_polls_send_no_host_for_keys() {
+    let mut world = on_lans();
+    world.loss = 0.0;
+    world.warm_up();
+    let own = world.agent_port(0);
+    let overheard = world.tap(move |sent| {
+        let is_poll = sent.frame().kind == Kind::Poll;
+        (is_poll || sent.request().is_some() && sent.to() == own)
+            .then(|| (sent.from, sent.datagram.bytes.to_vec()))
+    });
+    let mut missed = world.new_agent(0);
+    (0..5).for_each(|_| _ = world.ask("n == 0"));
+    let old = Vec::from_iter(overheard.try_iter());
+    rotate_for(&mut world, AGENTS);
+    (0..5).for_each(|_| _ = world.ask("n == 0"));
+    let mut new = Vec::from_iter(overheard.try_iter());
+    let network = "127.0.0.0/8".parse().unwrap();
+    let subnet = Some(Subnet { id: 0, network, broadcast: address(BROADCAST) });
+    let lacks_after = |agent: &mut Agent, datagrams: &[(usize, Vec<u8>)]| {
+        agent.set_subnet(world.now, subnet);
+        let mut out = Outbox::default();
+        datagrams.iter().for_each(|it| agent.receive(world.now, address(it.0), &it.1, &mut out));
+        assert!(out.is_empty());
+        agent.lacks_keys()
+    };
+
+    // This one has no link, and only the new keys.
+    let mut current = world.new_agent(0);
+    current.update(world.registry.credentials(&new_key(), AgentId(0)));
+    assert_eq!(lacks_after(&mut current, &old), None);
+
+    // A poll that a host cannot check counts only if it has no link.
+    new.retain(|it| it.0 >= own);
+    assert_eq!(lacks_after(&mut missed, &new), Some(MissingKeys::Swept));
+    let mut linked = on_lans().agents.swap_remove(0);
+    assert_eq!(lacks_after(&mut linked, &new), None);
+}
+
+/// Nothing reaches these hosts before the first question, and their hellos have slowed down. So that
+/// question misses them, although it tells them to fetch the keys.
 #[test]
 #[should_panic(expected = "they are back, and still unheard")]
 fn hosts_that_were_cut_off_during_a_rotation_are_heard_within_seconds_of_their_return() {
