@@ -56,6 +56,9 @@ const POLL_COPIES: u8 = 2;
 /// A relay can lie about a move, so it hurries the other hellos at most this often.
 const MOVE_GAP: std::time::Duration = std::time::Duration::from_secs(10);
 
+/// A poll can be replayed, so it hurries the hellos at most this often.
+const GREETING_GAP: Duration = Duration::from_secs(3);
+
 pub struct Agent {
     /// The MACs of the last datagrams that the agent acted on, so that copies are dropped cheaply.
     recent: [Mac; 4],
@@ -80,6 +83,8 @@ pub struct Agent {
     may_be_a_clone: bool,
     roll_call: Option<Duration>,
     may_move_at: Time,
+    /// When a poll may next hurry the hellos. Never, unless no relay has answered since new keys came.
+    may_greet_at: Time,
     /// The version of the registry in the latest sweep.
     swept_version: u32,
     /// The key that signed it.
@@ -147,6 +152,7 @@ impl Agent {
             may_be_a_clone: false,
             roll_call: None,
             may_move_at: now,
+            may_greet_at: Time::NEVER,
             swept_version: 0,
             swept_by: None,
             wake_at: now,
@@ -169,7 +175,7 @@ impl Agent {
     /// Takes a new store config and new keys. The agent's number and seat must be the same.
     pub fn update(&mut self, credentials: Credentials) {
         if credentials.all_keys().ne(self.credentials.all_keys()) {
-            self.keyring = Keyring::new(&credentials);
+            (self.keyring, self.may_greet_at) = (Keyring::new(&credentials), Time::default());
         }
         (self.keyring.missing_keys, self.credentials) = (None, credentials);
         self.has_old_relays = false;
@@ -335,6 +341,9 @@ impl Agent {
                     uplink.note_move(now, nonce, keepalive_s);
                 }
                 let is_answer = uplink.take_welcome(now, (nonce, next_hello_ms), keepalive_s);
+                if is_answer {
+                    self.may_greet_at = Time::NEVER;
+                }
                 if moved && nonce.is_none() {
                     uplink.reclaim(now);
                 }
@@ -387,17 +396,13 @@ impl Agent {
         out: &mut Outbox,
     ) -> Option<()> {
         let (part, seat) = self.place();
-        let poll =
-            frame.peek::<Poll>().filter(|poll| poll.part == part && poll.wanted.contains(seat))?;
+        let poll = frame.peek::<Poll>().filter(|poll| poll.part == part)?;
         self.segment.as_ref().filter(|segment| segment.contains(from))?;
-        let Some(&Held { lan: key, .. }) = self.keyring.iter().find(|it| it.lan.verifies(frame))
-        else {
-            // Anyone on the LAN may have sent it. But relays ask nothing of a host whose hellos have
-            // stopped, so one with no link has no other news.
-            (!self.has_a_link()).then_some(())?;
-            self.note_unreadable(self.cache.peek(poll.sweep, frame.sweep)?.1);
-            return None;
-        };
+        if !self.has_a_link() {
+            self.overhear(now, poll.sweep, frame);
+        }
+        poll.wanted.contains(seat).then_some(())?;
+        let key = self.keyring.iter().find(|held| held.lan.verifies(frame))?.lan;
         let uplink = self.uplinks.iter().position(|it| it.relay.relay == poll.relay)?;
         let at = self.evaluate(now, (poll.sweep, frame.sweep), None)?;
         let number =
@@ -413,6 +418,20 @@ impl Agent {
             key.write(buffer, Kind::ToCollector, frame.id, &reply, &[]);
         });
         Some(())
+    }
+
+    /// Relays ask nothing of a host whose hellos have stopped, and a rotation renames the segment in
+    /// which they would have it polled. So a poll for others may be its only sign that it is back.
+    fn overhear(&mut self, now: Time, id: SweepId, poll: Frame<'_>) {
+        if !self.keyring.iter().any(|held| held.lan.verifies(poll)) {
+            if let Some((_, registry_version)) = self.cache.peek(id, poll.sweep) {
+                self.note_unreadable(registry_version);
+            }
+        } else if self.may_greet_at <= now {
+            self.may_greet_at =
+                now + GREETING_GAP + crowd_delay(self.credentials.store_config.seats);
+            self.hello_soon(now);
+        }
     }
 
     fn take_for_collection(&mut self, now: Time, frame: Frame<'_>, out: &mut Outbox) -> Option<()> {

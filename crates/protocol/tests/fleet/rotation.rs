@@ -91,8 +91,8 @@ fn a_host_that_comes_back_while_keys_are_staged_does_not_wait_its_turn_for_them(
     assert_eq!(world.agents[1].lacks_keys(), Some(MissingKeys::Staged));
 }
 
-/// Cuts the last 12 agents off both ways, one in each store, and rotates the keys without them.
-fn rotate_during_outage(mut world: World, seconds: u64) -> World {
+/// Cuts the last 12 agents off, one in each store. The first `keyed` of all get the new keys.
+fn rotate_during_outage(mut world: World, seconds: u64, keyed: usize) -> World {
     world.loss = 0.0;
     world.warm_up();
     let away = world.agent_port(AGENTS - 12)..world.agent_port(AGENTS);
@@ -100,18 +100,32 @@ fn rotate_during_outage(mut world: World, seconds: u64) -> World {
         (!away.contains(&sent.from) && !away.contains(&sent.to())).then_some(ms(0))
     });
     world.wait(seconds);
-    rotate_for(&mut world, AGENTS - 12);
+    rotate_for(&mut world, keyed);
+    (0..3).for_each(|_| assert_eq!(world.ask("true").unheard_count, 12));
     world
 }
 
-fn rotate_for(world: &mut World, agents: usize) {
+fn rotate_for(world: &mut World, keyed: usize) {
     take(world, RotationStep::stage(&key(0), new_key().public()));
     world.pass(ms(100));
-    for (id, agent) in (0..).map(AgentId).zip(&mut world.agents).take(agents) {
+    for n in 0..keyed {
+        let id = AgentId(n as u32);
         let newer_keys = Some(world.registry.agent_keys(&new_key(), id));
-        agent.update(Credentials { newer_keys, ..world.registry.credentials(&key(0), id) });
+        rekey(world, n, Credentials { newer_keys, ..world.registry.credentials(&key(0), id) });
     }
+    world.wait(2);
     take(world, RotationStep::Switch(new_key().public()));
+}
+
+/// As on a real host, new keys give the segment a new ID.
+fn rekey(world: &mut World, n: usize, credentials: Credentials) {
+    world.agents[n].update(credentials);
+    let segment = world.segments.get(&world.agent_port(n));
+    world.agents[n].set_subnet(world.now, segment.map(|id| subnet(id + 1000)));
+}
+
+fn subnet(id: u32) -> Subnet {
+    Subnet { id, network: "127.0.0.0/8".parse().unwrap(), broadcast: address(BROADCAST) }
 }
 
 fn on_lans() -> World {
@@ -124,18 +138,62 @@ fn on_lans() -> World {
 fn the_first_sweep_after_an_outage_tells_a_host_that_it_has_missed_a_rotation() {
     // After a short outage a relay asks the host, and after a long one only its neighbours do.
     for (world, seconds) in [(World::new(AGENTS, 12, 3, 1), 1), (on_lans(), 1), (on_lans(), 220)] {
-        let mut world = rotate_during_outage(world, seconds);
-        (0..3).for_each(|_| assert_eq!(world.ask("true").unheard_count, 12));
+        let mut world = rotate_during_outage(world, seconds, AGENTS - 12);
         world.heal();
         world.drop_if(|sent| matches!(sent.message(Kind::ToAgent), Some(ToAgent::Welcome { .. })));
         world.ask("true");
         world.pass(ms(500));
+        world.heal();
         for n in AGENTS - 12..AGENTS {
             assert_eq!(world.agents[n].lacks_keys(), Some(MissingKeys::Swept), "{seconds} s");
-            world.agents[n].update(world.registry.credentials(&new_key(), AgentId(n as u32)));
+            let credentials = world.registry.credentials(&new_key(), AgentId(n as u32));
+            rekey(&mut world, n, credentials);
         }
+        world.pass(ms(1200));
         assert_eq!(world.ask("true").unheard_count, 0, "{seconds} s");
     }
+}
+
+#[test]
+fn a_host_that_got_new_keys_while_it_had_no_udp_greets_its_relays_when_it_overhears_a_poll() {
+    let mut world = rotate_during_outage(on_lans(), 220, AGENTS);
+    world.heal();
+    world.ask("true");
+    world.pass(ms(1200));
+    assert_eq!(world.ask("true").unheard_count, 0);
+}
+
+#[test]
+fn replayed_polls_hurry_hellos_only_after_a_rotation_and_only_every_few_seconds() {
+    let hellos_in_a_minute = |is_rotated: bool, is_replayed: bool| {
+        let mut world = on_lans();
+        world.loss = 0.0;
+        world.warm_up();
+        let (own, stores) = (world.agent_port(0), world.registry.stores.len());
+        world.drop_if(move |sent| sent.from == own);
+        world.agents[0].hello_soon(world.now);
+        if is_rotated {
+            rotate_for(&mut world, AGENTS);
+        }
+        let polls = world.tap(move |sent| {
+            let is_poll = sent.frame().kind == Kind::Poll && (sent.from - own) % stores == 0;
+            is_poll.then(|| (sent.from, sent.datagram.bytes.to_vec()))
+        });
+        (0..3).for_each(|_| _ = world.ask("true"));
+        let (from, poll) = polls.try_iter().last().unwrap();
+        world.wait(20);
+        let (agent, mut out) = (&mut world.agents[0], Outbox::default());
+        for now in (0..6000).map(|it| world.now + ms(10 * it)) {
+            if is_replayed {
+                agent.receive(now, address(from), &poll, &mut out);
+            }
+            agent.wake(now, &mut out);
+        }
+        out.iter().filter(|it| usize::from(it.to.port()) < own).count()
+    };
+    assert_eq!(hellos_in_a_minute(false, true), hellos_in_a_minute(false, false));
+    let (usual, hurried) = (hellos_in_a_minute(true, false), hellos_in_a_minute(true, true));
+    assert!(usual < hurried && hurried <= usual + 3 * 20, "{usual} and {hurried}");
 }
 
 #[test]
@@ -155,10 +213,8 @@ fn recorded_sweeps_and_a_strangers_polls_send_no_host_for_keys() {
     rotate_for(&mut world, AGENTS);
     (0..5).for_each(|_| _ = world.ask("n == 0"));
     let mut new = Vec::from_iter(overheard.try_iter());
-    let network = "127.0.0.0/8".parse().unwrap();
-    let subnet = Some(Subnet { id: 0, network, broadcast: address(BROADCAST) });
     let lacks_after = |agent: &mut Agent, datagrams: &[(usize, Vec<u8>)]| {
-        agent.set_subnet(world.now, subnet);
+        agent.set_subnet(world.now, Some(subnet(0)));
         let mut out = Outbox::default();
         datagrams.iter().for_each(|it| agent.receive(world.now, address(it.0), &it.1, &mut out));
         assert!(out.is_empty());
