@@ -1,15 +1,25 @@
 # A host that was cut off when a rotation began is slow to be heard again
 
-**State:** open
+**State:** partly fixed
 
 **How it showed.** In the audit (seed 8802, promise D67) a host had no UDP for 100 s, and a rotation of the keys began 3 s before that ended. The host got the new keys 14.6 s after UDP was back, and was unheard until then. Answers listed it as unheard, and every verified interval held the truth.
 
-**Cause.** Two waits come in turn. A relay's welcome tells a host that it lacks keys, and after a long outage its hellos to each relay are up to 12.5 s apart. The host then checks in for the keys. But it has been checking in because it had no link, with a pause that doubles to about 30 s, or more if thousands have none, and the welcome only cuts that pause to 10 s. In a fleet of over 20,000 hosts that limit is 1 s for each 2,000. The record does not show how the 14.6 s were split, but the first wait alone cannot explain them. The second is known from reading `StoreConfigUpdater::update`.
+**Cause.** There were three waits.
 
-**Fix.** None was tried, since it was found last. A host might say hello at once when a relay sends it a sweep that it cannot open, and its first welcome after an outage might end the pause between check-ins. Both need a limit, or a lying relay, or a region that comes back at once, could flood the queriers.
+1. Only a welcome told a host that it lacked keys, and after a long outage its hellos are up to 12.5 s apart.
+2. It had been checking in because it had no link, with a growing pause, and the welcome only cut that to 10 s, or to 200 s at 400,000 hosts.
+3. New keys give a segment a new ID. Relays still had the host under the old one, so its neighbours were not told to poll it, even if it had fetched the keys during the outage. That too lasted until its next hello.
 
-**Test.** `hosts_that_were_cut_off_during_a_rotation_are_heard_within_seconds_of_their_return` in `crates/protocol/tests/fleet/rotation.rs` is expected to fail. It shows the first wait, in virtual time.
+**Fix.** One rule for each, and a limit for each rule.
 
-**Cost.** None.
+1. A sweep that the host cannot open now tells it too. It must be newer than the host's store config and its last sweep, so recordings from under old keys do nothing. It must come from a relay, or in a poll while the host has no link.
+2. Such news ends the pause, once. The check-in is spread over 1 s for each 2,000 hosts that may be returning, and at least 1.5 s. A check-in that brings nothing has the host ignore such news for 10 s or more, as before, and one that fails is not hurried again.
+3. A host with new keys and no link says hello when it overhears a poll, at most every 3 s.
 
-**Still open.** A host that was cut off from its relays when a key rotation began can stay unheard after it is back: for 15 s in one audit. The timers allow about 23 s, about 50 s in a large fleet, and minutes if many thousands were cut off together. Answers list it as unheard meanwhile.
+The first two alone did not help in a run of real processes, which is how the third was found. In that run ten hosts on working LANs had no UDP for 100 s, and a rotation began 3 s before the end. Before the fix, the first question to hear the last of them was asked 8.8 s after their return, and D67 was broken. After it, that was 2.7 s, and D67 was kept. With 35 s more of outage the figures were 9.2 s and 1.7 s, but a store that had been wholly cut off took 6.9 s after the fix, and broke D67. It came back just after a round of its hellos.
+
+**Test.** In `crates/protocol/tests/fleet/rotation.rs`, `the_first_sweep_after_an_outage_tells_a_host_that_it_has_missed_a_rotation` and `a_host_that_got_new_keys_while_it_had_no_udp_greets_its_relays_when_it_overhears_a_poll` show the first and third waits, and the two tests after them show the limits. The tests in `crates/agent/src/key_fetch.rs` show the second wait and its limits. `hosts_that_were_cut_off_during_a_rotation_are_heard_within_seconds_of_their_return` is still expected to fail: no sweep reaches its hosts before the question that must hear them.
+
+**Cost.** No format changes. Whoever is on the LAN of a host that has no link can make it check in every 10 s, as its relays already could.
+
+**Still open.** A host that missed a key rotation is unheard for up to about 3 s after the first sweep reaches it, so that question can miss it. If it lost HTTPS too, or was cut off only briefly, or thousands were, that can be 1 s for each 2,000 hosts in the fleet, since it cannot tell how many are returning with it. After an outage of over two keepalives, with or without a rotation, a host with no working neighbour on its LAN first waits up to 12.5 s for its next hello. Answers list it as unheard meanwhile.
