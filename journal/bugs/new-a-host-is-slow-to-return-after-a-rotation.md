@@ -18,7 +18,7 @@
 
 The first two alone did not help in a run of real processes, which is how the third was found. In that run ten hosts on working LANs had no UDP for 100 s, and a rotation began 3 s before the end. Before the fix, the first question to hear the last of them was asked 8.8 s after their return, and D67 was broken. After it, that was 2.7 s, and D67 was kept. With 35 s more of outage the figures were 9.2 s and 1.7 s, but a store that had been wholly cut off took 6.9 s after the fix, and broke D67. It came back just after a round of its hellos.
 
-**Test.** In `crates/protocol/tests/fleet/rotation.rs`, `the_first_sweep_after_an_outage_tells_a_host_that_it_has_missed_a_rotation` and `a_host_that_got_new_keys_while_it_had_no_udp_greets_its_relays_when_it_overhears_a_poll` show the first and third waits, and the two tests after them show the limits. The tests in `crates/agent/src/key_fetch.rs` show the second wait and its limits. `hosts_that_were_cut_off_during_a_rotation_are_heard_within_seconds_of_their_return` is still expected to fail: no sweep reaches its hosts before the question that must hear them.
+**Test.** In `crates/protocol/tests/fleet/rotation.rs`, `the_first_sweep_after_an_outage_tells_a_host_that_it_has_missed_a_rotation` and `a_host_that_got_new_keys_while_it_had_no_udp_greets_its_relays_when_it_overhears_a_poll` show the first and third waits, and the two tests after those show the limits. The tests in `crates/agent/src/key_fetch.rs` show the second wait and its limits. `hosts_that_were_cut_off_during_a_rotation_are_heard_within_seconds_of_their_return` is still expected to fail: no sweep reaches its hosts before the question that must hear them.
 
 **Cost.** No format changes. Whoever is on the LAN of a host that has no link can make it check in every 10 s, as its relays already could.
 

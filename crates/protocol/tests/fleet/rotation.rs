@@ -102,6 +102,9 @@ fn rotate_during_outage(mut world: World, seconds: u64, keyed: usize) -> World {
     world.wait(seconds);
     rotate_for(&mut world, keyed);
     (0..3).for_each(|_| assert_eq!(world.ask("true").unheard_count, 12));
+    // They have just said hello, so after a long outage the next is many seconds away.
+    world.agents[AGENTS - 12..].iter_mut().for_each(|it| it.hello_soon(world.now));
+    world.wait(1);
     world
 }
 
