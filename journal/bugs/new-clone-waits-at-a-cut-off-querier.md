@@ -19,4 +19,6 @@
 
 **Why no fix is possible.** Until a report arrives, the leader receives exactly what it would if the copy were switched off, and there the right answer is "no". That argument does not cover the waits before it arrives, which are a trade against load. Nor can a querier that is cut off bound how many hosts have enrolled since, so its interval holds only those that it knows of.
 
+**Checked.** By the fix's author only. In six runs a real clone started while two of three queriers were frozen, and was frozen itself before they woke. None of the 944 answers of the next 5 s was `verified`, and its host was cleared 3.5 s at most after the clone was enrolled. The fault run was not repeated after rules 1 and 2.
+
 **Still open.** The match of a copy of a disk on other hardware is missed until its report reaches the leader, which takes half a second longer for each cut-off or frozen querier that it tries first. An exact copy still tries the queriers in turn, and can wait seconds at each of those. A report that arrives after its withdrawal keeps a healthy host in doubt for ten minutes, or until it is dismissed.
