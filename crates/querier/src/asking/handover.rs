@@ -234,6 +234,11 @@ impl Handover {
         Some(doubt)
     }
 
+    /// The number of the spell of trouble, while this querier is missing hosts.
+    pub async fn troubled_spell(&self) -> Option<u32> {
+        self.doubt().await.map(|_| self.state().spell)
+    }
+
     /// At the leader: whether the querier `from` is to sweep on trial now.
     pub async fn wants_trial(&self, from: NodeId) -> bool {
         let is_in_doubt = self.ledger.is_leader() && self.doubt().await.is_some();

@@ -1,12 +1,10 @@
 //! The leader checks the monitors that are due, as many together as one sweep has room for.
 
-use std::collections::HashMap;
-use std::pin::pin;
-use std::sync::{Arc, OnceLock};
+use std::collections::{HashMap, HashSet};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures_util::future::maybe_done;
 use jiff::Timestamp;
 use tallyproof_api::monitor::{Delivery, DeliveryState, Event, Health};
 use tallyproof_ledger::{Change, Changed, Ledger, Revision};
@@ -15,6 +13,8 @@ use tokio::task::JoinSet;
 
 use super::event_log::{self, LoggedEvent};
 use super::matches::Matches;
+use super::overlap::ask_beside;
+use super::rest::Rest;
 use super::stored::{
     CHECKS, DEFINITIONS, Definition, EVENTS, KEPT_CHECKS, KEPT_EVENTS, MATCHES, OUTBOX, STATES,
     Stored, numbered, read, read_all,
@@ -50,6 +50,15 @@ pub struct Schedule {
     handover: Arc<Handover>,
     pipeline: Arc<Pipeline>,
     webhooks: Arc<Webhooks>,
+    progress: Mutex<Progress>,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// The monitors whose checks are under way.
+    running: HashSet<String>,
+    /// The latest spell of trouble, and when it was noticed.
+    trouble: Option<(u32, Timestamp)>,
 }
 
 #[derive(Default)]
@@ -58,22 +67,22 @@ struct Owner {
     turns: usize,
 }
 
-/// Monitors rest for as long as their checks took, so that they use the fleet at most half of the time.
-#[derive(Default)]
-struct Rest {
-    put_off: Option<Duration>,
-}
+impl Progress {
+    /// When this spell was first noticed. Only a check from before then is followed by extra ones,
+    /// so trouble that lasts adds no work.
+    fn notice(&mut self, spell: u32, now: Timestamp) -> Timestamp {
+        self.trouble.take_if(|(known, _)| *known != spell);
+        self.trouble.get_or_insert((spell, now)).1
+    }
 
-impl Rest {
-    /// Answers are slowest as hosts go missing, so that rest waits until the trouble is confirmed.
-    fn after(&mut self, took: Duration, is_unconfirmed: bool) -> Duration {
-        match self.put_off.take() {
-            None if is_unconfirmed => {
-                self.put_off = Some(took);
-                Duration::ZERO
-            }
-            owed => took + owed.unwrap_or_default(),
-        }
+    /// The next group, if it has a watchful monitor that passed before `trouble`. Those count as due.
+    fn early_group(&self, all: Vec<Stored>, trouble: Timestamp, now: Timestamp) -> Vec<Stored> {
+        let is_idle = |it: &Stored| !self.running.contains(&it.definition.name);
+        let is_outdated = |it: &Stored| {
+            is_watchful(it) && it.state.last_check.as_ref().is_some_and(|it| it.at < trouble)
+        };
+        let group = group_of(all, |it| is_idle(it) && (is_outdated(it) || is_due(it, now)));
+        if group.iter().any(is_outdated) { group } else { Vec::new() }
     }
 }
 
@@ -85,7 +94,7 @@ impl Schedule {
         pipeline: Arc<Pipeline>,
         webhooks: Arc<Webhooks>,
     ) -> Self {
-        Self { ledger, fleet, handover, pipeline, webhooks }
+        Self { ledger, fleet, handover, pipeline, webhooks, progress: Mutex::default() }
     }
 
     pub async fn run(self: Arc<Self>) {
@@ -93,78 +102,118 @@ impl Schedule {
         let (mut definitions, mut rest) = (self.ledger.watch(DEFINITIONS), Rest::default());
         loop {
             definitions.mark_unchanged();
-            let (began, now) = (Instant::now(), Timestamp::now());
-            let due = match self.ledger.is_leader() && self.fleet.caught_up().await.is_ok() {
-                true => read_all(&self.ledger).map(|all| next_group(all, now)).unwrap_or_default(),
-                false => Vec::new(),
-            };
+            let now = Timestamp::now();
+            let due = next_group(self.monitors().await, now);
             if due.is_empty() {
                 let next_second = Duration::from_millis(1001 - now.subsec_millisecond() as u64);
                 tokio::time::timeout(next_second, definitions.changed()).await.ok();
                 continue;
             }
-            let checks = due.into_iter().map(|monitor| self.clone().check(monitor, now));
-            let mut is_unconfirmed = false;
-            for outcome in JoinSet::from_iter(checks).join_all().await {
-                match outcome {
-                    Ok(has_changed) => is_unconfirmed |= has_changed,
-                    Err(refusal) => {
-                        tracing::warn!(refusal.reason, "a monitor's check was not recorded");
-                    }
+            let early = async { self.check_all(self.early_group().await, Timestamp::now()) };
+            rest.take_turn(self.check_all(due, now), early).await;
+        }
+    }
+
+    /// None unless this querier leads, and has caught up.
+    async fn monitors(&self) -> Vec<Stored> {
+        match self.ledger.is_leader() && self.fleet.caught_up().await.is_ok() {
+            true => read_all(&self.ledger).unwrap_or_default(),
+            false => Vec::new(),
+        }
+    }
+
+    /// Resolves if hosts begin to go missing while a slow group, or its rest, holds up a watchful monitor.
+    async fn early_group(&self) -> Vec<Stored> {
+        tokio::time::sleep(CONFIRM_AFTER).await;
+        loop {
+            let is_new = |&at: &Timestamp| Timestamp::now() < at + REPLY_WITHIN;
+            if let Some(trouble) = self.trouble().await.filter(is_new) {
+                let all = self.monitors().await;
+                let group = self.progress().early_group(all, trouble, Timestamp::now());
+                if !group.is_empty() {
+                    return group;
                 }
             }
-            let rest = rest.after(began.elapsed(), is_unconfirmed);
-            tokio::time::sleep(rest.max(Duration::from_millis(50))).await;
+            tokio::time::sleep(PING_EVERY).await;
         }
+    }
+
+    /// Returns whether any of the checks saw a change of health.
+    async fn check_all(self: &Arc<Self>, group: Vec<Stored>, at: Timestamp) -> bool {
+        let mut checks = JoinSet::new();
+        for monitor in group {
+            let (name, check) = (monitor.definition.name.clone(), self.clone().check(monitor, at));
+            self.progress().running.insert(name.clone());
+            checks.spawn(async { (name, check.await) });
+        }
+        let mut is_unconfirmed = false;
+        while let Some(ended) = checks.join_next().await {
+            let (name, outcome) = ended.expect("a check neither panics nor is cancelled");
+            self.progress().running.remove(&name);
+            match outcome {
+                Ok(has_changed) => is_unconfirmed |= has_changed,
+                Err(refusal) => {
+                    tracing::warn!(refusal.reason, "a monitor's check was not recorded")
+                }
+            }
+        }
+        is_unconfirmed
+    }
+
+    fn progress(&self) -> MutexGuard<'_, Progress> {
+        self.progress.lock().expect("nothing panics while holding this")
     }
 
     /// Returns whether it saw a change of health, which the next check has to confirm.
     ///
-    /// Answers are slowest as hosts go missing, and can outlast a short period. The question that
-    /// confirms that then runs beside the first, and is dropped if the first turns out healthy.
-    /// It counts only if a later sweep has answered it, or one mishap would confirm itself.
+    /// A watchful monitor may ask again before its first answer is in. Each later answer counts only
+    /// if a later sweep gave it, or one mishap would confirm itself.
     async fn check(self: Arc<Self>, monitor: Stored, at: Timestamp) -> Result<bool, Refusal> {
+        if !is_watchful(&monitor) {
+            let definition = monitor.definition.clone();
+            return self.record(monitor, at, self.collect(&definition)).await;
+        }
         let (definition, revision) = (monitor.definition.clone(), monitor.revision);
-        let is_calm = monitor.state.health == Health::Verified
-            && monitor.state.last_check.as_ref().is_some_and(|it| it.health() == Health::Verified);
-        let is_frequent = Duration::from_secs(definition.every_s.into()) < REPLY_WITHIN;
         let evidence = OnceLock::new();
         let keep = |counted: &Counted| _ = evidence.set(counted.evidence.clone());
         let asked = async { self.collect(&definition).await.inspect(keep) };
-        let mut first = pin!(self.record(monitor, at, asked));
-        tokio::select! {
-            biased;
-            outcome = &mut first => return outcome,
-            () = self.hosts_go_missing(), if is_calm && is_frequent => {}
+        let ask = || async { (Timestamp::now(), self.collect(&definition).await) };
+        let goes_on = async |has_changed| {
+            evidence.get().is_some() && (has_changed || self.trouble().await > Some(at))
+        };
+        let first = self.record(monitor, at, asked);
+        let (mut is_unconfirmed, later) =
+            ask_beside(first, self.hosts_go_missing(), ask, goes_on).await?;
+
+        let Some(earlier) = evidence.into_inner() else { return Ok(is_unconfirmed) };
+        let mut last = (at, earlier);
+        for (at, counted) in later {
+            let Ok(counted) = counted else { return Ok(true) };
+            let (last_at, earlier) = std::mem::replace(&mut last, (at, counted.evidence.clone()));
+            let both = [earlier, counted.evidence.clone()];
+            let follows = counted.is_current() && run_blocking(|| are_in_turn(both)).await;
+            let is_next = |it: &Stored| {
+                let last_check = it.state.last_check.as_ref();
+                it.revision == revision && last_check.is_some_and(|it| it.at == last_at)
+            };
+            let monitor = read(&self.ledger, &definition.name)?.filter(|it| follows && is_next(it));
+            let Some(monitor) = monitor else { return Ok(true) };
+            is_unconfirmed = self.record(monitor, at, async { Ok(counted) }).await?;
         }
-        let second_at = Timestamp::now();
-        let mut second = pin!(maybe_done(self.collect(&definition)));
-        let is_unconfirmed = tokio::select! {
-            biased;
-            outcome = &mut first => outcome?,
-            () = &mut second => first.await?,
-        };
-        let Some(earlier) = evidence.get().filter(|_| is_unconfirmed) else {
-            return Ok(is_unconfirmed);
-        };
-        second.as_mut().await;
-        let Some(Ok(counted)) = second.take_output() else { return Ok(true) };
-        let both = [earlier.clone(), counted.evidence.clone()];
-        let confirms = counted.is_current() && run_blocking(|| are_in_turn(both)).await;
-        let is_next = |it: &Stored| {
-            it.revision == revision && it.state.last_check.as_ref().is_some_and(|it| it.at == at)
-        };
-        match read(&self.ledger, &definition.name)?.filter(|it| confirms && is_next(it)) {
-            Some(monitor) => self.record(monitor, second_at, async { Ok(counted) }).await,
-            None => Ok(true),
-        }
+        Ok(is_unconfirmed)
     }
 
     async fn hosts_go_missing(&self) {
         tokio::time::sleep(CONFIRM_AFTER).await;
-        while self.handover.doubt().await.is_none() {
+        while self.trouble().await.is_none() {
             tokio::time::sleep(PING_EVERY).await;
         }
+    }
+
+    /// While the leader is missing hosts: since when monitors have known of that.
+    async fn trouble(&self) -> Option<Timestamp> {
+        let spell = self.handover.troubled_spell().await?;
+        Some(self.progress().notice(spell, Timestamp::now()))
     }
 
     /// Saves a check with its events. Returns whether the monitor's health is in doubt.
@@ -295,18 +344,30 @@ impl Schedule {
     }
 }
 
+fn is_due(Stored { definition, state, revision, .. }: &Stored, now: Timestamp) -> bool {
+    state.checked_revision != *revision || state.is_due(definition.every_s, definition.above, now)
+}
+
+/// Whether a monitor is healthy, and so frequent that one slow answer can outlast its period.
+fn is_watchful(Stored { definition, state, .. }: &Stored) -> bool {
+    state.health == Health::Verified
+        && state.last_check.as_ref().is_some_and(|it| it.health() == Health::Verified)
+        && Duration::from_secs(definition.every_s.into()) < REPLY_WITHIN
+}
+
+fn next_group(monitors: Vec<Stored>, now: Timestamp) -> Vec<Stored> {
+    group_of(monitors, |it| is_due(it, now))
+}
+
 /// Owners take turns, so that one's many monitors cannot hold up another's few. Ledger revisions
 /// order the last checks without depending on any clock.
-fn next_group(mut monitors: Vec<Stored>, now: Timestamp) -> Vec<Stored> {
+fn group_of(mut monitors: Vec<Stored>, is_wanted: impl Fn(&Stored) -> bool) -> Vec<Stored> {
     let mut owners: HashMap<String, Owner> = HashMap::new();
     for monitor in &monitors {
         let owner = owners.entry(monitor.definition.owner().into()).or_default();
         owner.last_checked = owner.last_checked.max(monitor.state_revision);
     }
-    monitors.retain(|Stored { definition, state, revision, .. }| {
-        state.checked_revision != *revision
-            || state.is_due(definition.every_s, definition.above, now)
-    });
+    monitors.retain(is_wanted);
     monitors.sort_by_key(|monitor| monitor.state_revision.unwrap_or(monitor.revision));
     let with_turn = |monitor: Stored| {
         let owner = owners.get_mut(monitor.definition.owner()).expect("every owner was listed");
@@ -354,6 +415,7 @@ mod tests {
 
     use super::*;
     use tallyproof_api::token::{Role, Token};
+    use tallyproof_sketch::Status;
 
     fn due(owner: &str, expression: &str, checked: Revision) -> Stored {
         let new = serde_json::from_value(json!({ "where": expression })).unwrap();
@@ -361,22 +423,45 @@ mod tests {
         Stored { definition, revision: 1, state: Default::default(), state_revision: Some(checked) }
     }
 
-    #[test]
-    fn a_rest_is_put_off_for_one_check_that_confirms_trouble_and_then_taken_in_full() {
-        let mut rest = Rest::default();
-        let rests = [false, true, true, true, false, false]
-            .map(|is_unconfirmed| rest.after(Duration::from_secs(3), is_unconfirmed).as_secs());
-        assert_eq!(rests, [3, 0, 6, 0, 6, 3]);
+    /// Ann's monitor, which has just had an answer with this status, and is not yet due.
+    fn checked(name: &str, every_s: u32, status: Status) -> Stored {
+        let mut monitor = due("ann", "true", 5);
+        (monitor.definition.name, monitor.definition.every_s) = (name.into(), every_s);
+        let answer = Answer { status, ..Answer::default() };
+        monitor.state.last_check = Some(state::answered(Timestamp::UNIX_EPOCH, &answer, 0));
+        monitor.state.checked_revision = monitor.revision;
+        monitor
     }
 
-    /// The fleet falls silent just after the healthy monitors have their answers. One that was
-    /// suspect already seeks the stores for 4 s, so the group is slow, and no health has changed.
+    /// Who is checked early if this spell is seen a second later.
+    fn early_names(progress: &mut Progress, all: &[Stored], spell: u32) -> Vec<String> {
+        let now = Timestamp::UNIX_EPOCH + Duration::from_secs(1);
+        let trouble = progress.notice(spell, now);
+        let group = progress.early_group(all.to_vec(), trouble, now);
+        group.into_iter().map(|it| it.definition.name).collect()
+    }
+
     #[test]
-    #[should_panic(expected = "still resting when the event is due")]
-    fn healthy_monitors_ask_again_in_time_after_a_suspect_one_has_met_a_silent_fleet() {
-        let (took, event_within) = (Duration::from_secs(4), Duration::from_secs(7));
-        let next_check = took + Rest::default().after(took, false);
-        assert!(next_check < event_within, "still resting when the event is due");
+    fn a_healthy_frequent_monitor_is_checked_early_once_in_a_spell_and_never_beside_itself() {
+        let all = [
+            checked("passed", 2, Status::Verified),
+            checked("running", 2, Status::Verified),
+            checked("rare", 60, Status::Verified),
+            checked("patchy", 2, Status::Suspect),
+        ];
+        let mut progress = Progress { running: ["running".into()].into(), trouble: None };
+        progress.notice(7, Timestamp::UNIX_EPOCH);
+        assert!(early_names(&mut progress, &all, 7).is_empty(), "it has passed since");
+        assert_eq!(early_names(&mut progress, &all, 8), ["passed"]);
+    }
+
+    /// Otherwise an owner's early checks would use up the turns of their other monitors.
+    #[test]
+    fn an_early_group_passes_over_no_monitor_whose_turn_it_is() {
+        let mut all = vec![checked("passed", 2, Status::Verified), due("ann", "true", 1)];
+        assert_eq!(early_names(&mut Progress::default(), &all, 1), ["m", "passed"]);
+        all.push(due("bob", &"x".repeat(MAX_BYTES_TOGETHER), 2));
+        assert!(early_names(&mut Progress::default(), &all, 1).is_empty());
     }
 
     #[test]
