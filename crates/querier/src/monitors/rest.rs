@@ -104,6 +104,15 @@ mod tests {
         assert_eq!(rested_at, 12_000);
     }
 
+    /// A short outage makes a group slow. The fleet falls silent again as the rest begins, and nobody
+    /// asks it anything, so the leader misses no hosts.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "still resting when the event is due")]
+    async fn they_do_so_even_if_nothing_shows_a_silence_that_begins_in_their_rest() {
+        let (ran, rested_at) = play([((3000, false), 60_000, (5000, false))]).await;
+        assert!(rested_at + 5000 - ran[0].end <= 7000, "still resting when the event is due");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_rest_that_is_broken_off_for_new_trouble_is_made_up() {
         let (ran, rested_at) = play([((4000, false), 5000, (3000, false))]).await;
