@@ -2,20 +2,21 @@
 
 **State:** partly fixed
 
-**How it showed.** In the audit, with an eighth of the fleet hidden, monitors that are due every 2 s sent `monitor.suspect` after 9.7 s. The audit allows 7. After the fix, one of the last three runs (seed 8803) still had two monitors say so 11.6 s after the whole fleet fell silent.
+**How it showed.** In the audit, with an eighth of the fleet hidden, monitors that are due every 2 s sent `monitor.suspect` after 9.7 s. The audit allows 7. After a first fix, seed 8803 still had two say so 11.6 s after the whole fleet fell silent, and in another run one missed a silence of 12.7 s.
 
-**Cause.** The first answers after stores fall silent now seek them for 2.8 s. The event takes two checks, and between them the monitors rested for as long as the first had taken.
-In seed 8803 the silence began 0.1 s into a group's check. The two healthy monitors passed it. A third, which was suspect already, met the silence, and such answers took 4 s. No health had changed, so all three rested as long again. Their next check began 7.9 s into the silence, and took 3.7 s to confirm it.
+**Cause.** The first answers after stores fall silent seek them for 2.8 s or more. The event takes two checks, and between them the monitors rested for as long as the first had taken.
+In seed 8803 the silence began during a group's check. The healthy monitors passed it, and one that was suspect already took 4 s. No health had changed, so all rested as long again. A monitor that was not due with the slow group waited in the same way.
 
-**Fix.** A check that sees a change of health puts its rest off until after the next, and both rests are then taken.
-That still left one period and two answers in turn, which is 7.6 s, or more behind a trial. So a healthy monitor whose period is under 5 s now asks its second question beside the first, once that has taken a second and the leader is missing hosts. The second is dropped if the first turns out healthy.
-No fix was tried for the case of seed 8803, which was found last. One might put the rest off whenever the leader has just begun to miss hosts. That alone would still have taken about 7.6 s, so the healthy monitors would also have to stop waiting for the slowest of their group. Both ask more of a fleet that may be behind.
+**Fix.** A check that sees a change of health puts its rest off until after the next, and both rests are then taken. A healthy monitor whose period is under 5 s asks its second question beside the first, once that has taken a second and the leader is missing hosts.
+If such a monitor has passed a check that began before the leader's present spell of trouble, it is checked again at once, beside the slow group or in its rest. That is an ordinary group in the owners' usual order, there is one in a turn at most, and its time is rested in full. Trouble that lasts adds no work.
+If its check is still open and then passes, on receipts from before the trouble, the second answer is kept and a third confirms it. A later answer counts only if a later sweep gave it, and no other check was saved between.
+A first attempt gave one early group to each spell, and had no third question. It missed silences when a check passed slowly, or when the doubt after a short outage had used up the early group.
 
-**Test.** `a_rest_is_put_off_for_one_check_that_confirms_trouble_and_then_taken_in_full` in `crates/querier/src/monitors/schedule.rs`, `a_frequent_monitor_confirms_that_stores_are_silent_without_waiting_for_its_first_answer` in `crates/lab/tests/interface/monitors.rs`, and promise D63 of the audit. `healthy_monitors_ask_again_in_time_after_a_suspect_one_has_met_a_silent_fleet` in `schedule.rs` is expected to fail. It gives the rule for rests the times of seed 8803, and runs no fleet.
+**Test.** `healthy_monitors_ask_again_in_time_after_a_suspect_one_has_met_a_silent_fleet` and the others in `crates/querier/src/monitors/rest.rs` and `overlap.rs`, all in virtual time. `schedule.rs` tests who is in an early group. In `crates/lab/tests/interface/monitors.rs`, `a_frequent_monitor_confirms_that_stores_are_silent_without_waiting_for_its_first_answer` and `no_answer_confirms_itself_when_both_questions_of_a_monitor_wait_for_one_sweep`. `they_do_so_even_if_nothing_shows_a_silence_that_begins_in_their_rest` in `rest.rs` is expected to fail.
+No test in the suite has a real fleet start an early group, since that depends on a tenth of a second. By hand, on a busy machine, a lab of 240 hosts lost all UDP for 12.7 s, mostly while a group was being checked. Before, a healthy monitor took 8 to 13 s or said nothing in 25 of 47 silences. After, 41 of 42 were reported within 7 s, and one in 7.4 s.
 
-**Cost.** Two groups of checks may run in a row. The two answers of such a monitor may overlap, so an outage of 3 to 4 s can now cause the event.
+**Cost.** Two groups of checks may overlap or run in a row, and the rest after them is 1 to 3 s longer. A monitor's answers may overlap, so an outage of 3 to 4 s can now cause the event.
 
-**Checked.** A rest is put off once at most, so a monitor that flaps still leaves the fleet half of the time. But behind a queue the two questions shared one sweep, and that answer confirmed itself. By reading, one change of leader could also refuse both, or swap their order. The second now counts only if both were answered, by sweeps that one querier began in that order, and no other check was saved between. Otherwise the next check follows without a rest, as before. `no_answer_confirms_itself_when_both_questions_of_a_monitor_wait_for_one_sweep` in the same file shows the first case.
-A second checker read that rule against a refused answer, a change of leader and a check saved between, found no way for one sweep to count twice, and ran the lab's monitor tests. No new fault was played.
+**Why no fix is possible.** For a silence that begins in a rest, if nobody asks the fleet meanwhile. The leader cannot tell it from a healthy fleet without a sweep, and monitors that swept through every rest would not leave half of the time. A rest of 3 s and two answers are over 7 s.
 
-**Still open.** Monitors that are checked together wait for the slowest of them, and then rest as long again. One that passes its check just as hosts fall silent says `suspect` late, or not at all if they are back by its next check. With a period of 2 s, one took 11.6 s, and one missed a silence of 12.7 s, which another monitor reported.
+**Still open.** Monitors rest for as long as their checks took. If hosts fall silent again just after an outage has made a check slow, `suspect` may wait for that rest, and a short silence may be missed. With a period of 2 s, it took up to 10 s.
