@@ -60,6 +60,7 @@ mod tests {
     use std::cell::RefCell;
     use std::ops::Range;
 
+    use futures_util::FutureExt;
     use rand::{RngExt, SeedableRng, rngs::StdRng};
 
     use super::*;
@@ -77,10 +78,7 @@ mod tests {
             has_changed
         };
         for (group, ready_at, early) in turns {
-            let early = async {
-                sleep(Duration::from_millis(ready_at)).await;
-                check(early)
-            };
+            let early = sleep(Duration::from_millis(ready_at)).map(|()| check(early));
             rest.take_turn(check(group), early).await;
         }
         (ran.take(), now())

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use jiff::Timestamp;
 use tallyproof_api::monitor::{Delivery, DeliveryState, Event, Health};
 use tallyproof_ledger::{Change, Changed, Ledger, Revision};
@@ -109,7 +110,7 @@ impl Schedule {
                 tokio::time::timeout(next_second, definitions.changed()).await.ok();
                 continue;
             }
-            let early = async { self.check_all(self.early_group().await, Timestamp::now()) };
+            let early = self.early_group().map(|group| self.check_all(group, Timestamp::now()));
             rest.take_turn(self.check_all(due, now), early).await;
         }
     }
