@@ -12,7 +12,7 @@ use tallyproof_sketch::Proof;
 
 use super::{
     Topology,
-    blame::{CutOffStores, Droppers, Forgers, Strangers},
+    blame::{ChangedPaths, CutOffStores, Droppers, Forgers, Strangers},
     pace::Pace,
     pings::{Pings, Shortfalls},
     sweep::{Absences, OpenSweep, Presence, Strain, next_round_trip},
@@ -71,6 +71,7 @@ pub struct FleetState {
     parts: HashMap<PartId, Learned>,
     pub pace: Pace,
     pub droppers: Droppers,
+    pub changed_paths: ChangedPaths,
     pub forgers: Forgers,
     pub strangers: Strangers,
     pub cut_off_stores: CutOffStores,

@@ -208,6 +208,7 @@ impl Querier {
     /// Turns idle sweeps on or off. One querier should run them, so that unheard stores are noticed
     /// while nobody is asking, and so that agents know that their links work.
     pub fn set_watching(&mut self, now: Time, unix_ms: u64, is_watching: bool) {
+        self.fleet.changed_paths.date(now);
         if is_watching != self.idle_sweep.is_some() {
             // A querier often loses the lead for a fault of its own link, which looks like theirs.
             self.fleet.droppers = Default::default();
@@ -245,7 +246,13 @@ impl Querier {
 
     /// Sweeps in progress finish under the version that they began with.
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
+        self.expect_registry(&topology.registry);
         self.topology = topology;
+    }
+
+    /// Takes a version that has been announced. Relays and hosts may follow it before sweeps do.
+    pub fn expect_registry(&mut self, next: &Registry) {
+        self.fleet.changed_paths.note(&self.topology.registry, next);
     }
 
     /// No order is routed through these relays.
@@ -375,7 +382,8 @@ impl Querier {
         if !sweep.is_over(now) {
             return true;
         }
-        self.fleet.droppers.update(now, sweep, &self.fleet.quarantined);
+        self.fleet.changed_paths.date(now);
+        self.fleet.droppers.update(now, sweep, &self.fleet.quarantined, &self.fleet.changed_paths);
         self.fleet.note_late_receipts(sweep);
         let back_on = sweep.back_on();
         self.events

@@ -81,6 +81,8 @@ impl Rollout {
                     let newest = self.fleet.newest();
                     let version = newest.registry.version;
                     if version > before {
+                        let next = newest.registry.clone();
+                        self.overlay.tell(move |querier, _, _| querier.expect_registry(&next)).await;
                         self.overlay.tell(move |querier, _, out| querier.announce(version, out)).await;
                         announced.push_back((Instant::now() + GRACE, newest));
                     }

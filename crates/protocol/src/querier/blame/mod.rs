@@ -1,11 +1,13 @@
 //! What the querier remembers in order to detect hidden hosts and to name suspected relays.
 
+mod changed_paths;
 mod cut_off_stores;
 mod earlier_matches;
 mod older_matches;
 mod relays;
 mod saved_matches;
 
+pub use changed_paths::ChangedPaths;
 pub use cut_off_stores::CutOffStores;
 pub use earlier_matches::{EarlierMatches, Missing, Present};
 pub use relays::{Accusations, Droppers, FAILURES_TO_NAME, Forgers, Strangers};

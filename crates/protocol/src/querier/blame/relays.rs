@@ -12,6 +12,7 @@ use std::{
 use tallyproof_registry::{AgentId, Registry, RelayId};
 use tallyproof_sketch::Proof;
 
+use super::ChangedPaths;
 use crate::{
     Time,
     querier::{Topology, fleet_state::FleetState, sweep::OpenSweep},
@@ -101,15 +102,25 @@ impl Droppers {
     }
 
     /// Learns from a sweep that is over. A route that brought nothing counts against its highest
-    /// relay that brought nothing over any route.
-    pub fn update(&mut self, now: Time, sweep: &OpenSweep, quarantined: &BTreeMap<RelayId, Proof>) {
+    /// relay that brought nothing over any route, unless the store's hosts may not know that route.
+    pub fn update(
+        &mut self,
+        now: Time,
+        sweep: &OpenSweep,
+        quarantined: &BTreeMap<RelayId, Proof>,
+        changed: &ChangedPaths,
+    ) {
         let topology = &sweep.receipts.topology;
         let works = |relay: RelayId| sweep.reports.has_crossed(relay);
         self.clear(now, sweep);
         let mut failed = BTreeSet::new();
         for (part, hosts) in sweep.witnessed() {
             let is_open = |route: &&Route| !route.iter().any(|it| quarantined.contains_key(it));
-            for route in topology.routes(part).iter().filter(is_open) {
+            let store = topology.parts[part].id.store;
+            let is_settled = |route: &&Route| {
+                route.last().is_some_and(|&it| changed.is_settled(sweep.started_at, store, it))
+            };
+            for route in topology.routes(part).iter().filter(is_open).filter(is_settled) {
                 let Some(at) = route.iter().position(|&relay| !works(relay)) else { continue };
                 let suspicion = self.0.entry(route[at]).or_insert_with(|| {
                     let (above, hosts) = (route[..at].to_vec(), BTreeSet::new());
