@@ -438,3 +438,10 @@ Some tests open a querier's ledger themselves and then start that querier, and s
 | `groups decide the role, and an admin can end a person's sessions` in `sign-on.test.js` | It ended the session about 50 ms after the page was drawn, and then clicked "History". If the page's first requests were later than that, they were refused, and the console rightly showed the sign-in page, which has no such link. With delayed requests it failed in that way. It now waits until the page has loaded. Its other steps and its assertions are the same. |
 
 Somebody who had not written the change read it. The test still requires the 401 at every querier and the message on the page, so it is as strict.
+
+
+## A watch whose first answer is not exact
+
+| Test | Change |
+|---|---|
+| `a watch shows growth while its answers are suspect` in `console.test.js` | It failed once on a very busy machine, with "from 3+" where it wanted "from 3". The first answer had the right count but was not `exact`, and "3+" is how the console must show that. Why it was not exact is not known: 27 more runs, 15 of them with queriers paused, did not repeat it. The test now reads the first saved answer, and requires "3" if that is exact and "3+" if not. It still requires an exact 3 and then an exact 43 in the headline, but no longer that the very first answer is the exact one. |

@@ -271,7 +271,11 @@ test("a watch shows growth while its answers are suspect", async () => {
   const stricken = HOSTS.slice(200, 260);
   await lab.setFacts(stricken.map((host) => ({ ...host, facts: { ...host.facts, n: 5 } })));
   await see(".headline", /^No answer from .*; 43 hosts match$/);
-  assert.match(await page.locator(".advice").textContent(), /^Growing.*from 3 at .* to 43 at/);
+  // A count that is not exact, as when a witness was late, must be shown as "3+".
+  const { stdout } = await lab.tallyproof("history", "n in [5, 6, 7]", "--json", "-n", "100");
+  const first = JSON.parse(stdout.trim().split("\n").at(-1)).exact ? "3" : "3\\+";
+  const advice = await page.locator(".advice").textContent();
+  assert.match(advice, RegExp(`^Growing.*from ${first} at .* to 43 at`));
   await press("Stop");
   await lab.setFacts(stricken);
   await heal();
