@@ -445,3 +445,12 @@ Somebody who had not written the change read it. The test still requires the 401
 | Test | Change |
 |---|---|
 | `a watch shows growth while its answers are suspect` in `console.test.js` | It failed once on a very busy machine, with "from 3+" where it wanted "from 3". The first answer had the right count but was not `exact`, and "3+" is how the console must show that. Why it was not exact is not known: 27 more runs, 15 of them with queriers paused, did not repeat it. The test now reads the first saved answer, and requires "3" if that is exact and "3+" if not. It still requires an exact 3 and then an exact 43 in the headline, but no longer that the very first answer is the exact one. |
+
+## A simulated host that leaves before it signs (`5aecf897`)
+
+Somebody who had not written the change read it, and replayed its seed.
+
+| Test | Verdict |
+|---|---|
+| `must_be_verified` in the simulator's `seeds/promises.rs` | The old rule was wrong. It demanded `verified` of an answer that lacked one witness of eight, from a host that had given notice, said that it matched, and then gone. `suspect` is right there. Such a host now counts as any other that is down without notice, and only if it is both withheld and really away. No limit, seed or fault changed, and every other check of the answer still applies. In 1,000 fresh seeds, with 2,875 answers that had to be verified, it excused no host. |
+| `no_witness_is_promised_of_a_host_that_has_gone` | It was `the_last_of_eight_witnesses_arrives_over_an_honest_path`, and has the same seed and body. It and five other seeds' tests are no longer expected to fail. |

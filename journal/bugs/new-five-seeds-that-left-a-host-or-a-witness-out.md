@@ -20,7 +20,7 @@
 
 **Test.** In `crates/protocol/tests/fleet/`, each failing without its fix: `the_last_relay_of_a_store_leaves_no_witnesses_to_the_dead_ones`, `the_last_relay_of_a_far_store_asks_all_its_hosts_in_time_for_them_to_sign` and `witnesses_that_an_answer_needs_outlast_a_second_of_their_stores_losses` in `late_hosts.rs`, and `an_outage_of_its_store_does_not_use_up_the_wait_for_a_host_that_was_down` in `returning.rs`. The five seeds are in `crates/lab/src/simulator/seeds/mod.rs`, from `many_witnesses_arrive_over_an_honest_path` on.
 
-**Cost.** A relay or two stolen agents that withhold a store's witnesses can hold a `suspect` answer for 0.4 s longer. An answer may wait until the last moment for the dead hosts of a store that was late, the longer the smaller the fleet. No format changed.
+**Cost.** A relay or two stolen agents that withhold a store's witnesses can hold a `suspect` answer for 0.4 s longer. An answer may wait until the last moment for the dead hosts of a store that was late, the longer the smaller the fleet: 1.2 s more with 24 hosts, 0.4 s with 120, and none with 1,200. The last relay of a far store sends up to a quarter more requests. No format changed.
 
-**Checked.** 5,000 fresh seeds from 10300000 were played on each profile, before and after. Both times only uneven 10304317 failed, for [a known reason](new-the-last-hosts-of-large-and-far-stores.md). So these faults are too rare for that run to show a gain.
-`simulate --agents 20000 --machines 2` was run before and after on 64 fleets, of both profiles, at 100 to 1,500 questions a minute, some overloaded, or with bursts, or with killed or hostile relays. It gave 2,217 verified answers before and 2,216 after, none wrong. The worst setting, 1,500 a minute with bursts, went from 837 to 819 of 2,000, which is less than its seeds vary.
+**Checked.** 5,000 fresh seeds from 10300000 on each profile show neither harm nor gain: before and after, only uneven 10304317 failed, for [a known reason](new-the-last-hosts-of-large-and-far-stores.md). 64 loaded fleets of 20,000 agents gave 2,217 verified answers before and 2,216 after, none wrong.
+Somebody else then switched each rule off in turn, and only its own test of the four failed. With one relay left to a far store on a link of 48 to 512 kbit/s, 376 of 750 answers were verified without the rules and 479 with them. Fleets of 300 and 1,000 agents under load, with bursts or with dead or hostile relays, did as well as before, within chance. Both longer waits end by the last moment, so they leave the time for saving alone. Neither came into play in the 307 real-process tests of `tests/fleet` and `tests/interface`, on a busy machine. The change to the simulator is judged in [replaced tests](../replaced-tests.md).
