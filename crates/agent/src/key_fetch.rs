@@ -61,7 +61,10 @@ impl KeyFetch {
     pub fn hurry<T: Send + 'static>(&self, fetcher: &mut BackgroundFetch<T>) {
         let Some(missing) = self.missing else { return };
         let within = if missing <= MissingKeys::Swept { self.spread } else { AT_ONCE };
-        fetcher.expedite(within, self.claim_gap());
+        // The earlier of two random times would bring twice as many agents at first.
+        if missing != MissingKeys::Swept || self.hurry_at.is_none() {
+            fetcher.expedite(within, self.claim_gap());
+        }
         if let Some(at) = self.hurry_at {
             fetcher.no_later_than(at);
         }
@@ -141,14 +144,16 @@ mod tests {
     #[test]
     fn a_sweep_that_many_cannot_open_does_not_send_them_all_at_once() {
         let (now, mut fetcher) = (Instant::now(), paused_fetcher());
-        let is_spread = |_| {
+        let is_early = |_: &u32| {
             let mut keys = told(now, 400_000, None);
             fetcher.rest(900 * SECOND);
             keys.note(now, Some(MissingKeys::Swept));
             keys.hurry(&mut fetcher);
-            fetcher.due().unwrap() > Instant::now() + SECOND
+            fetcher.due().unwrap() < now + 20 * SECOND
         };
-        assert!((0..100).any(is_spread));
+        // A tenth of them, in a tenth of the time.
+        let early = (0..20_000).filter(is_early).count();
+        assert!(early < 2500, "{early}");
     }
 
     #[test]

@@ -27,8 +27,8 @@ pub struct Held {
     pub lan: LinkKey,
 }
 
-/// Which keys the agent lacks, according to a relay or a neighbour, least urgent first. Only the
-/// queriers can hand keys out.
+/// Which keys the agent lacks, according to a relay, least urgent first. Only the queriers can hand
+/// keys out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum MissingKeys {
     /// The missing keys are not in use yet.

@@ -56,7 +56,7 @@ const POLL_COPIES: u8 = 2;
 /// A relay can lie about a move, so it hurries the other hellos at most this often.
 const MOVE_GAP: std::time::Duration = std::time::Duration::from_secs(10);
 
-/// A poll can be replayed, so it hurries the hellos at most this often.
+/// A poll can be replayed or made up, so it hurries the hellos at most this often.
 const GREETING_GAP: Duration = Duration::from_secs(3);
 
 pub struct Agent {
@@ -83,8 +83,10 @@ pub struct Agent {
     may_be_a_clone: bool,
     roll_call: Option<Duration>,
     may_move_at: Time,
-    /// When a poll may next hurry the hellos. Never, unless no relay has answered since new keys came.
+    /// When a poll may next hurry the hellos.
     may_greet_at: Time,
+    /// Whether new keys have come since a relay last answered.
+    is_rekeyed: bool,
     /// The version of the registry in the latest sweep.
     swept_version: u32,
     /// The key that signed it.
@@ -152,7 +154,8 @@ impl Agent {
             may_be_a_clone: false,
             roll_call: None,
             may_move_at: now,
-            may_greet_at: Time::NEVER,
+            may_greet_at: now,
+            is_rekeyed: false,
             swept_version: 0,
             swept_by: None,
             wake_at: now,
@@ -175,7 +178,7 @@ impl Agent {
     /// Takes a new store config and new keys. The agent's number and seat must be the same.
     pub fn update(&mut self, credentials: Credentials) {
         if credentials.all_keys().ne(self.credentials.all_keys()) {
-            (self.keyring, self.may_greet_at) = (Keyring::new(&credentials), Time::default());
+            (self.keyring, self.is_rekeyed) = (Keyring::new(&credentials), true);
         }
         (self.keyring.missing_keys, self.credentials) = (None, credentials);
         self.has_old_relays = false;
@@ -341,9 +344,7 @@ impl Agent {
                     uplink.note_move(now, nonce, keepalive_s);
                 }
                 let is_answer = uplink.take_welcome(now, (nonce, next_hello_ms), keepalive_s);
-                if is_answer {
-                    self.may_greet_at = Time::NEVER;
-                }
+                self.is_rekeyed &= !is_answer;
                 if moved && nonce.is_none() {
                     uplink.reclaim(now);
                 }
@@ -398,7 +399,7 @@ impl Agent {
         let (part, seat) = self.place();
         let poll = frame.peek::<Poll>().filter(|poll| poll.part == part)?;
         self.segment.as_ref().filter(|segment| segment.contains(from))?;
-        if !self.has_a_link() {
+        if !self.has_a_link() && self.may_greet_at <= now {
             self.overhear(now, poll.sweep, frame);
         }
         poll.wanted.contains(seat).then_some(())?;
@@ -422,12 +423,13 @@ impl Agent {
 
     /// Relays ask nothing of a host whose hellos have stopped, and a rotation renames the segment in
     /// which they would have it polled. So a poll for others may be its only sign that it is back.
+    /// Anyone can make up a poll under other keys, so that too only makes the host ask its relays.
     fn overhear(&mut self, now: Time, id: SweepId, poll: Frame<'_>) {
-        if !self.keyring.iter().any(|held| held.lan.verifies(poll)) {
-            if let Some((_, registry_version)) = self.cache.peek(id, poll.sweep) {
-                self.note_unreadable(registry_version);
-            }
-        } else if self.may_greet_at <= now {
+        let has_rotated = match self.keyring.iter().any(|held| held.lan.verifies(poll)) {
+            true => self.is_rekeyed,
+            false => self.cache.peek(id, poll.sweep).is_some_and(|it| self.is_newer(it.1)),
+        };
+        if has_rotated {
             self.may_greet_at =
                 now + GREETING_GAP + crowd_delay(self.credentials.store_config.seats);
             self.hello_soon(now);
@@ -472,8 +474,8 @@ impl Agent {
         (self.evaluated.is_new(serial) && checks.allows(now, is_current)).then_some(())?;
         let Some(opened) = self.cache.open(id, bytes, &self.keyring) else {
             checks.note_failure(now, is_current);
-            if uplink.is_some() {
-                self.note_unreadable(registry_version);
+            if uplink.is_some() && self.is_newer(registry_version) {
+                self.keyring.missing_keys = self.keyring.missing_keys.max(Some(MissingKeys::Swept));
             }
             return None;
         };
@@ -524,12 +526,10 @@ impl Agent {
         Some(self.open.len() - 1)
     }
 
-    /// A sweep that the agent cannot open is under keys that it lacks, or is a lie. A recording from
-    /// before its own keys says nothing.
-    fn note_unreadable(&mut self, registry_version: u32) {
-        if registry_version > self.credentials.store_config.version.max(self.swept_version) {
-            self.keyring.missing_keys = self.keyring.missing_keys.max(Some(MissingKeys::Swept));
-        }
+    /// Whether a sweep that the agent cannot open may be under keys that it lacks. If not, it is a
+    /// recording from before its own keys.
+    fn is_newer(&self, registry_version: u32) -> bool {
+        registry_version > self.credentials.store_config.version.max(self.swept_version)
     }
 
     /// The keys of an open sweep, unless they have been retired since.

@@ -1,7 +1,7 @@
 //! Rotating the fleet's keys while questions are being asked. These tests hand out keys and relay
 //! views directly, in place of check-ins over HTTPS.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use tallyproof_protocol::{
     Agent, MissingKeys, Node, Outbox, Subnet, Topology, key_check,
@@ -100,7 +100,7 @@ fn rotate_during_outage(mut world: World, seconds: u64, keyed: usize) -> World {
         (!away.contains(&sent.from) && !away.contains(&sent.to())).then_some(ms(0))
     });
     world.wait(seconds);
-    rotate_for(&mut world, keyed);
+    rotate_for(&mut world, 0..keyed);
     (0..3).for_each(|_| assert_eq!(world.ask("true").unheard_count, 12));
     // They have just said hello, so after a long outage the next is many seconds away.
     world.agents[AGENTS - 12..].iter_mut().for_each(|it| it.hello_soon(world.now));
@@ -108,10 +108,10 @@ fn rotate_during_outage(mut world: World, seconds: u64, keyed: usize) -> World {
     world
 }
 
-fn rotate_for(world: &mut World, keyed: usize) {
+fn rotate_for(world: &mut World, keyed: Range<usize>) {
     take(world, RotationStep::stage(&key(0), new_key().public()));
     world.pass(ms(100));
-    for n in 0..keyed {
+    for n in keyed {
         let id = AgentId(n as u32);
         let newer_keys = Some(world.registry.agent_keys(&new_key(), id));
         rekey(world, n, Credentials { newer_keys, ..world.registry.credentials(&key(0), id) });
@@ -139,16 +139,23 @@ fn on_lans() -> World {
 
 #[test]
 fn the_first_sweep_after_an_outage_tells_a_host_that_it_has_missed_a_rotation() {
-    // After a short outage a relay asks the host, and after a long one only its neighbours do.
-    for (world, seconds) in [(World::new(AGENTS, 12, 3, 1), 1), (on_lans(), 1), (on_lans(), 220)] {
+    // After a short outage a relay asks the host. After a long one only its neighbours do, and it
+    // has a relay confirm that.
+    for (world, seconds, lacks) in [
+        (World::new(AGENTS, 12, 3, 1), 1, MissingKeys::Swept),
+        (on_lans(), 1, MissingKeys::Swept),
+        (on_lans(), 220, MissingKeys::InForce),
+    ] {
         let mut world = rotate_during_outage(world, seconds, AGENTS - 12);
         world.heal();
-        world.drop_if(|sent| matches!(sent.message(Kind::ToAgent), Some(ToAgent::Welcome { .. })));
+        if lacks == MissingKeys::Swept {
+            world.drop_if(|it| matches!(it.message(Kind::ToAgent), Some(ToAgent::Welcome { .. })));
+        }
         world.ask("true");
-        world.pass(ms(500));
+        world.pass(ms(if lacks == MissingKeys::Swept { 500 } else { 1200 }));
         world.heal();
         for n in AGENTS - 12..AGENTS {
-            assert_eq!(world.agents[n].lacks_keys(), Some(MissingKeys::Swept), "{seconds} s");
+            assert_eq!(world.agents[n].lacks_keys(), Some(lacks), "{seconds} s");
             let credentials = world.registry.credentials(&new_key(), AgentId(n as u32));
             rekey(&mut world, n, credentials);
         }
@@ -168,7 +175,7 @@ fn a_host_that_got_new_keys_while_it_had_no_udp_greets_its_relays_when_it_overhe
 
 #[test]
 fn replayed_polls_hurry_hellos_only_after_a_rotation_and_only_every_few_seconds() {
-    let hellos_in_a_minute = |is_rotated: bool, is_replayed: bool| {
+    let hellos_in_a_minute = |is_rotated: bool, has_keys: bool, is_replayed: bool| {
         let mut world = on_lans();
         world.loss = 0.0;
         world.warm_up();
@@ -176,7 +183,7 @@ fn replayed_polls_hurry_hellos_only_after_a_rotation_and_only_every_few_seconds(
         world.drop_if(move |sent| sent.from == own);
         world.agents[0].hello_soon(world.now);
         if is_rotated {
-            rotate_for(&mut world, AGENTS);
+            rotate_for(&mut world, usize::from(!has_keys)..AGENTS);
         }
         let polls = world.tap(move |sent| {
             let is_poll = sent.frame().kind == Kind::Poll && (sent.from - own) % stores == 0;
@@ -194,9 +201,11 @@ fn replayed_polls_hurry_hellos_only_after_a_rotation_and_only_every_few_seconds(
         }
         out.iter().filter(|it| usize::from(it.to.port()) < own).count()
     };
-    assert_eq!(hellos_in_a_minute(false, true), hellos_in_a_minute(false, false));
-    let (usual, hurried) = (hellos_in_a_minute(true, false), hellos_in_a_minute(true, true));
-    assert!(usual < hurried && hurried <= usual + 3 * 20, "{usual} and {hurried}");
+    assert_eq!(hellos_in_a_minute(false, true, true), hellos_in_a_minute(false, true, false));
+    for has_keys in [true, false] {
+        let [usual, hurried] = [false, true].map(|it| hellos_in_a_minute(true, has_keys, it));
+        assert!(usual < hurried && hurried <= usual + 3 * 20, "{usual} and {hurried}");
+    }
 }
 
 #[test]
@@ -213,7 +222,7 @@ fn recorded_sweeps_and_a_strangers_polls_send_no_host_for_keys() {
     let mut missed = world.new_agent(0);
     (0..5).for_each(|_| _ = world.ask("n == 0"));
     let old = Vec::from_iter(overheard.try_iter());
-    rotate_for(&mut world, AGENTS);
+    rotate_for(&mut world, 0..AGENTS);
     (0..5).for_each(|_| _ = world.ask("n == 0"));
     let mut new = Vec::from_iter(overheard.try_iter());
     let lacks_after = |agent: &mut Agent, datagrams: &[(usize, Vec<u8>)]| {
@@ -229,9 +238,11 @@ fn recorded_sweeps_and_a_strangers_polls_send_no_host_for_keys() {
     current.update(world.registry.credentials(&new_key(), AgentId(0)));
     assert_eq!(lacks_after(&mut current, &old), None);
 
-    // A poll that a host cannot check counts only if it has no link.
+    // Anyone could have made up a poll that a host cannot check. A check-in in vain would have the
+    // host ignore its relays' true news for minutes.
     new.retain(|it| it.0 >= own);
-    assert_eq!(lacks_after(&mut missed, &new), Some(MissingKeys::Swept));
+    assert!(!new.is_empty());
+    assert_eq!(lacks_after(&mut missed, &new), None);
     let mut linked = on_lans().agents.swap_remove(0);
     assert_eq!(lacks_after(&mut linked, &new), None);
 }
