@@ -423,13 +423,10 @@ impl Agent {
 
     /// Relays ask nothing of a host whose hellos have stopped, and a rotation renames the segment in
     /// which they would have it polled. So a poll for others may be its only sign that it is back.
-    /// Anyone can make up a poll under other keys, so that too only makes the host ask its relays.
+    /// Anyone can make one up, so it only makes the host ask its relays.
     fn overhear(&mut self, now: Time, id: SweepId, poll: Frame<'_>) {
-        let has_rotated = match self.keyring.iter().any(|held| held.lan.verifies(poll)) {
-            true => self.is_rekeyed,
-            false => self.cache.peek(id, poll.sweep).is_some_and(|it| self.is_newer(it.1)),
-        };
-        if has_rotated {
+        let is_behind = self.cache.peek(id, poll.sweep).is_some_and(|it| self.is_newer(it.1));
+        if is_behind || self.is_rekeyed && self.keyring.iter().any(|it| it.lan.verifies(poll)) {
             self.may_greet_at =
                 now + GREETING_GAP + crowd_delay(self.credentials.store_config.seats);
             self.hello_soon(now);
@@ -526,8 +523,7 @@ impl Agent {
         Some(self.open.len() - 1)
     }
 
-    /// Whether a sweep that the agent cannot open may be under keys that it lacks. If not, it is a
-    /// recording from before its own keys.
+    /// Whether a sweep of this version may follow a rotation that the agent has missed.
     fn is_newer(&self, registry_version: u32) -> bool {
         registry_version > self.credentials.store_config.version.max(self.swept_version)
     }

@@ -91,8 +91,13 @@ fn a_host_that_comes_back_while_keys_are_staged_does_not_wait_its_turn_for_them(
     assert_eq!(world.agents[1].lacks_keys(), Some(MissingKeys::Staged));
 }
 
-/// Cuts the last 12 agents off, one in each store. The first `keyed` of all get the new keys.
-fn rotate_during_outage(mut world: World, seconds: u64, keyed: usize) -> World {
+/// The first `keyed` agents get the new keys.
+fn rotate_during_outage(world: World, seconds: u64, keyed: usize) -> World {
+    change_during_outage(world, seconds, |world| rotate_for(world, 0..keyed))
+}
+
+/// Cuts the last 12 agents off, one in each store.
+fn change_during_outage(mut world: World, seconds: u64, change: impl Fn(&mut World)) -> World {
     world.loss = 0.0;
     world.warm_up();
     let away = world.agent_port(AGENTS - 12)..world.agent_port(AGENTS);
@@ -100,7 +105,7 @@ fn rotate_during_outage(mut world: World, seconds: u64, keyed: usize) -> World {
         (!away.contains(&sent.from) && !away.contains(&sent.to())).then_some(ms(0))
     });
     world.wait(seconds);
-    rotate_for(&mut world, 0..keyed);
+    change(&mut world);
     (0..3).for_each(|_| assert_eq!(world.ask("true").unheard_count, 12));
     // They have just said hello, so after a long outage the next is many seconds away.
     world.agents[AGENTS - 12..].iter_mut().for_each(|it| it.hello_soon(world.now));
@@ -109,6 +114,11 @@ fn rotate_during_outage(mut world: World, seconds: u64, keyed: usize) -> World {
 }
 
 fn rotate_for(world: &mut World, keyed: Range<usize>) {
+    stage_for(world, keyed);
+    take(world, RotationStep::Switch(new_key().public()));
+}
+
+fn stage_for(world: &mut World, keyed: Range<usize>) {
     take(world, RotationStep::stage(&key(0), new_key().public()));
     world.pass(ms(100));
     for n in keyed {
@@ -117,7 +127,6 @@ fn rotate_for(world: &mut World, keyed: Range<usize>) {
         rekey(world, n, Credentials { newer_keys, ..world.registry.credentials(&key(0), id) });
     }
     world.wait(2);
-    take(world, RotationStep::Switch(new_key().public()));
 }
 
 /// As on a real host, new keys give the segment a new ID.
@@ -171,6 +180,17 @@ fn a_host_that_got_new_keys_while_it_had_no_udp_greets_its_relays_when_it_overhe
     world.ask("true");
     world.pass(ms(1200));
     assert_eq!(world.ask("true").unheard_count, 0);
+}
+
+#[test]
+fn a_host_that_returns_before_the_switch_greets_its_relays_when_it_overhears_a_poll() {
+    let mut world = change_during_outage(on_lans(), 220, |it| stage_for(it, 0..AGENTS - 12));
+    world.heal();
+    world.ask("true");
+    world.pass(ms(1200));
+    for agent in &world.agents[AGENTS - 12..] {
+        assert_eq!(agent.lacks_keys(), Some(MissingKeys::StagedWhileCutOff));
+    }
 }
 
 #[test]
