@@ -1,21 +1,29 @@
 //! Monitors rest for as long as their checks took, so that they use the fleet at most half of the time.
 //!
 //! Answers are slowest as hosts go missing, which is when monitors have most to say. So a rest may
-//! be put off for that, but it is always taken in full.
+//! be put off for that, but it is taken in full, unless the leader changes. A leader that was frozen
+//! in a check would otherwise rest for as long again, if it was elected once more.
 
 use std::pin::pin;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, timeout_at};
+use tallyproof_ledger::NodeId;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout, timeout_at};
 
 const LEAST_REST: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Rest {
     put_off: Option<Duration>,
+    leaders: Option<watch::Receiver<Option<NodeId>>>,
 }
 
 impl Rest {
+    pub fn new(leaders: watch::Receiver<Option<NodeId>>) -> Self {
+        Self { put_off: None, leaders: Some(leaders) }
+    }
+
     /// Checks a group, and rests. Checks return whether they saw a change of health. If `early` yields
     /// another group meanwhile, that waits neither for the first nor for the rest.
     pub async fn take_turn<Checks: Future<Output = bool>>(
@@ -23,6 +31,7 @@ impl Rest {
         group: Checks,
         early: impl Future<Output = Checks>,
     ) {
+        let mut deposed = pin!(self.until_deposed());
         let (began, can_put_off) = (Instant::now(), self.put_off.is_none());
         let (mut group, mut early) = (pin!(group), pin!(early));
         let rest = tokio::select! {
@@ -30,7 +39,12 @@ impl Rest {
             is_unconfirmed = &mut group => {
                 let rest = self.after(began.elapsed(), is_unconfirmed);
                 let until = Instant::now() + rest.max(LEAST_REST);
-                let Ok(early) = timeout_at(until, early).await else { return };
+                let early = tokio::select! {
+                    biased;
+                    () = &mut deposed => return,
+                    early = timeout_at(until, early) => early,
+                };
+                let Ok(early) = early else { return };
                 let woken = Instant::now();
                 let is_unconfirmed = early.await && can_put_off;
                 self.after(until - woken + woken.elapsed(), is_unconfirmed)
@@ -40,7 +54,23 @@ impl Rest {
                 self.after(began.elapsed(), first || second)
             }
         };
-        sleep(rest.max(LEAST_REST)).await;
+        timeout(rest.max(LEAST_REST), deposed).await.ok();
+    }
+
+    /// Forgets what was owed from an earlier lead, and resolves when this one ends.
+    fn until_deposed(&mut self) -> impl Future<Output = ()> + use<> {
+        if self.leaders.as_mut().is_some_and(|it| it.borrow_and_update().has_changed()) {
+            self.put_off = None;
+        }
+        let leaders = self.leaders.clone();
+        async {
+            if let Some(mut leaders) = leaders
+                && leaders.changed().await.is_ok()
+            {
+                return;
+            }
+            std::future::pending().await
+        }
     }
 
     /// The rest after a change of health waits until the next check has confirmed it.
@@ -62,6 +92,7 @@ mod tests {
 
     use futures_util::FutureExt;
     use rand::{RngExt, SeedableRng, rngs::StdRng};
+    use tokio::time::sleep;
 
     use super::*;
 
@@ -143,6 +174,21 @@ mod tests {
                 until = group.end.max(until);
                 assert!(busy <= until - busy + 4 * 4000, "busy for {busy} of {until} ms");
             }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_leader_that_was_frozen_in_a_check_owes_no_rest_when_it_leads_again() {
+        let (hour, second) = (Duration::from_secs(3600), Duration::from_secs(1));
+        let check = async |took, has_changed| sleep(took).map(|()| has_changed).await;
+        for (has_changed, early_at) in [(false, second), (false, 9 * hour), (true, 9 * hour)] {
+            let (leader, leaders) = watch::channel(Some(1));
+            let (start, mut rest) = (Instant::now(), Rest::new(leaders));
+            let early = |at| sleep(at).map(|()| check(second, false));
+            let elected = sleep(hour + second).map(|()| leader.send_replace(Some(1)));
+            tokio::join!(rest.take_turn(check(hour, has_changed), early(early_at)), elected);
+            rest.take_turn(check(second, false), early(9 * hour)).await;
+            assert_eq!(start.elapsed(), hour + 3 * second);
         }
     }
 

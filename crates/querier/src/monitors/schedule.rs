@@ -100,7 +100,8 @@ impl Schedule {
 
     pub async fn run(self: Arc<Self>) {
         self.fleet.settled().await;
-        let (mut definitions, mut rest) = (self.ledger.watch(DEFINITIONS), Rest::default());
+        let mut definitions = self.ledger.watch(DEFINITIONS);
+        let mut rest = Rest::new(self.ledger.watch_leader());
         loop {
             definitions.mark_unchanged();
             let now = Timestamp::now();
