@@ -454,3 +454,11 @@ Somebody who had not written the change read it, and replayed its seed.
 |---|---|
 | `must_be_verified` in the simulator's `seeds/promises.rs` | The old rule was wrong. It demanded `verified` of an answer that lacked one witness of eight, from a host that had given notice, said that it matched, and then gone. `suspect` is right there. Such a host now counts as any other that is down without notice, and only if it is both withheld and really away. No limit, seed or fault changed, and every other check of the answer still applies. In 1,000 fresh seeds, with 2,875 answers that had to be verified, it excused no host. |
 | `no_witness_is_promised_of_a_host_that_has_gone` | It was `the_last_of_eight_witnesses_arrives_over_an_honest_path`, and has the same seed and body. It and five other seeds' tests are no longer expected to fail. |
+
+## A lone querier's "no" (`5edca2ea`)
+
+| Test | Change |
+|---|---|
+| `a_copy_that_started_in_an_outage_is_found_after_it_and_hosts_that_restarted_are_counted` | It required a `verified` [0, 0] of a querier without a majority, which is [a wrong answer](bugs/new-clone-waits-at-a-cut-off-querier.md) if the others know of a clone. It now requires the reason that is given only in place of a `verified` 0, and that neither host is failed, unheard or switched off. |
+
+Somebody who had not written the change read it. Those three are all that could have widened the old interval, since such a querier counts hosts that are away or cloned as unheard. The faults, the waits and the later steps are the same, so it is as strict.

@@ -84,13 +84,15 @@ export async function ask(where, options = {}) {
 }
 
 /** Replies, from worst to best. */
-const [NO_REPLY, NOT_READY, OVERLOADED, UNSAVED, UNSAVED_BUT_VERIFIED, FINAL] = Array(6).keys();
+const [NO_REPLY, NOT_READY, OVERLOADED, UNSAVED, UNSAVED_BUT_HEARD, UNSAVED_BUT_VERIFIED, FINAL] =
+  Array(7).keys();
 
 function worth(reply) {
   if (!reply) return NO_REPLY;
   if (reply.code === 429) return OVERLOADED;
   if (!reply.ok) return reply.code < 500 ? FINAL : NOT_READY;
-  const { saved, status } = JSON.parse(reply.text);
+  const { saved, status, reason } = JSON.parse(reply.text);
   if (saved) return FINAL;
-  return status === "verified" ? UNSAVED_BUT_VERIFIED : UNSAVED;
+  if (status === "verified") return UNSAVED_BUT_VERIFIED;
+  return reason?.endsWith("cannot rule a match out") ? UNSAVED_BUT_HEARD : UNSAVED;
 }

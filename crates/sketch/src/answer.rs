@@ -10,12 +10,12 @@ use utoipa::ToSchema;
 
 use crate::{AskOptions, Group, OtherGroups, QueryId};
 
-/// The warning on an answer whose querier could not confirm what it knows of the fleet.
+/// The warning on an answer whose querier could not confirm what it knows of the fleet. Queriers
+/// of different releases know such an answer by these very words, so they must not change.
 pub const OUT_OF_TOUCH: &str = "This querier was out of touch with the others. Hosts may have \
-    enrolled, switched on or been cloned without its knowing, so the answer is not saved. Ask \
-    another querier.";
+    enrolled or switched on without its knowing, so the answer is not saved. Ask another querier.";
 
-/// Why such an answer is `incomplete`, if it would otherwise be a `verified` 0.
+/// Why such an answer is `incomplete`, if it would otherwise be a `verified` 0. Clients compare it.
 pub const CANNOT_RULE_OUT: &str =
     "the querier was out of touch with the others, so it cannot rule a match out";
 

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use serde_json::{Value, json};
-use tallyproof_sketch::AskOptions;
+use tallyproof_sketch::{AskOptions, CANNOT_RULE_OUT};
 use ureq::http::Method;
 
 use super::{Client, GIVE_UP_AFTER, QUERIES, Reply, question_json};
@@ -242,6 +242,8 @@ enum Preference {
     NotReady,
     Overloaded,
     Unsaved,
+    /// It heard the fleet and found no match, but was out of touch with the other queriers.
+    UnsavedButHeard,
     UnsavedButVerified,
     Final,
 }
@@ -253,10 +255,14 @@ fn preference(outcome: &Result<Reply>) -> Preference {
     struct Answer {
         saved: bool,
         status: String,
+        reason: Option<String>,
     }
     match (reply.status, reply.json::<Answer>()) {
         (200, Ok(answer)) if answer.saved => Preference::Final,
         (200, Ok(answer)) if answer.status == "verified" => Preference::UnsavedButVerified,
+        (200, Ok(answer)) if answer.reason.as_deref() == Some(CANNOT_RULE_OUT) => {
+            Preference::UnsavedButHeard
+        }
         (200, Ok(_)) => Preference::Unsaved,
         (429, _) => Preference::Overloaded,
         (400..500, _) => Preference::Final,
@@ -310,4 +316,24 @@ fn probe(client: &Client, querier: usize, events: &Sender<Event>) {
             events.send(told(querier)).ok();
         }
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn of_two_queriers_that_are_out_of_touch_the_one_that_heard_the_fleet_is_preferred() {
+        let replies = [
+            json!({ "status": "suspect", "reason": "no host was heard" }),
+            json!({ "status": "incomplete", "reason": CANNOT_RULE_OUT }),
+            json!({ "status": "verified", "reason": null }),
+        ]
+        .map(|it| Reply {
+            status: 200,
+            body: it.to_string().into(),
+            is_out_of_date: false,
+        });
+        assert!(replies.map(|it| preference(&Ok(it))).is_sorted_by(|a, b| a < b));
+    }
 }

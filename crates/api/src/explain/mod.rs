@@ -144,8 +144,17 @@ mod tests {
             ..Answer::default()
         };
         assert!(headline(&answer).starts_with("This querier was out of touch"));
+        assert!(!headline(&answer).contains("no match"), "a host that it knows of may match too");
         assert!(account(&answer).starts_with("There may be hosts"));
         assert!(verdict(&answer).unwrap().ends_with("it may match"));
+    }
+
+    /// A querier that missed this warning on an earlier leader's answer would save that answer.
+    #[test]
+    fn an_earlier_queriers_warning_that_it_was_out_of_touch_is_recognised() {
+        let warning = "This querier was out of touch with the others. Hosts may have enrolled or \
+            switched on without its knowing, so the answer is not saved. Ask another querier.";
+        assert!(Answer { warnings: vec![warning.into()], ..Answer::default() }.is_out_of_touch());
     }
 
     /// The console's tests show this explanation, since no querier now makes such an answer.

@@ -84,7 +84,7 @@ pub fn headline(answer: &Answer) -> String {
             format!("The question failed on {}; {matches}", plural(split(answer).failed, "host"))
         }
         Status::Incomplete if answer.reason.as_deref() == Some(CANNOT_RULE_OUT) => {
-            "This querier was out of touch; no match among the hosts that it knows of".into()
+            "This querier was out of touch, so it cannot rule a match out".into()
         }
         Status::Incomplete if count == 0 => "Time ran out before any match was proven".into(),
         Status::Incomplete => format!("Time ran out; so far, {matches}"),
