@@ -22,13 +22,23 @@ pub fn check(store: &Path) -> Result<(), Fault> {
         return Err(Fault::Locked);
     }
     forget_if_half_made(store).map_err(fjall::Error::Io)?;
+    let has_journal = !journal::oldest_first(store).is_empty();
     for keyspace in fs::read_dir(store.join("keyspaces")).into_iter().flatten().flatten() {
         let path = keyspace.path();
         if !is_whole(&path).map_err(fjall::Error::Io)? {
             return Err(Fault::Damaged(format!("in {}", path.display())));
         }
+        // Without one, `fjall` numbers its writes from 0 again, and old data later hides the new.
+        // Its own keyspace has tables from the start, so that alone is only an empty disk.
+        if !has_journal && keyspace.file_name() != "0" && has_tables(&path) {
+            return Err(Fault::Damaged(format!("the journal is gone from {}", store.display())));
+        }
     }
     journal::check(store)
+}
+
+fn has_tables(keyspace: &Path) -> bool {
+    fs::read_dir(keyspace.join("tables")).is_ok_and(|mut tables| tables.next().is_some())
 }
 
 /// A crash before the first keyspace is made leaves files that `fjall` can neither open nor replace.
@@ -49,11 +59,7 @@ fn is_whole(keyspace: &Path) -> io::Result<bool> {
     let current = match fs::read(keyspace.join("current")) {
         // A crash while the keyspace was being made leaves no list, but no tables either.
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
-            return Ok(fs::read_dir(keyspace.join("tables"))
-                .into_iter()
-                .flatten()
-                .next()
-                .is_none());
+            return Ok(!has_tables(keyspace));
         }
         read => read?,
     };

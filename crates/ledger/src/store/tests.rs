@@ -246,6 +246,13 @@ fn damage_that_would_abort_a_compaction_is_found_on_opening() {
 }
 
 #[test]
+fn a_store_that_has_files_of_data_but_no_journal_is_damaged() {
+    let dir = closed_store();
+    fs::remove_file(dir.path().join("0.jnl")).unwrap();
+    assert!(is_damaged(&dir));
+}
+
+#[test]
 fn a_damaged_count_of_sections_is_found_before_it_is_allocated() {
     for kind in ["tables", "blobs"] {
         let dir = closed_store();
