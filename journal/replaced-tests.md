@@ -462,3 +462,12 @@ Somebody who had not written the change read it, and replayed its seed.
 | `a_copy_that_started_in_an_outage_is_found_after_it_and_hosts_that_restarted_are_counted` | It required a `verified` [0, 0] of a querier without a majority, which is [a wrong answer](bugs/new-clone-waits-at-a-cut-off-querier.md) if the others know of a clone. It now requires the reason that is given only in place of a `verified` 0, and that neither host is failed, unheard or switched off. |
 
 Somebody who had not written the change read it. Those three are all that could have widened the old interval, since such a querier counts hosts that are away or cloned as unheard. The faults, the waits and the later steps are the same, so it is as strict.
+
+## Monitors that are checked early (`7faf067b`)
+
+Somebody who had not written the change read it, and ran the tests with early groups and third questions switched off. Four failed, the first below among them.
+
+| Test | Verdict |
+|---|---|
+| `healthy_monitors_ask_again_in_time_after_a_suspect_one_has_met_a_silent_fleet` | Rightly replaced. It was expected to fail, and only added up `Rest::after`, so no fix that keeps the rest could pass it. The new one plays the same group of 4 s, and its limit is stricter: both answers by 6 s, where the next check only had to begin by 7 s, and then the full rest. But it is told that the leader misses hosts after 1 s. Only runs by hand show that a real leader does. The case in which nothing tells the leader is still expected to fail, as `they_do_so_even_if_nothing_shows_a_silence_that_begins_in_their_rest`. |
+| `a_rest_is_put_off_for_one_check_that_confirms_trouble_and_then_taken_in_full` | Moved to `rest.rs`, line for line. |

@@ -17,6 +17,8 @@ No test in the suite has a real fleet start an early group, since that depends o
 
 **Cost.** Two groups of checks may overlap or run in a row, and the rest after them is 1 to 3 s longer. A monitor's answers may overlap, so an outage of 3 to 4 s can now cause the event.
 
-**Why no fix is possible.** For a silence that begins in a rest, if nobody asks the fleet meanwhile. The leader cannot tell it from a healthy fleet without a sweep, and monitors that swept through every rest would not leave half of the time. A rest of 3 s and two answers are over 7 s.
+**Why no fix is possible.** For a silence that begins in a rest, if nobody asks the fleet meanwhile. While the relays answer its pings, the leader cannot tell it from a healthy fleet without a sweep, and monitors that swept through every rest would not leave half of the time. A rest of 3 s and two answers are over 7 s. This does not cover a silence that pings or an analyst's question could show. Some of those are late too, and were not traced.
+
+**Checked.** Somebody else aimed 15 silences at the bad moment. Before, 7 took over 10 s, and now none took over 6.5 s. A silence just after a short outage is a little slower than before, since the extra checks are rested: 12 of 39 took over 7 s, against 8, and the slowest 9.6 s, against 7.8. That takes two outages in a row, so the fix stays. In four runs with outages that came and went, up to 35 monitors, and leaders killed or paused, no check was out of order, no monitor fired or recovered wrongly, and no event came twice. There were at most a tenth more checks, and neither analysts nor another owner's monitor were crowded out. A third answer is thrown away if the second was refused or came from the first's sweep, which costs time only.
 
 **Still open.** Monitors rest for as long as their checks took. If hosts fall silent again just after an outage has made a check slow, `suspect` may wait for that rest, and a short silence may be missed. With a period of 2 s, it took up to 10 s.
