@@ -270,11 +270,13 @@ test("a watch shows growth while its answers are suspect", async () => {
   await see(".headline", /^No answer from .*; 3 hosts match$/);
   const stricken = HOSTS.slice(200, 260);
   await lab.setFacts(stricken.map((host) => ({ ...host, facts: { ...host.facts, n: 5 } })));
-  await see(".headline", /^No answer from .*; 43 hosts match$/);
+  // Read the advice together with its headline, since the watch goes on.
+  const grown = page.locator(".headline", { hasText: /^No answer from .*; 43 hosts match$/ });
+  const advice = await page.locator(".answer", { has: grown }).locator(".advice").textContent();
   // A count that is not exact, as when a witness was late, must be shown as "3+".
-  const { stdout } = await lab.tallyproof("history", "n in [5, 6, 7]", "--json", "-n", "100");
-  const first = JSON.parse(stdout.trim().split("\n").at(-1)).exact ? "3" : "3\\+";
-  const advice = await page.locator(".advice").textContent();
+  const { stdout } = await lab.tallyproof("history", "n in [5, 6, 7]", "--json", "-n", "200");
+  const saved = JSON.parse(`[${stdout.trim().split("\n")}]`);
+  const first = saved.findLast(({ count }) => count != null).exact ? "3" : "3\\+";
   assert.match(advice, RegExp(`^Growing.*from ${first} at .* to 43 at`));
   await press("Stop");
   await lab.setFacts(stricken);
