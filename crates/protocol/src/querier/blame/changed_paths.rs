@@ -20,11 +20,12 @@ pub struct ChangedPaths {
 }
 
 impl ChangedPaths {
-    /// Notes each store's relays that are in only one of the two versions.
+    /// Notes each store's relays that are in only one of the two versions. A new store's hosts are
+    /// told of its relays when they enrol, and to a querier that is starting every store is new.
     pub fn note(&mut self, old: &Registry, new: &Registry) {
         let period = Duration::from_secs(new.settings.check_in_s.into());
-        for (id, store) in (0..).map(StoreId).zip(&new.stores) {
-            let before = old.stores.get(id.index()).map_or(&[][..], |it| &it.relays);
+        for (id, (earlier, store)) in (0..).map(StoreId).zip(old.stores.iter().zip(&new.stores)) {
+            let before = &earlier.relays;
             let has_changed = |it: &&RelayId| before.contains(it) != store.relays.contains(it);
             let changed = before.iter().chain(&store.relays).filter(has_changed);
             let wait = period + LINKED_WITHIN + crowd_delay(store.seats);
