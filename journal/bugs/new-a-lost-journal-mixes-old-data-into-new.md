@@ -8,6 +8,6 @@
 
 **Fix.** A store that has tables of data and no journal is damaged. It is set aside, and the querier refills.
 
-**Test.** `a_store_that_has_files_of_data_but_no_journal_is_damaged` in `crates/ledger/src/store/tests.rs`. Nobody else has checked the fix.
+**Test.** `a_store_that_has_files_of_data_but_no_journal_is_damaged` in `crates/ledger/src/store/tests.rs`. With the fix, the same seed met the same fault, the querier refilled, and every promise was kept. Nobody else has checked the fix.
 
 **Cost.** None.
