@@ -444,9 +444,9 @@ Somebody who had not written the change read it. The test still requires the 401
 
 | Test | Change |
 |---|---|
-| `a watch shows growth while its answers are suspect` in `console.test.js` | It failed once on a very busy machine, with "from 3+" where it wanted "from 3". The first answer had the right count but was not `exact`, and "3+" is how the console must show that. Why it was not exact is not known: 27 more runs, 15 of them with queriers paused, did not repeat it. The test now reads the first saved answer, and requires "3" if that is exact and "3+" if not. It still requires an exact 3 and then an exact 43 in the headline, but no longer that the very first answer is the exact one. |
+| `a watch shows growth while its answers are suspect` in `console.test.js` | It failed twice, with "from 3+" where it wanted "from 3". The first answer had the right count but was not `exact`, and "3+" is how the console must show that. It was not exact because [the lead moved for nothing](bugs/new-the-lead-moves-between-two-outages.md), which is a bug of the system and still open. The test's workload is the same, so it still meets that bug, but no longer fails for it. The test now reads the first saved answer, and requires "3" if that is exact and "3+" if not. It still requires an exact 3 and then an exact 43 in the headline, but no longer that the very first answer is the exact one. |
 
-Somebody who had not written the change checked it. The old test was wrong: nothing promises that the first answer after a third of the fleet goes dark is exact. The new one gives up only that. It still requires the count 3, and the "+" exactly when the saved answer is not exact. But it read the advice only after running `history`, while the watch went on, so a later "43+" could have failed it. It now reads the advice in one step with the headline of the exact 43, and passes over a saved answer that has no count, as the console does. No run has taken the "3+" branch.
+Somebody who had not written the change checked it. The old test was wrong: nothing promises that the first answer after a third of the fleet goes dark is exact. The new one gives up only that. It still requires the count 3, and the "+" exactly when the saved answer is not exact. But it read the advice only after running `history`, while the watch went on, so a later "43+" could have failed it. It now reads the advice in one step with the headline of the exact 43, and passes over a saved answer that has no count, as the console does. The checker did not know the cause, which was found afterwards.
 
 ## A simulated host that leaves before it signs (`5aecf897`)
 

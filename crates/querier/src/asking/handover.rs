@@ -589,6 +589,21 @@ mod tests {
         assert_eq!(spells.map(is_passed_over), [false, true, false, true]);
     }
 
+    /// No calm sweep has ended the last spell of trouble, so the trial does not pass for outdated.
+    #[test]
+    #[should_panic(expected = "the lead moved")]
+    fn nor_do_they_just_after_another_outage() {
+        let (mut state, now) = (State::default(), Instant::now());
+        state.note_trouble(1, 1200, Gaps::default());
+        assert!(state.wants_trial(now, 2, true));
+        state.note_trouble(1, 400, Gaps::default());
+        (state.last_poor, state.still_lacking) = (Some((now, 400)), Some(400));
+        let (gaps, doubt) = (Gaps::default(), Some((ReachDoubt::Shortfall, 400)));
+        let stays =
+            state.proves_nothing(gaps, doubt) || state.outdone(now, (0, gaps), doubt).is_none();
+        assert!(stays, "the lead moved");
+    }
+
     #[test]
     fn a_trial_does_not_stay_ahead_if_its_querier_hangs_up_before_it_is_judged() {
         let (state, now) = (Mutex::new(State::default()), Instant::now());
