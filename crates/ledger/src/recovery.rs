@@ -173,7 +173,8 @@ fn judge(
     let may_hold_more = |it: &PeerStatus| match it.remains.0 {
         Some(remains) if lost => Some(remains.last) > watermarks.log,
         Some(remains) => remains.applied > watermarks.log,
-        None => lost,
+        // Without a journal, only a search of its other files shows how far it had got.
+        None => lost || (it.is_searching.0 == Some(true) && !it.line.is_running()),
     };
     let damaged: Vec<_> = heard().filter(|it| it.damaged).collect();
     if damaged.len() >= majority || damaged.iter().any(|it| may_hold_more(it)) {

@@ -822,3 +822,58 @@ async fn a_leader_that_hangs_while_it_applies_an_entry_is_replaced() {
     cluster.at(other).change(Change::new().put("t", "k", "v"), long_deadline()).await.unwrap();
     cluster.save(other, 0..1).await;
 }
+
+async fn flush_and_lose_the_journal_of_3(cluster: &mut Cluster) {
+    // Reopening after a fault writes what is in the journal to other files.
+    let store = cluster.data_dir(3).join("ledger");
+    cluster.at(3).fail_disk();
+    let is_written = || fs::read_dir(store.join("keyspaces/2/tables")).ok()?.next().map(drop);
+    eventually("it has written them", is_written).await;
+    cluster.ready().await;
+    cluster.stop(&[3]).await;
+    fs::remove_file(store.join("0.jnl")).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_querier_that_has_lost_its_journal_holds_what_the_others_do() {
+    let whole_log = |config| Config { kept_log_entries: 512, ..config };
+    let put = async |cluster: &Cluster, value: &'static str| {
+        cluster.at(3).change(Change::new().put("t", "ann", value), long_deadline()).await.unwrap();
+    };
+    let mut cluster = Cluster::stopped(3);
+    cluster.start_with(&[1, 2, 3], whole_log).await;
+    cluster.ready().await;
+    cluster.save(1, 0..30).await;
+    put(&cluster, "valid").await;
+    cluster.assert_all_hold(0..30).await;
+    flush_and_lose_the_journal_of_3(&mut cluster).await;
+    cluster.start_with(&[3], whole_log).await;
+    cluster.ready().await;
+    put(&cluster, "revoked").await;
+    cluster.save(1, 30..70).await;
+    cluster.assert_all_hold(0..70).await;
+    let rows = cluster.at(3).scan("t", Scan::default()).unwrap();
+    assert_eq!(rows[0].value, "revoked", "an old row has come back");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_last_copy_of_a_change_comes_back_from_a_store_that_has_lost_its_journal() {
+    let mut cluster = Cluster::new(3).await;
+    cluster.save(1, 0..1).await;
+    cluster.assert_all_hold(0..1).await;
+    cluster.stop(&[1, 2]).await;
+    [1, 2].into_iter().for_each(|id| cluster.keep_disk(id));
+    cluster.start(&[1, 2]).await;
+    cluster.ready().await;
+    cluster.at(3).change(Change::new().put("t", "revoked", ""), long_deadline()).await.unwrap();
+    cluster.save(1, 1..3).await;
+    cluster.assert_all_hold(0..3).await;
+    flush_and_lose_the_journal_of_3(&mut cluster).await;
+    cluster.stop(&[1, 2]).await;
+    [1, 2].into_iter().for_each(|id| cluster.put_back_kept_disk(id));
+    cluster.start(&[1, 2, 3]).await;
+    cluster.ready().await;
+    cluster.at(1).sync(long_deadline()).await.unwrap();
+    assert!(cluster.at(1).get("t", "revoked").unwrap().is_some(), "a whole change was lost");
+    cluster.assert_all_hold(0..3).await;
+}
