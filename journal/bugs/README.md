@@ -91,10 +91,12 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 |  | [A relay that crashes forgets the addresses of hosts that have just enrolled](new-a-crashed-relay-forgets-new-hosts.md) | fixed | yes |
 |  | [A question waits at a deposed leader that never hears of its successor](new-a-deposed-leader-keeps-a-question.md) | fixed | yes |
 |  | [A dropped file that is not JSON leaves the default in its place](new-a-file-that-is-not-json-leaves-a-default.md) | fixed | yes |
+|  | [A leader that was frozen in a check rests as long again](new-a-frozen-leader-rests-as-long-again.md) | fixed | no |
 |  | [A question is refused although its leader only froze for a moment with the answer in hand](new-a-frozen-leaders-answer-is-thrown-away.md) | partly fixed | yes |
-|  | [A host that was cut off when a rotation began is slow to be heard again](new-a-host-is-slow-to-return-after-a-rotation.md) | open | no |
+|  | [A host that was cut off when a rotation began is slow to be heard again](new-a-host-is-slow-to-return-after-a-rotation.md) | partly fixed | yes |
 |  | [A hung disk stalls a relay, or an agent that gets new keys](new-a-hung-disk-stalls-a-relay.md) | fixed | yes |
 |  | [A large store on DSL is swamped in about one run in five](new-a-large-store-on-dsl-is-swamped.md) | open | yes |
+|  | [A lost journal file mixes old data into the new](new-a-lost-journal-mixes-old-data-into-new.md) | fixed | yes |
 |  | [A resumed querier takes questions on a fact that has become sensitive](new-a-mark-made-during-a-pause.md) | fixed | yes |
 |  | [A program that keeps handing over to a child is never among the processes](new-a-process-hands-over-to-its-child.md) | fixed | yes |
 |  | [A revoked token reads and asks at a querier that has caught up](new-a-revoked-token-reads-what-is-new.md) | fixed | yes |
@@ -109,8 +111,9 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 |  | [A dropped file that is a broken link leaves the default in its place](new-broken-link-leaves-a-default.md) | fixed | yes |
 |  | [Calls to a busy leader are given up while it is replying to them](new-calls-to-a-busy-leader-are-given-up.md) | fixed | yes |
 |  | [`check` ignores the queriers' call for an operator](new-check-ignores-a-call-for-an-operator.md) | fixed | no |
-|  | [A clone waits at a querier that is cut off](new-clone-waits-at-a-cut-off-querier.md) | partly fixed | yes |
-|  | [Five more seeds left a host or a witness out](new-five-seeds-that-left-a-host-or-a-witness-out.md) | fixed | no |
+|  | [A clone waits at a querier that is cut off, and that querier says no](new-clone-waits-at-a-cut-off-querier.md) | partly fixed | yes |
+|  | [The console drops a question that is asked just after a link is followed](new-console-drops-a-question-after-a-link.md) | fixed | yes |
+|  | [Five more seeds left a host or a witness out](new-five-seeds-that-left-a-host-or-a-witness-out.md) | fixed | yes |
 |  | [A crash at the first boot leaves the queriers waiting for an operator](new-half-made-store.md) | fixed | yes |
 |  | [Matches that all their relays hide look like crashed hosts](new-hidden-hosts-look-crashed.md) | open | yes |
 |  | [An answer from a kept store cannot be checked without its registry](new-kept-answer-of-a-lost-registry.md) | partly fixed | yes |
@@ -119,6 +122,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 |  | [A look-up by POST passes for current](new-look-ups-by-post-pass-for-current.md) | fixed | yes |
 |  | [A monitor rests before it confirms that hosts are hidden](new-monitor-is-slow-to-say-suspect.md) | partly fixed | yes |
 |  | [A package database or a process that is out of reach passes for absent](new-out-of-reach-passes-for-absent.md) | fixed | yes |
+|  | [A relay is named for a store whose hosts do not know of it yet](new-relay-named-for-a-store-that-does-not-know-it.md) | partly fixed | yes |
 |  | [An agent keeps a retired key on its disk](new-retired-key-on-the-disk.md) | fixed | yes |
 |  | [A host denies a package whose rpm record is damaged](new-rpm-skips-a-damaged-record.md) | fixed | yes |
 |  | [The guide's steps for replacing keys fail](new-steps-for-replacing-keys.md) | fixed | yes |
@@ -126,3 +130,4 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 |  | [Stores that are kept from saying that they have opened look closed](new-stores-kept-closed.md) | open | no |
 |  | [A host that has just come back, or its witness, gets a single chance](new-ten-thousand-fresh-seeds.md) | partly fixed | yes |
 |  | [The last hosts of a large or far store are given up while they are in reach](new-the-last-hosts-of-large-and-far-stores.md) | partly fixed | yes |
+|  | [The lead moves for nothing when one outage closely follows another](new-the-lead-moves-between-two-outages.md) | open | no |
