@@ -424,12 +424,14 @@ Somebody who had not written the changes read them, and ran the five protocol te
 | `so_has_hiding_whose_lateness_varies` | Rightly removed. It showed a way round the rule, and without the rule steady hiding is enough. |
 | `nor_do_they_depose_the_primary_in_any_term` | The same body. It is expected to fail, and its bug is listed as open. |
 | `a_primary_that_leaves_hosts_out_is_replaced_...` | New, and sound. It demands the exact count and another primary. |
-| `one_machine_that_stalls_in_a_late_fleet_...` | New. `57cfd097` dropped its demand for a verified answer, so that refusing everything would have passed. Only one of its 60 is verified, which is too few to lean on. It now asks 15 more, a second apart, and demands one among those. Five are. |
+| `one_machine_that_stalls_in_a_late_fleet_...` | New. `57cfd097` dropped its demand for a verified answer, so that refusing everything would have passed. Only one of its 60 is verified, which is too few to lean on. It now asks 15 more, a second apart, and demands one among those. Five are. Somebody else checked that change (`42869e9f`): it only adds a demand, after the old one, and 23 runs gave the same answers. |
 | `a_file_that_is_ever_listed_is_not_passed_over_...` | Stricter about wrong answers. It has one more case, and fails without `hides_changes` or without the extra passes. But it no longer runs under their limit of 3 s, which made it depend on the machine's speed. So no test in `walk.rs` would notice if that limit were too short. |
 
 ## Ports that a test hands to a node
 
 Some tests open a querier's ledger themselves and then start that querier, and some do the same with a relay's port. A program that another test is starting holds copies of all the tests' sockets for a moment, so the node could find its port taken, and exit. That was not seen in those tests. A small program that does the same on two busy cores failed 20 times in 1,868, and never in 1,509 once it waited for the port. The tests now wait too, and nothing else in them changed.
+
+Somebody who had not written the change (`d1d74abc`) read it. The tests are as strict. Each waits only for a port that the test itself had held, and fails if that is never freed. No assertion, fault, limit or workload changed, and a node that cannot take back its own port after a restart would still fail its test.
 
 ## A session that ends while its page loads
 

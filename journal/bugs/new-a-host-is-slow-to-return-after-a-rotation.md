@@ -22,6 +22,6 @@ The first two alone did not help in a run of real processes, which is how the th
 
 **Cost.** No format changes. Whoever is on the LAN of a host that has no link can make it say hello every 3 s, and not every 10 s.
 
-**Checked.** Somebody else found three faults, and mended each with a test that failed before. A made-up poll caused a check-in in vain, after which the host ignored true news of keys for up to 200 s. Such a poll now causes only a hello. Hosts that saw the same unreadable sweep drew two times and took the earlier, so about 4,000 a second came at first, and not 2,000. And in a run of real processes a host that returned between the staging and the switch was unheard for 8.6 s, since it could still read its neighbours' polls. In one run after that was mended, all ten were heard after 1.3 s, and D67 was kept. Each limit's test was seen to fail without its limit. Nobody has run this with 400,000 hosts.
+**Checked.** Somebody else found three faults, and mended each with a test that failed before. A made-up poll caused a check-in in vain, after which the host ignored true news of keys for up to 200 s. Such a poll now causes only a hello. Hosts that saw the same unreadable sweep drew two times and took the earlier, so about 4,000 a second came at first, and not 2,000. And in a run of real processes a host that returned between the staging and the switch was unheard for 8.6 s, since it could still read its neighbours' polls. In one run after that was mended, all ten were heard after 1.3 s, and D67 was kept. Each limit's test was seen to fail without its limit. Nobody has run this with 400,000 hosts. A second checker had a stranger send 20 polls a second to each of a store's ten hosts, in virtual time. Hosts with links sent nothing more. With no link in the store they sent 637 datagrams in a minute against 237, all linked within a second of the outage's end, and none went for keys.
 
 **Still open.** A host that missed a key rotation is unheard for up to about 3 s after the first sweep reaches it, so that question can miss it. If it lost HTTPS too, or was cut off only briefly, or thousands were, that can be 1 s for each 2,000 hosts in the fleet, since it cannot tell how many are returning with it. After an outage of over two keepalives, with or without a rotation, a host with no working neighbour on its LAN first waits up to 12.5 s for its next hello. Answers list it as unheard meanwhile.

@@ -20,6 +20,6 @@
 **Why no fix is possible.** Until a report arrives, the leader receives exactly what it would if the copy were switched off, and there the right answer is "no". That argument does not cover the waits before it arrives, which are a trade against load. Nor can a querier that is cut off bound how many hosts have enrolled since, so its interval holds only those that it knows of.
 
 **Checked.** Somebody else found three faults in rule 1, and mended each with a test in `crates/api`. The warning had been reworded, but queriers know such an answer by its words, so during an upgrade one could have saved another's. `ask` and the console no longer preferred a querier that had heard the fleet to one that had not. And the headline said "no match among the hosts that it knows of", of which some may be unheard or cloned.
-The audit then played the scene six times, with 99 answers that were out of touch. None was saved, none was a `verified` 0, and no cloned host was called clean. Sixty unsaved reports under one key doubted only that key's host, which was clear 18 s after the outage. In the author's six runs with a real clone that started in an outage, none of the 944 answers after it was `verified`.
+The audit then played the scene six times, with 99 answers that were out of touch. None was saved, none was a `verified` 0, and no cloned host was called clean. Sixty unsaved reports under one key doubted only that key's host, which was clear 18 s after the outage. In the author's six runs with a real clone that started in an outage, none of the 944 answers after it was `verified`. A second checker read the three mends and ran their tests, and found no fault.
 
 **Still open.** The match of a copy of a disk on other hardware is missed until its report reaches the leader, which takes half a second longer for each cut-off or frozen querier that it tries first. An exact copy still tries the queriers in turn, and can wait seconds at each of those. A report that arrives after its withdrawal keeps a healthy host in doubt for ten minutes, or until it is dismissed.

@@ -14,6 +14,6 @@ A relay that changes its own address gets no such wait, or a dropper could do so
 
 **Cost.** A dropper or a dead relay whose stores have all just been moved to it is named one check-in period later, which is 15 minutes by default. Counts, statuses, routes, proofs and the naming for cut-off stores do not depend on it. No format or timing of the protocol changes.
 
-**Checked.** The first form of the fix also waited for new stores. To a querier that is starting every store is new, so it named no dropper for 15 minutes: `tallyproof-lab attack masked-droppers --agents 4000` named 0 of 3, and missed two targets. That wait is gone, and the same seed names 3 of 3 within 9 questions. Ending a wait once the path has carried a witness would not do, since one host that knows a relay says nothing of the others, and a dropper carries none. To date each path, the registry's format would need a time for it, which was not tried.
+**Checked.** The first form of the fix also waited for new stores. To a querier that is starting every store is new, so it named no dropper for 15 minutes: `tallyproof-lab attack masked-droppers --agents 4000` named 0 of 3, and missed two targets. That wait is gone, and the same seed names 3 of 3 within 9 questions. Ending a wait once the path has carried a witness would not do, since one host that knows a relay says nothing of the others, and a dropper carries none. To date each path, the registry's format would need a time for it, which was not tried. A second checker read the narrower rule and ran its tests, and found no fault.
 
 **Still open.** A querier that starts within a check-in period after a store got another relay, and then leads, can name that relay as an unproven dropper until the store's hosts have learnt of it. So can any leader after a relay changes its address. Counts and statuses are not affected, and the relay is not shut out.
