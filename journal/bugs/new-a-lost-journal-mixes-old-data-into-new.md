@@ -16,4 +16,4 @@ That alone lost a change whose last copy was in that store's other files, since 
 
 **Cost.** Such a querier refills in full. If no leader is left, all wait while its store is read once. It counts among the three damaged or empty disks that call for an operator.
 
-**Checked.** In two more runs of that seed the same file was deleted, the querier refilled, and every promise was kept. Somebody else then checked both rules, and found no fault. `fjall` syncs a new journal and its directory before it deletes an old one. No healthy store was taken for damaged in 36 kills of all queriers under load, on stores that the last release began, in 36 power cuts, or in kills during a first boot, an upgrade and a restore. In 27 rounds that deleted one querier's journals and 21 that emptied them, no confirmed answer or revocation was lost. Damaged stores with nothing readable in them did not keep the others waiting.
+**Checked.** In two more runs of that seed the same file was deleted, the querier refilled, and every promise was kept. Somebody else then checked both rules, and found no fault. `fjall` syncs a new journal and its directory before it deletes an old one. No healthy store was taken for damaged in 36 kills of all queriers under load, on stores that the last release began, in 30 power cuts, or in kills during a first boot, an upgrade and a restore. In 27 rounds that deleted one querier's journals and 21 that emptied them, no confirmed answer or revocation was lost. Damaged stores with nothing readable in them did not keep the others waiting.
