@@ -475,3 +475,9 @@ Somebody who had not written the change read it, and ran the tests with early gr
 |---|---|
 | `healthy_monitors_ask_again_in_time_after_a_suspect_one_has_met_a_silent_fleet` | Rightly replaced. It was expected to fail, and only added up `Rest::after`, so no fix that keeps the rest could pass it. The new one plays the same group of 4 s, and its limit is stricter: both answers by 6 s, where the next check only had to begin by 7 s, and then the full rest. But it is told that the leader misses hosts after 1 s. Only runs by hand show that a real leader does. The case in which nothing tells the leader is still expected to fail, as `they_do_so_even_if_nothing_shows_a_silence_that_begins_in_their_rest`. |
 | `a_rest_is_put_off_for_one_check_that_confirms_trouble_and_then_taken_in_full` | Moved to `rest.rs`, line for line. |
+
+## A call that was given up, and still seemed open
+
+| Test | Change |
+|---|---|
+| `an_exact_copy_asks_the_next_querier_while_the_first_keeps_it_waiting` in `clones.rs` | It is expected to fail, and once passed in CI although nothing had been fixed. Its stand-in let a second call through while the first was open. The likely cause is that a program which another test was starting held a copy of the socket that the client had just closed. The second call must now also come within 2 s, and a client that waits in turn takes 3 s. It no longer passes that call on to a querier. |

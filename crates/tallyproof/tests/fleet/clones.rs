@@ -241,15 +241,16 @@ fn copy_to_other_hardware(rig: &mut Rig) {
     install(rig, "copy", "02:00:00:00:00:02");
 }
 
+fn is_open(mut call: &TcpStream) -> bool {
+    call.set_nonblocking(true).unwrap();
+    call.read_to_end(&mut Vec::new()).is_err_and(|it| it.kind() == ErrorKind::WouldBlock)
+}
+
 /// A URL that leaves a call unanswered. Only while that caller waits do others reach `querier`.
 fn stalling_the_first_call(querier: &str) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("https://{}", listener.local_addr().unwrap());
     let querier = querier.trim_start_matches("https://").to_owned();
-    let is_open = |mut call: &TcpStream| {
-        call.set_nonblocking(true).unwrap();
-        call.read_to_end(&mut Vec::new()).is_err_and(|it| it.kind() == ErrorKind::WouldBlock)
-    };
     thread::spawn(move || {
         let mut stalled = None;
         for call in listener.incoming().flatten() {
@@ -282,10 +283,17 @@ fn a_clone_reports_to_the_next_querier_while_the_first_keeps_it_waiting() {
 fn an_exact_copy_asks_the_next_querier_while_the_first_keeps_it_waiting() {
     let rig = Rig::start(3, 1, 1);
     let config = ClientConfig::load(&rig.path("fleet/client.toml")).unwrap();
-    let url = vec![stalling_the_first_call(&config.url[0]); 2];
-    let reply = newcomer(&rig).send(&Client::new(&ClientConfig { url, ..config }).unwrap(), 0);
+    let copy = newcomer(&rig);
+    let silent = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let url = silent.iter().map(|it| format!("https://{}", it.local_addr().unwrap())).collect();
+    let client = Client::new(&ClientConfig { url, ..config }).unwrap();
     drop(rig);
-    assert!(reply.is_ok(), "it waits at each querier in turn");
+    let began = Instant::now();
+    thread::spawn(move || copy.send(&client, 0));
+    let [first, _second] = silent.map(|it| it.accept().unwrap().0);
+    // A call that was given up, after 3 s, can still seem open while another test starts a program.
+    let is_at_once = is_open(&first) && began.elapsed() < Duration::from_secs(2);
+    assert!(is_at_once, "it waits at each querier in turn");
 }
 
 #[test]
