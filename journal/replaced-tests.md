@@ -481,3 +481,5 @@ Somebody who had not written the change read it, and ran the tests with early gr
 | Test | Change |
 |---|---|
 | `an_exact_copy_asks_the_next_querier_while_the_first_keeps_it_waiting` in `clones.rs` | It is expected to fail, and once passed in CI although nothing had been fixed. Its stand-in let a second call through while the first was open. The likely cause is that a program which another test was starting held a copy of the socket that the client had just closed. The second call must now also come within 2 s, and a client that waits in turn takes 3 s. It no longer passes that call on to a querier. |
+
+Somebody who had not written the change read it and ran it. The old test was wrong, since an open socket did not show that its caller was still waiting. The new one is stricter about the bug that it shows, and gives up only the check that the second call's reply is used. `a_clone_reports_to_the_next_querier_while_the_first_keeps_it_waiting` still requires that a querier takes such a call. The test fails for the right reason: the second call came after 3.3 s, with the first closed. Load can only make that later. With `post_urgently` in place of the notice's `post` it passed, with the second call after 0.5 s and the first still open. It cannot hang while the client tries both URLs, but its `accept` has no limit, so a client that never tried the second would hang it. Whoever mends the bug should add one.
