@@ -250,6 +250,25 @@ impl Ledger {
         Ok(self.find(Lookup::Evidence { id: id.into() }, deadline).await?.map(|found| found.answer))
     }
 
+    /// Like [`Ledger::answer`], for a caller whose rights are judged by the local tables. It is
+    /// refused if those are older than the answer, since they may lack a revocation.
+    pub async fn answer_to_show(
+        &self,
+        id: &str,
+        deadline: Instant,
+    ) -> Result<Option<Bytes>, Unavailable> {
+        self.find_to_show(Lookup::Answer { id: id.into() }, deadline).await
+    }
+
+    /// Like [`Ledger::answer_to_show`].
+    pub async fn evidence_to_show(
+        &self,
+        id: &str,
+        deadline: Instant,
+    ) -> Result<Option<Bytes>, Unavailable> {
+        self.find_to_show(Lookup::Evidence { id: id.into() }, deadline).await
+    }
+
     /// Local. If this answer came from a kept store, the name of the rows that came with it.
     pub fn kept_with(&self, answer: &str) -> Result<Option<String>, Unavailable> {
         let row = self.get(kept_rows::SETS, answer)?;
@@ -386,9 +405,34 @@ impl Ledger {
         if self.node.commit_is_saved() { Ok } else { View::up_to_mark }
     }
 
-    /// An answer never changes, so a local hit is correct even on an old disk. Only the leader can
-    /// confirm a miss.
     async fn find(&self, lookup: Lookup, deadline: Instant) -> Result<Option<Keyed>, Unavailable> {
+        let Some((found, is_local)) = self.fetch(lookup, deadline).await? else { return Ok(None) };
+        if !is_local {
+            // The caller may go on to read the local tables, which may be as far behind.
+            self.sync(deadline.min(Instant::now() + HISTORY_SYNC)).await.ok();
+        }
+        Ok(Some(found))
+    }
+
+    async fn find_to_show(
+        &self,
+        lookup: Lookup,
+        deadline: Instant,
+    ) -> Result<Option<Bytes>, Unavailable> {
+        let Some((found, is_local)) = self.fetch(lookup, deadline).await? else { return Ok(None) };
+        if !is_local {
+            self.sync(deadline).await?;
+        }
+        Ok(Some(found.answer))
+    }
+
+    /// An answer never changes, so a local hit is correct even on an old disk. Only the leader can
+    /// confirm a miss. Also says whether the hit was local.
+    async fn fetch(
+        &self,
+        lookup: Lookup,
+        deadline: Instant,
+    ) -> Result<Option<(Keyed, bool)>, Unavailable> {
         self.node.store()?;
         let mut found = None;
         // With three queriers, an answer from an earlier release may be on only two disks. So the
@@ -399,18 +443,13 @@ impl Ledger {
             let limit = deadline.max(Instant::now() + LOCAL_READ);
             found = timeout_at(limit.into(), local).await.ok().and_then(Result::ok).flatten();
         }
-        if found.is_none() {
+        let is_local = found.is_some();
+        if !is_local {
             found = self.node.read_at_leader(lookup, deadline).await?;
-            if found.is_some() {
-                // Who may see it is judged by the local tables, which may be as far behind.
-                self.sync(deadline.min(Instant::now() + HISTORY_SYNC)).await.ok();
-            }
         }
         let Some(found) = found else { return Ok(None) };
-        Ok(Some(Keyed {
-            answer: found.body.expand().map_err(Unavailable::new)?,
-            summary: found.summary,
-        }))
+        let answer = found.body.expand().map_err(Unavailable::new)?;
+        Ok(Some((Keyed { answer, summary: found.summary }, is_local)))
     }
 }
 

@@ -93,6 +93,25 @@ async fn a_querier_that_cannot_reach_the_leader_saves_through_another() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn no_answer_is_shown_by_a_querier_whose_tables_are_older() {
+    let cluster = Cluster::new(5).await;
+    let leader = cluster.leader().await;
+    let cut_off = leader % 5 + 1;
+    cluster.cuts.separate(&[cut_off], &[leader]);
+    let revocation = Change::new().put("t", "k", "revoked");
+    cluster.at(leader).change(revocation, long_deadline()).await.unwrap();
+    cluster.save(leader, 0..1).await;
+    let ledger = cluster.at(cut_off);
+    assert!(ledger.answer("id-0", long_deadline()).await.unwrap().is_some());
+    // It catches up if the lead happens to move.
+    let knows = || ledger.get("t", "k").unwrap().is_some();
+    assert!(ledger.answer_to_show("id-0", briefly()).await.is_err() || knows());
+    assert!(ledger.evidence_to_show("id-0", briefly()).await.is_err() || knows());
+    cluster.cuts.heal();
+    assert!(ledger.answer_to_show("id-0", long_deadline()).await.unwrap().is_some() && knows());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn three_queriers_save_only_while_all_three_are_up() {
     let mut cluster = Cluster::new(3).await;
     cluster.save(1, 0..2).await;

@@ -120,7 +120,7 @@ async fn read(
     id: &str,
     state: Option<HostState>,
 ) -> Result<(Vec<AgentList>, Arc<Registry>), Refusal> {
-    let evidence = ledger.evidence(id, ledger_deadline()).await?.ok_or_else(no_answer)?;
+    let evidence = ledger.evidence_to_show(id, ledger_deadline()).await?.ok_or_else(no_answer)?;
     let registry = fleet.kept_with(id).await?.map_or_else(|| fleet.registry(), |it| it.registry);
     // Our registry, or our release, may be older than that of the querier which answered.
     let unreadable = |error: Rejection| {

@@ -154,7 +154,7 @@ pub async fn answer(
     Path(id): Path,
     Query(explain): Query<Explain>,
 ) -> Result<Response, Refusal> {
-    let saved = ledger.answer(&id, ledger_deadline()).await?;
+    let saved = ledger.answer_to_show(&id, ledger_deadline()).await?;
     explain.add_to(if_allowed(&ledger, &token, saved).await?).map(json_bytes)
 }
 
@@ -168,7 +168,7 @@ pub async fn evidence(
     Reader(token): Reader,
     Path(id): Path,
 ) -> Result<Response, Refusal> {
-    let saved = ledger.evidence(&id, ledger_deadline()).await?;
+    let saved = ledger.evidence_to_show(&id, ledger_deadline()).await?;
     if_allowed(&ledger, &token, saved).await.map(json_bytes)
 }
 
