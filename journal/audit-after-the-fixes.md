@@ -1,13 +1,13 @@
 # The audit after the fixes
 
 Someone in the project who wrote none of the audited code repeated the audit of the 85 promises that were listed at `5bb9bfa`, and added the faults behind the known bugs. It is now [in the project](../audit/README.md).
-In no run was anything confirmed lost. In one of the last six, a saved answer missed a clone that had started 3 s before (D19), and that is only partly fixed. No other `verified` interval was found to miss.
-In 12 of the first 16 full runs, some questions that were due an answer were refused, unsaved or `suspect` (D1). The last six kept that for all 7,365, but three of them had a late monitor or a host that was slow to return.
+In no run was anything confirmed lost. In one of the last twelve, a saved answer missed a clone that had started 3 s before (D19), and that is only partly fixed. No other `verified` interval was found to miss.
+In 12 of the first 16 full runs, some questions that were due an answer were refused, unsaved or `suspect` (D1). The last twelve kept that for all 15,274, but five of them had a late monitor, a host that was slow to return or a relay that was wrongly named. The last three broke no row.
 
 ## The runs
 
 Five queriers, the relays and about 240 agents in 20 stores were each a process of the release programs. Links and LANs lost 20% of datagrams.
-The first checker has 67 rows, and its runs take 11 minutes. The project's has 74, and its runs take 15. Only seed 8803 was run twice, before and after a fix.
+The first checker has 67 rows, and its runs take 11 minutes. The project's has 74, and its runs take 15. Only seeds 8803, 9002 and 9003 were run twice, before and after a fix.
 
 | Seed | Commit | Checker | Relays | Scenes | Questions | Broken rows | D1: due answers missed |
 |---|---|---|--:|--:|--:|---|--:|
@@ -33,16 +33,23 @@ The first checker has 67 rows, and its runs take 11 minutes. The project's has 7
 | 8803 | `24c7881` | first | 24 | 56 | 2,920 | D19, D63 | 0 of 1,018 |
 | 8803 | `8b89a3d` | first | 24 | 57 | 2,962 | D63 | 0 of 1,038 |
 | 8901 | `8b89a3d` | first | 24 | 55 | 2,884 | none | 0 of 1,111 |
+| 9001 | `c3508f0` | project's | 24 | 66 | 3,784 | none | 0 |
+| 9002 | `c3508f0` | first | 24 | 53 | 2,882 | D67 | 0 |
+| 9003 | `c3508f0` | project's | 110 | 66 | 3,614 | D30 | 0 |
+| 9003 | `bd67582` | project's | 110 | 66 | 3,629 | none | 0 of 1,338 |
+| 9002 | `bd67582` | first | 24 | 53 | 2,896 | none | 0 of 1,147 |
+| 9004 | `9178039` | project's | 24 | 66 | 3,982 | none | 0 of 1,483 |
 
-Builds and tests shared the cores in most runs, at a lower priority, and 8301 to 8303 ran side by side on six cores each, as did 8501 and 8502. Up to 8502, the recorder never stalled for over 0.7 s. Seed 8502 and the second 8803 gave D34 nothing to judge, nor 8801 A4, and 8502 had no time for one scene of replays.
+Builds and tests shared the cores in most runs, at a lower priority, and 8301 to 8303 ran side by side on six cores each, as did 8501 and 8502. Up to 8502, the recorder never stalled for over 0.7 s. Seeds 8502, 9001 and the second 8803 gave D34 nothing to judge, nor 8801 and 9004 A4, and 8502 and 9002 had no time for one scene of replays.
 
 ## What broke them
 
 | Rows | Seeds | What happened | Since then |
 |---|---|---|---|
-| D19 | 8803 | [A clone waited at queriers that were cut off](bugs/new-clone-waits-at-a-cut-off-querier.md), so a saved answer was a `verified` 0. A querier that is cut off also gives unsaved ones, with a warning, which the checker does not judge. | Partly fixed. |
-| D63 | 8803, both times | [A monitor rested](bugs/new-monitor-is-slow-to-say-suspect.md) while the fleet was silent. | Open. |
-| D67 | 8802 | [A host took 15 s to return](bugs/new-a-host-is-slow-to-return-after-a-rotation.md) after it had missed a rotation. | Open. |
+| D19 | 8803 | [A clone waited at queriers that were cut off](bugs/new-clone-waits-at-a-cut-off-querier.md), so a saved answer was a `verified` 0. A querier that was cut off also gave unsaved ones, with a warning, which the checker does not judge. | Partly fixed. The unsaved ones are gone. |
+| D63 | 8803, both times | [A monitor rested](bugs/new-monitor-is-slow-to-say-suspect.md) while the fleet was silent. | Partly fixed. |
+| D67 | 8802, 9002 | [A host took 7 to 15 s to return](bugs/new-a-host-is-slow-to-return-after-a-rotation.md) after it had missed a rotation. | Partly fixed. |
+| D30 | 9003 | [An honest relay was named](bugs/new-relay-named-for-a-store-that-does-not-know-it.md) for a store that it had just been given. | Partly fixed. |
 | D1 | 8601 | [A leader froze with the answer in hand](bugs/new-a-frozen-leaders-answer-is-thrown-away.md). | Partly fixed. Repeating that scene cost 3 to 7% of its due answers. |
 | D1 | 8603 | [A relay that had crashed forgot new hosts](bugs/new-a-crashed-relay-forgets-new-hosts.md). | Fixed. |
 | D1 | 8501 | Fifteen crashed agents came back during a trial, which therefore heard more than the leader had. By the timing, three questions ran out of time while the leader swept again to compare. They got 503 after 3.8 s, though that leader kept the lead and `suspect` would have been right. | Partly fixed, under [bug 74](bugs/74-a-leader-that-hears-less.md). |

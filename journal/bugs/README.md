@@ -91,7 +91,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 |  | [A relay that crashes forgets the addresses of hosts that have just enrolled](new-a-crashed-relay-forgets-new-hosts.md) | fixed | yes |
 |  | [A question waits at a deposed leader that never hears of its successor](new-a-deposed-leader-keeps-a-question.md) | fixed | yes |
 |  | [A dropped file that is not JSON leaves the default in its place](new-a-file-that-is-not-json-leaves-a-default.md) | fixed | yes |
-|  | [A leader that was frozen in a check rests as long again](new-a-frozen-leader-rests-as-long-again.md) | fixed | no |
+|  | [A leader that was frozen in a check rests as long again](new-a-frozen-leader-rests-as-long-again.md) | fixed | yes |
 |  | [A question is refused although its leader only froze for a moment with the answer in hand](new-a-frozen-leaders-answer-is-thrown-away.md) | partly fixed | yes |
 |  | [A host that was cut off when a rotation began is slow to be heard again](new-a-host-is-slow-to-return-after-a-rotation.md) | partly fixed | yes |
 |  | [A hung disk stalls a relay, or an agent that gets new keys](new-a-hung-disk-stalls-a-relay.md) | fixed | yes |
@@ -101,6 +101,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 |  | [A program that keeps handing over to a child is never among the processes](new-a-process-hands-over-to-its-child.md) | fixed | yes |
 |  | [A revoked token reads and asks at a querier that has caught up](new-a-revoked-token-reads-what-is-new.md) | fixed | yes |
 |  | [A test's save waits behind other writes to the disk](new-a-save-waits-behind-the-build.md) | not a bug | yes |
+|  | [A querier that is slow to catch up shows a new answer to a revoked token](new-a-slow-querier-shows-a-new-answer-to-a-revoked-token.md) | fixed | yes |
 |  | [A sweep that stalls at first gives up stores that it has hardly asked](new-a-stalled-sweep-gives-up-early.md) | fixed | yes |
 |  | [A stolen agent can have an honest primary replaced](new-a-stolen-agent-deposes-the-primary.md) | open | yes |
 |  | [A new leader takes a host that has just come back for away](new-a-trial-forgets-returns.md) | fixed | yes |
