@@ -23,7 +23,8 @@ A fresh trial on a drained fleet then beat the leader, and its successor did it 
 | With rule 12, and late pongs as a sign of a full link. Compilers had a share of the cores | 200 to 268 a minute, with no trial for 77 s, and then 31 of 115. Two answers were `suspect`, none was wrong, and all came within 4.6 s |
 | With rule 12 on an otherwise idle machine, under the fault for 40 s, and with sweeps held back as below | 324 to 381 a minute, and then 109 of 109, all within 4.7 s |
 | The same fleet for 40 s more at 200 a minute, with nothing held back, which is how it now runs | 127 of 133. The other six were refused together in its first seconds |
-| The last code on an idle machine, once, under the fault for 60 s | 552 to 584 a minute, and then 102 of 102, all within 4.3 s |
+| `8b89a3d` on an idle machine, once, under the fault for 60 s | 552 to 584 a minute, and then 102 of 102, all within 4.3 s |
+| The last code, once, in the same way | 226 to 352 a minute, and then 92 of 97, all within 4.5 s. Before the fault, 67 of 250 were verified and one was `suspect`. Whether this is chance or the later fixes is not known |
 
 That load takes three quarters of the machine or more, so the result depends on having all of it.
 
