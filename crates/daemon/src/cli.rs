@@ -10,7 +10,7 @@ use tallyproof_api::client::{Client, ClientConfig};
 use tallyproof_api::explain::OUT_OF_DATE;
 use tallyproof_files::{config_root, data_root};
 
-use crate::logging;
+use crate::{closed_pipe, logging};
 
 /// How a command finds the queriers.
 #[derive(Args)]
@@ -100,8 +100,13 @@ pub fn default_config(role: &str) -> PathBuf {
     config_root().join(role).join(format!("{role}.toml"))
 }
 
-/// Prints the error, if there is one, and lets the log finish.
-pub fn exit_code(outcome: Result<ExitCode>) -> ExitCode {
+/// Runs a program's command, prints its error if there is one, and lets the log finish.
+pub fn exit_code(command: impl FnOnce() -> Result<ExitCode>) -> ExitCode {
+    closed_pipe::catch_failed_prints();
+    let outcome = match command() {
+        Err(error) if closed_pipe::is_cause_of(&error) => Ok(closed_pipe::EXIT_CODE.into()),
+        outcome => outcome,
+    };
     let error = outcome.as_ref().err().map(|error| format!("error: {error:#}\n"));
     logging::finish(&error.unwrap_or_default());
     outcome.unwrap_or(ExitCode::FAILURE)

@@ -59,6 +59,7 @@ pub fn finish(last_words: &str) {
 
 /// The usual message would wait for a blocked log for ever, and the process would never end.
 fn log_panic(panic: &PanicHookInfo) {
+    crate::closed_pipe::exit_if_print_failed(panic);
     let (thread, trace) = (std::thread::current(), Backtrace::capture());
     let trace = (trace.status() == BacktraceStatus::Captured).then(|| trace.to_string());
     let name = thread.name().unwrap_or("unnamed");

@@ -17,15 +17,16 @@ pub fn load<T: Serialize + DeserializeOwned>(path: &Path, prefix: &str) -> Resul
     overridden(parse(path)?, prefix, variables)
 }
 
-/// Makes relative `paths` start from the directory of `file`.
+/// Makes relative `paths` absolute, starting from the directory of `file`.
 pub fn resolve<'a>(file: &Path, paths: impl IntoIterator<Item = &'a mut PathBuf>) {
+    let file = std::path::absolute(file).unwrap_or_else(|_| file.into());
     for path in paths {
         *path = file.parent().unwrap_or(Path::new("")).join(&path);
     }
 }
 
 pub fn parse<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    toml::from_slice(&crate::read(path)?).with_context(|| format!("fix {}", path.display()))
+    toml::from_str(&crate::read_text(path)?).with_context(|| format!("fix {}", path.display()))
 }
 
 fn overridden<T: Serialize + DeserializeOwned>(
@@ -83,6 +84,29 @@ mod tests {
         assert_eq!(with("T_LISTEN_UDP", "127.0.0.1:9").unwrap().listen_udp.port(), 9);
         assert_eq!(with("T_DATA_DIR", "123").unwrap().data_dir, Path::new("123"));
         assert_eq!(with("T_QUERIERS", r#"["https://a"]"#).unwrap().queriers, ["https://a"]);
+    }
+
+    #[test]
+    fn a_file_that_is_given_by_a_relative_path_still_yields_absolute_ones() {
+        for (file, expected) in [("relay.toml", "data"), ("./etc/relay.toml", "etc/data")] {
+            let mut path = PathBuf::from("data");
+            resolve(Path::new(file), [&mut path]);
+            assert_eq!(path, env::current_dir().unwrap().join(expected));
+        }
+    }
+
+    #[test]
+    fn a_file_is_read_as_windows_saves_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, marked) = (dir.path().join("relay.toml"), format!("\u{feff}{RELAY}"));
+        let utf16 = marked.encode_utf16().flat_map(u16::to_le_bytes).collect();
+        for bytes in [utf16, marked.into_bytes()] {
+            crate::write(&path, &bytes).unwrap();
+            assert_eq!(parse::<Relay>(&path).unwrap().listen_udp.port(), 7443);
+        }
+        crate::write(&path, b"\n# caf\xe9").unwrap();
+        let error = format!("{:#}", parse::<Relay>(&path).unwrap_err());
+        assert!(error.contains("line 2 is not UTF-8"), "{error}");
     }
 
     #[test]

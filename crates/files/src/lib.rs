@@ -3,11 +3,12 @@
 pub mod config;
 mod platform;
 
+use std::borrow::Cow;
 use std::fs;
 use std::io::{self, Write};
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use tallyproof_registry::{Bytes, SecretKey};
 
 #[cfg(windows)]
@@ -23,6 +24,19 @@ enum Kind {
 
 pub fn read(path: &Path) -> Result<Vec<u8>> {
     fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Reads a file that a person has saved. See [`text`].
+pub fn read_text(path: &Path) -> Result<String> {
+    Ok(text(&read(path)?).with_context(|| format!("cannot read {}", path.display()))?.into())
+}
+
+/// Decodes UTF-8, or the UTF-16 that a byte-order mark announces, as Windows programs write it.
+pub fn text(bytes: &[u8]) -> Result<Cow<'_, str>> {
+    let (text, _, is_malformed) = encoding_rs::UTF_8.decode(bytes);
+    let line = || text.split('\n').take_while(|it| !it.contains('\u{fffd}')).count() + 1;
+    ensure!(!is_malformed, "line {} is not UTF-8: save the file in that encoding", line());
+    Ok(text)
 }
 
 /// Replaces a file that anyone may read and that can be made again if a power cut loses it.

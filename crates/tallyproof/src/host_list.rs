@@ -27,14 +27,7 @@ pub struct HostList {
 
 impl HostList {
     pub fn run(self, client: &Client) -> Result<()> {
-        match self.print(client, &mut BufWriter::new(io::stdout().lock())) {
-            // The reader, such as `head`, closed the pipe.
-            Err(error) if is_broken_pipe(&error) => Ok(()),
-            outcome => outcome,
-        }
-    }
-
-    fn print(&self, client: &Client, out: &mut impl Write) -> Result<()> {
+        let mut out = BufWriter::new(io::stdout().lock());
         let state = self.state.map(|state| format!("&state={}", state.name()));
         let store = self.store.as_ref().map(|store| format!("&store={}", escaped(store)));
         let filter: String = state.into_iter().chain(store).collect();
@@ -77,8 +70,4 @@ fn describe(ListedHost { host, store, presence, .. }: &ListedHost) -> String {
 
 fn row([host, store, state, heard, until]: [&str; 5]) -> String {
     format!("{host:<24} {store:<10} {state:<13} {heard:<21} {until}").trim_end().into()
-}
-
-fn is_broken_pipe(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
 }

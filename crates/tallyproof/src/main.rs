@@ -73,7 +73,7 @@ enum Command {
 fn main() -> ExitCode {
     tallyproof_indicators::scanner::run_if_called();
     let cli = Cli::from_arg_matches(&help::grouped(Cli::command()).get_matches());
-    exit_code(run(cli.unwrap_or_else(|error| error.exit()).command))
+    exit_code(|| run(cli.unwrap_or_else(|error| error.exit()).command))
 }
 
 fn run(command: Command) -> Result<ExitCode> {
@@ -100,7 +100,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Relay(relay) => return relay.run(),
         Command::Openapi => println!("{}", tallyproof_querier::openapi().to_pretty_json()?),
         Command::Facts(facts) => facts.run()?,
-        Command::Completions(completions) => completions.run(Cli::command()),
+        Command::Completions(completions) => completions.run(Cli::command())?,
         Command::ManPages(pages) => pages.run(Cli::command())?,
     }
     Ok(ExitCode::SUCCESS)

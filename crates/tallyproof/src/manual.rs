@@ -1,5 +1,6 @@
 //! Shell completions and man pages, made from the same definitions as `--help`.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::{fs, io};
 
@@ -22,8 +23,11 @@ pub struct ManPages {
 }
 
 impl Completions {
-    pub fn run(self, mut program: Command) {
-        clap_complete::generate(self.shell, &mut program, "tallyproof", &mut io::stdout());
+    pub fn run(self, mut program: Command) -> Result<()> {
+        // The generator panics if it cannot write.
+        let mut script = Vec::new();
+        clap_complete::generate(self.shell, &mut program, "tallyproof", &mut script);
+        Ok(io::stdout().write_all(&script)?)
     }
 }
 

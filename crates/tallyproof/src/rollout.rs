@@ -16,7 +16,7 @@ const STORES_SHOWN: usize = 20;
   store,region,subnets,hosts
   s0017,west,10.0.17.0/24 192.0.2.17,190")]
 pub struct Import {
-    /// A CSV file
+    /// A CSV file, with commas, semicolons or tabs
     file: PathBuf,
     /// Check the list, and change nothing
     #[arg(long)]
@@ -36,7 +36,7 @@ pub struct ShowRollout {
 impl Import {
     pub fn run(self, client: &Client) -> Result<()> {
         let (Self { file, dry_run }, name) = (&self, self.file.display());
-        let csv = std::fs::read_to_string(file).with_context(|| format!("cannot read {name}"))?;
+        let csv = tallyproof_files::read_text(file)?;
         let reply = client.put("/v1/store-list", &StoreImport { csv, dry_run: *dry_run })?;
         let imported: Imported = reply.success().with_context(|| name.to_string())?.json()?;
         println!("{imported}{}", if *dry_run { " (not imported)" } else { "" });
@@ -81,10 +81,6 @@ impl ShowRollout {
     }
 }
 
-/// A reader such as `head` may stop early.
 fn print(text: &[u8]) -> Result<()> {
-    match io::stdout().write_all(text) {
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-        outcome => Ok(outcome?),
-    }
+    Ok(io::stdout().write_all(text)?)
 }

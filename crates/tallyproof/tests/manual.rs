@@ -1,6 +1,10 @@
-//! The help that packages install.
+//! The help that packages install, and other output that needs no fleet.
 
-use std::process::Command;
+use std::fs::File;
+use std::net::Shutdown;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::process::{Command, Stdio};
 
 fn output(arguments: &[&str]) -> String {
     let output = Command::new(env!("CARGO_BIN_EXE_tallyproof")).args(arguments).output().unwrap();
@@ -16,5 +20,24 @@ fn commands_have_man_pages_and_completions() {
     assert!(page.contains(r"\-\-test"));
     for shell in ["bash", "zsh", "fish"] {
         assert!(output(&["completions", shell]).contains("verify"));
+    }
+}
+
+#[test]
+fn output_that_cannot_be_written_is_no_crash() {
+    // These print with `println!`, with `write_all`, and after logging has started.
+    for arguments in [&["openapi"][..], &["completions", "bash"], &["facts", "--test", "true"]] {
+        let run = |stdout: Stdio| {
+            let mut command = Command::new(env!("CARGO_BIN_EXE_tallyproof"));
+            let ended =
+                command.args(arguments).env("TALLYPROOF_LOG", "off").stdout(stdout).output();
+            ended.map(|it| (it.status.code(), String::from_utf8(it.stderr).unwrap())).unwrap()
+        };
+        // A child that another test is starting may briefly hold the other end of a pipe.
+        let (closed, _) = UnixStream::pair().unwrap();
+        closed.shutdown(Shutdown::Write).unwrap();
+        assert_eq!(run(OwnedFd::from(closed).into()), (Some(141), String::new()), "{arguments:?}");
+        let (code, error) = run(File::options().write(true).open("/dev/full").unwrap().into());
+        assert!(code == Some(1) && error.contains("No space left"), "{code:?} {error}");
     }
 }

@@ -63,10 +63,7 @@ impl ShowFacts {
             None if self.json => serde_json::to_string_pretty(&facts)?,
             None => summary(&facts),
         };
-        match writeln!(io::stdout(), "{text}") {
-            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-            written => Ok(written?),
-        }
+        Ok(writeln!(io::stdout(), "{text}")?)
     }
 }
 

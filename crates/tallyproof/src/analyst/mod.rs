@@ -13,7 +13,6 @@ mod terminal;
 mod verify;
 mod watch;
 
-use std::io::{self, ErrorKind};
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -56,7 +55,7 @@ pub enum AnswerAction {
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
         let succeeded = |()| ExitCode::SUCCESS;
-        let outcome = match self {
+        match self {
             Self::Ask(ask) => ask.run(),
             Self::Watch(watch) => watch.run(),
             Self::Monitor(monitor) => monitor.run().map(succeeded),
@@ -71,11 +70,6 @@ impl Command {
             Self::Indicator(indicator) => indicator.run().map(succeeded),
             Self::Relays(relays) => relays.run().map(succeeded),
             Self::Stores(stores) => stores.run().map(succeeded),
-        };
-        // The reader, such as `head`, closed the pipe. Exit quietly, with the code for SIGPIPE.
-        outcome.or_else(|error| match error.downcast_ref().map(io::Error::kind) {
-            Some(ErrorKind::BrokenPipe) => Ok(ExitCode::from(141)),
-            _ => Err(error),
-        })
+        }
     }
 }

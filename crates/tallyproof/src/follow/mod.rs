@@ -2,7 +2,7 @@
 
 mod log_file;
 
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::Duration;
@@ -79,10 +79,7 @@ impl Follow {
             let last = last_cursor(&lines).context("the querier's reply has no cursor")?;
             match &file {
                 Some(file) => file.append(&lines, &last)?,
-                None => match io::stdout().write_all(&lines) {
-                    Err(error) if error.kind() == ErrorKind::BrokenPipe => return Ok(()),
-                    written => written?,
-                },
+                None => io::stdout().write_all(&lines)?,
             }
             after = Some(last);
         }

@@ -116,6 +116,10 @@ test("an ID token that is forged, expired or meant for another gives no session"
     [{ key: null, header: { alg: "none" } }, /not valid \(Signature verification failed/],
     [{ claims: { exp: Math.floor(Date.now() / 1000) - 1 } }, /not valid \(Expired/],
     [{ claims: { aud: "another-app" } }, /not valid \(Invalid audiences/],
+    [{ claims: { aud: [CLIENT.client_id, "another-app"] } }, /other audiences/],
+    [{ claims: { aud: [CLIENT.client_id, "another-app"], azp: "another-app" } }, /other audiences/],
+    [{ claims: { aud: ["project", "another-app"], azp: CLIENT.client_id } }, /Invalid audiences/],
+    [{ claims: { email: "ann@example.com", email_verified: "false" } }, /not verified/],
     [{ claims: { iss: "https://elsewhere.example" } }, /not valid \(Invalid issuer/],
     [{ claims: { nonce: "of another sign-on" } }, /not valid \(Invalid nonce/],
   ]) {
@@ -126,6 +130,18 @@ test("an ID token that is forged, expired or meant for another gives no session"
   // above was for its stated reason.
   provider.tampering = { claims: { email: "eve@example.com", groups: ["audit"] } };
   await signedOn(t, "eve");
+});
+
+test("claims are read as common providers write them", async (t) => {
+  t.after(() => (provider.tampering = null));
+  for (const claims of [
+    { updated_at: "2025-11-30T23:59:59.001+01:00" },
+    { email_verified: "true", phone_number_verified: "false" },
+    { aud: ["project", CLIENT.client_id, "another-app"], azp: CLIENT.client_id },
+  ]) {
+    provider.tampering = { claims };
+    await signedOn(t, "ann");
+  }
 });
 
 test("a code works once, at any querier, and only for the tab that asked for it", async (t) => {

@@ -126,7 +126,14 @@ impl Provider {
         let id_token = tokens.id_token().ok_or_else(|| invalid(io::Error::other("none came")))?;
         // Parsed again, as a type that keeps every claim.
         let id_token: IdToken = id_token.to_string().parse().map_err(invalid)?;
-        let id = id_token.claims(&client.id_token_verifier(), &attempt.nonce).map_err(invalid)?;
+        let verifier = client.id_token_verifier().set_other_audience_verifier_fn(|_| true);
+        let id = id_token.claims(&verifier, &attempt.nonce).map_err(invalid)?;
+        // Zitadel lists a project's other clients too. Such a token must say that it was issued to
+        // this one, or any of them could pass its own off here.
+        let ours = client.client_id();
+        if id.audiences().iter().any(|it| **it != **ours) && id.authorized_party() != Some(ours) {
+            return Err(invalid(io::Error::other("it has other audiences, and `azp` is not ours")));
+        }
         let mut claims = vec![json!(id)];
 
         let needed = [&self.settings.name_claim, &self.settings.groups_claim];

@@ -2,6 +2,7 @@
 
 mod list;
 mod parse;
+mod sheet;
 
 use std::sync::{Arc, Mutex};
 

@@ -6,44 +6,51 @@ use std::net::IpAddr;
 use ipnet::IpNet;
 
 use super::list::{ListedStore, StoreList};
+use super::sheet::{self, Row};
 use crate::names::check_name;
 
 const COLUMNS: [&str; 4] = ["store", "subnets", "region", "hosts"];
+/// What spreadsheets call a row of sums, in lower case.
+const TOTALS: [&str; 10] = [
+    "total", "totals", "subtotal", "sum", "totale", "totaal", "totalt", "summe", "gesamt", "somme",
+];
 
 pub fn parse(csv: &str) -> Result<StoreList, String> {
-    let mut reader =
-        csv::ReaderBuilder::new().trim(csv::Trim::All).flexible(true).from_reader(csv.as_bytes());
-    let heading = reader.headers().map_err(|error| error.to_string())?;
-    let columns = COLUMNS.map(|name| heading.iter().position(|it| it.eq_ignore_ascii_case(name)));
-    let width = heading.len();
-    let stray = (0..width).find(|&at| !columns.contains(&Some(at)));
-    if columns[..2].contains(&None) || stray.is_some() {
-        return Err(format!(
-            "the first line must name the columns, with commas between: store and subnets, and if \
-             you wish region and hosts{}",
-            stray
-                .map(|at| format!(". Rename or remove \"{:.40}\"", &heading[at]))
-                .unwrap_or_default()
-        ));
+    let columns = |heading: &Row| {
+        COLUMNS.map(|name| heading.cells.iter().position(|it| it.eq_ignore_ascii_case(name)))
+    };
+    let rows = sheet::rows(csv, |row| !columns(row)[..2].contains(&None))?;
+    let (heading, rows) = rows.split_first().ok_or_else(|| bad_heading(None))?;
+    let columns = columns(heading);
+    let stray = |row: &Row| {
+        let is_stray = |&at: &usize| !columns.contains(&Some(at)) && !row.cells[at].is_empty();
+        (0..row.cells.len()).find(is_stray)
+    };
+    if columns[..2].contains(&None) || stray(heading).is_some() {
+        return Err(bad_heading(stray(heading).map(|at| &heading.cells[at])));
     }
+    let width = columns.iter().flatten().max().map_or(0, |last| last + 1);
     let mut stores = BTreeMap::new();
-    for record in reader.records() {
-        let record = record.map_err(|error| error.to_string())?;
-        // A spreadsheet writes an empty row as commas alone.
-        if record.iter().all(str::is_empty) {
+    for row @ Row { line, cells } in rows {
+        let [name, subnets, region, hosts] =
+            columns.map(|at| at.and_then(|at| cells.get(at)).unwrap_or_default());
+        if subnets.is_empty() && !hosts.is_empty() && is_total(name, region) {
             continue;
         }
-        let line = record.position().map_or(0, |it| line_of(csv, it));
-        if record.len() != width {
+        if cells.len() < width || stray(row).is_some() {
             return Err(format!(
-                "line {line}: the first line has {width} columns, and this has {}: put commas \
-                 between columns, and spaces between subnets",
-                record.len()
+                "line {line}: the first line has {width} columns, and this has {}: give each \
+                 value a named column, and spaces between subnets",
+                cells.len()
             ));
         }
-        let [name, subnets, region, hosts] = columns.map(|at| at.map_or("", |at| &record[at]));
         let store =
             store(name, subnets, region, hosts).map_err(|it| format!("line {line}: {it}"))?;
+        if rows.last().is_some_and(|it| it.line == *line) && may_be_total(name, &store, &stores) {
+            return Err(format!(
+                "line {line}: {name} looks like a total, and not a store: remove it, or move it up"
+            ));
+        }
         if stores.insert(name.to_owned(), store).is_some() {
             return Err(format!(
                 "line {line}: {name} is listed twice: put its subnets on one line, with spaces between"
@@ -63,11 +70,27 @@ pub fn parse(csv: &str) -> Result<StoreList, String> {
     }
 }
 
-/// The reader's position is before any line endings that it has yet to skip, as with `\r\n`.
-fn line_of(csv: &str, position: &csv::Position) -> u64 {
-    let skipped = csv.as_bytes()[position.byte() as usize..].iter();
-    let skipped = skipped.take_while(|byte| b"\r\n".contains(byte));
-    position.line() + skipped.filter(|&&byte| byte == b'\n').count() as u64
+fn bad_heading(stray: Option<&str>) -> String {
+    format!(
+        "the first line must name the columns: store and subnets, and if you wish region and hosts{}",
+        stray.map(|it| format!(". Rename or remove \"{it:.40}\"")).unwrap_or_default()
+    )
+}
+
+/// Whether a row with hosts and no subnets is labelled as a sum, as in `Total` or `West total:`.
+/// The label is in its first column, which may be the region's.
+fn is_total(name: &str, region: &str) -> bool {
+    let label = if name.is_empty() { region } else { name };
+    let is_sum = |word: &str| TOTALS.iter().any(|it| it.eq_ignore_ascii_case(word));
+    label.is_empty() || label.split([' ', ':']).any(is_sum)
+}
+
+/// Whether the last row may be a sum under a label that [`is_total`] does not know.
+fn may_be_total(name: &str, last: &ListedStore, others: &BTreeMap<String, ListedStore>) -> bool {
+    let counts = || others.values().filter_map(|it| it.hosts.map(u64::from));
+    let is_sum = counts().count() > 1 && last.hosts.map(u64::from) == Some(counts().sum());
+    let is_bare = last.subnets.is_empty() && last.region.is_none();
+    is_bare && (is_total(name, "") || is_sum && !name.contains(|it: char| it.is_ascii_digit()))
 }
 
 fn store(name: &str, subnets: &str, region: &str, hosts: &str) -> Result<ListedStore, String> {
@@ -78,7 +101,7 @@ fn store(name: &str, subnets: &str, region: &str, hosts: &str) -> Result<ListedS
     Ok(ListedStore {
         region: region.map(Into::into),
         subnets: subnets
-            .replace(',', " ")
+            .replace([',', ';'], " ")
             .split_whitespace()
             .map(subnet)
             .collect::<Result<_, _>>()?,
@@ -114,6 +137,32 @@ mod tests {
     fn empty_rows_and_commas_within_a_cell_are_no_mistake() {
         let list = parse("store,subnets\na,\"10.0.0.0/24, 10.0.1.1\"\n,\n").unwrap();
         assert_eq!((list.stores.len(), list.subnets.len()), (1, 2));
+    }
+
+    #[test]
+    fn every_layout_of_a_spreadsheet_gives_the_same_list() {
+        let plain = parse("store,subnets,hosts\na,10.0.0.0/24 10.0.1.1,7\nb,,5\n").unwrap();
+        for csv in [
+            "store;subnets;hosts\na;10.0.0.0/24, 10.0.1.1;7\nb;;5",
+            "store\tsubnets\thosts\t\t\r\na\t\"10.0.0.0/24\n10.0.1.1\"\t7\t\t\r\nb\t\t5\r\n",
+            "sep=;\n;store;;subnets;hosts\n;a;;\"10.0.0.0/24;10.0.1.1\";7\n;b;;;5",
+            "Stores, by region;;\n;;\nstore;subnets;hosts\na;10.0.0.0/24 10.0.1.1;7\nb;;5",
+            "store,subnets,hosts\na,10.0.0.0/24 10.0.1.1,7\nb,,5\nTOTAL,,12\n,,\n",
+            "store,subnets,hosts\na,10.0.0.0/24 10.0.1.1,7\nWest total,,7\nb,,5\nGrand Total:,,12",
+            "store,subnets,hosts\na,10.0.0.0/24 10.0.1.1,7\nb,,5\n,,12",
+        ] {
+            assert!(parse(csv).is_ok_and(|it| it.stores == plain.stores), "{csv}");
+        }
+    }
+
+    #[test]
+    fn a_store_is_not_dropped_for_its_name_and_a_doubtful_last_row_is_named() {
+        let list = parse("store,subnets,hosts\ntotal,10.0.0.0/24,3\ntotal-2,,3\ns9,,6").unwrap();
+        assert_eq!(list.stores.len(), 3);
+        for last in ["Razem,,12", "Total,,"] {
+            let error = parse(&format!("store,subnets,hosts\na,,7\nb,,5\n{last}")).err().unwrap();
+            assert!(error.starts_with("line 4: ") && error.contains("like a total"), "{error}");
+        }
     }
 
     #[test]
