@@ -7,13 +7,12 @@ use tallyproof_api::findings::{FindingsReport, FindingsRequest};
 use tallyproof_daemon::background_fetch::{BackgroundFetch, Caller};
 use tallyproof_facts::Watcher;
 use tallyproof_net::Waker;
-use tallyproof_protocol::Agent;
+use tallyproof_protocol::{Agent, Errand};
 
 /// How often to look whether the scans that were asked for have ended.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 pub struct FindingsReporter {
-    prefix: String,
     /// The requests in the sweeps that are open, which have been acted on.
     seen: Vec<FindingsRequest>,
     owed: Option<Owed>,
@@ -29,8 +28,8 @@ struct Owed {
 }
 
 impl FindingsReporter {
-    pub fn new(host: &str, waker: Waker) -> Self {
-        Self { prefix: FindingsRequest::prefix(host), seen: Vec::new(), owed: None, waker }
+    pub fn new(waker: Waker) -> Self {
+        Self { seen: Vec::new(), owed: None, waker }
     }
 
     pub fn due(&self) -> Option<Instant> {
@@ -67,8 +66,11 @@ impl FindingsReporter {
     }
 
     fn take_requests(&mut self, agent: &Agent, watcher: &Watcher, caller: &Caller) {
-        let read = |question| FindingsRequest::in_question(question, &self.prefix);
-        let open: Vec<_> = agent.open_questions().filter_map(read).collect();
+        let read = |errand: &Errand| match *errand {
+            Errand::Findings { number, scan_again } => Some(FindingsRequest { number, scan_again }),
+            _ => None,
+        };
+        let open: Vec<_> = agent.errands().filter_map(read).collect();
         for new in open.iter().filter(|it| !self.seen.contains(it)) {
             tracing::info!(scan_again = new.scan_again, "was asked for its findings");
             if new.scan_again {

@@ -119,7 +119,7 @@ impl<F: FnMut(&mut Agent)> Node for Guarded<'_, F> {
 mod tests {
     use std::sync::mpsc;
 
-    use tallyproof_protocol::wire::{LinkKey, Request, Sweep, ToAgent};
+    use tallyproof_protocol::wire::{Contents, LinkKey, Request, Sweep, ToAgent};
     use tallyproof_question::Host;
     use tallyproof_registry::{Bytes, QuerierId, Registry, SecretKey};
     use tallyproof_sketch::Serial;
@@ -225,7 +225,11 @@ mod tests {
         let mut out = Outbox::default();
         for number in 0..16 {
             let serial = Serial { querier: QuerierId(0), boot: Bytes([7; 4]), number };
-            let contents = (&["true"][..], <_>::default());
+            let contents = Contents {
+                prompts: &[&"true".into()],
+                hint: <_>::default(),
+                definitions: &<_>::default(),
+            };
             let sweep = Sweep::new(serial, 1, Bytes([0; _]), contents, &fleet.question_secret());
             let (sweep, mut bytes) = (sweep.sign(&fleet), Vec::new());
             let (stamp, request) = (<_>::default(), Request::Receipt);

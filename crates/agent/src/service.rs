@@ -104,7 +104,7 @@ fn answer_as(
     let facts = tallyproof_facts::Config { data_dir, ..config.facts.clone() };
     let watcher =
         tallyproof_facts::watch(&facts, Some(indicators.scans())).context("cannot gather facts")?;
-    let mut findings = FindingsReporter::new(&host, waker.clone());
+    let mut findings = FindingsReporter::new(waker.clone());
     let new_facts =
         || watcher.changed().map(|facts| Arc::new(Host::from_facts(&host, &store, &region, facts)));
     let refresh = |agent: &mut Agent| {

@@ -1,11 +1,10 @@
 //! Which rule matched which file on one host.
 //!
-//! A querier asks with a question that only that host matches. So the request is signed, hidden from
+//! A querier sends the errand with a question that only that host matches. So the request is signed, hidden from
 //! relays and taken only once. The host replies over HTTPS, where a long list of paths has room.
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 use tallyproof_indicators::{Finding, Match};
 use utoipa::ToSchema;
 
@@ -76,32 +75,6 @@ pub struct HostScan {
     pub has_every_match: bool,
 }
 
-impl FindingsRequest {
-    /// How every question that carries a request to this host starts. The rest is a CEL comment.
-    pub fn prefix(host: &str) -> String {
-        format!("host == {} // ", json!(host))
-    }
-
-    pub fn question(self, host: &str) -> String {
-        let verb = if self.scan_again { "scan" } else { "report" };
-        format!("{}{verb} {}", Self::prefix(host), self.number)
-    }
-
-    /// Whether any host would find a request in this question.
-    pub fn is_worded_like_one(question: &str) -> bool {
-        let parts = question.trim().rsplit_once(" // ");
-        parts.is_some_and(|(test, comment)| {
-            test.starts_with("host == \"") && Self::in_question(comment, "").is_some()
-        })
-    }
-
-    pub fn in_question(question: &str, prefix: &str) -> Option<Self> {
-        let (verb, number) = question.strip_prefix(prefix)?.split_once(' ')?;
-        let (number, scan_again) = (number.parse().ok()?, verb == "scan");
-        (scan_again || verb == "report").then_some(Self { number, scan_again })
-    }
-}
-
 impl FindingsReport {
     /// Shortens the largest findings until the report fits in [`MAX_REPORT_BYTES`].
     pub fn new(request: u64, is_scanning: bool, findings: Vec<Finding>) -> Self {
@@ -132,17 +105,6 @@ impl Progress {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_request_is_read_only_by_the_host_that_it_names() {
-        let request = FindingsRequest { number: 7, scan_again: true };
-        let read = |question: &str, host| {
-            FindingsRequest::in_question(question, &FindingsRequest::prefix(host))
-        };
-        assert_eq!(read(&request.question("h1"), "h1"), Some(request));
-        assert_eq!(read(&request.question("h10"), "h1"), None);
-        assert_eq!(read(r#"host == "h1" // ticket 7"#, "h1"), None);
-    }
 
     #[test]
     fn long_paths_under_one_rule_crowd_out_no_other_finding() {

@@ -15,15 +15,12 @@ mod replay_window;
 mod tuning;
 pub mod wire;
 
-pub use agent::{
-    Agent, MissingKeys, Subnet, SweepCache, crowd_delay, key_check, roll_call, says_hello_within,
-};
+pub use agent::{Agent, MissingKeys, Subnet, SweepCache, crowd_delay, says_hello_within};
 pub use node::{Datagram, MAX_DATAGRAM_BYTES, Node, Outbox, Time};
 pub use querier::{
     Collected, Cores, EarlierMatches, Event, FlowHealth, Gaps, Health, LastHeard, Load, Overloaded,
-    Pace, Querier, ReachDoubt, Scope, Scoping, Strangers, TRIAL_QUESTION, Ticket, TooCostly,
-    Topology,
+    Pace, Querier, ReachDoubt, Scope, Scoping, Strangers, Ticket, TooCostly, Topology,
 };
 pub use relay::{Contact, Relay};
 pub use replay_window::is_same_run;
-pub use wire::addressee;
+pub use wire::{Errand, Prompt, addressee};

@@ -9,10 +9,11 @@ use std::time::{Duration, Instant};
 use rayon::ThreadPoolBuilder;
 use tallyproof_net::{Driver, Link, UdpLink, Waker};
 use tallyproof_protocol::{
-    Collected, Cores, Event, Health, LastHeard, Outbox, Querier, Scope, Ticket, Time, Topology,
+    Collected, Cores, Event, Health, LastHeard, Outbox, Prompt, Querier, Scope, Ticket, Time,
+    Topology,
 };
 use tallyproof_registry::{AgentId, QuerierId, RelayId};
-use tallyproof_sketch::{AskOptions, Proof};
+use tallyproof_sketch::Proof;
 use tokio::sync::mpsc::error::TryRecvError;
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::{sleep_until, timeout_at};
@@ -63,13 +64,7 @@ type Reply = oneshot::Sender<Result<Box<Collected>, Refusal>>;
 type Action = Box<dyn FnOnce(&mut Querier, Time, &mut Outbox) + Send>;
 
 enum Command {
-    Ask {
-        question: (String, Scope),
-        options: AskOptions,
-        asker: Asker,
-        until: Instant,
-        reply: Reply,
-    },
+    Ask { question: (Prompt, Scope), asker: Asker, until: Instant, reply: Reply },
     Run(Action),
 }
 
@@ -103,22 +98,20 @@ impl Overlay {
     /// Puts a question to the fleet, and collects replies until `until` at the latest.
     pub async fn ask(
         &self,
-        expression: String,
-        options: AskOptions,
+        prompt: Prompt,
         asker: Asker,
         until: Instant,
     ) -> Result<Box<Collected>, Refusal> {
         let halfway = Instant::now() + until.saturating_duration_since(Instant::now()) / 2;
         let scope = self.scopes.work_out(
             self.read(Querier::topology).await?,
-            expression.clone(),
+            prompt.expression.clone(),
             &asker.name,
         );
         let scope =
             timeout_at(halfway.into(), scope).await.map_err(|_| Refusal::overloaded())??;
         let (reply, collected) = oneshot::channel();
-        self.send(Command::Ask { question: (expression, scope), options, asker, until, reply })
-            .await;
+        self.send(Command::Ask { question: (prompt, scope), asker, until, reply }).await;
         collected.await.map_err(|_| stopped())?
     }
 
@@ -275,20 +268,20 @@ impl<L: Link> Thread<L> {
         match command {
             // Whoever asked has since found a saved answer, or has run out of time.
             Command::Ask { reply, .. } if reply.is_closed() => {}
-            Command::Ask { question: (expression, scope), options, asker, until, reply } => {
+            Command::Ask { question: (prompt, scope), asker, until, reply } => {
                 // An asker's questions may have come through several queriers.
                 let is_own =
                     |it: &Ticket| self.waiting.get(it).is_some_and(|it| it.1 == asker.name);
                 let held = asker.held.max(self.querier.queued().filter(is_own).count());
                 let ask = if asker.goes_first {
                     Querier::ask_first
-                } else if self.querier.is_fair_share(now, held, options.wording(&expression)) {
+                } else if self.querier.is_fair_share(now, held, &prompt) {
                     Querier::ask_in
                 } else {
                     return drop(reply.send(Err(Refusal::overloaded())));
                 };
                 let budget = until.saturating_duration_since(Instant::now());
-                match ask(&mut self.querier, now, asked_ms, (&expression, scope), options, budget) {
+                match ask(&mut self.querier, now, asked_ms, (prompt, scope), budget) {
                     Ok(ticket) => drop(self.waiting.insert(ticket, (reply, asker.name))),
                     Err(_) => drop(reply.send(Err(Refusal::overloaded()))),
                 }
@@ -405,7 +398,7 @@ mod tests {
         let ask = |_| {
             let asker = Asker { held: 0, name: "ann".into(), goes_first: false };
             let until = Instant::now() + Duration::from_secs(600);
-            overlay.ask(costly.clone(), AskOptions::default(), asker, until)
+            overlay.ask(Prompt::from(&*costly), asker, until)
         };
         let others = async {
             let topology = overlay.read(Querier::topology).await.unwrap();

@@ -309,7 +309,7 @@ impl HostileAgent {
             (_, Some(verdict)) => {
                 let (expressions, _) = sweep.sweep.decrypt(&it.keys.question_secret)?;
                 let opening = Opening::new(&it.keys.agent_secret, &digest, verdict);
-                opening.seal(expressions.get(usize::from(query))?.wording())
+                opening.seal(expressions.get(usize::from(query))?.prompt.wording())
             }
             (_, None) => honest,
         };
@@ -351,7 +351,7 @@ impl HostileAgent {
 
 /// The nonce is the segment, so that a challenge says which hello to repeat.
 fn flooding_hello(segment: u32, cookie: Option<Mac>) -> FromAgent {
-    let freshness = Some(Freshness { nonce: segment.into(), cookie });
+    let freshness = Freshness { nonce: segment.into(), cookie };
     FromAgent::Hello { keepalive_s: 0, segment: Some(segment), freshness }
 }
 

@@ -148,6 +148,7 @@ impl CompromisedRelay {
         let report = self.sign(sweep, query, self.view.relay, witnesses);
         let content = Content::Witnesses { query, report };
         Reply {
+            more: Default::default(),
             route: self.route_to_here(&order.route),
             round: order.task.round,
             copies: MAX_COPIES,

@@ -81,6 +81,7 @@ impl Template {
         let order = self.orders.choose(&mut me.rng)?;
         let (parent, part) = (me.link_up(&self.sweep, &order.route)?, order.task.part);
         let reply = |content| Reply {
+            more: Default::default(),
             route: order.route.clone(),
             round: 0,
             copies: MAX_COPIES,
@@ -120,6 +121,7 @@ impl Template {
         };
         let task = Task { copies: MAX_COPIES, last_copies: MAX_COPIES, work, ..order.task };
         let invent = |_| Order {
+            more: Default::default(),
             route: order.route.clone(),
             task: task.clone(),
             mac: me.rng.random(),

@@ -42,6 +42,7 @@ pub fn invent_receipts(me: &mut CompromisedRelay, order: Order) -> Option<Reply>
     let content =
         Content::Receipts { part: order.task.part, receipts, readings: Readings::default() };
     Some(Reply {
+        more: Default::default(),
         route: order.route,
         round: order.task.round,
         copies: MAX_COPIES,
@@ -80,6 +81,7 @@ impl Behaviour for Replayer {
                     readings: Readings::default(),
                 };
                 lies.push(Reply {
+                    more: Default::default(),
                     route: route.clone(),
                     round: task.round,
                     copies: MAX_COPIES,

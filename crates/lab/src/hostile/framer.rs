@@ -35,6 +35,7 @@ impl Behaviour for Framer {
         let lie = |route: Route| {
             let content = Content::Witnesses { query: 0, report: report.clone() };
             Reply {
+                more: Default::default(),
                 route,
                 round: order.task.round,
                 copies: MAX_COPIES,

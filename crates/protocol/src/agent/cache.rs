@@ -5,30 +5,7 @@ use tallyproof_registry::PublicKey;
 use tallyproof_sketch::{GroupValue, Serial, Verdict, Verdicts};
 
 use super::{MAX_OPEN_SWEEPS, keyring::Keyring};
-use crate::wire::{Definitions, IndicatorHint, MovedStore, QuestionText, SignedSweep, SweepId};
-
-/// The prefix of a key check, which a fleet key follows. It is not valid CEL, so no analyst can ask
-/// it.
-const KEY_CHECK: &str = "check key ";
-
-/// A question that fails on every host that lacks the secrets of this fleet key. No host matches,
-/// so no host is remembered as a match and later taken for hidden.
-pub fn key_check(fleet_key: &PublicKey) -> String {
-    format!("{KEY_CHECK}{}", fleet_key.0)
-}
-
-/// The prefix of a roll call, which milliseconds follow. It is not valid CEL either.
-const ROLL_CALL: &str = "roll call ";
-
-/// A question that fails on every host that may be a clone, and tells those to call the queriers
-/// at a random time `within` from now. No host matches.
-pub fn roll_call(within: Duration) -> String {
-    format!("{ROLL_CALL}{}", within.as_millis())
-}
-
-fn read_roll_call(text: &str) -> Option<Duration> {
-    Some(Duration::from_millis(text.strip_prefix(ROLL_CALL)?.parse::<u32>().ok()?.into()))
-}
+use crate::wire::{Definitions, Errand, IndicatorHint, QuestionText, SignedSweep, SweepId};
 
 /// Checks, decrypts and compiles sweeps.
 ///
@@ -43,7 +20,6 @@ pub(super) struct OpenedSweep {
     pub signed_by: PublicKey,
     pub texts: Vec<QuestionText>,
     pub hint: IndicatorHint,
-    pub moved: Vec<MovedStore>,
     /// `None` for a question that this release cannot compile. Empty unless agents share the cache:
     /// one that is alone uses each question once, and drops it at once.
     questions: Vec<Option<Question>>,
@@ -78,15 +54,14 @@ impl SweepCache {
         let (texts, hint) = signed.sweep.decrypt(&keys.question_secret)?;
         let compile = |text| Question::compile(text).ok();
         let shared = if Rc::strong_count(&self.0) > 1 { &texts[..] } else { &[] };
-        let questions = shared.iter().map(|it| compile(it.wording().expression)).collect();
-        let groupings = texts.iter().map(|it| compile(it.wording().group_by?)).collect();
+        let questions = shared.iter().map(|it| compile(it.prompt.wording().expression)).collect();
+        let groupings = texts.iter().map(|it| compile(it.prompt.wording().group_by?)).collect();
         // An entry that no agent holds any more has expired.
         cache.retain(|known| Rc::strong_count(known) > 1);
         if cache.len() == MAX_OPEN_SWEEPS {
             cache.pop_front();
         }
         Some(Rc::clone(cache.push_back_mut(Rc::new(OpenedSweep {
-            moved: signed.moved(),
             signed,
             signed_by: keys.fleet_key,
             texts,
@@ -105,30 +80,28 @@ impl OpenedSweep {
         definitions: Option<&Definitions>,
         may_be_a_clone: bool,
     ) -> Verdicts {
-        let check_key = |text: &str| {
-            let fleet_key = PublicKey(text.strip_prefix(KEY_CHECK)?.parse().ok()?);
-            keyring.find(&fleet_key).map(|_| false)
+        let can_do = |text: &QuestionText| match &text.prompt.errand {
+            Some(Errand::CheckKey(fleet_key)) => keyring.find(fleet_key).is_some(),
+            _ => !text.has_unknown_errand,
         };
         let verdict = |question: &Option<Question>, text: &QuestionText| {
-            let holds = match question {
-                _ if !text.means(definitions)[0] => None,
-                Some(question) => question.evaluate(host).ok().filter(|&it| it || !may_be_a_clone),
-                None if read_roll_call(text.wording().expression).is_some() => {
-                    (!may_be_a_clone).then_some(false)
-                }
-                None => check_key(text.wording().expression),
-            };
+            let question = question.as_ref().filter(|_| text.means(definitions)[0] && can_do(text));
+            let holds =
+                question.and_then(|it| it.evaluate(host).ok()).filter(|&it| it || !may_be_a_clone);
             holds.map_or(Verdict::Error, |it| if it { Verdict::Match } else { Verdict::NoMatch })
         };
         let verdict_on = |(at, text): (usize, &QuestionText)| match self.questions.get(at) {
             Some(question) => verdict(question, text),
-            None => verdict(&Question::compile(text.wording().expression).ok(), text),
+            None => verdict(&Question::compile(&text.prompt.expression).ok(), text),
         };
         self.texts.iter().enumerate().map(verdict_on).collect()
     }
 
     pub fn roll_call(&self) -> Option<Duration> {
-        self.texts.iter().find_map(|it| read_roll_call(it.wording().expression))
+        self.texts.iter().find_map(|it| match it.prompt.errand {
+            Some(Errand::RollCall { within_ms }) => Some(Duration::from_millis(within_ms.into())),
+            _ => None,
+        })
     }
 
     pub fn has_groups(&self) -> bool {

@@ -24,19 +24,16 @@ use self::{
     segment::{Collection, Segment, Step},
     uplink::Uplink,
 };
-pub use self::{
-    cache::{SweepCache, key_check, roll_call},
-    keyring::MissingKeys,
-    segment::Subnet,
-};
+pub use self::{cache::SweepCache, keyring::MissingKeys, segment::Subnet};
 use crate::{
     Node, Outbox, Time,
     rate_limiter::SweepChecks,
     replay_window::{ReplayWindow, least_needed},
     tuning::TUNING,
     wire::{
-        Aggregate, Definitions, Frame, FromAgent, IndicatorHint, Kind, Mac, MovedStore, PartId,
-        Poll, QuestionText, Request, Seats, Stamp, SweepId, ToAgent, ToCollector, WitnessRequest,
+        Aggregate, Definitions, Errand, Frame, FromAgent, IndicatorHint, Kind, Mac, MovedStore,
+        PartId, Poll, QuestionText, Request, Seats, Stamp, SweepId, ToAgent, ToCollector,
+        WitnessRequest,
     },
 };
 
@@ -225,7 +222,7 @@ impl Agent {
         self.may_be_a_clone = may_be;
     }
 
-    /// If a [`roll_call`] has come since the last call, the time within which to answer it.
+    /// If a roll call has come since the last call, the time within which to answer it.
     pub fn take_roll_call(&mut self) -> Option<Duration> {
         self.roll_call.take()
     }
@@ -247,9 +244,13 @@ impl Agent {
         self.keyring.find(&self.credentials.keys.fleet_key).is_none()
     }
 
-    /// The `where` of each question in the sweeps that are open.
-    pub fn open_questions(&self) -> impl Iterator<Item = &str> {
-        self.open.iter().flat_map(|open| &open.opened.texts).map(|it| it.wording().expression)
+    /// The errands in the open sweeps whose questions this host matches.
+    pub fn errands(&self) -> impl Iterator<Item = &Errand> {
+        self.open.iter().flat_map(|open| {
+            let texts = open.opened.texts.iter().enumerate();
+            let matched = texts.filter(|&(at, _)| open.verdicts.get(at) == Verdict::Match);
+            matched.filter_map(|(_, text)| text.prompt.errand.as_ref())
+        })
     }
 
     pub fn set_definitions(&mut self, definitions: Arc<Definitions>) {
@@ -340,14 +341,11 @@ impl Agent {
                 self.has_moved |= has_moved;
                 self.keyring.compare(self.credentials.store_config.version, keys, was_cut_off);
                 let keepalive_s = self.credentials.store_config.keepalive_s;
-                if let Some(nonce) = nonce.filter(|_| has_moved) {
+                if has_moved {
                     uplink.note_move(now, nonce, keepalive_s);
                 }
                 let is_answer = uplink.take_welcome(now, (nonce, next_hello_ms), keepalive_s);
                 self.is_rekeyed &= !is_answer;
-                if moved && nonce.is_none() {
-                    uplink.reclaim(now);
-                }
                 if is_answer && has_moved && self.may_move_at <= now {
                     // The other relays still have the old address, and would be blamed.
                     self.may_move_at = now + MOVE_GAP;
@@ -488,7 +486,7 @@ impl Agent {
             (self.hint, self.has_other_list) = (opened.hint, true);
         }
         let config = &self.credentials.store_config;
-        if let Some(&news) = opened.moved.iter().find(|it| it.store == config.store) {
+        if let Some(&news) = opened.signed.sweep.moved.iter().find(|it| it.store == config.store) {
             let known = MovedStore::new(config.store, config.relays.iter().map(|it| it.relay));
             self.has_old_relays |= registry_version > config.version && news != known;
         }
@@ -566,7 +564,8 @@ impl Agent {
         });
         let value = value.filter(|_| verdict == Verdict::Match).unwrap_or(GroupValue::EMPTY);
         let opening = Opening::new(&self.keys(open)?.keys.agent_secret, &digest, verdict);
-        let seal = Opening { value, ..opening }.seal(opened.texts[usize::from(query)].wording());
+        let seal =
+            Opening { value, ..opening }.seal(opened.texts[usize::from(query)].prompt.wording());
         Some(Witness::sign(&self.key, &digest, self.credentials.agent, seal))
     }
 

@@ -46,11 +46,7 @@ pub struct Uplink {
     pub hello_at: Time,
     welcomed: bool,
     unanswered: u8,
-    /// The hellos since the last welcome that was surely no recording.
-    tries: u8,
     freshness: Freshness,
-    /// Whether the relay is of a release whose welcomes say which hello they answer.
-    echoes_nonces: bool,
     /// Whether a welcome has said that another run's hello took this link, since our last.
     was_taken: bool,
     /// Until then another run is taken to be using this relay with our key.
@@ -68,9 +64,7 @@ impl Uplink {
             hello_at: now + HELLO_SPREAD.mul_f64(draw),
             welcomed: false,
             unanswered: 0,
-            tries: 0,
             freshness: Freshness { nonce, cookie: None },
-            echoes_nonces: false,
             was_taken: false,
             shared_until: now,
         })
@@ -105,36 +99,24 @@ impl Uplink {
         rng: &mut impl Rng,
         out: &mut Outbox,
     ) {
-        let hello = FromAgent::Hello { keepalive_s, segment, freshness: Some(self.freshness) };
+        let hello = FromAgent::Hello { keepalive_s, segment, freshness: self.freshness };
         let copies =
             if seats > CROWD && self.unanswered < SINGLE_HELLOS { 1 } else { TUNING.copies };
         self.send(agent, &hello, copies, out);
-        let pause = FIRST_RETRY.mul_f64(1.5_f64.powi(self.tries.min(16).into()));
+        let pause = FIRST_RETRY.mul_f64(1.5_f64.powi(self.unanswered.min(16).into()));
         self.hello_at = now + pause.min(SLOWEST_RETRY).mul_f64(rng.random_range(0.75..1.25));
         if seats > CROWD {
             self.hello_at = self.hello_at.max(now + retry_spread(seats).mul_f64(rng.random()));
         }
-        (self.unanswered, self.tries) =
-            (self.unanswered.saturating_add(1), self.tries.saturating_add(1));
+        self.unanswered = self.unanswered.saturating_add(1);
     }
 
     /// Repeats the open hello with the relay's cookie. A relay that goes on challenging gets only
     /// the usual retries.
     pub fn take_challenge(&mut self, now: Time, nonce: u64, cookie: Mac) {
-        // A welcome with no nonce may have been a recording, so it leaves its hello open.
-        if (self.unanswered > 0 || !self.echoes_nonces) && nonce == self.freshness.nonce {
-            self.echoes_nonces = true;
-            if self.freshness.cookie.replace(cookie).is_none() {
-                self.hello_at = now;
-            }
-        }
-    }
-
-    /// Takes back a link that a hello with no nonce has moved. A relay that has just restarted
-    /// cannot tell that such a hello is a recording.
-    pub fn reclaim(&mut self, now: Time) {
-        if self.echoes_nonces && self.unanswered == 0 {
-            self.hello_at = self.hello_at.min(now + FIRST_RETRY);
+        let is_for_open_hello = self.unanswered > 0 && nonce == self.freshness.nonce;
+        if is_for_open_hello && self.freshness.cookie.replace(cookie).is_none() {
+            self.hello_at = now;
         }
     }
 
@@ -159,30 +141,20 @@ impl Uplink {
 
     /// Returns whether the welcome answers the open hello. If so, the next hello is due when the
     /// relay asks, but within 10% to 110% of the keepalive interval, so that a hostile relay can
-    /// neither flood itself with hellos nor stop them. A welcome with no nonce may be a recording,
-    /// so it puts off no retry.
+    /// neither flood itself with hellos nor stop them.
     pub fn take_welcome(
         &mut self,
         now: Time,
-        (nonce, next_hello_ms): (Option<u64>, u32),
+        (nonce, next_hello_ms): (u64, u32),
         keepalive_s: u16,
     ) -> bool {
-        let is_answer = self.unanswered > 0
-            && match nonce {
-                Some(nonce) => nonce == self.freshness.nonce,
-                // The relay may have gone back to an earlier release.
-                None => !self.echoes_nonces || self.unanswered > UNANSWERED_WHEN_DOWN,
-            };
+        let is_answer = self.unanswered > 0 && nonce == self.freshness.nonce;
         if is_answer {
             let keepalive = Duration::from_secs(keepalive_s.max(1).into());
             let asked = Duration::from_millis(next_hello_ms.into());
-            let due = now + asked.clamp(keepalive / 10, keepalive + keepalive / 10);
-            (self.hello_at, self.tries) =
-                if nonce.is_some() { (due, 0) } else { (due.min(self.hello_at), self.tries) };
-            (self.welcomed, self.unanswered, self.echoes_nonces) = (true, 0, nonce.is_some());
-            self.was_taken = false;
-            let next = nonce.map_or(self.freshness.nonce, |it| it.wrapping_add(1));
-            self.freshness = Freshness { nonce: next, cookie: None };
+            self.hello_at = now + asked.clamp(keepalive / 10, keepalive + keepalive / 10);
+            (self.welcomed, self.unanswered, self.was_taken) = (true, 0, false);
+            self.freshness = Freshness { nonce: nonce.wrapping_add(1), cookie: None };
         }
         is_answer
     }
@@ -204,7 +176,7 @@ mod tests {
             let nonce = uplink.freshness.nonce ^ u64::from(!is_ours) << 63;
             uplink.unanswered = 1;
             uplink.note_move(now, nonce, 100);
-            uplink.take_welcome(now, (Some(nonce), 0), 100);
+            uplink.take_welcome(now, (nonce, 0), 100);
             // Every welcome comes in several copies.
             uplink.note_move(now, nonce, 100);
         }

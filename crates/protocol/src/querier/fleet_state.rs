@@ -39,7 +39,7 @@ pub struct FleetState {
     pub indicators: IndicatorHint,
     pub definitions: Definitions,
     /// The ledger's latest term in which this querier has known a leader.
-    pub term: Option<u64>,
+    pub term: u32,
     pub last_heard: LastHeard,
     /// When the sweep behind `last_heard` began, if it was this querier's own. Its date may be wrong.
     pub own_sweep: Option<Time>,

@@ -38,7 +38,7 @@ pub use self::{
     fleet_state::LastHeard,
     health::{FlowHealth, Health, Load},
     pace::Pace,
-    pings::{Gaps, ReachDoubt, TRIAL_QUESTION},
+    pings::{Gaps, ReachDoubt},
     queue::Ticket,
     scope::{Scope, Scoping, TooCostly},
     topology::Topology,
@@ -46,7 +46,7 @@ pub use self::{
 use crate::{
     Node, Outbox, Time,
     tuning::TUNING,
-    wire::{Announcement, Definitions, Down, Frame, IndicatorHint, Kind, Sweep, Up},
+    wire::{Announcement, Definitions, Down, Frame, IndicatorHint, Kind, Prompt, Sweep, Up},
 };
 
 /// A host that is later than this could be in no answer, so nothing is learned from its receipt.
@@ -132,8 +132,19 @@ impl Querier {
         options: AskOptions,
         budget: Duration,
     ) -> Result<Ticket, Overloaded> {
-        let scope = Scope::new(self.topology(), expression).map_err(|_| Overloaded)?;
-        self.ask_in(now, unix_ms, (expression, scope), options, budget)
+        self.put(now, unix_ms, Prompt::new(expression, options), budget)
+    }
+
+    /// Like [`Self::ask_with`], for a question that may have an errand.
+    pub fn put(
+        &mut self,
+        now: Time,
+        unix_ms: u64,
+        prompt: Prompt,
+        budget: Duration,
+    ) -> Result<Ticket, Overloaded> {
+        let scope = Scope::new(self.topology(), &prompt.expression).map_err(|_| Overloaded)?;
+        self.ask_in(now, unix_ms, (prompt, scope), budget)
     }
 
     /// Queues a question. [`Self::poll`] returns an event with the same ticket within `budget`. The
@@ -142,12 +153,11 @@ impl Querier {
         &mut self,
         now: Time,
         unix_ms: u64,
-        question: (&str, Scope),
-        options: AskOptions,
+        question: (Prompt, Scope),
         budget: Duration,
     ) -> Result<Ticket, Overloaded> {
         (self.room(now) > 0).then_some(()).ok_or(Overloaded)?;
-        self.enqueue((now, unix_ms), question, options, budget, Queue::push)
+        self.enqueue((now, unix_ms), question, budget, Queue::push)
     }
 
     /// Like [`Self::ask_in`], but ahead of all that wait, and however many they are. The caller must
@@ -156,34 +166,30 @@ impl Querier {
         &mut self,
         now: Time,
         unix_ms: u64,
-        question: (&str, Scope),
-        options: AskOptions,
+        question: (Prompt, Scope),
         budget: Duration,
     ) -> Result<Ticket, Overloaded> {
-        self.enqueue((now, unix_ms), question, options, budget, Queue::push_first)
+        self.enqueue((now, unix_ms), question, budget, Queue::push_first)
     }
 
     fn enqueue(
         &mut self,
         (now, unix_ms): (Time, u64),
-        (expression, scope): (&str, Scope),
-        options: AskOptions,
+        (prompt, scope): (Prompt, Scope),
         budget: Duration,
         push: fn(&mut Queue, Request),
     ) -> Result<Ticket, Overloaded> {
-        if !Sweep::can_carry(&[options.wording(expression)]) {
+        if !Sweep::can_carry(&[&prompt]) {
             return Err(Overloaded);
         }
         let (ticket, deadline) = (self.next_ticket, now + budget.min(TUNING.sweep_lifetime));
         self.next_ticket.0 += 1;
-        let expression = expression.into();
         push(
             &mut self.queue,
             Request {
                 callers: vec![(ticket, unix_ms)],
-                expression,
+                prompt,
                 scope: scope.into(),
-                options,
                 asked_at: now,
                 unix_ms,
                 deadline,
@@ -223,7 +229,7 @@ impl Querier {
 
     /// Later sweeps carry the ledger's term, by which relays tell them from recordings.
     pub fn set_term(&mut self, term: u64) {
-        self.fleet.term = self.fleet.term.max(Some(term));
+        self.fleet.term = self.fleet.term.max(term.try_into().unwrap_or(u32::MAX));
     }
 
     /// Tells relays to fetch this version of the registry, ahead of [`Self::set_topology`].

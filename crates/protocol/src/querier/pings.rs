@@ -63,10 +63,6 @@ impl Gaps {
     }
 }
 
-/// What a querier asks to compare its links with another's. It brings as many witnesses as any
-/// question does, and its matches are not remembered.
-pub const TRIAL_QUESTION: &str = "true // on trial";
-
 /// Fewer withheld witnesses than this say nothing of the querier's link.
 const MANY_WITHHELD: usize = 5;
 
@@ -137,7 +133,6 @@ struct Link {
     has_answered: bool,
     /// How many pings the relay has been sent since it was last heard.
     missed: u64,
-    carries_passes: bool,
 }
 
 impl Pings {
@@ -161,10 +156,6 @@ impl Pings {
 
     pub fn end_silence(&mut self) {
         self.while_silent = 0;
-    }
-
-    pub fn drops_passes(&self, top: RelayId) -> bool {
-        self.links.get(&top).is_some_and(|link| !link.carries_passes)
     }
 
     pub fn is_down(&self, relay: RelayId) -> bool {
@@ -191,17 +182,11 @@ impl Pings {
     }
 
     pub fn take_pong(&mut self, topology: &Topology, frame: Frame<'_>) -> Option<()> {
-        let (top, Pong { number, carries_passes }) = (RelayId(frame.id), frame.peek()?);
+        let (top, Pong { number }) = (RelayId(frame.id), frame.peek()?);
         let link = self.links.get_mut(&top)?;
         let is_new = link.answered < number && number <= self.sent;
         (is_new && topology.relay_key(top)?.verifies(frame)).then_some(())?;
-        *link = Link {
-            answered: number,
-            heard_after: self.sent,
-            has_answered: true,
-            missed: 0,
-            carries_passes,
-        };
+        *link = Link { answered: number, heard_after: self.sent, has_answered: true, missed: 0 };
         Some(())
     }
 }
@@ -251,7 +236,6 @@ impl Querier {
                 heard_after: before,
                 has_answered: false,
                 missed: 0,
-                carries_passes: true,
             });
             link.missed += 1;
             out.write(relay.address, COPIES, |buffer| {

@@ -1,18 +1,19 @@
 //! The questions that are waiting to start.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{HashSet, VecDeque},
+    hash::Hash,
     sync::Arc,
     time::Duration,
 };
 
-use tallyproof_sketch::{AskOptions, Verdicts, Wording};
+use tallyproof_sketch::Verdicts;
 
 use super::scope::Scope;
 use crate::{
     Time,
     tuning::TUNING,
-    wire::{MAX_PACKED_BYTES, Sweep},
+    wire::{MAX_PACKED_BYTES, Prompt, Sweep},
 };
 
 /// Identifies a question until it is answered.
@@ -22,19 +23,14 @@ pub struct Ticket(pub u64);
 pub struct Request {
     /// Each caller, and when it asked in Unix milliseconds. The sweep of an idle fleet has none.
     pub callers: Vec<(Ticket, u64)>,
-    pub expression: String,
+    pub prompt: Prompt,
     pub scope: Arc<Scope>,
-    pub options: AskOptions,
     pub asked_at: Time,
     pub unix_ms: u64,
     pub deadline: Time,
 }
 
 impl Request {
-    pub fn wording(&self) -> Wording<'_> {
-        self.options.wording(&self.expression)
-    }
-
     /// No news makes the query wait for a store beyond this.
     pub fn last_moment(&self) -> Time {
         self.asked_at + (self.deadline - self.asked_at).mul_f64(TUNING.last_moment)
@@ -42,9 +38,9 @@ impl Request {
 
     /// Requests with the same key share a query. That ends at the earliest of their deadlines, so
     /// they must allow about the same time, or a caller in a hurry could spoil another's answer.
-    fn key(&self) -> (&str, Option<&str>, u64) {
+    fn key(&self) -> impl Eq + Hash {
         let seconds = (self.deadline - self.asked_at).as_secs_f64().round() as u64;
-        (&self.expression, self.options.group_by.as_deref(), seconds)
+        (self.prompt.key(), seconds)
     }
 
     pub fn unix_ms_at(&self, now: Time) -> u64 {
@@ -103,7 +99,7 @@ impl Queue {
 
     /// How many queries they make, since those that are alike share one.
     fn queries(&self) -> usize {
-        self.0.iter().flatten().map(Request::key).collect::<BTreeSet<_>>().len()
+        self.0.iter().flatten().map(Request::key).collect::<HashSet<_>>().len()
     }
 
     /// Takes as many of the oldest questions as fit into one sweep of this `width`. Those that are
@@ -147,15 +143,16 @@ impl Queue {
 
     /// Like [`Self::room`], for questions like this one. A sweep has room for many short ones, however
     /// long those that wait are, and a long one has none in a batch that it would not fit.
-    pub fn room_for(&self, wording: Wording<'_>, sweeps: usize, width: usize) -> usize {
+    pub fn room_for(&self, prompt: &Prompt, sweeps: usize, width: usize) -> usize {
         let (full, open) = (self.0.len().saturating_sub(1), self.0.back().map_or(0, Vec::len));
+        let wording = prompt.wording();
         let bytes = wording.expression.len() + wording.group_by.map_or(0, str::len) + 1;
         let at_least = (MAX_PACKED_BYTES / bytes).min(Verdicts::MAX_QUERIES);
         let each =
             (self.len() - open).checked_div(full).unwrap_or(Verdicts::MAX_QUERIES).max(at_least);
-        let (last, mut seen) = (self.0.back().into_iter().flatten(), BTreeSet::new());
-        let last = last.map(Request::wording).chain([wording]);
-        let last = Vec::from_iter(last.filter(|it| seen.insert((it.expression, it.group_by))));
+        let (last, mut seen) = (self.0.back().into_iter().flatten(), HashSet::new());
+        let last = last.map(|it| &it.prompt).chain([prompt]);
+        let last = Vec::from_iter(last.filter(|it| seen.insert(it.key())));
         let in_open = if Sweep::can_carry(&last) { each.saturating_sub(open).max(1) } else { 0 };
         let by_size = sweeps.checked_sub(full + 1).map_or(0, |empty| empty * each + in_open);
         by_size.min((sweeps * width).saturating_sub(self.queries()))
@@ -186,7 +183,7 @@ impl Queue {
 /// Callers who share a query still get an answer each, to be worked out and saved. So a sweep serves
 /// no more callers than it could carry queries.
 fn fit<'a>(requests: impl IntoIterator<Item = &'a Request>) -> bool {
-    let (all, mut seen) = (Vec::from_iter(requests), BTreeSet::new());
-    let firsts = all.iter().filter(|it| seen.insert(it.key())).map(|it| it.wording());
+    let (all, mut seen) = (Vec::from_iter(requests), HashSet::new());
+    let firsts = all.iter().filter(|it| seen.insert(it.key())).map(|it| &it.prompt);
     all.len() <= Verdicts::MAX_QUERIES && Sweep::can_carry(&Vec::from_iter(firsts))
 }

@@ -7,7 +7,6 @@
 use std::{sync::Arc, time::Duration};
 
 use rand::RngExt;
-use tallyproof_sketch::{AskOptions, Wording};
 
 use super::{
     Querier,
@@ -16,7 +15,7 @@ use super::{
     scope::Scope,
     sweep::{OpenSweep, Strain},
 };
-use crate::{Time, tuning::TUNING};
+use crate::{Time, tuning::TUNING, wire::Prompt};
 
 /// The question that is asked when the fleet is idle. Relays cannot tell it from a real question
 /// that no host matches.
@@ -191,8 +190,8 @@ impl Querier {
     }
 
     /// Whether an asker with `held` questions in flight may add this one.
-    pub fn is_fair_share(&self, now: Time, held: usize, wording: Wording<'_>) -> bool {
-        is_fair_share(held, self.queue.room_for(wording, self.sweeps_in_time(now), self.width()))
+    pub fn is_fair_share(&self, now: Time, held: usize, prompt: &Prompt) -> bool {
+        is_fair_share(held, self.queue.room_for(prompt, self.sweeps_in_time(now), self.width()))
     }
 
     /// The questions that have yet to start.
@@ -255,11 +254,10 @@ impl Querier {
             timer.0 = now + every.mul_f64(self.rng.random_range(0.7..1.3));
             let idle = Request {
                 callers: Vec::new(),
-                expression: IDLE_QUESTION.into(),
+                prompt: IDLE_QUESTION.into(),
                 scope: Scope::new(self.topology(), IDLE_QUESTION)
                     .expect("it reads no label")
                     .into(),
-                options: AskOptions::default(),
                 asked_at: now,
                 unix_ms: unix_ms + (now - asked_at).as_millis() as u64,
                 deadline: now + TUNING.sweep_lifetime * 3 / 4,

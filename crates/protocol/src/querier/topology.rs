@@ -145,10 +145,6 @@ impl Topology {
         &self.routes[self.parts[part].id.store.index()]
     }
 
-    pub(super) fn has_middle_layer(&self) -> bool {
-        self.routes.iter().flatten().any(Route::is_full)
-    }
-
     pub(super) fn relay_key(&self, relay: RelayId) -> Option<&LinkKey> {
         self.relay_keys.get(relay.index())?.as_ref()
     }

@@ -19,8 +19,8 @@ use crate::{
     Outbox, Time,
     tuning::TUNING,
     wire::{
-        Content, FromAgent, Kind, PartId, Reply, Request, Route, Seats, SignedSweep, Task, ToAgent,
-        Turn, Work,
+        Content, FromAgent, Kind, More, PartId, Reply, Request, Route, Seats, SignedSweep, Task,
+        ToAgent, Turn, Work,
     },
 };
 
@@ -253,6 +253,7 @@ impl Job {
 
     fn replies(&self, routes: &[Route], contents: &[Content]) -> Vec<Reply> {
         let over = |route: &Route, content: &Content| Reply {
+            more: More::default(),
             route: route.clone(),
             round: self.round,
             copies: self.copies,
@@ -471,8 +472,8 @@ impl Job {
             cx.budget.stamp(cx.now, if is_counted && self.passes == 1 { copies } else { 0 });
         let message =
             ToAgent::Ask { relay: cx.view.relay, sweep: cx.sweep.id(), stamp, copies, request };
-        for address in link.addresses(cx.now) {
-            out.write(address, copies, |buffer| {
+        if let Some(contact) = link.contact {
+            out.write(contact.address, copies, |buffer| {
                 key.write(buffer, Kind::ToAgent, link.agent.0, &message, sweep)
             });
         }

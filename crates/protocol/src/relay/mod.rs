@@ -5,7 +5,6 @@ mod backlog;
 mod budget;
 mod job;
 mod neighbours;
-mod passes;
 mod receipts;
 mod stores;
 mod sweep;
@@ -149,7 +148,7 @@ impl Relay {
         for (agent, contact) in contacts {
             if let Some((_, link)) = self.stores.link(agent) {
                 link.derive_key(&self.key, &self.view);
-                link.restore(contact);
+                link.contact = Some(contact);
             }
         }
     }
@@ -194,7 +193,7 @@ impl Relay {
                 (frame.kind == Kind::FromQuerier).then_some(())?;
                 let link = self.neighbours.sender(frame)?;
                 out.write(link.address, 1, |buffer| {
-                    link.key.write(buffer, Kind::Pong, self.view.relay.0, &pong(number), &[]);
+                    link.key.write(buffer, Kind::Pong, self.view.relay.0, &Pong { number }, &[]);
                 });
                 return Some(());
             }
@@ -226,7 +225,7 @@ impl Relay {
         let (_, key) = self.neighbours.order_keys.first()?;
         let Down::Ping(number) = key.open(frame)? else { return None };
         out.write(*self.view.queriers.get(frame.id as usize)?, 1, |buffer| {
-            key.write(buffer, Kind::Pong, self.view.relay.0, &pong(number), &[]);
+            key.write(buffer, Kind::Pong, self.view.relay.0, &Pong { number }, &[]);
         });
         Some(())
     }
@@ -247,13 +246,13 @@ impl Relay {
         {
             self.sweeps.remove(at);
         }
-        let (serial, has_term) = (signed.sweep.serial, signed.recency().is_some());
+        let serial = signed.sweep.serial;
         self.sweeps.push_back(RelayedSweep::new(now, signed, order_key));
         self.mark_past();
         let is_of_run = |other| is_same_run(other, serial);
         let is_live = self.last_answered.is_some_and(is_of_run);
         let others = self.sweeps.iter().filter(|it| !is_live || is_of_run(it.signed.sweep.serial));
-        let rivals = others.filter(|it| !it.is_past && (it.recency.is_some() || !has_term));
+        let rivals = others.filter(|it| !it.is_past);
         let unanswered = rivals.filter(|it| !it.is_answered && !it.jobs.is_empty()).count();
         self.sweeps.back_mut()?.is_doubted = unanswered >= UNANSWERED_WHEN_DOUBTED;
         self.forget_earlier();
@@ -262,8 +261,7 @@ impl Relay {
 
     /// No sweep is refused for its age, so a wrong order costs time only while a store is short of it.
     fn mark_past(&mut self) -> Option<()> {
-        let newest =
-            self.sweeps.iter().filter(|it| it.recency.is_some()).max_by_key(|it| it.rank())?;
+        let newest = self.sweeps.iter().max_by_key(|it| it.rank())?;
         let past = Vec::from_iter(self.sweeps.iter().map(|it| it.is_over_by(newest)));
         self.sweeps.iter_mut().zip(past).for_each(|(it, is_past)| it.is_past = is_past);
         Some(())
@@ -279,14 +277,11 @@ impl Relay {
     ) {
         let (own, sweep) = (self.view.relay, &mut self.sweeps[at]);
         let ends_here = |order: &Order| order.route.last() == Some(&own);
-        orders.retain(|order| sweep.above(own, &order.route) == Some(sender));
-        if matches!(sender, Above::Parent(_))
-            && !self.neighbours.children().is_empty()
-            && sweep.signed.has_passes()
-        {
-            let passes = sweep.passes.entry(sender).or_default();
-            orders = passes.admit(orders, own, &sweep.order_key, &sweep.signed);
-        }
+        let needs_pass = |order: &Order| matches!(sender, Above::Parent(_)) && !ends_here(order);
+        orders.retain_mut(|order| {
+            sweep.above(own, &order.route) == Some(sender)
+                && (!needs_pass(order) || order.take_pass(&sweep.order_key, &sweep.signed.digest))
+        });
         let seen = sweep.orders.entry(sender).or_default();
         orders.retain(|order| {
             !seen.contains(&order.mac)
@@ -393,10 +388,6 @@ impl Relay {
         self.sweeps[at].set_timer();
         Some(())
     }
-}
-
-fn pong(number: u64) -> Pong {
-    Pong { number, carries_passes: true }
 }
 
 fn find(sweeps: &VecDeque<RelayedSweep>, id: SweepId) -> Option<usize> {

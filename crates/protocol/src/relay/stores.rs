@@ -18,9 +18,6 @@ const WELCOME_GAP: Duration = Duration::from_millis(100);
 /// A cookie is good for between one and two of these.
 const COOKIE_PERIOD: Duration = Duration::from_secs(10);
 
-/// A hello with no nonce changes a link that has had nonces only if it comes again this much later.
-const DOUBT: Duration = Duration::from_secs(1);
-
 /// A host is asked directly once its segment's collectors have missed it this many times in a row.
 const MISSES_WHEN_ISOLATED: u8 = 2;
 
@@ -75,14 +72,7 @@ pub struct AgentLink {
     /// The keepalive interval from the agent's last hello.
     keepalive_s: u16,
     /// The nonce that the last welcome answered.
-    nonce: Option<u64>,
-    /// What the last hello with a nonce said, or else the disk. A hello with no nonce may be a
-    /// recording of an earlier release's, so the agent is asked here too until `proven_until`.
-    proven: Option<Contact>,
-    /// Is `Time::NEVER` from a restart until the first hello.
-    proven_until: Time,
-    /// When a hello with no nonce first tried to change the link.
-    doubted_at: Option<Time>,
+    nonce: u64,
     /// How many cookies have been used. Each spoils all earlier ones.
     changes: u32,
 }
@@ -90,7 +80,7 @@ pub struct AgentLink {
 pub struct Hello {
     pub contact: Contact,
     pub keepalive_s: u16,
-    pub freshness: Option<Freshness>,
+    pub freshness: Freshness,
 }
 
 impl Stores {
@@ -135,13 +125,9 @@ impl Stores {
         }
     }
 
-    /// An agent with two addresses is listed twice.
     pub fn contacts(&self) -> Vec<(AgentId, Contact)> {
-        let contacts = |link: &AgentLink| {
-            let (agent, proven) = (link.agent, link.proven.filter(|&it| Some(it) != link.contact));
-            link.contact.into_iter().chain(proven).map(move |it| (agent, it))
-        };
-        self.parts.values().flat_map(|part| &part.links).flat_map(contacts).collect()
+        let links = self.parts.values().flat_map(|part| &part.links);
+        links.filter_map(|link| Some((link.agent, link.contact?))).collect()
     }
 }
 
@@ -190,24 +176,9 @@ impl AgentLink {
             hello_due_at,
             next_welcome_at,
             keepalive_s,
-            nonce: None,
-            proven: None,
-            proven_until: Time::default(),
-            doubted_at: None,
+            nonce: 0,
             changes: 0,
         }
-    }
-
-    /// Takes each of the agent's entries in [`Stores::contacts`].
-    pub fn restore(&mut self, contact: Contact) {
-        self.contact.get_or_insert(contact);
-        (self.proven, self.proven_until) = (Some(contact), Time::NEVER);
-    }
-
-    /// Where to send requests.
-    pub fn addresses(&self, now: Time) -> impl Iterator<Item = SocketAddr> + use<> {
-        let [latest, proven] = [self.contact, self.proven].map(|it| it.map(|it| it.address));
-        latest.into_iter().chain(proven.filter(|_| proven != latest && now < self.proven_until))
     }
 
     /// Anyone can replay a hello, so one that would change a known link must first come again with
@@ -215,44 +186,27 @@ impl AgentLink {
     pub fn take_hello(
         &mut self,
         now: Time,
-        Hello { contact, keepalive_s, freshness }: Hello,
+        Hello { contact, keepalive_s, freshness: Freshness { nonce, cookie: echoed } }: Hello,
         (view, seed): (&RelayView, u64),
         out: &mut Outbox,
     ) -> Option<()> {
-        self.proven.take_if(|_| self.proven_until <= now);
-        let is_other = |known: Contact| (known, self.keepalive_s) != (contact, keepalive_s);
-        let is_change = self.contact.is_some_and(is_other)
-            || (freshness.is_some() && self.proven.is_some_and(is_other));
-        match freshness {
-            _ if !is_change => {}
-            None if self.proven.is_none() || self.proven_until == Time::NEVER => {}
-            None => (now - *self.doubted_at.get_or_insert(now) >= DOUBT).then_some(())?,
-            Some(Freshness { nonce, cookie: echoed }) => {
-                let (key, period) = (self.key?, now.micros / COOKIE_PERIOD.as_micros() as u64);
-                let [cookie, earlier] = [period, period.wrapping_sub(1)]
-                    .map(|it| key.cookie(&(seed, self.changes, it, contact, keepalive_s, nonce)));
-                if echoed != Some(cookie) && echoed != Some(earlier) {
-                    let challenge = ToAgent::Challenge { relay: view.relay, nonce, cookie };
-                    out.write(contact.address, 1, |buffer| {
-                        key.write(buffer, Kind::ToAgent, self.agent.0, &challenge, &[]);
-                    });
-                    return None;
-                }
-                (self.next_welcome_at, self.changes) = (now, self.changes.wrapping_add(1));
+        if self.contact.is_some_and(|known| (known, self.keepalive_s) != (contact, keepalive_s)) {
+            let (key, period) = (self.key?, now.micros / COOKIE_PERIOD.as_micros() as u64);
+            let [cookie, earlier] = [period, period.wrapping_sub(1)]
+                .map(|it| key.cookie(&(seed, self.changes, it, contact, keepalive_s, nonce)));
+            if echoed != Some(cookie) && echoed != Some(earlier) {
+                let challenge = ToAgent::Challenge { relay: view.relay, nonce, cookie };
+                out.write(contact.address, 1, |buffer| {
+                    key.write(buffer, Kind::ToAgent, self.agent.0, &challenge, &[]);
+                });
+                return None;
             }
+            (self.next_welcome_at, self.changes) = (now, self.changes.wrapping_add(1));
         }
         let before = self.contact.replace(contact).map(|it| it.address);
         self.moved_from = before.filter(|&it| it != contact.address).or(self.moved_from);
-        self.doubted_at.take_if(|_| is_change);
         self.keepalive_s = keepalive_s;
         self.hello_due_at = now + 2 * Duration::from_secs(keepalive_s.max(1).into());
-        if freshness.is_some() {
-            (self.proven, self.proven_until) = (Some(contact), self.hello_due_at);
-        } else if self.proven_until == Time::NEVER {
-            self.proven_until = self.hello_due_at;
-        }
-
-        let nonce = freshness.map(|it| it.nonce);
         if self.next_welcome_at <= now {
             (self.next_welcome_at, self.nonce) = (now + WELCOME_GAP, nonce);
             return self.welcome(now, view, (nonce, TUNING.copies), out);
@@ -275,7 +229,7 @@ impl AgentLink {
         &mut self,
         now: Time,
         view: &RelayView,
-        (nonce, copies): (Option<u64>, u8),
+        (nonce, copies): (u64, u8),
         out: &mut Outbox,
     ) -> Option<()> {
         let (relay, key, address) = (view.relay, self.key?, self.contact?.address);

@@ -8,14 +8,13 @@ use tallyproof_sketch::Report;
 use super::{
     job::Job,
     neighbours::{Above, Neighbours},
-    passes::Passes,
 };
 use crate::{
     Outbox, Time,
     replay_window::is_same_run,
     wire::{
-        Content, Down, Kind, LinkKey, MAX_COPIES, Mac, Order, Recency, Reply, Route, SignedSweep,
-        Up, Work, split_to_fit,
+        Content, Down, Kind, LinkKey, MAX_COPIES, Mac, Order, Reply, Route, SignedSweep, Up, Work,
+        split_to_fit,
     },
 };
 
@@ -32,7 +31,6 @@ pub struct RelayedSweep {
     pub is_answered: bool,
     /// Whether it followed so many unanswered sweeps that it may be a recording.
     pub is_doubted: bool,
-    pub recency: Option<Recency>,
     /// Whether a newer sweep shows that it is over. It then gets only what is left.
     pub is_past: bool,
     /// How many its jobs have sent to hosts.
@@ -41,7 +39,6 @@ pub struct RelayedSweep {
     /// datagrams. Both serve to drop duplicates.
     pub orders: BTreeMap<Above, HashSet<Mac>>,
     pub seen: HashSet<Mac>,
-    pub passes: BTreeMap<Above, Passes>,
     /// The reports whose signatures were valid. A child sends one again for each order that lacks it.
     verified: HashSet<blake3::Hash>,
     /// The rejected reports that have gone up. Only a querier can tell which of them name anybody.
@@ -68,7 +65,6 @@ impl RelayedSweep {
     pub fn new(now: Time, signed: SignedSweep, order_key: LinkKey) -> Self {
         let (jobs, orders, seen, verified, rejected, quotas, replies) = Default::default();
         Self {
-            recency: signed.recency(),
             is_past: false,
             signed,
             order_key,
@@ -79,7 +75,6 @@ impl RelayedSweep {
             requests: 0,
             orders,
             seen,
-            passes: BTreeMap::new(),
             verified,
             rejected,
             quotas,
@@ -89,24 +84,18 @@ impl RelayedSweep {
         }
     }
 
-    /// Orders the sweeps that have a term. A restore may lower the term, which the next version outranks.
-    pub fn rank(&self) -> Option<(u32, u16, u32)> {
+    /// Higher for a newer sweep. A restore may lower the term, which the next version outranks.
+    pub fn rank(&self) -> (u32, u32, u32) {
         let sweep = &self.signed.sweep;
-        Some((sweep.registry_version, self.recency?.term, sweep.serial.number))
+        (sweep.registry_version, sweep.term, sweep.serial.number)
     }
 
     /// Whether this had ended before `newest` began, or else is of a leader that was deposed.
     pub fn is_over_by(&self, newest: &Self) -> bool {
-        let (own, other) = (&self.signed.sweep, &newest.signed.sweep);
-        match (self.recency, newest.recency) {
-            (Some(Recency { term, .. }), Some(newest)) => {
-                let behind = other.serial.number.saturating_sub(own.serial.number);
-                let has_ended = behind > newest.open_behind.into();
-                term != newest.term || (has_ended && is_same_run(own.serial, other.serial))
-            }
-            // A querier of an earlier release may be leading.
-            _ => own.registry_version < other.registry_version,
-        }
+        let (own, newest) = (&self.signed.sweep, &newest.signed.sweep);
+        let behind = newest.serial.number.saturating_sub(own.serial.number);
+        let has_ended = behind > newest.open_behind.into();
+        own.term != newest.term || (has_ended && is_same_run(own.serial, newest.serial))
     }
 
     /// Call it whenever a job has changed.
@@ -234,10 +223,8 @@ impl RelayedSweep {
         for (above, mut replies) in std::mem::take(&mut self.replies) {
             let Some(link) = links.above(above) else { continue };
             let key = if let Above::Querier(_) = above { self.order_key } else { link.key };
-            // A relay of 0.2.0 drops the whole of a datagram that has a rejected report.
-            let kind = |it: &Reply| (asked(it), matches!(it.content, Content::Rejected { .. }));
-            replies.sort_by_key(kind);
-            let alike = replies.chunk_by(|a, b| kind(a) == kind(b));
+            replies.sort_by_key(asked);
+            let alike = replies.chunk_by(|a, b| asked(a) == asked(b));
             for replies in alike.flat_map(|it| split_to_fit(it, 0)) {
                 let message = Up { sweep: self.signed.id(), replies: replies.into() };
                 out.write(link.address, copies(replies.iter().map(asked)), |buffer| {

@@ -18,10 +18,6 @@ pub type Tag = [u8; 4];
 pub struct Definitions(pub BTreeMap<String, String>);
 
 impl Definitions {
-    pub fn tags(&self, questions: &[Wording<'_>]) -> Vec<Tag> {
-        questions.iter().flat_map(tagged_texts).flatten().map(|text| self.tag(text)).collect()
-    }
-
     /// Covers the indicators that the text names, or all of them if it searches for others.
     pub fn tag(&self, text: &str) -> Tag {
         let question = Question::compile(text).ok();

@@ -11,7 +11,7 @@ use crate::MAX_DATAGRAM_BYTES;
 
 /// The first byte of every datagram. A node ignores any other version, and whatever follows the
 /// fields that it knows in a message. So a release may append fields and keep the version.
-pub const VERSION: u8 = 4;
+pub const VERSION: u8 = 5;
 
 /// The version, the kind, an ID (4 bytes), and the length of the message (2 bytes).
 const HEADER_BYTES: usize = 8;

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use arrayvec::ArrayVec;
 use constant_time_eq::constant_time_eq;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use tallyproof_registry::{FleetKeys, PublicKey, RelayId, SecretKey, Signature};
 use tallyproof_sketch::{Digest, QueryMask, Receipt, Report, Seal, Token, Witness};
 
@@ -29,7 +29,6 @@ pub type Route = ArrayVec<RelayId, 3>;
 pub enum Down<'a> {
     Orders {
         sweep: SweepId,
-        #[serde(serialize_with = "write_orders", deserialize_with = "read_orders")]
         orders: Cow<'a, [Order]>,
     },
     Announcement(Announcement),
@@ -37,26 +36,13 @@ pub enum Down<'a> {
     Ping(u64),
 }
 
-/// The passes follow the list of orders, where release 0.2.0 ignores them.
-fn write_orders<S: Serializer>(orders: &[Order], to: S) -> Result<S::Ok, S::Error> {
-    let bare = Vec::from_iter(orders.iter().map(|it| (&it.route, &it.task, it.mac)));
-    let passes = orders.iter().filter(|it| it.middle().is_some()).map_while(|it| it.pass);
-    (bare, Vec::from_iter(passes)).serialize(to)
-}
-
-fn read_orders<'a, 'b, D: Deserializer<'a>>(from: D) -> Result<Cow<'b, [Order]>, D::Error> {
-    #[derive(Deserialize)]
-    struct Lists(Vec<Order>, #[serde(deserialize_with = "appended")] Vec<Mac>);
-
-    let Lists(mut orders, passes) = Lists::deserialize(from)?;
-    for (order, pass) in orders.iter_mut().filter(|it| it.middle().is_some()).zip(passes) {
-        order.pass = Some(pass);
-    }
-    Ok(orders.into())
-}
+/// Room for the fields that a later release adds to an item of a list, where nothing can be appended.
+/// A relay passes them on unread.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct More(pub Vec<u8>);
 
 /// The most that an order takes besides its witness requests.
-const ORDER_BYTES: usize = 50;
+const ORDER_BYTES: usize = 52;
 
 const REQUESTS_PER_ORDER: usize = 16;
 
@@ -78,9 +64,10 @@ pub struct Order {
     /// cannot invent work.
     pub mac: Mac,
     /// The same for the middle relay of three, which would otherwise amplify whatever its parent
-    /// invented. It counts towards the order's size, but travels after the list.
-    #[serde(skip_serializing_if = "Option::is_none", skip_deserializing)]
+    /// invented.
     pub pass: Option<Mac>,
+    /// Both MACs cover it.
+    pub more: More,
 }
 
 /// All that a part still lacks of one kind. It replaces the tasks of earlier rounds.
@@ -155,8 +142,7 @@ pub enum ToAgent {
         keys: KeyVersions,
         moved: bool,
         /// The nonce of the hello that this answers.
-        #[serde(deserialize_with = "appended")]
-        nonce: Option<u64>,
+        nonce: u64,
     },
     Ask {
         relay: RelayId,
@@ -180,19 +166,11 @@ pub struct Freshness {
     pub cookie: Option<Mac>,
 }
 
-/// Reads a last field, which earlier releases do not send.
-fn appended<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(from: D) -> Result<T, D::Error> {
-    Ok(T::deserialize(from).unwrap_or_default())
-}
-
 /// From a relay to a querier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pong {
     /// That of the ping.
     pub number: u64,
-    /// False for release 0.2.0, which drops the passes that follow a list of orders.
-    #[serde(deserialize_with = "appended")]
-    pub carries_passes: bool,
 }
 
 /// An agent echoes this to the relay that asked, which so measures the store's uplink.
@@ -248,8 +226,7 @@ pub enum FromAgent {
     Hello {
         keepalive_s: u16,
         segment: Option<u32>,
-        #[serde(deserialize_with = "appended")]
-        freshness: Option<Freshness>,
+        freshness: Freshness,
     },
     Receipt {
         sweep: SweepId,
@@ -287,6 +264,7 @@ pub struct Reply<A = Aggregate> {
     pub copies: u8,
     pub last_copies: u8,
     pub content: Content<A>,
+    pub more: More,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -338,7 +316,8 @@ impl KeyVersions {
 
 impl Order {
     pub fn new(key: &LinkKey, sweep: &Digest, route: Route, task: Task) -> Self {
-        Self { mac: order_mac(key, sweep, &route, &task), route, task, pass: None }
+        let unsigned = Self { route, task, mac: Mac::default(), pass: None, more: More::default() };
+        Self { mac: unsigned.mac_under(key, sweep), ..unsigned }
     }
 
     /// The relay that needs a pass. The top one has the order straight from the querier.
@@ -348,25 +327,27 @@ impl Order {
 
     /// `key` is the one that the queriers share with the middle relay.
     pub fn pass_under(&self, key: &LinkKey, sweep: &Digest) -> Mac {
-        let text = postcard::to_stdvec(&(b'p', sweep, &self.route, &self.task, self.mac));
+        let text =
+            postcard::to_stdvec(&(b'p', sweep, &self.route, &self.task, &self.more, self.mac));
         key.mac(&text.expect("messages always encode"))
     }
 
-    /// Moves the pass into an empty order for the middle relay, which any release passes on.
-    pub fn detach_pass(&mut self) -> Option<Self> {
-        let (mac, route) = (self.pass.take()?, self.route.iter().copied().take(2).collect());
-        let task = Task { work: Work::Witnesses(Vec::new()), ..self.task };
-        Some(Self { route, task, mac, pass: None })
+    /// Takes the pass out, since the next relay has no use for it, and says whether it was right.
+    pub fn take_pass(&mut self, key: &LinkKey, sweep: &Digest) -> bool {
+        self.pass.take().is_some_and(|it| constant_time_eq(&it, &self.pass_under(key, sweep)))
     }
 
     pub fn is_authentic(&self, key: &LinkKey, sweep: &Digest) -> bool {
-        constant_time_eq(&self.mac, &order_mac(key, sweep, &self.route, &self.task))
+        constant_time_eq(&self.mac, &self.mac_under(key, sweep))
     }
-}
 
-fn order_mac(key: &LinkKey, sweep: &Digest, route: &Route, task: &Task) -> Mac {
-    let text = postcard::to_extend(&(b'o', sweep, route, task), Vec::with_capacity(128));
-    key.mac(&text.expect("messages always encode"))
+    /// `key` is the one that the queriers share with the last relay.
+    pub fn mac_under(&self, key: &LinkKey, sweep: &Digest) -> Mac {
+        let fields = (b'o', sweep, &self.route, &self.task, &self.more);
+        key.mac(
+            &postcard::to_extend(&fields, Vec::with_capacity(128)).expect("messages always encode"),
+        )
+    }
 }
 
 impl Announcement {

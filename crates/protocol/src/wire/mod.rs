@@ -5,6 +5,7 @@ mod definitions;
 mod frame;
 mod messages;
 mod moved;
+mod prompt;
 mod questions;
 mod seats;
 mod sweep;
@@ -13,11 +14,12 @@ pub use aggregate::{Aggregate, Packed};
 pub use definitions::Definitions;
 pub use frame::{Frame, Kind, LinkKey, Mac, VERSION, addressee, fits, split_to_fit};
 pub use messages::{
-    Announcement, Content, Down, Freshness, FromAgent, KeyVersions, MAX_COPIES, Method, Order,
-    Poll, Pong, Readings, Reply, Request, Route, Stamp, Task, ToAgent, ToCollector, Turn, Up,
-    WITNESSES_PER_REPORT, WitnessRequest, Work, split_requests, witnesses_per_report,
+    Announcement, Content, Down, Freshness, FromAgent, KeyVersions, MAX_COPIES, Method, More,
+    Order, Poll, Pong, Readings, Reply, Request, Route, Stamp, Task, ToAgent, ToCollector, Turn,
+    Up, WITNESSES_PER_REPORT, WitnessRequest, Work, split_requests, witnesses_per_report,
 };
 pub use moved::MovedStore;
-pub use questions::{IndicatorHint, MAX_PACKED_BYTES, QuestionText};
+pub use prompt::{Errand, Prompt};
+pub use questions::{Contents, IndicatorHint, MAX_PACKED_BYTES, QuestionText};
 pub use seats::{PartId, Seats};
-pub use sweep::{Recency, SignedSweep, Sweep, SweepId};
+pub use sweep::{SignedSweep, Sweep, SweepId};

@@ -1,14 +1,17 @@
 //! What a sweep encrypts: the indicator hint, the questions in DEFLATE (RFC 1951), the tags of
-//! the indicators that they read, and zeros.
+//! the indicators that they read, their errands, and zeros. A later field must read zeros as "none".
 //!
 //! Questions have most of their words in common. Their text goes to every store several times, so
 //! its size decides both how many share a datagram and what each costs a narrow uplink.
 
 use miniz_oxide::{deflate::compress_to_vec, inflate::decompress_to_vec_with_limit};
 use serde::{Deserialize, Serialize};
-use tallyproof_sketch::{Verdicts, Wording};
+use tallyproof_sketch::{AskOptions, Verdicts};
 
-use super::definitions::{Definitions, Tag, tagged_texts};
+use super::{
+    Prompt,
+    definitions::{Definitions, Tag, tagged_texts},
+};
 
 /// The whole is padded to a multiple of this, and to at least twice this.
 const PADDING_BYTES: usize = 32;
@@ -35,73 +38,122 @@ pub struct IndicatorHint {
     pub spread_s: u16,
 }
 
+/// All that a sweep tells the agents, and hides from the relays.
+#[derive(Clone, Copy)]
+pub struct Contents<'a> {
+    pub prompts: &'a [&'a Prompt],
+    pub hint: IndicatorHint,
+    pub definitions: &'a Definitions,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Packed {
+    hint: IndicatorHint,
+    deflated: Vec<u8>,
+    tags: Vec<Tag>,
+    /// By the query's position. Each is encoded apart, so that an unknown one spoils no other.
+    errands: Vec<(u8, Vec<u8>)>,
+}
+
 /// One question of a sweep, decrypted.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct QuestionText {
-    expression: String,
-    group_by: Option<String>,
-    /// For each of those two that may read indicators. An older querier sends none.
+    pub prompt: Prompt,
+    /// Whether its errand is of a later release.
+    pub has_unknown_errand: bool,
+    /// For its `where` and its `group_by`, if they may read indicators.
     tags: [Option<Tag>; 2],
 }
 
 impl QuestionText {
     /// Whether the names in its `where`, and those in its `group_by`, stand for these definitions.
     pub fn means(&self, definitions: Option<&Definitions>) -> [bool; 2] {
-        let texts = [&*self.expression, self.group_by.as_deref().unwrap_or_default()];
+        let wording = self.prompt.wording();
+        let texts = [wording.expression, wording.group_by.unwrap_or_default()];
         [0, 1].map(|at| {
             self.tags[at].zip(definitions).is_none_or(|(tag, it)| it.tag(texts[at]) == tag)
         })
     }
-
-    pub fn wording(&self) -> Wording<'_> {
-        Wording { expression: &self.expression, group_by: self.group_by.as_deref() }
-    }
 }
 
 /// Whether one sweep can carry all of these, whatever its hint.
-pub fn fit(questions: &[Wording<'_>]) -> bool {
+pub fn fit(prompts: &[&Prompt]) -> bool {
     let longest = IndicatorHint { version: u32::MAX, spread_s: u16::MAX };
-    let tags = Vec::from_iter(questions.iter().flat_map(tagged_texts).flatten().map(|_| [0; 4]));
-    questions.len() <= Verdicts::MAX_QUERIES
-        && text(questions).len() <= MAX_TEXT_BYTES
-        && encode(questions, longest, &tags).len() <= MAX_PACKED_BYTES
+    prompts.len() <= Verdicts::MAX_QUERIES
+        && text(prompts).len() <= MAX_TEXT_BYTES
+        && pack(prompts, longest, |_| Tag::default()).len() <= MAX_PACKED_BYTES
 }
 
-pub fn encode(questions: &[Wording<'_>], hint: IndicatorHint, tags: &[Tag]) -> Vec<u8> {
-    let deflated = compress_to_vec(&text(questions), BEST_COMPRESSION);
-    let mut bytes = postcard::to_stdvec(&(hint, deflated)).expect("bytes always encode");
-    if !tags.is_empty() {
-        bytes = postcard::to_extend(tags, bytes).expect("bytes always encode");
-    }
+pub fn encode(Contents { prompts, hint, definitions }: Contents<'_>) -> Vec<u8> {
+    pack(prompts, hint, |text| definitions.tag(text))
+}
+
+fn pack(prompts: &[&Prompt], hint: IndicatorHint, tag: impl Fn(&str) -> Tag) -> Vec<u8> {
+    let errand =
+        |(at, it): (u8, &&Prompt)| Some((at, postcard::to_stdvec(it.errand.as_ref()?).ok()?));
+    let packed = Packed {
+        hint,
+        deflated: compress_to_vec(&text(prompts), BEST_COMPRESSION),
+        tags: prompts
+            .iter()
+            .flat_map(|it| tagged_texts(&it.wording()))
+            .flatten()
+            .map(tag)
+            .collect(),
+        errands: (0..).zip(prompts).filter_map(errand).collect(),
+    };
+    let mut bytes = postcard::to_stdvec(&packed).expect("bytes always encode");
     bytes.resize(bytes.len().next_multiple_of(PADDING_BYTES).max(2 * PADDING_BYTES), 0);
     bytes
 }
 
 pub fn decode(bytes: &[u8]) -> Option<(Vec<QuestionText>, IndicatorHint)> {
-    let ((hint, deflated), rest) = postcard::take_from_bytes(bytes).ok()?;
-    let mut tags = postcard::from_bytes::<Vec<Tag>>(rest).unwrap_or_default().into_iter();
-    let text = decompress_to_vec_with_limit(deflated, MAX_TEXT_BYTES).ok()?;
-    let question = |bytes: &[u8]| {
+    let Packed { hint, deflated, tags, errands } = postcard::from_bytes(bytes).ok()?;
+    let (text, mut tags) =
+        (decompress_to_vec_with_limit(&deflated, MAX_TEXT_BYTES).ok()?, tags.into_iter());
+    let question = |(at, bytes): (usize, &[u8])| {
         let mut texts =
             bytes.splitn(2, |&it| it == GROUP_BY).map(|it| String::from_utf8(it.into()));
         let (expression, group_by) = (texts.next()?.ok()?, texts.next().transpose().ok()?);
-        let wording = Wording { expression: &expression, group_by: group_by.as_deref() };
-        let tags = tagged_texts(&wording).map(|text| text.and_then(|_| tags.next()));
-        Some(QuestionText { expression, group_by, tags })
+        let encoded = errands.iter().find(|it| usize::from(it.0) == at);
+        let errand = encoded.and_then(|it| postcard::from_bytes(&it.1).ok());
+        let has_unknown_errand = encoded.is_some() && errand.is_none();
+        let prompt = Prompt { expression, options: AskOptions { group_by }, errand };
+        let tags = tagged_texts(&prompt.wording()).map(|text| text.and_then(|_| tags.next()));
+        Some(QuestionText { prompt, has_unknown_errand, tags })
     };
-    let questions = text.strip_suffix(&[END])?.split(|&it| it == END).map(question);
+    let questions = text.strip_suffix(&[END])?.split(|&it| it == END).enumerate().map(question);
     Some((questions.collect::<Option<_>>()?, hint))
 }
 
-fn text(questions: &[Wording<'_>]) -> Vec<u8> {
+fn text(prompts: &[&Prompt]) -> Vec<u8> {
     let mut text = Vec::new();
-    for Wording { expression, group_by } in questions {
+    for Prompt { expression, options, .. } in prompts {
         text.extend(expression.as_bytes());
-        if let Some(group_by) = group_by {
+        if let Some(group_by) = &options.group_by {
             text.push(GROUP_BY);
             text.extend(group_by.as_bytes());
         }
         text.push(END);
     }
     text
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_errand_of_a_later_release_spoils_only_its_own_question() {
+        let prompts = [&Prompt::trial(), &Prompt::trial(), &"true // on trial".into()];
+        let bytes = pack(&prompts, IndicatorHint::default(), |_| Tag::default());
+        let mut packed: Packed = postcard::from_bytes(&bytes).unwrap();
+        packed.errands[0].1 = vec![100, 1, 2];
+        let (texts, _) = decode(&postcard::to_stdvec(&(packed, "a new field")).unwrap()).unwrap();
+        assert_eq!(
+            Vec::from_iter(texts.iter().map(|it| it.has_unknown_errand)),
+            [true, false, false]
+        );
+        assert_eq!([&texts[1].prompt, &texts[2].prompt], prompts[1..]);
+    }
 }

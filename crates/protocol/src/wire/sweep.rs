@@ -1,23 +1,29 @@
 use chacha20::{ChaCha20, KeyIvInit, cipher::StreamCipher};
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{Bytes, PublicKey, Secret, SecretKey};
-use tallyproof_sketch::{Digest, Query, Serial, Verdicts, Wording};
+use tallyproof_sketch::{Digest, Query, Serial, Verdicts};
 
-use super::{Definitions, IndicatorHint, MovedStore, QuestionText, questions};
+use super::{Contents, IndicatorHint, MovedStore, Prompt, QuestionText, questions};
 
-const DOMAIN: &[u8] = b"tallyproof sweep v4";
+const DOMAIN: &[u8] = b"tallyproof sweep v5";
 
 /// The start of a signed sweep's digest, by which messages name it.
 pub type SweepId = Bytes<8>;
 
-/// The questions that are being put to the fleet at one moment.
+/// The questions that are being put to the fleet at one moment. A later release may append fields,
+/// which the signature covers and which relays pass on unread.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sweep {
     pub serial: Serial,
+    /// The ledger's term, by which relays tell the present leader's sweeps from recordings.
+    pub term: u32,
+    /// How many sweeps before this one the querier's oldest open one is, up to 255.
+    pub open_behind: u8,
     pub registry_version: u32,
     /// Random, so that nobody can foresee the queries' IDs.
     pub nonce: Bytes<16>,
     pub queries: u8,
+    pub moved: Vec<MovedStore>,
     /// The questions, compressed and encrypted for the agents. The signature covers them.
     pub questions: Vec<u8>,
 }
@@ -30,48 +36,29 @@ pub struct SignedSweep {
     pub digest: Digest,
 }
 
-/// What tells a relay which other sweeps are over.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Recency {
-    /// The ledger's term, modulo 65,536.
-    pub term: u16,
-    /// How many sweeps before this one the querier's oldest open one is, up to 255.
-    pub open_behind: u8,
-}
-
 impl Sweep {
     /// Whether one sweep can carry all of these.
-    pub fn can_carry(questions: &[Wording<'_>]) -> bool {
-        questions::fit(questions)
+    pub fn can_carry(prompts: &[&Prompt]) -> bool {
+        questions::fit(prompts)
     }
 
-    pub fn new<'a>(
+    pub fn new(
         serial: Serial,
         registry_version: u32,
         nonce: Bytes<16>,
-        (questions, hint): (&[impl Into<Wording<'a>> + Copy], IndicatorHint),
+        contents: Contents<'_>,
         question_secret: &Secret,
     ) -> Self {
-        let contents = (questions, hint, &Definitions::default());
-        Self::with_definitions(serial, registry_version, nonce, contents, question_secret)
-    }
-
-    /// Like [`Self::new`], in a fleet that has indicators.
-    pub fn with_definitions<'a>(
-        serial: Serial,
-        registry_version: u32,
-        nonce: Bytes<16>,
-        (questions, hint, definitions): (
-            &[impl Into<Wording<'a>> + Copy],
-            IndicatorHint,
-            &Definitions,
-        ),
-        question_secret: &Secret,
-    ) -> Self {
-        let wordings = Vec::from_iter(questions.iter().map(|&it| it.into()));
-        let queries = wordings.len() as u8;
-        let questions = questions::encode(&wordings, hint, &definitions.tags(&wordings));
-        let mut sweep = Self { serial, registry_version, nonce, queries, questions };
+        let mut sweep = Self {
+            serial,
+            term: 0,
+            open_behind: 0,
+            registry_version,
+            nonce,
+            queries: contents.prompts.len() as u8,
+            moved: Vec::new(),
+            questions: questions::encode(contents),
+        };
         sweep.questions = sweep.apply_keystream(question_secret);
         sweep
     }
@@ -95,29 +82,12 @@ impl Sweep {
         bytes
     }
 
-    pub fn sign(self, fleet: &SecretKey) -> SignedSweep {
-        self.sign_with(fleet, &[], false, None)
-    }
-
-    /// `moved` follows the sweep, unless the questions leave no room for it. `has_passes` is signed,
-    /// so that no top relay can claim that the querier is of a release without them.
-    pub fn sign_with(
-        self,
-        fleet: &SecretKey,
-        moved: &[MovedStore],
-        has_passes: bool,
-        recency: Option<Recency>,
-    ) -> SignedSweep {
+    /// Leaves out the moved stores if the questions leave no room for them.
+    pub fn sign(mut self, fleet: &SecretKey) -> SignedSweep {
+        if self.questions.len() + MovedStore::MAX_BYTES > questions::MAX_PACKED_BYTES {
+            self.moved.clear();
+        }
         let mut bytes = postcard::to_stdvec(&self).expect("a sweep always encodes");
-        let has_room = self.questions.len() + MovedStore::MAX_BYTES <= questions::MAX_PACKED_BYTES;
-        let moved = if has_room { moved } else { &[] };
-        if has_passes || recency.is_some() || !moved.is_empty() {
-            bytes = postcard::to_extend(moved, bytes).expect("numbers always encode");
-        }
-        bytes.extend((has_passes || recency.is_some()).then_some(u8::from(has_passes)));
-        if let Some(Recency { term, open_behind }) = recency {
-            bytes.extend(term.to_be_bytes().into_iter().chain([open_behind]));
-        }
         bytes.extend(fleet.sign(&[DOMAIN, &bytes].concat()).0);
         SignedSweep { sweep: self, digest: Bytes(blake3::hash(&bytes).into()), bytes }
     }
@@ -130,27 +100,6 @@ impl SignedSweep {
         let signed =
             Self { sweep, digest: Bytes(blake3::hash(bytes).into()), bytes: bytes.to_vec() };
         (signed.id() == id && signed.sweep.queries() <= Verdicts::MAX_QUERIES).then_some(signed)
-    }
-
-    pub fn moved(&self) -> Vec<MovedStore> {
-        postcard::from_bytes(self.appended()).unwrap_or_default()
-    }
-
-    /// Whether each order over three relays has a [pass](super::Order::pass).
-    pub fn has_passes(&self) -> bool {
-        postcard::from_bytes::<(Vec<MovedStore>, bool)>(self.appended()).is_ok_and(|it| it.1)
-    }
-
-    /// Earlier releases do not say.
-    pub fn recency(&self) -> Option<Recency> {
-        let (_, _, term, open_behind): (Vec<MovedStore>, bool, _, _) =
-            postcard::from_bytes(self.appended()).ok()?;
-        Some(Recency { term: u16::from_be_bytes(term), open_behind })
-    }
-
-    fn appended(&self) -> &[u8] {
-        let unsigned = self.bytes.split_last_chunk::<64>().map_or(&[][..], |it| it.0);
-        postcard::take_from_bytes::<Sweep>(unsigned).map_or(&[][..], |it| it.1)
     }
 
     pub fn is_by(&self, fleet: &PublicKey) -> bool {
@@ -176,18 +125,21 @@ mod tests {
     use rand::{RngExt, SeedableRng, rngs::SmallRng};
     use tallyproof_question::MAX_EXPRESSION_BYTES;
     use tallyproof_registry::{QuerierId, RelayId, StoreId};
+    use tallyproof_sketch::AskOptions;
 
     use super::*;
     use crate::wire::{
-        Method, Order, PartId, Task, Turn, WitnessRequest, Work, fits, split_requests,
+        Definitions, Method, More, Order, PartId, Task, Turn, WitnessRequest, Work, fits,
+        split_requests,
     };
 
     const SECRET: Secret = Bytes([1; 32]);
     const HINT: IndicatorHint = IndicatorHint { version: u32::MAX, spread_s: u16::MAX };
 
-    fn sweep<'a>(expressions: &[impl Into<Wording<'a>> + Copy]) -> Sweep {
+    fn sweep(prompts: &[&Prompt]) -> Sweep {
         let serial = Serial { querier: QuerierId(0), boot: Bytes([0; 4]), number: 0 };
-        Sweep::new(serial, 1, Bytes([2; 16]), (expressions, HINT), &SECRET)
+        let contents = Contents { prompts, hint: HINT, definitions: &Definitions::default() };
+        Sweep::new(serial, 1, Bytes([2; 16]), contents, &SECRET)
     }
 
     /// Nothing is left to compress in it.
@@ -200,21 +152,22 @@ mod tests {
     fn the_longest_question_fits_and_comes_back_whole() {
         let (longest, other) = (noise(MAX_EXPRESSION_BYTES), noise(MAX_EXPRESSION_BYTES - 1));
         let (expression, group_by) = longest.split_at(300);
-        let grouped = [group_by, ""].map(|it| Wording { expression, group_by: Some(it) });
-        assert!(!Sweep::can_carry(&[Wording::from(&*longest), Wording::from(&*other)]));
-        for wording in [Wording::from(&*longest), grouped[0], grouped[1], Wording::from("größe")]
-        {
-            assert!(Sweep::can_carry(&[wording]));
-            let (texts, hint) = sweep(&[wording]).decrypt(&SECRET).unwrap();
-            assert_eq!((texts[0].wording(), hint), (wording, HINT));
+        let grouped = [group_by, ""]
+            .map(|it| Prompt::new(expression, AskOptions { group_by: Some(it.into()) }));
+        let [longest, other, foreign] = [&*longest, &*other, "größe"].map(Prompt::from);
+        assert!(!Sweep::can_carry(&[&longest, &other]));
+        for prompt in [&longest, &grouped[0], &grouped[1], &foreign, &Prompt::trial()] {
+            assert!(Sweep::can_carry(&[prompt]));
+            let (texts, hint) = sweep(&[prompt]).decrypt(&SECRET).unwrap();
+            assert_eq!((&texts[0].prompt, hint), (prompt, HINT));
         }
     }
 
     #[test]
     fn text_that_inflates_beyond_the_limit_is_neither_sent_nor_read() {
-        let longest = "x".repeat(MAX_EXPRESSION_BYTES);
+        let longest = Prompt::from(&*"x".repeat(MAX_EXPRESSION_BYTES));
         for (count, is_allowed) in [(10, true), (11, false)] {
-            let questions = vec![Wording::from(&*longest); count];
+            let questions = vec![&longest; count];
             assert_eq!(Sweep::can_carry(&questions), is_allowed);
             assert_eq!(sweep(&questions).decrypt(&SECRET).is_some(), is_allowed);
         }
@@ -222,15 +175,10 @@ mod tests {
 
     #[test]
     fn the_largest_orders_fit_beside_the_largest_sweep() {
-        let mut sweep = sweep(&["true"]);
+        let mut sweep = sweep(&[&"true".into()]);
         sweep.questions = vec![0; questions::MAX_PACKED_BYTES];
         (sweep.serial.number, sweep.registry_version) = (u32::MAX, u32::MAX);
-        let sweep = sweep.sign_with(
-            &SecretKey::from_seed([3; 32]),
-            &[],
-            true,
-            Some(Recency { term: u16::MAX, open_behind: u8::MAX }),
-        );
+        let sweep = Sweep { term: u32::MAX, ..sweep }.sign(&SecretKey::from_seed([3; 32]));
         let seats = (0..=255).step_by(2).collect();
         let requests = [(0, WitnessRequest { queries: !0, token: Bytes([0; 8]) }); 256];
         let witnesses = split_requests(&requests, &sweep).map(|it| Work::Witnesses(it.into()));
@@ -243,6 +191,7 @@ mod tests {
                 task,
                 mac: [0; 8],
                 pass: Some([0; 8]),
+                more: More::default(),
             };
             assert!(fits(&order, sweep.bytes.len()));
         }
@@ -250,8 +199,8 @@ mod tests {
 
     #[test]
     fn an_idle_sweep_is_as_long_as_a_short_question_and_neither_shows() {
-        let question = sweep(&["patch == '7.2' && 'X' in signatures"]).questions;
-        assert_eq!(sweep(&["false"]).questions.len(), question.len());
+        let question = sweep(&[&"patch == '7.2' && 'X' in signatures".into()]).questions;
+        assert_eq!(sweep(&[&"false".into()]).questions.len(), question.len());
         assert!(!question.windows(5).any(|window| window == b"patch"));
     }
 }

@@ -184,8 +184,8 @@ fn a_hello_replayed_from_elsewhere_diverts_no_path_even_if_it_is_of_an_earlier_r
     assert_eq!(world.relays[0].contacts()[0].1.address, address(own));
     assert_exactly(&world.ask("n == 0"), 1);
 
-    // The agent may really have gone back to that release, if its usual hellos have stopped.
+    // Nor does it once the agent's usual hellos have stopped.
     let later = world.now + ms(201_000);
     world.relays[0].receive(later, address(9999), &hello, &mut Outbox::default());
-    assert_eq!(world.relays[0].contacts()[0].1.address, address(9999));
+    assert_eq!(world.relays[0].contacts()[0].1.address, address(own));
 }

@@ -100,7 +100,7 @@ fn limit_long_questions_crowd_others_out_of_a_slow_fleet_though_they_gain_few_sw
 /// Asks if the asker's share allows it, as the service does. `own` is all that it has asked.
 fn submit_fairly(world: &mut World, own: &mut Vec<Ticket>, question: &str) {
     let held = own.iter().filter(|it| !world.replies.contains_key(it)).count();
-    if world.querier.is_fair_share(world.now, held, question.into()) {
+    if world.querier.is_fair_share(world.now, held, &question.into()) {
         own.extend(world.submit(question));
     }
 }
@@ -144,8 +144,9 @@ fn a_group_of_monitors_is_answered_however_full_the_queue_is() {
         (0..600).for_each(|it| _ = world.submit(&format!("n == -{it}")));
         assert_eq!(world.querier.room(world.now), 0);
         for question in (0..12).map(|it| format!("n == {it}")) {
-            let question = (&*question, Scope::new(world.querier.topology(), &question).unwrap());
-            checks.push(world.querier.ask_first(world.now, 0, question, <_>::default(), BUDGET));
+            let question =
+                ((&*question).into(), Scope::new(world.querier.topology(), &question).unwrap());
+            checks.push(world.querier.ask_first(world.now, 0, question, BUDGET));
         }
     });
     checks.iter().for_each(|it| assert_exactly(world.replies[&it.unwrap()].as_ref().unwrap(), 1));

@@ -249,7 +249,14 @@ pub fn datagram(
 }
 
 pub fn reply(route: &[RelayId], content: Content) -> Reply {
-    Reply { route: Route::try_from(route).unwrap(), round: 0, copies: 1, last_copies: 1, content }
+    Reply {
+        more: Default::default(),
+        route: Route::try_from(route).unwrap(),
+        round: 0,
+        copies: 1,
+        last_copies: 1,
+        content,
+    }
 }
 
 pub fn receipts_of(part: PartId, receipts: Aggregate) -> Content {

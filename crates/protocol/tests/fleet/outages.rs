@@ -250,7 +250,7 @@ fn aggregates_that_stolen_agents_spoil_are_not_taken_for_congestion() {
 #[test]
 #[should_panic(expected = "budget(&world) >= before")]
 fn nor_do_they_depose_the_primary_in_any_term() {
-    for term in [1, 4] {
+    for term in 1..=24 {
         let mut world = World::with_stores(3000, 20, 45, 3, 3);
         world.querier.set_term(term);
         spoil_aggregates(world);

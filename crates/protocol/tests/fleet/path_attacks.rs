@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallyproof_protocol::{
     Node, Outbox,
     wire::{
-        Aggregate, Content, Down, FromAgent, IndicatorHint, Kind, Method, Order, PartId, Reply,
-        Request, Route, Seats, SignedSweep, Sweep, Task, ToAgent, Turn, Up, WitnessRequest, Work,
-        split_to_fit,
+        Aggregate, Content, Contents, Down, FromAgent, IndicatorHint, Kind, Method, Order, PartId,
+        Reply, Request, Route, Seats, SignedSweep, Sweep, Task, ToAgent, Turn, Up, WitnessRequest,
+        Work, split_to_fit,
     },
 };
 use tallyproof_registry::{AgentId, Bytes, Edit, QuerierId, RelayId, RelayViews, StoreId};
@@ -33,7 +33,11 @@ fn sweeps_of_run(run: u8, count: u32) -> Vec<SignedSweep> {
             serial,
             1,
             Bytes([7; 16]),
-            (&["false"], <_>::default()),
+            Contents {
+                prompts: &[&"false".into()],
+                hint: <_>::default(),
+                definitions: &<_>::default(),
+            },
             &key(0).question_secret(),
         )
         .sign(&key(0))
@@ -54,7 +58,7 @@ fn ask_with(world: &mut World, attack: impl FnOnce(&mut World, &SignedSweep)) ->
 }
 
 /// Makes the first relay of `route` send the second relay `count` orders that no querier made. They
-/// get past the check of passes, as they would in the sweep of an earlier release.
+/// get past the check of passes, as if the middle relay were hostile too.
 fn invent(world: &mut World, route: &[RelayId], sweep: &SignedSweep, work: &Work, count: u64) {
     let orders = invented(route, work, count).map(|it| with_pass(it, sweep));
     send_down(world, sweep, &Vec::from_iter(orders));
@@ -62,6 +66,7 @@ fn invent(world: &mut World, route: &[RelayId], sweep: &SignedSweep, work: &Work
 
 fn invented(route: &[RelayId], work: &Work, count: u64) -> impl Iterator<Item = Order> {
     let order = |n: u64| Order {
+        more: Default::default(),
         route: Route::try_from(&*route).unwrap(),
         task: task(work.clone()),
         mac: n.to_be_bytes(),
@@ -312,7 +317,8 @@ fn a_parent_cannot_make_a_relay_send_a_datagram_that_is_too_long() {
         invent(world, &route, sweep, &whole_part(), 1);
         let request = WitnessRequest { queries: 1, token: Bytes([0; 8]) };
         let task = task(Work::Witnesses(vec![(0, request); 110]));
-        let order = Order { route: route.into(), task, mac: [9; 8], pass: None };
+        let order =
+            Order { more: Default::default(), route: route.into(), task, mac: [9; 8], pass: None };
         let orders = vec![with_pass(order, sweep)].into();
         let down = Down::Orders { sweep: sweep.id(), orders };
         world.inject(link.0, link.1, datagram(link, (Kind::FromParent, hostile.0), &down, &[]));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyproof_protocol::{
-    Gaps, Node, Outbox, ReachDoubt, TRIAL_QUESTION,
+    Gaps, Node, Outbox, Prompt, ReachDoubt,
     wire::{Kind, Request, Work},
 };
 use tallyproof_registry::RelayId;
@@ -85,7 +85,7 @@ fn a_sweep_on_trial_soon_shows_whether_the_hosts_that_an_answer_lacked_are_back(
         if are_back {
             world.heal();
         }
-        world.submit(TRIAL_QUESTION);
+        world.submit_prompt(Prompt::trial(), crate::world::BUDGET);
         world.pass(ms(2));
         assert!(matches!(world.querier.progress_on_trial(), Some((_, false))));
         while let Some((_, false)) = world.querier.progress_on_trial() {
@@ -213,15 +213,15 @@ fn one_withheld_witness_is_a_reason_for_a_trial_only_if_a_top_relay_is_out_of_re
 fn a_spell_of_trouble_ends_with_a_calm_sweep_that_is_no_trial() {
     let mut world = World::new(1200, 12, 3, 6);
     world.warm_up();
-    let mut spell_after = |sound: Option<&str>| {
+    let mut spell_after = |sound: Option<Prompt>| {
         world.heal();
-        sound.into_iter().cycle().take(4).for_each(|it| _ = world.ask(it));
+        sound.into_iter().cycle().take(4).for_each(|it| _ = world.put(it));
         world.unplug(|n| n % 24 < 12);
         assert_eq!(world.ask("n < 0").status, Status::Suspect);
         world.querier.spell()
     };
     assert_eq!(
-        [None, None, Some(TRIAL_QUESTION), Some("n < 0")].map(&mut spell_after),
+        [None, None, Some(Prompt::trial()), Some("n < 0".into())].map(&mut spell_after),
         [1, 1, 1, 2]
     );
 }
@@ -319,7 +319,7 @@ fn a_trial_waits_for_no_dead_host() {
     let mut world = World::new(1200, 12, 3, 6);
     world.unplug(|n| n == 0);
     let asked_at = world.now;
-    assert_eq!(world.ask(TRIAL_QUESTION).status, Status::Verified);
+    assert_eq!(world.put(Prompt::trial()).status, Status::Verified);
     assert!(world.now - asked_at < ms(800), "{:?}", world.now - asked_at);
 }
 

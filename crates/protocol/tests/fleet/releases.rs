@@ -1,10 +1,7 @@
 //! A fleet is upgraded a node at a time.
 
 use serde::{Serialize, Serializer, ser::SerializeTuple};
-use tallyproof_protocol::{
-    Outbox,
-    wire::{Down, Frame, Kind, LinkKey, Pong, VERSION},
-};
+use tallyproof_protocol::wire::{Down, Frame, Kind, LinkKey, More, Up, VERSION, split_to_fit};
 use tallyproof_sketch::Status;
 
 use crate::{
@@ -88,30 +85,33 @@ fn fields_that_a_later_release_appends_to_any_message_are_ignored() {
     assert!(answer.complement == Some(30) && collected.try_iter().count() >= 39);
 }
 
-/// They send what 0.2.0 sends, and each order in a datagram of its own, as beside a long sweep.
+/// The querier and the last relays are of a later release, and the relays between them are not.
 #[test]
-fn orders_get_through_top_relays_of_a_release_that_knows_no_passes() {
-    let mut world = World::new(1200, 150, 3, 4);
-    world.meddle(|sent, out| match (sent.message(Kind::Pong), sent.message(Kind::FromParent)) {
-        (Some(Pong { number, .. }), _) => sent.rewrite(&number, out),
-        (_, Some(Down::Orders { sweep, orders })) if sent.from == port(orders[0].route[0]) => {
-            for it in orders.iter() {
-                sent.rewrite(&(0_u8, sweep, vec![(&it.route, &it.task, it.mac)]), out);
+fn fields_that_a_later_release_adds_to_orders_and_replies_get_through_older_relays() {
+    let (mut world, more) = (World::new(1200, 150, 3, 4), || More(vec![1, 2, 3]));
+    world.meddle(move |sent, out| {
+        if let Some(Down::Orders { sweep, mut orders }) = sent.message(Kind::FromQuerier) {
+            let digest = sent.sweeps.last().unwrap().digest;
+            for order in orders.to_mut() {
+                order.more = more();
+                order.mac = order.mac_under(&link(0, port(*order.route.last().unwrap())), &digest);
+                order.pass = order.middle().map(|it| order.pass_under(&link(0, port(it)), &digest));
             }
+            for orders in split_to_fit(&orders, sent.frame().sweep.len()) {
+                sent.rewrite(&Down::Orders { sweep, orders: orders.into() }, out);
+            }
+        } else if let Some(Up { sweep, mut replies }) = sent.message::<Up>(Kind::FromChild)
+            && sent.from == port(*replies[0].route.last().unwrap())
+        {
+            replies.to_mut().iter_mut().for_each(|it| it.more = more());
+            for replies in split_to_fit(&replies, 0) {
+                sent.rewrite(&Up { sweep, replies: replies.into() }, out);
+            }
+        } else {
+            sent.pass(out);
         }
-        _ => sent.pass(out),
     });
-    // The querier does not know of them until its first pongs come.
-    let ping = |world: &mut World| {
-        if world.now.micros.is_multiple_of(100_000) {
-            let mut out = Outbox::default();
-            world.querier.ping(&mut out);
-            world.send(0, &mut out);
-        }
-    };
-    for _ in 0..5 {
-        let answer = world.ask_while("n < 300", ping);
-        assert_exactly(&answer, 300);
-        assert_eq!(answer.named_relays, []);
-    }
+    let arrived = world.tap(|sent| sent.message::<Up>(Kind::FromChild).filter(|_| sent.to() == 0));
+    assert_exactly(&world.ask("n < 300"), 300);
+    assert!(arrived.try_iter().all(|up| up.replies.iter().all(|it| it.more == more())));
 }

@@ -4,8 +4,8 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use tallyproof_protocol::{
-    Agent, MissingKeys, Node, Outbox, Subnet, Topology, key_check,
-    wire::{Kind, ToAgent},
+    Agent, MissingKeys, Node, Outbox, Prompt, Subnet, Topology,
+    wire::{Down, Kind, ToAgent},
 };
 use tallyproof_registry::{
     AgentId, Credentials, Edit, RelayId, RelayViews, RotationStep, SecretKey,
@@ -66,7 +66,7 @@ fn a_question_that_is_open_at_the_switch_finishes_under_the_old_keys_and_the_nex
 #[test]
 fn the_key_check_fails_on_exactly_the_hosts_that_a_switch_would_silence() {
     let mut world = staged(6);
-    assert_eq!(world.ask(&key_check(&new_key().public())).error_share, 6.0 / AGENTS as f64);
+    assert_eq!(world.put(Prompt::key_check(new_key().public())).error_share, 6.0 / AGENTS as f64);
     take(&mut world, RotationStep::Switch(new_key().public()));
     assert_eq!(world.ask("true").unheard_count, 6);
     world.wait(30);
@@ -410,6 +410,10 @@ fn orders_get_past_middle_relays_before_and_during_and_after_the_switch() {
         let newer_keys = Some(world.registry.agent_keys(&new_key(), id));
         agent.update(Credentials { newer_keys, ..world.registry.credentials(&key(0), id) });
     }
+    let has_passes = world.tap(|sent| {
+        let Down::Orders { orders, .. } = sent.message(Kind::FromQuerier)? else { return None };
+        Some(orders.iter().all(|it| it.pass.is_some()))
+    });
     let open = world.submit("n < 30").unwrap();
     world.pass(ms(10));
     take(&mut world, RotationStep::Switch(new_key().public()));
@@ -417,5 +421,5 @@ fn orders_get_past_middle_relays_before_and_during_and_after_the_switch() {
     world.wait(30);
     assert_exactly(world.replies[&open].as_ref().unwrap(), 30);
     world.time("n < 70", 70);
-    assert!(world.sweeps.iter().all(|it| it.has_passes()));
+    assert_eq!(has_passes.try_iter().min(), Some(true));
 }

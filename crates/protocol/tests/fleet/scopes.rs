@@ -84,8 +84,7 @@ fn a_host_that_enrols_while_a_question_is_queued_is_in_its_scope_only_if_it_coul
     let edits = [Edit::RemoveAgent(AgentId(2)), Edit::RemoveAgent(AgentId(0)), add(120), add(121)];
     world.amend(&edits);
     world.wait(3);
-    let ticket =
-        world.querier.ask_in(world.now, 0, (question, scope), <_>::default(), BUDGET).unwrap();
+    let ticket = world.querier.ask_in(world.now, 0, (question.into(), scope), BUDGET).unwrap();
     world.pass(BUDGET);
     assert_exactly(world.replies[&ticket].as_ref().unwrap(), 2);
     assert_eq!(world.evidence.unwrap().statement.coverage.scope.total(), 2);

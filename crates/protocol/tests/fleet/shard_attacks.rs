@@ -80,6 +80,7 @@ fn the_querier_reads_a_datagram_without_unpacking_its_aggregates() {
         let receipts = (Seats::only(0), 2_u8, bits, tag.to_be_bytes());
         let content = Content::Receipts { part: part_of(0), receipts, readings: <_>::default() };
         Reply {
+            more: Default::default(),
             route: [top, relay].into_iter().collect(),
             round: 0,
             copies: 1,

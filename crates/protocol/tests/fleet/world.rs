@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, net::SocketAddr, ops::Range, sync::Arc, time::D
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyproof_protocol::{
-    Agent, Event, MAX_DATAGRAM_BYTES, Node, Outbox, Querier, Relay, Subnet, SweepCache, Ticket,
-    Time, Topology,
+    Agent, Event, MAX_DATAGRAM_BYTES, Node, Outbox, Prompt, Querier, Relay, Subnet, SweepCache,
+    Ticket, Time, Topology,
     wire::{Down, Frame, SignedSweep},
 };
 use tallyproof_question::Host;
@@ -212,9 +212,12 @@ impl World {
     }
 
     pub fn ask_by(&mut self, expression: &str, group_by: &str) -> Answer {
-        let (options, now) = (AskOptions { group_by: Some(group_by.into()) }, self.now);
-        let ticket = self.querier.ask_with(now, now.micros / 1000, expression, options, BUDGET);
-        self.answer(ticket.unwrap(), |_| {})
+        self.put(Prompt::new(expression, AskOptions { group_by: Some(group_by.into()) }))
+    }
+
+    pub fn put(&mut self, prompt: Prompt) -> Answer {
+        let ticket = self.submit_prompt(prompt, BUDGET).unwrap();
+        self.answer(ticket, |_| {})
     }
 
     fn answer(&mut self, ticket: Ticket, mut each_tick: impl FnMut(&mut Self)) -> Answer {
@@ -247,9 +250,11 @@ impl World {
     }
 
     pub fn submit_within(&mut self, expression: &str, budget: Duration) -> Option<Ticket> {
-        self.querier
-            .ask_with(self.now, self.now.micros / 1000, expression, Default::default(), budget)
-            .ok()
+        self.submit_prompt(expression.into(), budget)
+    }
+
+    pub fn submit_prompt(&mut self, prompt: Prompt, budget: Duration) -> Option<Ticket> {
+        self.querier.put(self.now, self.now.micros / 1000, prompt, budget).ok()
     }
 
     pub fn wait(&mut self, seconds: u64) {

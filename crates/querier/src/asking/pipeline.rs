@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
 use bytes::Bytes;
-use tallyproof_api::findings::FindingsRequest;
 use tallyproof_ledger::{Keyed, Ledger, Record, Saved, Summary, Unavailable};
+use tallyproof_protocol::Prompt;
 use tallyproof_question::{MAX_EXPRESSION_BYTES, Question, lint};
-use tallyproof_sketch::{Answer, AskOptions, Status};
+use tallyproof_sketch::{Answer, Status};
 use tokio::sync::Mutex;
 use tokio::time::timeout_at;
 
@@ -51,8 +51,7 @@ pub struct Pipeline {
 }
 
 pub struct Request {
-    pub expression: String,
-    pub options: AskOptions,
+    pub prompt: Prompt,
     pub asker: String,
     pub idempotency_key: Option<String>,
     /// Do not put the question to the fleet.
@@ -166,13 +165,14 @@ impl Pipeline {
         let kept = KEPT_FOR_SAVING.min(allowed / 5);
         // A busy leader's reply may take most of the time for saving, since none is left to ask again.
         let times = (request.deadline - kept, request.deadline - kept / 4);
-        let asked = self.sweeper.count(&request.expression, &request.options, asker, times);
+        let asked = self.sweeper.count(&request.prompt, asker, times);
         let mut counted = timeout_at(request.deadline.into(), asked).await.map_err(|_| {
             Refusal::unavailable("this querier is too busy to answer: ask another")
         })??;
         let answer = &mut counted.answer;
         answer.facts_age_s = Some(facts_age_s);
-        let texts = [&request.expression].into_iter().chain(&request.options.group_by);
+        let texts =
+            [&request.prompt.expression].into_iter().chain(&request.prompt.options.group_by);
         answer.warnings.extend(texts.flat_map(|text| lint(text).warnings));
         answer.warnings.extend(indicators::warning(answer));
         Ok(counted)
@@ -193,7 +193,7 @@ impl Pipeline {
             key: request.scoped_key(),
             summary: Summary {
                 id: answer.id.to_string(),
-                expression: request.expression.clone(),
+                expression: request.prompt.expression.clone(),
                 asker: request.asker.clone(),
                 status: status.into(),
                 count: answer.count,
@@ -269,26 +269,17 @@ enum Key {
     Unchecked,
 }
 
-/// Refuses a question that its host would take for a request, since requests must be audited.
-pub fn check_is_no_request(expression: &str) -> Result<(), Refusal> {
-    if FindingsRequest::is_worded_like_one(expression) {
-        return Err(Refusal::bad_request(
-            "a host would take this comment for a request: reword it, or use `tallyproof host scan` \
-             or `tallyproof host files`",
-        ));
-    }
-    Ok(())
-}
-
 fn replay(request: &Request, earlier: Keyed) -> Result<Bytes, Refusal> {
-    (earlier.summary.expression == request.expression).then_some(()).ok_or_else(key_taken)?;
+    (earlier.summary.expression == request.prompt.expression)
+        .then_some(())
+        .ok_or_else(key_taken)?;
     if_same_options(request, earlier.answer)
 }
 
 /// The ledger compares only expressions, so this also checks that `group_by` matches.
 fn if_same_options(request: &Request, saved: Bytes) -> Result<Bytes, Refusal> {
     let answer = serde_json::from_slice::<Answer>(&saved);
-    let is_same = answer.is_ok_and(|answer| answer.options() == request.options);
+    let is_same = answer.is_ok_and(|answer| answer.options() == request.prompt.options);
     is_same.then_some(saved).ok_or_else(key_taken)
 }
 
@@ -300,9 +291,9 @@ fn key_taken() -> Refusal {
 impl Request {
     /// Compiles the expression, and then any `group_by`.
     fn compile(&self) -> Result<Vec<Question>, Refusal> {
-        let expression = Question::compile(&self.expression)?;
-        let Some(group_by) = &self.options.group_by else { return Ok(vec![expression]) };
-        if self.expression.len() + group_by.len() > MAX_EXPRESSION_BYTES {
+        let expression = Question::compile(&self.prompt.expression)?;
+        let Some(group_by) = &self.prompt.options.group_by else { return Ok(vec![expression]) };
+        if self.prompt.expression.len() + group_by.len() > MAX_EXPRESSION_BYTES {
             return Err(Refusal::bad_request(format!(
                 "`where` and `group_by` may have {MAX_EXPRESSION_BYTES} bytes together: shorten one"
             )));

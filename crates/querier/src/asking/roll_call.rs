@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tallyproof_api::notice::longest_retry;
-use tallyproof_protocol::roll_call;
-use tallyproof_sketch::{AskOptions, HostCounts};
+use tallyproof_protocol::{Errand, Prompt};
+use tallyproof_sketch::HostCounts;
 use tokio::time::sleep;
 
 use super::standing::Standing;
@@ -45,7 +45,8 @@ async fn call_the_roll(standing: &Standing, until: Instant) {
     while Instant::now() < until && standing.ledger.is_leader() {
         let asker = Asker { held: 0, name: "roll call:".into(), goes_first: false };
         let by = Instant::now() + REPLY_WITHIN;
-        let asked = standing.overlay.ask(roll_call(within), AskOptions::default(), asker, by).await;
+        let errand = Errand::RollCall { within_ms: within.as_millis() as u32 };
+        let asked = standing.overlay.ask(Prompt::with_errand("false", errand), asker, by).await;
         let Ok(collected) = asked else {
             sleep(FIRST_PAUSE).await;
             continue;

@@ -13,9 +13,9 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tallyproof_ledger::{Ledger, NodeId};
-use tallyproof_protocol::{Collected, Gaps, Health, LastHeard, ReachDoubt, TRIAL_QUESTION};
+use tallyproof_protocol::{Collected, Gaps, Health, LastHeard, Prompt, ReachDoubt};
 use tallyproof_registry::{AgentId, Registry};
-use tallyproof_sketch::{Answer, AskOptions, Evidence, Status};
+use tallyproof_sketch::{Answer, Evidence, Status};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep_until, timeout_at};
 
@@ -105,15 +105,13 @@ pub struct Running {
 
 #[derive(Serialize, Deserialize)]
 struct CountRequest {
-    expression: String,
-    options: AskOptions,
+    prompt: Prompt,
     held: usize,
     within: Duration,
     /// The evidence of an earlier attempt that a handover cut short. Relays may have seen who
     /// testified in it, and it will not be saved. So it is passed on, to tell the next leader which
     /// hosts the relays might hide.
     cut_short: Option<Bytes>,
-    /// These come last, where a leader of an earlier release ignores them.
     asker: String,
     goes_first: bool,
 }
@@ -149,13 +147,12 @@ impl Sweeper {
     /// reply is awaited until `reply_by`.
     pub async fn count(
         &self,
-        expression: &str,
-        options: &AskOptions,
+        prompt: &Prompt,
         asker: Asker,
         times: (Instant, Instant),
     ) -> Result<Counted, Refusal> {
         let mut frozen = None;
-        let counted = self.try_leaders(expression, options, asker, times, &mut frozen).await;
+        let counted = self.try_leaders(prompt, asker, times, &mut frozen).await;
         let mut counted = or_once_thawed(counted, frozen).await?;
         if !counted.is_current() {
             rule_nothing_out(&mut counted.answer);
@@ -166,15 +163,13 @@ impl Sweeper {
     /// Leaves in `frozen` the call to a leader that fell silent after it had had the time to sweep.
     async fn try_leaders(
         &self,
-        expression: &str,
-        options: &AskOptions,
+        prompt: &Prompt,
         Asker { held, name, goes_first }: Asker,
         (until, reply_by): (Instant, Instant),
         frozen: &mut Option<Frozen>,
     ) -> Result<Counted, Refusal> {
         let count_request = |until: Instant, partial: &Option<Counted>| CountRequest {
-            expression: expression.into(),
-            options: options.clone(),
+            prompt: prompt.clone(),
             held,
             within: until.saturating_duration_since(Instant::now()),
             cut_short: partial.as_ref().map(|it| it.evidence.clone()),
@@ -291,7 +286,7 @@ impl Sweeper {
             Asker { held: 0, name: "trial:".into(), goes_first: true },
             Instant::now() + TRIAL_TIME,
         );
-        self.overlay.ask(TRIAL_QUESTION.into(), AskOptions::default(), asker, until).await.ok()
+        self.overlay.ask(Prompt::trial(), asker, until).await.ok()
     }
 
     /// The hosts may simply have come back, or the witnesses of one question may be withheld. So
@@ -470,7 +465,7 @@ impl Sweeper {
 
     async fn count_here(
         &self,
-        CountRequest { expression, options, held, within, cut_short, asker, goes_first }: CountRequest,
+        CountRequest { prompt, held, within, cut_short, asker, goes_first }: CountRequest,
     ) -> Result<Counted, Refusal> {
         let until = Instant::now() + within;
         if let Some(json) = cut_short
@@ -484,10 +479,10 @@ impl Sweeper {
         let (mut collected, known, asked) = loop {
             let led = self.standing.prepare(Instant::now() + within / 4).await;
             let (asker, asked) = (Asker { held, name: asker.clone(), goes_first }, Instant::now());
-            let (collected, known) = tokio::try_join!(
-                self.overlay.ask(expression.clone(), options.clone(), asker, until),
-                async { Ok(self.standing.confirm(led, until).await) },
-            )?;
+            let (collected, known) =
+                tokio::try_join!(self.overlay.ask(prompt.clone(), asker, until), async {
+                    Ok(self.standing.confirm(led, until).await)
+                },)?;
             if !known.outdates(&collected) || until < Instant::now() + TIME_TO_ASK_AGAIN {
                 break (collected, known, asked);
             }
@@ -506,7 +501,7 @@ impl Sweeper {
             let (mut answer, evidence) = collected.conclude();
             answer.warnings.extend(warnings.into_iter().flatten());
             if !answer.has_empty_scope() {
-                answer.warnings.extend(spelling::warnings(&registry, &expression));
+                answer.warnings.extend(spelling::warnings(&registry, &prompt.expression));
             }
             let evidence = serde_json::to_vec(&evidence).expect("evidence always encodes").into();
             Counted { answer, evidence }

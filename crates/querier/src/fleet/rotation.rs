@@ -10,9 +10,8 @@ use std::time::{Duration, Instant};
 use tallyproof_api::enrolment::key_spread;
 use tallyproof_api::keys::Progress;
 use tallyproof_ledger::{Change, Ledger};
-use tallyproof_protocol::key_check;
+use tallyproof_protocol::Prompt;
 use tallyproof_registry::{AgentId, Bytes, Edit, PublicKey, Registry, Rotation, RotationStep};
-use tallyproof_sketch::AskOptions;
 
 use super::edits::{Edits, Pending};
 use super::keys::{Salted, row_key, salted};
@@ -126,8 +125,7 @@ impl Rotator {
     async fn switch_if_ready(&self, fleet_key: PublicKey, overdue: bool) -> Result<(), Refusal> {
         let until = Instant::now() + REPLY_WITHIN;
         let asker = Asker { held: 0, name: "rotation:".into(), goes_first: false };
-        let collected =
-            self.overlay.ask(key_check(&fleet_key), AskOptions::default(), asker, until).await?;
+        let collected = self.overlay.ask(Prompt::key_check(fleet_key), asker, until).await?;
         self.ledger.sync(ledger_deadline()).await?;
         let row = self.ledger.get(KEYS, LACKING)?;
         let earlier: Option<(PublicKey, Vec<AgentId>)> =

@@ -33,7 +33,6 @@ use self::stored::{
 };
 use crate::access::sensitive;
 use crate::access::tokens::TokenStore;
-use crate::asking::pipeline::check_is_no_request;
 use crate::deadlines::ledger_deadline;
 use crate::refusal::Refusal;
 use crate::{indicators, tables};
@@ -49,7 +48,6 @@ pub async fn set(
     name: &str,
     new: NewMonitor,
 ) -> Result<Monitor, Refusal> {
-    check_is_no_request(&new.expression)?;
     let question = Question::compile(&new.expression)?;
     indicators::check(ledger, &question).await?;
     if !(1..=MAX_EVERY_S).contains(&new.every_s) {

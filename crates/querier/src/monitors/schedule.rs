@@ -322,7 +322,6 @@ impl Schedule {
     /// Monitors go ahead of analysts, who could otherwise crowd them out. That takes little from the
     /// analysts, since a group fits one sweep, and [`Self::run`] rests between groups.
     async fn collect(&self, definition: &Definition) -> Result<Counted, Refusal> {
-        pipeline::check_is_no_request(&definition.expression)?;
         let (name, began) = (format!("{ASKER}{}", definition.owner()), Instant::now());
         loop {
             let asker = Asker { held: 0, name: name.clone(), goes_first: true };
@@ -401,8 +400,7 @@ fn are_in_turn(evidence: [Bytes; 2]) -> bool {
 fn request(asker: String, expression: &str) -> pipeline::Request {
     let received = Instant::now();
     pipeline::Request {
-        expression: expression.into(),
-        options: Default::default(),
+        prompt: expression.into(),
         asker,
         idempotency_key: None,
         only_if_saved: false,

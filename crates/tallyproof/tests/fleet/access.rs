@@ -262,13 +262,8 @@ fn a_fact_that_was_marked_during_a_queriers_pause_is_not_asked_about_there() {
 }
 
 #[test]
-fn what_an_operator_does_to_the_ledger_is_audited_and_no_question_passes_for_a_scan() {
+fn what_an_operator_does_to_the_ledger_is_audited() {
     let mut rig = Rig::start(3, 0, 0);
-    let disguised = r#"host == "h0" // scan 100"#;
-    assert_eq!(rig.client.ask(disguised).unwrap().status, 400);
-    let monitor = json!({ "where": disguised, "every_s": 60 });
-    assert_eq!(rig.client.put("/v1/monitors/m", &monitor).unwrap().status, 400);
-
     crate::restore::ledger(&rig, "backup");
     crate::restore::restore(&mut rig);
     for words in [&["retention", "90d"][..], &["replace", "q3", "127.0.0.1:1"]] {

@@ -28,7 +28,14 @@ fn pass_on_strangers(rig: &mut Rig) {
             let report = Report { relay: RelayId(7), witnesses: vec![witness], signature };
             let route = [0, 7].map(RelayId).into_iter().collect();
             let content: Content = Content::Witnesses { query: 0, report };
-            let reply = Reply { route, round: 0, copies: 1, last_copies: 1, content };
+            let reply = Reply {
+                more: Default::default(),
+                route,
+                round: 0,
+                copies: 1,
+                last_copies: 1,
+                content,
+            };
             let (up, mut bytes) = (Up { sweep, replies: vec![reply].into() }, Vec::new());
             key.write(&mut bytes, Kind::FromChild, 0, &up, &[]);
             _ = socket.send_to(&bytes, from);

@@ -84,6 +84,8 @@ fn only_the_host_that_is_told_to_scans_again_and_it_lists_every_file() {
     let paths = [infect(&rig), plant(&rig, "h1", "second")];
     let late = plant(&rig, "h0", "late");
     let both = paths.each_ref().map(|path| json!(["Skimmer", path]));
+    // No question passes for a request, which would be in no audit log.
+    assert_eq!(rig.ask(r#"host == "h0" // scan 100"#).1["count"], 1);
     assert_eq!(first_scan(&rig, "scan", "h1"), json!(["found", true, both]));
     assert_eq!(first_scan(&rig, "files", "h0")[0], "clean");
 

@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use tallyproof_agent::AgentConfig;
 use tallyproof_api::identity::Identity;
 use tallyproof_protocol::wire::{
-    Frame, FromAgent, Kind, LinkKey, Request, SignedSweep, Sweep, ToAgent,
+    Contents, Frame, FromAgent, Kind, LinkKey, Request, SignedSweep, Sweep, ToAgent,
 };
 use tallyproof_registry::{Bytes, Credentials, QuerierId, SecretKey};
 use tallyproof_sketch::Serial;
@@ -40,8 +40,9 @@ impl HostileRelay {
     fn sweep(&self, rig: &Rig, number: u32) -> SignedSweep {
         let fleet = read_key(rig, "fleet/q1/fleet.key");
         let serial = Serial { querier: QuerierId(0), boot: Bytes([7; 4]), number };
-        let (version, questions) = (self.credentials.store_config.version, [QUESTION]);
-        let contents = (&questions[..], <_>::default());
+        let (version, questions) = (self.credentials.store_config.version, [&QUESTION.into()]);
+        let contents =
+            Contents { prompts: &questions, hint: <_>::default(), definitions: &<_>::default() };
         Sweep::new(serial, version, Bytes(rand::random()), contents, &fleet.question_secret())
             .sign(&fleet)
     }

@@ -149,7 +149,7 @@ impl EarlierMatches {
         };
         let earliest = self.agreed_ms.unwrap_or(0).saturating_sub(CLOCK_SLACK_MS);
         let unix_ms = query.request.unix_ms.max(earliest);
-        self.remember(&query.request.expression, unix_ms, exposure, finding);
+        self.remember(&query.request.prompt.expression, unix_ms, exposure, finding);
     }
 
     /// Adds what another querier's answer revealed.

@@ -41,7 +41,7 @@ use super::{Cores, Topology, fleet_state::FleetState, pings::weigh, queue::Reque
 use crate::{
     Outbox, Time,
     tuning::TUNING,
-    wire::{Mac, PartId, Recency, SignedSweep, Sweep},
+    wire::{Contents, Mac, PartId, SignedSweep, Sweep},
 };
 
 /// Orders that fall due within this time leave together, and share datagrams.
@@ -149,22 +149,17 @@ impl OpenSweep {
         fleet: &FleetState,
         rng: &mut impl CryptoRng,
     ) -> Self {
-        let wordings = Vec::from_iter(requests.iter().map(Request::wording));
+        let prompts = &Vec::from_iter(requests.iter().map(|it| &it.prompt));
         let (version, key) = (topology.registry.version, &topology.key);
-        let contents = (&wordings[..], fleet.indicators, &fleet.definitions);
-        let signed = Sweep::with_definitions(
-            serial,
-            version,
-            Bytes(rng.random()),
-            contents,
-            &key.question_secret(),
-        )
-        .sign_with(
-            key,
-            &fleet.moved_stores(&topology.registry, serial.number),
-            topology.has_middle_layer(),
-            fleet.term.map(|term| Recency { term: term as u16, open_behind }),
-        );
+        let contents =
+            Contents { prompts, hint: fleet.indicators, definitions: &fleet.definitions };
+        let sweep = Sweep {
+            term: fleet.term,
+            open_behind,
+            moved: fleet.moved_stores(&topology.registry, serial.number),
+            ..Sweep::new(serial, version, Bytes(rng.random()), contents, &key.question_secret())
+        };
+        let signed = sweep.sign(key);
         let last_moment = requests.iter().map(Request::last_moment).max().unwrap_or(now);
         let unix_ms = requests.first().map_or(0, |it| it.unix_ms_at(now));
         let open = |(index, request)| OpenQuery::new(request, index, &signed, &topology, rng);
@@ -291,7 +286,6 @@ impl OpenSweep {
         self.lacking = lacking;
         let share = self.lacking.len() as f64 / self.flows.len().max(1) as f64;
         self.repeat_turn = fleet.pace.turn((topology.hosts.len(), self.queries.len()), share);
-        self.orders.detach_passes(|top| fleet.pings.drops_passes(top));
         self.orders.send(&self.signed, now - self.started_at < 2 * TICK, &topology, out);
         self.tick_at = now + TICK;
     }

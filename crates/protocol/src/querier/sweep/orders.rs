@@ -286,14 +286,6 @@ impl Orders {
         }
     }
 
-    /// Sends each pass ahead of its order, through the top relays that would drop it otherwise.
-    pub fn detach_passes(&mut self, drops_passes: impl Fn(RelayId) -> bool) {
-        for (_, orders) in self.queued.iter_mut().filter(|it| drops_passes(*it.0)) {
-            let both = |mut order: Order| order.detach_pass().into_iter().chain([order]);
-            *orders = orders.drain(..).flat_map(both).collect();
-        }
-    }
-
     /// A top relay that has yet to reply gets the sweep with the first datagram of each call, or
     /// with every one while the sweep `is_new`, since datagrams overtake each other.
     pub fn send(

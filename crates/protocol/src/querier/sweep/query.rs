@@ -14,7 +14,7 @@ use crate::{
         coverage::{Asked, Sampled},
         queue::Request,
     },
-    wire::SignedSweep,
+    wire::{Errand, SignedSweep},
 };
 
 /// An answer need not wait for the witness of one non-match in this many.
@@ -156,7 +156,7 @@ impl OpenQuery {
     }
 
     pub fn is_trial(&self) -> bool {
-        self.request.expression == crate::TRIAL_QUESTION
+        self.request.prompt.errand == Some(Errand::Trial)
     }
 
     /// Whether few of the non-matches' witnesses are still worth waiting for.
@@ -169,7 +169,7 @@ impl OpenQuery {
     /// How many matches' witnesses need not be waited for. The last to come are from the slowest
     /// stores, so groups need them all.
     fn stragglers(&self) -> usize {
-        if self.sketch.cutoff() == Cutoff::ALL || self.request.options.group_by.is_some() {
+        if self.sketch.cutoff() == Cutoff::ALL || self.request.prompt.options.group_by.is_some() {
             0
         } else {
             Sketch::MATCHES / Sketch::MATCHES_PER_STRAGGLER
@@ -199,7 +199,8 @@ impl OpenQuery {
         let (slot, was_lacking) = match self.witnesses.get(&witness.agent) {
             Some(Slot::Requested) => {
                 let secret = topology.registry.agent_secret(&topology.key, witness.agent);
-                let opening = Opening::of(&witness, &secret, &self.digest, self.request.wording());
+                let opening =
+                    Opening::of(&witness, &secret, &self.digest, self.request.prompt.wording());
                 self.last_witness = Some((now, witness.agent));
                 (opening.map_or(Slot::Closed, |it| Slot::Held(witness, it)), true)
             }
@@ -216,8 +217,8 @@ impl OpenQuery {
     /// What the query's answer is made from. Witnesses are not withheld from a query that was cut short.
     pub fn result(&self, now: Time, receipts: &Receipts, is_complete: bool) -> (Asked, Sampled) {
         let asked = Asked {
-            expression: self.request.expression.clone(),
-            options: self.request.options.clone(),
+            expression: self.request.prompt.expression.clone(),
+            options: self.request.prompt.options.clone(),
             times: [self.request.unix_ms, self.request.unix_ms_at(now)],
             query: self.query.clone(),
             index: self.index,

@@ -8,9 +8,10 @@ use axum::http::StatusCode;
 use axum::{Extension, Json};
 use serde::Deserialize;
 use tallyproof_api::enrolment::Member;
-use tallyproof_api::findings::{Findings, FindingsReport};
+use tallyproof_api::findings::{Findings, FindingsReport, FindingsRequest};
 use tallyproof_api::host_matches::HostMatches;
 use tallyproof_ledger::Ledger;
+use tallyproof_protocol::{Errand, Prompt};
 use tallyproof_registry::AgentEntry;
 use utoipa::IntoParams;
 
@@ -143,10 +144,13 @@ async fn ask(
     if agent.until.is_some() {
         return Err(Refusal::conflict("the host has left the fleet"));
     }
-    let wanted = Rows::read(ledger, &agent)?.ask(ledger, host, &asker, scan_again).await?;
+    let FindingsRequest { number, scan_again } =
+        Rows::read(ledger, &agent)?.ask(ledger, host, &asker, scan_again).await?;
     let request = Request {
-        expression: wanted.question(host),
-        options: Default::default(),
+        prompt: Prompt::with_errand(
+            format!("host == {}", serde_json::json!(host)),
+            Errand::Findings { number, scan_again },
+        ),
         asker,
         idempotency_key: None,
         only_if_saved: false,

@@ -13,6 +13,7 @@ use serde_json::value::RawValue;
 use tallyproof_api::explain::Explanation;
 use tallyproof_api::token::Token;
 use tallyproof_ledger::{HistoryFilter, Keyed, Ledger};
+use tallyproof_protocol::Prompt;
 use tallyproof_question::Question;
 use tallyproof_sketch::{Answer, AskOptions};
 use utoipa::{IntoParams, ToSchema};
@@ -110,7 +111,6 @@ pub async fn ask(
     Query(explain): Query<Explain>,
     Body(ask): Body<Ask>,
 ) -> Result<Response, Refusal> {
-    pipeline::check_is_no_request(&ask.expression)?;
     let group_by = ask.group_by.map(|it| it.trim().to_owned());
     // The pipeline refuses an expression that does not compile, and says what is wrong with it.
     let valid = group_by.as_deref().filter(|it| Question::compile(it).is_ok());
@@ -119,8 +119,7 @@ pub async fn ask(
     check_groups(&ledger, &token, valid).await?;
     let timeout = ask.timeout_ms.map_or(REPLY_WITHIN, Duration::from_millis);
     let request = pipeline::Request {
-        expression: ask.expression,
-        options: AskOptions { group_by },
+        prompt: Prompt::new(ask.expression, AskOptions { group_by }),
         asker: token.name.clone(),
         idempotency_key: idempotency_key(&headers)?,
         only_if_saved: ask.only_if_saved,
@@ -133,8 +132,12 @@ pub async fn ask(
         if token.may_see_sensitive() {
             return Ok(());
         }
-        sensitive::check_question(&ledger, &token, &Question::compile(&request.expression)?)?;
-        let group_by = request.options.group_by.as_deref();
+        sensitive::check_question(
+            &ledger,
+            &token,
+            &Question::compile(&request.prompt.expression)?,
+        )?;
+        let group_by = request.prompt.options.group_by.as_deref();
         group_by.map_or(Ok(()), |it| Hidden::from(&ledger, &token)?.check(it))
     };
     let answered = tokio::spawn(callers::charged(pipeline.answer(request, is_allowed))).await;
