@@ -3,7 +3,8 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
-use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
+use std::num::NonZeroU32;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -15,9 +16,11 @@ use crate::config::STORE;
 use crate::consensus::{self, Membership, Vote};
 use crate::peers::{ADDRESSES, AddressBook};
 use crate::store::{CopyReceiver, Fault, Head, Lineage, Piece, Store};
-use crate::{NodeId, Scan, Unavailable};
+use crate::{FORMAT, Newer, NodeId, Scan, Unavailable, format};
 
-const MAGIC: &[u8] = b"tallyproof backup 1\n";
+/// The header line is this, and then the format.
+const MAGIC: &str = "tallyproof backup ";
+const MAX_HEADER_BYTES: u64 = 32;
 
 #[derive(Debug, thiserror::Error)]
 pub enum BackupError {
@@ -25,6 +28,8 @@ pub enum BackupError {
     File { path: PathBuf, source: io::Error },
     #[error("{path} is not a whole backup: {detail}; use another")]
     Damaged { path: PathBuf, detail: &'static str },
+    #[error("cannot restore {path}")]
+    Newer { path: PathBuf, source: Newer },
     #[error("{0} exists already, and will not be overwritten; move it away first")]
     Exists(PathBuf),
     #[error("another command is writing {0}; wait for it to finish")]
@@ -114,7 +119,7 @@ impl BackupWriter {
             File::options().write(true).create(true).truncate(false).mode(0o600).open(&partial);
         let mut file = BufWriter::new(lock(file, &partial)?);
         file.get_ref().set_len(0).map_err(at(&partial))?;
-        file.write_all(MAGIC).map_err(at(&partial))?;
+        writeln!(file, "{MAGIC}{FORMAT}").map_err(at(&partial))?;
         Ok(BackupWriter { path: path.into(), partial, file })
     }
 
@@ -175,9 +180,19 @@ impl BackupReader {
     fn open(path: &Path) -> Result<BackupReader, BackupError> {
         let file = BufReader::new(File::open(path).map_err(at(path))?);
         let mut reader = BackupReader { path: path.into(), file };
-        if reader.take(MAGIC.len())? != MAGIC {
-            return Err(reader.damaged("it does not begin like one"));
-        }
+        let mut line = Vec::new();
+        reader
+            .file
+            .by_ref()
+            .take(MAX_HEADER_BYTES)
+            .read_until(b'\n', &mut line)
+            .map_err(at(path))?;
+        let line = String::from_utf8_lossy(&line);
+        let found = line.strip_prefix(MAGIC).and_then(|it| it.strip_suffix('\n')?.parse().ok());
+        let found: NonZeroU32 =
+            found.ok_or_else(|| reader.damaged("it does not begin like one"))?;
+        format::check(found.get())
+            .map_err(|source| BackupError::Newer { path: path.into(), source })?;
         Ok(reader)
     }
 
@@ -247,7 +262,7 @@ mod tests {
         let path = dir.path().join("backup");
         fs::write(path.with_added_extension("partial"), [1; 1000]).unwrap();
         BackupWriter::create(&path).unwrap().finish().unwrap();
-        assert_eq!(fs::read(&path).unwrap(), MAGIC);
+        assert_eq!(fs::read_to_string(&path).unwrap(), format!("{MAGIC}{FORMAT}\n"));
 
         fs::remove_file(&path).unwrap();
         let slow = BackupWriter::create(&path).unwrap();

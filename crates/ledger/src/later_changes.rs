@@ -23,7 +23,7 @@ use crate::recovery::ask_everyone;
 use crate::retention::SETTINGS;
 use crate::store::{Fault, Later, LaterChange, View};
 use crate::tables::Write;
-use crate::{Change, Changed, NodeId, Revision, Scan, Unavailable, damaged};
+use crate::{Change, Changed, NodeId, Revision, Scan, Unavailable, damaged, format, whole_file};
 
 /// In a damaged store, until its later changes have been made. It holds where the ledger goes on
 /// without that store, and a digest of those changes. No other store has it, so a history that was
@@ -80,7 +80,7 @@ pub type Describe = fn(&LaterWrite) -> Option<String>;
 /// Notes that the ledger has what this store holds up to `best`, and lacks the rest.
 pub fn note(store: &Path, best: Option<LogId>) -> io::Result<()> {
     let note: Note = (best, Appended(Some(digest(&Later::of(store, best)))));
-    write_whole(store, NOTE, &postcard::to_stdvec(&note).map_err(io::Error::other)?)
+    whole_file::write(store, NOTE, &postcard::to_stdvec(&note).map_err(io::Error::other)?)
 }
 
 type Note = (Option<LogId>, Appended<[u8; 32]>);
@@ -92,6 +92,7 @@ fn digest(Later { changes, deletions }: &Later) -> [u8; 32] {
 
 /// Fails while the store has less than it had, since the changes must be made in order, and once.
 fn read_noted(store: &Path) -> io::Result<(Option<LogId>, Later)> {
+    format::check_store(store)?;
     let note = fs::read(store.join(NOTE))?;
     let (best, noted): Note = postcard::from_bytes(&note).map_err(io::Error::other)?;
     let later = Later::of(store, best);
@@ -102,14 +103,6 @@ fn read_noted(store: &Path) -> io::Result<(Option<LogId>, Later)> {
         )));
     }
     Ok((best, later))
-}
-
-fn write_whole(store: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
-    let partial = store.join(name).with_extension("new");
-    fs::write(&partial, bytes)?;
-    fs::File::open(&partial)?.sync_all()?;
-    fs::rename(partial, store.join(name))?;
-    fs::File::open(store)?.sync_all()
 }
 
 /// The stores that have a note. They may be renamed meanwhile, but only in the order of looking.
@@ -188,7 +181,7 @@ async fn repeat_from(node: &Node, store: PathBuf) -> io::Result<()> {
         store.join(LEFT).display()
     );
     spawn_blocking(move || {
-        write_whole(&store, LEFT, String::from_iter(left).as_bytes())?;
+        whole_file::write(&store, LEFT, String::from_iter(left).as_bytes())?;
         fs::remove_file(store.join(NOTE))?;
         fs::File::open(store)?.sync_all()
     })

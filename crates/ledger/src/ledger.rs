@@ -53,6 +53,9 @@ impl Ledger {
         let opened = supervisor::open_store(&node).await;
         match &opened {
             Err(Fault::Locked) => return Err(OpenError::InUse(node.config.data_dir.clone())),
+            &Err(Fault::Newer(source)) => {
+                return Err(OpenError::Newer { path: node.config.data_dir.clone(), source });
+            }
             // The supervisor reports these, and repairs them or waits them out.
             Err(_) => {}
             Ok(store) => {

@@ -13,6 +13,7 @@ mod config;
 mod consensus;
 mod damaged;
 mod fast_election;
+mod format;
 mod history;
 mod kept_rows;
 mod later_changes;
@@ -35,11 +36,13 @@ mod supervisor;
 mod tables;
 #[cfg(feature = "test-hooks")]
 pub mod test_hooks;
+mod whole_file;
 
 pub use backup::{BackupError, restore};
 pub use calls::CallError;
 pub use conditions::{require, with_conditions};
 pub use config::{Config, NodeId};
+pub use format::{FORMAT, Newer};
 pub use kept_rows::KeptRows;
 pub use later_changes::{Describe, Judge, LaterWrite, Replay};
 pub use ledger::Ledger;

@@ -24,7 +24,7 @@ use crate::peers::fetch_copy;
 use crate::recovery::ask_everyone;
 use crate::retention::retention_ms;
 use crate::store::{Head, OldLog, Remains, Ruins, Serial, Store, strays};
-use crate::{NodeId, Summary, damaged, kept_rows, later_changes};
+use crate::{NodeId, Summary, damaged, format, kept_rows, later_changes};
 
 /// In a kept store, once its answers are in the ledger. It holds the stamp that the store had.
 const SAVED: &str = "answers-are-saved";
@@ -135,6 +135,8 @@ async fn read_if_changed(node: &Node, kept: &Path) -> io::Result<()> {
     let Some(stamp) = unread.await?? else { return Ok(()) };
     let mut answers = 0;
     for store in damaged::stores_in(kept) {
+        let path = store.clone();
+        spawn_blocking(move || format::check_store(&path)).await??;
         answers += save_strays_in(node, store).await?;
     }
     tracing::info!(answers, "saved the answers that only {} had", kept.display());

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+use crate::{Newer, NodeId};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
@@ -47,6 +47,8 @@ pub enum OpenError {
     Listen { address: SocketAddr, source: std::io::Error },
     #[error("{0} is in use by another process; stop it, or choose another data_dir")]
     InUse(PathBuf),
+    #[error("cannot open the ledger in {path}")]
+    Newer { path: PathBuf, source: Newer },
     #[error(
         "{path} belongs to queriers {found:?}, but the config lists {configured:?}; \
          their number cannot change, so fix the list of peers"

@@ -13,3 +13,8 @@ pub fn decode_peer_frame(frame: &[u8]) {
         _ = packed.answer.expand();
     }
 }
+
+/// Labels a store as a release with this format would.
+pub fn mark_format(store: &std::path::Path, format: u32) {
+    crate::format::mark(store, format).expect("the store can be written");
+}

@@ -5,13 +5,12 @@
 //! one. Replacements travel in hellos and not through Raft, so they need no leader.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{self, Write};
 use std::path::Path;
+use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, NodeId};
+use crate::{Change, NodeId, whole_file};
 
 /// The file in `data_dir`. It is outside the store, which may be set aside.
 const FILE: &str = "machine";
@@ -80,12 +79,7 @@ impl Roster {
     }
 
     pub fn write(dir: &Path, encoded: &[u8]) -> io::Result<()> {
-        let (path, partial) = (dir.join(FILE), dir.join(FILE).with_extension("partial"));
         fs::create_dir_all(dir)?;
-        let mut file = File::create(&partial)?;
-        file.write_all(encoded)?;
-        file.sync_all()?;
-        fs::rename(partial, path)?;
-        File::open(dir)?.sync_all()
+        whole_file::write(dir, FILE, encoded)
     }
 }

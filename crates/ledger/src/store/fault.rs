@@ -4,7 +4,7 @@ use std::error::Error;
 use std::io;
 
 use super::Serial;
-use crate::Unavailable;
+use crate::{Newer, Unavailable};
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Fault {
@@ -23,6 +23,9 @@ pub enum Fault {
     Background,
     #[error("another process has it open")]
     Locked,
+    /// Never repaired, since the store is not damaged.
+    #[error(transparent)]
+    Newer(#[from] Newer),
 }
 
 impl From<fjall::Error> for Fault {

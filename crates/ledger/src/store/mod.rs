@@ -51,6 +51,7 @@ pub use sweeper::Sweeper;
 
 use crate::appended::Appended;
 use crate::consensus::{LogId, Membership};
+use crate::format::{self, FORMAT};
 pub use crate::record::Serial;
 use crate::tables::Watches;
 
@@ -88,7 +89,7 @@ pub struct Head {
     changes: u64,
     /// Which set of table rows is live. It is local: a copy fills the next one and then switches.
     generation: u64,
-    /// The last entry that was not blank. An earlier release drops this and what follows.
+    /// The last entry that was not blank. Stores of format 1 may lack this and what follows.
     last_command: Appended<LogId>,
     /// A checksum of all the rows, by which they can be known whole after damage.
     rows_sum: Appended<u128>,
@@ -111,6 +112,8 @@ pub struct View {
 
 impl Store {
     pub fn open(path: &Path, watches: Arc<Watches>) -> Result<Arc<Store>, Fault> {
+        let found = format::of_store(path).map_err(fjall::Error::Io)?;
+        found.map_or(Ok(()), format::check)?;
         manifests::check(path)?;
         let database = Database::builder(path)
             .cache_size(CACHE_BYTES)
@@ -145,6 +148,9 @@ impl Store {
         store.sync()?;
         store.load_tail()?;
         store.view()?.check_newest_answers()?;
+        if found != Some(FORMAT) {
+            format::mark(path, FORMAT).map_err(fjall::Error::Io)?;
+        }
         store.wake_watches()?;
         Ok(Arc::new(store))
     }

@@ -3,6 +3,7 @@
 mod calls;
 mod chaos;
 mod disks;
+mod formats;
 mod histories;
 mod operating;
 mod rig;

@@ -23,6 +23,7 @@ mod one_host;
 mod out_of_touch;
 mod presence;
 mod relay_addresses;
+mod releases;
 mod replay;
 mod restore;
 mod rig;

@@ -38,9 +38,7 @@ impl Rig {
         init.args(["--check-in-s", "60"]);
         init.args((0..queriers).map(|_| format!("127.0.0.1:{}", free_port())));
         succeeded(init.output().unwrap());
-        let config = ClientConfig::load(&dir.path().join("fleet/client.toml")).unwrap();
-        let mut rig =
-            Self { dir, processes: BTreeMap::new(), client: Client::new(&config).unwrap() };
+        let mut rig = Self::stopped(dir);
         (1..=queriers).for_each(|n| rig.launch(&format!("q{n}")));
         (0..queriers).for_each(|querier| rig.await_ready(querier));
         rig.add(&(0..relays).map(|n| format!("r{n}")).collect::<Vec<_>>());
@@ -49,6 +47,12 @@ impl Rig {
             (0..queriers).for_each(|querier| rig.await_hosts(querier, agents));
         }
         rig
+    }
+
+    /// The fleet that was set up in this directory.
+    pub fn stopped(dir: TempDir) -> Self {
+        let config = ClientConfig::load(&dir.path().join("fleet/client.toml")).unwrap();
+        Self { dir, processes: BTreeMap::new(), client: Client::new(&config).unwrap() }
     }
 
     /// Enrols and starts relays and agents, which are told apart by their first letter.

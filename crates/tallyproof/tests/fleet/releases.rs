@@ -1,0 +1,176 @@
+//! All that earlier releases stored opens whole. `scripts/keep-release` made each archive.
+//!
+//! Never make an archive again: it stands for what users have on their disks.
+
+use std::fs;
+use std::net::UdpSocket;
+use std::process::Command;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tallyproof_api::client::Client;
+
+use crate::restore;
+use crate::rig::{Rig, eventually};
+
+const QUERIERS: [&str; 3] = ["q1", "q2", "q3"];
+/// These fields of the lists tell of the present, and not of what was stored.
+const PASSING: [&str; 10] = [
+    "checked_in_at",
+    "current",
+    "health",
+    "last_check",
+    "last_heard_at",
+    "off_until",
+    "overdue",
+    "revoked_with_secret",
+    "silent_since",
+    "state",
+];
+
+#[derive(Clone, Copy)]
+enum Source {
+    Disks,
+    Backup,
+}
+
+#[test]
+fn the_disks_of_5bb9bfa_open_whole() {
+    assert_opens_whole("5bb9bfa", Source::Disks);
+}
+
+#[test]
+fn a_backup_of_5bb9bfa_opens_whole() {
+    assert_opens_whole("5bb9bfa", Source::Backup);
+}
+
+#[test]
+fn the_disks_of_23f36eb5_open_whole() {
+    assert_opens_whole("23f36eb5", Source::Disks);
+}
+
+#[test]
+fn a_backup_of_23f36eb5_opens_whole() {
+    assert_opens_whole("23f36eb5", Source::Backup);
+}
+
+fn assert_opens_whole(release: &str, source: Source) {
+    let dir = tempfile::tempdir().unwrap();
+    let archive = format!("{}/tests/releases/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let tar = Command::new("tar").args(["-xzof", &archive]).current_dir(&dir).status();
+    assert!(tar.unwrap().success());
+    let address = fs::read_to_string(dir.path().join("address")).unwrap();
+    let _turn = await_turn(address.trim());
+    let mut rig = Rig::stopped(dir);
+    if let Source::Backup = source {
+        fs::remove_dir_all(rig.path("data")).unwrap();
+        restore::ledger(&rig, "restore");
+    }
+    for querier in QUERIERS {
+        // The one in the archive expires one day.
+        rig.run(&["querier", "certify", "fleet", querier, address.trim()]);
+        rig.launch(querier);
+    }
+    (0..QUERIERS.len()).for_each(|querier| rig.await_ready(querier));
+
+    assert_answers_are_the_same(&rig);
+    assert_lists_hold_all_that_they_held(&rig);
+    assert_tokens_have_the_same_rights(&rig);
+    let state = |host| rig.get(&format!("/v1/hosts/{host}"))["state"].take();
+    assert_eq!(state("revoked"), "revoked");
+    assert!(!rig.get("/v1/hosts/expired")["until"].is_null());
+    eventually("the notice is in force", || state("off") == "switched_off");
+
+    ["r0", "h0", "h1"].iter().for_each(|node| rig.launch(node));
+    let matches = |expression| rig.ask(expression).1["hosts"].take();
+    eventually("the old agents are heard", || matches(r#"patch == "7.2""#) == json!(["h0", "h1"]));
+    eventually("the indicator is found", || matches(r#"indicators["skimmer"]"#) == json!(["h0"]));
+    assert_eq!(rig.get("/v1/clones")["clones"], json!([]));
+    let audit = rig.get("/v1/audit").to_string();
+    assert!(!audit.contains("readmit"), "a node had to enrol again: {audit}");
+    let enrolling = read(&rig, "tokens/enrolling");
+    let mut enrol =
+        rig.command(&["enrol", "agent", "--host", "h2", "--store", "s0", "--dir", "h2"]);
+    assert!(enrol.env("TALLYPROOF_TOKEN", enrolling.trim()).output().unwrap().status.success());
+}
+
+/// The archive's registry fixes its addresses, so only one test at a time can run it.
+fn await_turn(address: &str) -> UdpSocket {
+    loop {
+        match UdpSocket::bind((address, 6440)) {
+            Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => {
+                std::thread::sleep(Duration::from_millis(200))
+            }
+            turn => return turn.unwrap(),
+        }
+    }
+}
+
+fn assert_answers_are_the_same(rig: &Rig) {
+    for name in ["before-the-rotation", "grouped", "keyed", "sensitive", "last"] {
+        let id = id_of(rig, name);
+        for querier in 0..QUERIERS.len() {
+            for (path, kind) in [("", "json"), ("/evidence", "evidence")] {
+                let reply = rig.client.get_at(querier, &format!("/v1/queries/{id}{path}")).unwrap();
+                let was = read(rig, &format!("answers/{name}.{kind}"));
+                assert_eq!(String::from_utf8_lossy(&reply.body), was, "{name}.{kind}");
+            }
+        }
+        rig.run(&["answer", "evidence", &id, "-o", "evidence.json", "--fleet", "today.json"]);
+        for registry in ["registry.json", "today.json"] {
+            rig.run(&["verify", "evidence.json", "--fleet", registry]);
+        }
+    }
+    eventually("the key has its answer", || {
+        let reply = rig.client.ask_at(0, r#"patch == "7.3""#, Some("kept")).unwrap();
+        assert!(reply.status == 503 || reply.body == read(rig, "answers/keyed.json").as_bytes());
+        reply.status == 200
+    });
+}
+
+fn assert_lists_hold_all_that_they_held(rig: &Rig) {
+    for file in fs::read_dir(rig.path("replies")).unwrap() {
+        let name = file.unwrap().file_name().into_string().unwrap();
+        let was = read(rig, &format!("replies/{name}"));
+        let path = format!("/v1/{}", name.replace('+', "/"));
+        let now = rig.client.get(&path).unwrap().success().unwrap().body;
+        let now = String::from_utf8_lossy(&now);
+        let parse = |text: &str| serde_json::from_str(text).unwrap_or_else(|_| json!(text));
+        assert!(holds(&parse(&now), &parse(&was)), "{path} was\n{was}\nand is\n{now}");
+    }
+}
+
+/// Objects may have gained fields, and lists items.
+fn holds(now: &Value, was: &Value) -> bool {
+    match (now, was) {
+        (Value::Object(now), Value::Object(was)) => was.iter().all(|(name, was)| {
+            PASSING.contains(&name.as_str()) || now.get(name).is_some_and(|now| holds(now, was))
+        }),
+        (Value::Array(now), Value::Array(was)) => {
+            let mut now = now.iter();
+            was.iter().all(|was| now.any(|now| holds(now, was)))
+        }
+        _ => now == was,
+    }
+}
+
+fn assert_tokens_have_the_same_rights(rig: &Rig) {
+    let client = |name| rig.client_with(read(rig, &format!("tokens/{name}")).trim());
+    let status = |client: &Client, path: &str| client.get(path).unwrap().status;
+    for name in ["revoked", "rotated-out"] {
+        assert_eq!(status(&client(name), "/v1/whoami"), 401, "{name}");
+    }
+    let path = format!("/v1/queries/{}/evidence", id_of(rig, "sensitive"));
+    assert_eq!(status(&client("analyst"), &path), 200);
+    assert_eq!(status(&client("rotated-in"), &path), 403);
+}
+
+fn id_of(rig: &Rig, answer: &str) -> String {
+    let answer: Value =
+        serde_json::from_str(&read(rig, &format!("answers/{answer}.json"))).unwrap();
+    answer["id"].as_str().unwrap().into()
+}
+
+fn read(rig: &Rig, path: &str) -> String {
+    fs::read_to_string(rig.path(path)).unwrap()
+}
