@@ -27,7 +27,8 @@ pub fn max_age_s<'a>(facts: impl IntoIterator<Item = &'a str>) -> u32 {
 pub fn bound_s(fact: &str) -> u32 {
     match fact {
         "processes" | "ports" | "listeners" => 5,
-        "packages" | "newer_packages" | "connections" => 60,
+        "packages" | "newer_packages" | "package_manager" | "other_packages" => 60,
+        "connections" => 60,
         "os" | "kernel" | "arch" | "hostname" | "booted_at" => 120,
         "signatures" | "signature_files" => SIGNATURES_S,
         "indicators" | "indicator_scans" => INDICATORS_S,

@@ -27,7 +27,7 @@ pub use watch::{Watcher, watch};
 pub type Facts = BTreeMap<String, Fact>;
 
 /// The facts that an agent gathers by itself, and what each holds.
-pub const KNOWN: [(&str, &str); 16] = [
+pub const KNOWN: [(&str, &str); 18] = [
     ("os", "the operating system: os.id, os.version, os.name"),
     ("kernel", "the running kernel's release"),
     ("arch", "the processor's architecture"),
@@ -35,6 +35,8 @@ pub const KNOWN: [(&str, &str); 16] = [
     ("booted_at", "when it started, for timestamp(booted_at)"),
     ("packages", "installed packages, from name to version"),
     ("newer_packages", "packages installed in several versions, from name to the newer ones"),
+    ("package_manager", "what installed most packages: dpkg, rpm, apk, opkg, snap or windows"),
+    ("other_packages", "the packages of any other manager, each with name, version and manager"),
     ("processes", "running processes, each with pid, parent, uid, name and command"),
     ("ports", "TCP ports that are listening"),
     ("listeners", "listening sockets, each with protocol, address and port"),

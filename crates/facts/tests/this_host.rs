@@ -10,7 +10,7 @@ use std::process::{Command, Stdio};
 
 use serde_json::{Value, json};
 use tallyproof_facts::{Config, KNOWN, collect};
-use tallyproof_question::{Host, Question, compare_versions};
+use tallyproof_question::{Host, Question, Scheme, compare_versions};
 
 type Facts = serde_json::Map<String, Value>;
 
@@ -47,11 +47,12 @@ fn every_installed_version_orders_as_dpkg_orders_it() {
     let Some(installed) = dpkg_query() else { return };
     let versions = installed.values().map(String::as_str).chain(AWKWARD.split_whitespace());
     let mut versions = Vec::from_iter(BTreeSet::from_iter(versions));
-    versions.sort_by(|left, right| compare_versions(left, right).unwrap());
+    versions.sort_by(|left, right| compare_versions(Scheme::Dpkg, left, right).unwrap());
     // If dpkg agrees about each pair of neighbours, it agrees with the whole order.
     for pair in versions.windows(2) {
-        let facts = Facts::from_iter([("pair".into(), json!(pair))]);
-        let relation = if holds("version(pair[0]) < pair[1]", facts) { "lt" } else { "eq" };
+        let facts = json!({"package_manager": "dpkg", "packages": {"a": pair[0], "b": pair[1]}});
+        let facts = facts.as_object().unwrap().clone();
+        let relation = if holds("version(packages.a) < packages.b", facts) { "lt" } else { "eq" };
         let mut dpkg = Command::new("dpkg");
         dpkg.args(["--compare-versions", pair[0], relation, pair[1]]);
         assert!(dpkg.status().unwrap().success(), "{dpkg:?}");
@@ -73,7 +74,7 @@ fn a_removed_package_is_gone_and_the_older_of_two_is_kept() {
         stanza("unpacked", "install ok unpacked", "1:3"),
     ];
     fs::create_dir_all(root.path().join("var/lib/dpkg")).unwrap();
-    fs::write(root.path().join("var/lib/dpkg/status"), stanzas.join("\n\n")).unwrap();
+    fs::write(root.path().join("var/lib/dpkg/status"), stanzas.join("\n\n") + "\n").unwrap();
     let facts = collect(&Config { root: root.path().into(), ..Config::default() });
     assert_eq!(facts["packages"], json!({"libc6": "2.9", "unpacked": "1:3"}));
 }

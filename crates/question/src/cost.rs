@@ -116,6 +116,7 @@ impl Size {
     fn of_literal(literal: &Literal) -> Self {
         let length = match literal {
             Literal::Text(text) => text.len(),
+            Literal::Spelled(literal) => literal.text.len(),
             Literal::Bytes(bytes) => bytes.len(),
             _ => 0,
         };

@@ -6,11 +6,13 @@ use crate::host::Host;
 use crate::installed::Choices;
 use crate::kind::Kind;
 use crate::library::MAX_ARGUMENTS;
+use crate::marks::Mark;
 use crate::meter::Meter;
 use crate::operators::{self, Operator};
 use crate::packed::PackedMap;
 use crate::plan::{Goal, Loop, MAX_NESTED_LOOPS, Node};
 use crate::value::{List, Map, Value};
+use crate::version::without_epoch;
 
 pub fn verdict(plan: &Node, reads_packages: bool, host: &Host) -> Result<bool, EvalError> {
     let meter = &Meter::new();
@@ -140,7 +142,14 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
             }
             Node::Call(function, arguments) => self.call(function, arguments),
             Node::Matches(text, pattern) => match self.value(text)? {
-                Value::Text(text) => pattern.is_match(text, meter).map(Value::Bool),
+                Value::Marked(text, Mark::Version(_)) if let Some(rest) = without_epoch(text) => {
+                    Ok(Value::Bool(
+                        pattern.is_match(text, meter)? || pattern.is_match(rest, meter)?,
+                    ))
+                }
+                value if let Some(text) = value.text() => {
+                    pattern.is_match(text, meter).map(Value::Bool)
+                }
                 other => Err(Failure::WrongType("matches", other.kind(), None)),
             },
             Node::Loop(body) => self.run_loop(body),
@@ -168,9 +177,10 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
             if !matches!(key.kind(), Kind::Text | Kind::Int | Kind::Uint | Kind::Bool) {
                 return Err(Failure::WrongType("{key: value}", key.kind(), None));
             }
-            let is_repeated = operators::position(map.keys(), key, self.meter)? != Some(index);
-            if is_repeated {
-                return Err(Failure::OutOfRange("{key: value}"));
+            for earlier in map.keys().items().take(index) {
+                if operators::equal(earlier.plain(), key.plain(), self.meter)? {
+                    return Err(Failure::OutOfRange("{key: value}"));
+                }
             }
         }
         Ok(Value::Map(map))

@@ -5,13 +5,10 @@ use memchr::memmem;
 
 use crate::error::{Failure, Outcome};
 use crate::meter::Meter;
+use crate::texts::{self, Place, SCANNED_BYTES_PER_STEP, pay_for_search};
 use crate::value::Value::{Bool, Bytes, Double, Int, Text};
 use crate::value::{List, Value};
 use crate::{library, nearest, version};
-
-/// The rate for work that examines each byte separately.
-const SCANNED_BYTES_PER_STEP: usize = 4;
-const SEARCH_SETUP_STEPS: usize = 4;
 
 #[derive(Debug)]
 pub struct Function {
@@ -32,9 +29,9 @@ pub enum Body {
 static FUNCTIONS: &[Function] = &[
     global("size", Body::Native(size)),
     method("size", 1, Body::Native(size)),
-    method("contains", 2, Body::Native(contains)),
-    method("startsWith", 2, Body::Native(|it, meter| has_affix(it, meter, <[u8]>::starts_with))),
-    method("endsWith", 2, Body::Native(|it, meter| has_affix(it, meter, <[u8]>::ends_with))),
+    method("contains", 2, Body::Native(|it, meter| has(it, Place::Anywhere, meter))),
+    method("startsWith", 2, Body::Native(|it, meter| has(it, Place::Start, meter))),
+    method("endsWith", 2, Body::Native(|it, meter| has(it, Place::End, meter))),
     method("lowerAscii", 1, Body::Native(|it, meter| recase(it, meter, u8::to_ascii_lowercase))),
     method("upperAscii", 1, Body::Native(|it, meter| recase(it, meter, u8::to_ascii_uppercase))),
     method("split", 2, Body::Native(split)),
@@ -130,7 +127,7 @@ const fn calendar(name: &'static str) -> [Function; 2] {
 }
 
 fn size<'a>(arguments: &[Value<'a>], meter: &'a Meter) -> Outcome<'a, Option<Value<'a>>> {
-    let size = match arguments[0] {
+    let size = match arguments[0].plain() {
         Text(text) => {
             meter.spend(text.len() / SCANNED_BYTES_PER_STEP)?;
             let starts_a_character = |byte: &&u8| **byte & 0b1100_0000 != 0b1000_0000;
@@ -144,20 +141,9 @@ fn size<'a>(arguments: &[Value<'a>], meter: &'a Meter) -> Outcome<'a, Option<Val
     Ok(Some(Int(size as i64)))
 }
 
-fn contains<'a>(arguments: &[Value<'a>], meter: &'a Meter) -> Outcome<'a, Option<Value<'a>>> {
-    let [Text(text), Text(part)] = *arguments else { return Ok(None) };
-    pay_for_search(text, part, meter)?;
-    Ok(Some(Bool(memmem::find(text, part).is_some())))
-}
-
-fn has_affix<'a>(
-    arguments: &[Value<'a>],
-    meter: &'a Meter,
-    test: fn(&[u8], &[u8]) -> bool,
-) -> Outcome<'a, Option<Value<'a>>> {
-    let [Text(text), Text(affix)] = *arguments else { return Ok(None) };
-    meter.spend_bulk(affix.len())?;
-    Ok(Some(Bool(test(text, affix))))
+#[inline(always)]
+fn has<'a>(arguments: &[Value<'a>], place: Place, meter: &Meter) -> Outcome<'a, Option<Value<'a>>> {
+    Ok(texts::has(arguments[0], arguments[1], place, meter)?.map(Bool))
 }
 
 fn recase<'a>(
@@ -165,15 +151,20 @@ fn recase<'a>(
     meter: &'a Meter,
     change: fn(&u8) -> u8,
 ) -> Outcome<'a, Option<Value<'a>>> {
-    let [Text(text)] = *arguments else { return Ok(None) };
+    let Some(text) = arguments[0].text() else { return Ok(None) };
     meter.spend(text.len() / SCANNED_BYTES_PER_STEP)?;
     let changed = meter.join(text, &[])?;
     changed.iter_mut().for_each(|byte| *byte = change(byte));
-    Ok(Some(Text(changed)))
+    Ok(Some(match arguments[0] {
+        Value::Marked(_, mark) => Value::Marked(changed, mark),
+        _ => Text(changed),
+    }))
 }
 
 fn split<'a>(arguments: &[Value<'a>], meter: &'a Meter) -> Outcome<'a, Option<Value<'a>>> {
-    let [Text(text), Text(separator)] = *arguments else { return Ok(None) };
+    let (Some(text), Some(separator)) = (arguments[0].text(), arguments[1].text()) else {
+        return Ok(None);
+    };
     if separator.is_empty() {
         return Err(Failure::OutOfRange("split"));
     }
@@ -197,8 +188,4 @@ fn negate<'a>(arguments: &[Value<'a>], meter: &'a Meter) -> Outcome<'a, Option<V
         Value::Duration(_) => Some(library::call(NEGATE, "-", false, arguments, meter)?),
         _ => None,
     })
-}
-
-fn pay_for_search(text: &[u8], part: &[u8], meter: &Meter) -> Outcome<'static, ()> {
-    meter.spend(SEARCH_SETUP_STEPS + part.len() + text.len() / SCANNED_BYTES_PER_STEP)
 }

@@ -5,8 +5,8 @@ use std::fmt;
 
 use smallvec::SmallVec;
 
-use crate::Fact;
 use crate::packed::{self, PackedMap};
+use crate::{Fact, marks};
 
 /// About a dozen small facts are stored inline, which saves a cache miss in each evaluation.
 const INLINE_BYTES: usize = 592;
@@ -33,6 +33,7 @@ impl Host {
         }
         let mut out = Vec::with_capacity(INLINE_BYTES);
         packed::write_entries(&facts, packed::write_value, &mut out);
+        marks::mark(&mut out);
         Self { packed: out.as_slice().into() }
     }
 
@@ -48,6 +49,7 @@ impl Host {
         }
         let mut out = Vec::new();
         packed::write_entries(&facts, |fact, out| out.extend(fact.packed()), &mut out);
+        marks::mark(&mut out);
         out.shrink_to_fit();
         Self { packed: out.into() }
     }

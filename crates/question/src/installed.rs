@@ -67,8 +67,8 @@ impl<'a> Choices<'a> {
         if !matches!(map, Value::Map(Map::Packed(map)) if map.is(self.oldest)) {
             return Ok(None);
         }
-        let (Value::Text(name), Some(Value::List(newer))) =
-            (key, look_up(Map::Packed(self.newer), key, meter)?)
+        let (Some(name), Some(Value::List(newer))) =
+            (key.text(), look_up(Map::Packed(self.newer), key, meter)?)
         else {
             return Ok(None);
         };

@@ -14,6 +14,8 @@
 //! and refused if it would be costly even on a small host (`cost`). `evaluate` walks the plan over
 //! the host's `packed` facts and pays a `meter` for every step and byte, so that large facts cannot
 //! make it costly either. Conversions and calendars go back to the `cel` crate (`library`).
+//! Text is compared letter for letter, unless the question spells a value that has other spellings
+//! (`spelled`), or the host's fact is a version or a name (`marks`). `texts` compares those.
 //! `partial` works out what the labels alone say about a host that has not answered.
 
 mod cost;
@@ -31,6 +33,7 @@ mod labels;
 mod library;
 mod lint;
 mod lower;
+mod marks;
 mod meter;
 mod operators;
 mod packed;
@@ -39,7 +42,10 @@ mod partial;
 mod pattern;
 mod plan;
 mod reach;
+mod spelled;
+pub mod spelling;
 mod suggest;
+mod texts;
 mod value;
 mod version;
 
@@ -49,7 +55,7 @@ pub use host::Host;
 pub use lint::{Lint, lint};
 pub use partial::Prospect;
 pub use suggest::nearest;
-pub use version::compare_versions;
+pub use version::{Scheme, compare_versions};
 
 /// The longest expression, so that a signed query fits one datagram.
 pub const MAX_EXPRESSION_BYTES: usize = 768;

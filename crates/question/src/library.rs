@@ -39,7 +39,7 @@ pub fn call<'a>(
         args.push(node(Expr::Ident(variable.into())));
     }
     let is_in_range = match (name, arguments) {
-        ("duration", [Value::Text(text)]) => is_duration(text),
+        ("duration", [text]) => text.text().is_none_or(is_duration),
         // From a second on, the specification and cel-go disagree.
         ("getMilliseconds", [Value::Duration(duration)]) => duration.num_seconds() == 0,
         _ => true,
@@ -85,7 +85,8 @@ fn export(value: Value<'_>, meter: &Meter) -> Outcome<'static, Option<cel::Value
         Value::Double(double) => cel::Value::Float(double),
         Value::Text(text) => pay(text).map(|()| String::from_utf8_lossy(text).into_owned())?.into(),
         Value::Bytes(bytes) => pay(bytes).map(|()| bytes.to_vec())?.into(),
-        Value::Version(version) => pay(version.as_bytes()).map(|()| version)?.into(),
+        Value::Marked(..) | Value::Spelled(_) => return export(value.plain(), meter),
+        Value::Version(version, _) => pay(version.as_bytes()).map(|()| version)?.into(),
         Value::Timestamp(timestamp) => cel::Value::Timestamp(*timestamp),
         Value::Duration(duration) => cel::Value::Duration(*duration),
         Value::List(_) | Value::Map(_) | Value::Type(_) => return Ok(None),

@@ -5,17 +5,22 @@ use cel::common::ast::{
     CallExpr, ComprehensionExpr, EntryExpr, Expr, LiteralValue, MapExpr, operators as symbols,
 };
 
-use crate::functions;
+use crate::host::Host;
 use crate::kind::Kind;
 use crate::operators::Operator;
 use crate::pattern::PatternBudget;
 use crate::plan::{Goal, Loop, MAX_NESTED_LOOPS, Node};
+use crate::spelled::Spelled;
 use crate::value::Literal;
+use crate::{functions, version};
 
 pub const TOO_DEEP: &str = "the question is nested too deeply; flatten it";
 
 /// Bounds the recursion depth of every function that walks a plan.
 const MAX_DEPTH: usize = 100;
+
+/// The facts whose keys are names that somebody chose, however much one looks like a domain or a CVE.
+const NAMED: [&str; 5] = ["packages", "newer_packages", "osquery", "indicators", "indicator_scans"];
 
 /// What is wrong with one node of the syntax tree.
 pub struct Mistake {
@@ -25,8 +30,9 @@ pub struct Mistake {
 
 /// The plan, and the names of the facts that it reads.
 pub fn lower(tree: &IdedExpr) -> Result<(Node, Vec<String>), Mistake> {
-    let calls_type = tree.references().has_function("type");
-    let mut lowering = Lowering { calls_type, ..Lowering::default() };
+    let [calls_type, calls_version] =
+        ["type", "version"].map(|it| tree.references().has_function(it));
+    let mut lowering = Lowering { calls_type, calls_version, ..Lowering::default() };
     Ok((lowering.node(tree)?, lowering.facts))
 }
 
@@ -36,6 +42,8 @@ struct Lowering<'a> {
     /// Whether the question calls `type(...)`. Only then do names such as `list` mean types, since
     /// they are also plausible names for facts.
     calls_type: bool,
+    /// Only then does it matter that a version was written in the question.
+    calls_version: bool,
     variables: Vec<&'a str>,
     facts: Vec<String>,
     patterns: PatternBudget,
@@ -48,11 +56,11 @@ impl<'a> Lowering<'a> {
         }
         self.depth += 1;
         let node = match &tree.expr {
-            Expr::Literal(value) => Node::Literal(literal(value)),
+            Expr::Literal(value) => Node::Literal(self.literal(value)),
             Expr::Ident(name) => self.name(name),
             Expr::Select(select) => {
-                let make = if select.test { Node::Has } else { Node::Field };
-                make(Box::new(self.node(&select.operand)?), select.field.as_bytes().into())
+                let map = self.node(&select.operand)?;
+                member(map, &select.field, if select.test { Operator::In } else { Operator::Index })
             }
             Expr::List(list) => self.list(&list.elements)?,
             Expr::Map(map) => self.map(map)?,
@@ -94,7 +102,7 @@ impl<'a> Lowering<'a> {
 
     fn list(&mut self, items: &'a [IdedExpr]) -> Result<Node, Mistake> {
         let literals = items.iter().map(|item| match &item.expr {
-            Expr::Literal(value) => Some(literal(value)),
+            Expr::Literal(value) => Some(self.literal(value)),
             _ => None,
         });
         match literals.collect() {
@@ -123,7 +131,7 @@ impl<'a> Lowering<'a> {
                 Node::Conditional(Box::new([self.node(test)?, self.node(yes)?, self.node(no)?]))
             }
             (_, [left, right]) if let Some(operator) = Operator::named(name) => {
-                Node::Operator(operator, self.pair(left, right)?)
+                operation(operator, self.pair(left, right)?)
             }
             ("dyn", [operand]) if call.target.is_none() => self.node(operand)?,
             ("matches", [text, pattern]) => {
@@ -180,18 +188,64 @@ impl<'a> Lowering<'a> {
             _ => Err(mistake(step, "use one of all, exists, exists_one, filter and map")),
         }
     }
+
+    fn literal(&self, value: &LiteralValue) -> Literal {
+        match value {
+            LiteralValue::Null => Literal::Null,
+            LiteralValue::Boolean(truth) => Literal::Bool(*truth.inner()),
+            LiteralValue::Int(int) => Literal::Int(*int.inner()),
+            LiteralValue::UInt(uint) => Literal::Uint(*uint.inner()),
+            LiteralValue::Double(double) => Literal::Double(*double.inner()),
+            LiteralValue::String(text) => {
+                let it = Spelled::new(text.inner());
+                let is_version =
+                    self.calls_version && version::as_version(it.text.as_bytes()).is_some();
+                match it.meaning.is_some() || it.part.is_some() || is_version {
+                    true => Literal::Spelled(Box::new(it)),
+                    false => Literal::Text(it.text),
+                }
+            }
+            LiteralValue::Bytes(bytes) => Literal::Bytes(bytes.inner().into()),
+        }
+    }
 }
 
-fn literal(value: &LiteralValue) -> Literal {
-    match value {
-        LiteralValue::Null => Literal::Null,
-        LiteralValue::Boolean(truth) => Literal::Bool(*truth.inner()),
-        LiteralValue::Int(int) => Literal::Int(*int.inner()),
-        LiteralValue::UInt(uint) => Literal::Uint(*uint.inner()),
-        LiteralValue::Double(double) => Literal::Double(*double.inner()),
-        LiteralValue::String(text) => Literal::Text(text.inner().into()),
-        LiteralValue::Bytes(bytes) => Literal::Bytes(bytes.inner().into()),
+/// `has(map.key)` for [`Operator::In`], and `map.key` for [`Operator::Index`].
+fn member(map: Node, key: &str, operator: Operator) -> Node {
+    let spelled = Box::new(Spelled::new(key));
+    let is_ordinary = spelled.meaning.is_none() || is_one_of(&map, &NAMED);
+    let literal = Node::Literal(Literal::Spelled(spelled));
+    match (operator, is_ordinary) {
+        (Operator::In, true) => Node::Has(Box::new(map), key.as_bytes().into()),
+        (_, true) => Node::Field(Box::new(map), key.as_bytes().into()),
+        (Operator::In, false) => Node::Operator(operator, Box::new([literal, map])),
+        (_, false) => Node::Operator(operator, Box::new([map, literal])),
     }
+}
+
+/// Labels and the keys of [`NAMED`] have only one spelling, so what stands beside them is plain text.
+fn operation(operator: Operator, mut operands: Box<[Node; 2]>) -> Node {
+    for (at, other) in [(0, 1), (1, 0)] {
+        let is_name =
+            is_one_of(&operands[other], &Host::LABELS) || is_one_of(&operands[other], &NAMED);
+        let literals = match &mut operands[at] {
+            Node::Literal(one) => std::slice::from_mut(one),
+            Node::Literals(all) if operator != Operator::Index => all,
+            _ => &mut [],
+        };
+        for literal in literals {
+            if let Literal::Spelled(it) = literal
+                && (is_name || operator == Operator::Index && !it.has_other_spellings())
+            {
+                *literal = Literal::Text(it.text.clone());
+            }
+        }
+    }
+    Node::Operator(operator, operands)
+}
+
+fn is_one_of(node: &Node, facts: &[&str]) -> bool {
+    matches!(node, Node::Fact(name) if facts.iter().any(|it| it.as_bytes() == &**name))
 }
 
 fn mistake(tree: &IdedExpr, message: impl Into<String>) -> Mistake {

@@ -5,10 +5,16 @@ use std::cmp::Ordering;
 use cel::common::ast::operators as symbols;
 
 use crate::error::{Failure, Outcome};
+use crate::marks::Mark;
 use crate::meter::Meter;
-use crate::value::Value::{Bool, Bytes, Double, Duration, Int, Text, Timestamp, Uint, Version};
+use crate::packed::PackedMap;
+use crate::spelled::Spelled;
+use crate::spelling::{Addresses, Meaning};
+use crate::value::Value::{
+    Bool, Bytes, Double, Duration, Int, Marked, Text, Timestamp, Uint, Version,
+};
 use crate::value::{List, Map, Value};
-use crate::{library, version};
+use crate::{library, texts, version};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Operator {
@@ -69,11 +75,14 @@ impl Operator {
             Self::In => match right {
                 Value::List(list) => Ok(Bool(position(list, left, meter)?.is_some())),
                 Value::Map(map) => Ok(Bool(look_up(map, left, meter)?.is_some())),
+                Value::Spelled(_) if addresses(right).is_some() && left.text().is_some() => {
+                    Ok(Bool(equal(left, right, meter)?))
+                }
                 _ => Err(self.wrong_type(left, right)),
             },
             Self::Index => self.index(left, right, meter),
             Self::Add | Self::Subtract | Self::Multiply | Self::Divide | Self::Remainder => {
-                self.calculate(left, right, meter)
+                self.calculate(left.plain(), right.plain(), meter)
             }
         }
     }
@@ -93,8 +102,14 @@ impl Operator {
                 meter.spend_bulk(left.len().min(right.len()))?;
                 Some(left.cmp(right))
             }
-            (Version(_), Version(_) | Text(_)) | (Text(_), Version(_)) => {
+            (Version(..) | Marked(_, Mark::Version(_)), other)
+            | (other, Version(..) | Marked(_, Mark::Version(_)))
+                if may_be_version(other) =>
+            {
                 Some(version::order(left, right, meter)?)
+            }
+            _ if left.text().and(right.text()).is_some() => {
+                self.order(left.plain(), right.plain(), meter)?
             }
             (Bool(left), Bool(right)) => Some(left.cmp(&right)),
             (Timestamp(left), Timestamp(right)) => Some(left.cmp(right)),
@@ -108,7 +123,7 @@ impl Operator {
             index.filter(|&index| index < list.len()).map(|index| list.item(index))
         };
         let found = match (whole, key) {
-            (Value::Map(map), Text(name)) => {
+            (Value::Map(map), _) if let Some(name) = key.text() => {
                 return look_up(map, key, meter)?.ok_or(Failure::MissingKey(name));
             }
             (Value::Map(map), _) => look_up(map, key, meter)?,
@@ -172,29 +187,77 @@ pub fn look_up<'a>(map: Map<'a>, key: Value<'a>, meter: &Meter) -> Outcome<'a, O
             let probes = (map.len() + 1).ilog2() as usize;
             meter.spend(probes)?;
             meter.spend_bulk(probes * key.len())?;
-            Ok(map.get(key))
+            match map.get(key) {
+                None if map.ignores_case() => search(Map::Packed(map), Text(key), meter),
+                found => Ok(found),
+            }
         }
-        (Map::Packed(_), _) => Ok(None),
-        (Map::Built(_), _) => Ok(position(map.keys(), key, meter)?.map(|index| map.value(index))),
+        (Map::Packed(map), _) => look_up_in_any_spelling(map, key, meter),
+        (Map::Built(_), _) => search(map, key, meter),
     }
 }
 
-/// Where `wanted` first occurs.
-pub fn position<'a>(
-    list: List<'a>,
-    wanted: Value<'a>,
+fn look_up_in_any_spelling<'a>(
+    map: PackedMap<'a>,
+    key: Value<'a>,
     meter: &Meter,
-) -> Outcome<'a, Option<usize>> {
+) -> Outcome<'a, Option<Value<'a>>> {
+    let Some(text) = key.text() else { return Ok(None) };
+    match (look_up(Map::Packed(map), Text(text), meter)?, key) {
+        (None, Value::Spelled(literal)) if !literal.has_other_spellings() => Ok(None),
+        (None, _) => search(Map::Packed(map), key, meter),
+        (found, _) => Ok(found),
+    }
+}
+
+/// The value of the first key that equals `key`. A key of the very same letters goes before any other.
+fn search<'a>(map: Map<'a>, key: Value<'a>, meter: &Meter) -> Outcome<'a, Option<Value<'a>>> {
+    let Some(first) = position(map.keys(), key, meter)? else { return Ok(None) };
+    let keys = map.keys();
+    let mut exact = None;
+    if keys.item(first).text() != key.text() {
+        meter.spend(keys.len())?;
+        exact = keys.items().position(|it| it.text() == key.text());
+    }
+    Ok(Some(map.value(exact.unwrap_or(first))))
+}
+
+/// Where `wanted` first occurs.
+fn position<'a>(list: List<'a>, wanted: Value<'a>, meter: &Meter) -> Outcome<'a, Option<usize>> {
+    // An address is read once, and not for each item of a list of addresses.
+    let mut address = None;
     for (index, item) in list.items().enumerate() {
-        if equal(item, wanted, meter)? {
+        let is_equal = match (addresses(item), wanted) {
+            (Some(range), Text(text)) => {
+                meter.spend(1)?;
+                if address.is_none() {
+                    address = Some(Addresses::parse(texts::pay_for_reading(text, meter)?.trim()));
+                }
+                address.iter().flatten().any(|it| range.covers(it))
+            }
+            _ => equal(item, wanted, meter)?,
+        };
+        if is_equal {
             return Ok(Some(index));
         }
     }
     Ok(None)
 }
 
+#[inline(always)]
+fn addresses(value: Value<'_>) -> Option<&Addresses> {
+    match value {
+        Value::Spelled(Spelled { meaning: Some(Meaning::Addresses(range)), .. }) => Some(range),
+        _ => None,
+    }
+}
+
+fn may_be_version(value: Value<'_>) -> bool {
+    matches!(value, Version(..)) || value.text().is_some()
+}
+
 /// Values of different types are unequal, except that numbers compare by value.
-fn equal<'a>(left: Value<'a>, right: Value<'a>, meter: &Meter) -> Outcome<'a, bool> {
+pub fn equal<'a>(left: Value<'a>, right: Value<'a>, meter: &Meter) -> Outcome<'a, bool> {
     meter.spend(1)?;
     Ok(match (left, right) {
         (Text(left), Text(right)) | (Bytes(left), Bytes(right)) => {
@@ -207,9 +270,10 @@ fn equal<'a>(left: Value<'a>, right: Value<'a>, meter: &Meter) -> Outcome<'a, bo
         (Value::Type(left), Value::Type(right)) => left == right,
         (Timestamp(left), Timestamp(right)) => left == right,
         (Duration(left), Duration(right)) => left == right,
-        (Version(_), Version(_) | Text(_)) | (Text(_), Version(_)) => {
+        (Version(..), other) | (other, Version(..)) if may_be_version(other) => {
             version::order(left, right, meter)?.is_eq()
         }
+        (Text(_) | Marked(..) | Value::Spelled(_), _) => texts::equal(left, right, meter)?,
         (Value::List(left), Value::List(right)) if left.len() == right.len() => {
             meter.spend(left.len())?;
             for (left, right) in left.items().zip(right.items()) {

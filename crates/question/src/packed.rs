@@ -14,6 +14,7 @@ use std::cmp::Ordering;
 
 use serde_json::Value as Json;
 
+use crate::marks::Mark;
 use crate::value::{List, Map, Value};
 
 const NULL: u8 = 0;
@@ -25,6 +26,10 @@ const DOUBLE: u8 = 5;
 const TEXT: u8 = 6;
 const LIST: u8 = 7;
 const MAP: u8 = 8;
+/// A text with the first of [`Mark::ALL`]. The others follow.
+const MARKED: u8 = 9;
+/// The top bit of a map's count, if the case of its keys does not matter.
+const ANY_CASE: u8 = 0x80;
 
 const WORD: usize = 4;
 
@@ -37,7 +42,11 @@ impl<'a> PackedMap<'a> {
     }
 
     pub fn len(self) -> usize {
-        read_word(self.0, 0)
+        read_word(self.0, 0) & !(usize::from(ANY_CASE) << 24)
+    }
+
+    pub fn ignores_case(self) -> bool {
+        self.0[WORD - 1] & ANY_CASE != 0
     }
 
     /// Whether they are the very same map, and not just equal ones.
@@ -82,6 +91,38 @@ impl<'a> PackedList<'a> {
 
     pub fn item(self, index: usize) -> Value<'a> {
         read_value(&self.0[read_word(self.0, 1 + index)..])
+    }
+}
+
+/// Changes to packed bytes, which are gathered while those are being read.
+pub struct Edits {
+    start: usize,
+    bytes: Vec<(usize, u8)>,
+}
+
+impl Edits {
+    pub fn of(packed: &[u8]) -> Self {
+        Self { start: packed.as_ptr().addr(), bytes: Vec::new() }
+    }
+
+    /// Does nothing unless `value` is a text.
+    pub fn mark(&mut self, value: Option<Value<'_>>, mark: Mark) {
+        if let Some(Value::Text(text)) = value {
+            let tag = MARKED + Mark::ALL.iter().take_while(|it| **it != mark).count() as u8;
+            self.bytes.push((text.as_ptr().addr() - self.start - WORD - 1, tag));
+        }
+    }
+
+    /// Does nothing unless `value` is a map.
+    pub fn ignore_case_of_keys(&mut self, value: Option<Value<'_>>) {
+        if let Some(Value::Map(Map::Packed(PackedMap(map)))) = value {
+            self.bytes
+                .push((map.as_ptr().addr() - self.start + WORD - 1, map[WORD - 1] | ANY_CASE));
+        }
+    }
+
+    pub fn apply(self, packed: &mut [u8]) {
+        self.bytes.into_iter().for_each(|(at, byte)| packed[at] = byte);
     }
 }
 
@@ -181,7 +222,7 @@ fn read_value(bytes: &[u8]) -> Value<'_> {
         TEXT => Value::Text(read_text(rest).0),
         LIST => Value::List(List::Packed(PackedList(rest))),
         MAP => Value::Map(Map::Packed(PackedMap(rest))),
-        tag => unreachable!("nothing writes the tag {tag}"),
+        tag => Value::Marked(read_text(rest).0, Mark::ALL[usize::from(tag - MARKED)]),
     }
 }
 

@@ -14,7 +14,7 @@ struct Read;
 type Holds<'a> = Option<&'a str>;
 
 pub fn reads(plan: &Node, path: &str) -> bool {
-    Walk { path, variables: Vec::new() }.uses(plan).is_err()
+    Walk { path: &path.to_lowercase(), variables: Vec::new() }.uses(plan).is_err()
 }
 
 struct Walk<'a> {
@@ -28,7 +28,11 @@ impl<'a> Walk<'a> {
             Node::Fact(name) => return member(Some(self.path), name),
             Node::Variable(depth) => return Ok(self.variables[*depth]),
             Node::Field(map, key) => return member(self.holds(map)?, key),
-            Node::Operator(Operator::Index, both) if let Node::Literal(key) = &both[1] => {
+            // A key that has other spellings may be any member.
+            Node::Operator(Operator::Index, both)
+                if let Node::Literal(key) = &both[1]
+                    && !matches!(key, Literal::Spelled(_)) =>
+            {
                 let whole = self.holds(&both[0])?;
                 return if let Literal::Text(key) = key {
                     member(whole, key.as_bytes())
@@ -68,9 +72,10 @@ impl<'a> Walk<'a> {
 }
 
 /// A key is matched against the path's text and not against one step, since a key may have dots.
+/// Both are in lower case, since some maps ignore it.
 fn member<'a>(whole: Holds<'a>, key: &[u8]) -> Result<Holds<'a>, Read> {
-    let key = str::from_utf8(key).expect("keys come from the expression's text");
-    match whole.and_then(|path| path.strip_prefix('*').or(path.strip_prefix(key))) {
+    let key = str::from_utf8(key).expect("keys come from the expression's text").to_lowercase();
+    match whole.and_then(|path| path.strip_prefix('*').or(path.strip_prefix(&key))) {
         Some("") => Err(Read),
         rest => Ok(rest.and_then(|rest| rest.strip_prefix('.'))),
     }
@@ -135,6 +140,7 @@ mod tests {
     fn a_path_can_be_a_whole_fact_or_have_stars_and_dotted_keys() {
         assert!(reads("size(env)", "env") && reads("env.a", "env") && !reads("envy", "env"));
         assert!(reads("m['a.b']", "m.a.b") && !reads("m['a.c']", "m.a.b"));
+        assert!(reads("m['EVIL[.]com']", "m.evil.com") && reads("packages.zoom", "packages.Zoom"));
         assert!(reads("m['x.y'][0].secret", "m.*.secret") && !reads("m.x[0].name", "m.*.secret"));
     }
 }

@@ -3,7 +3,10 @@
 use chrono::{DateTime, FixedOffset, TimeDelta};
 
 use crate::kind::Kind;
+use crate::marks::Mark;
 use crate::packed::{PackedList, PackedMap};
+use crate::spelled::Spelled;
+use crate::version::Origin;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Value<'a> {
@@ -14,16 +17,36 @@ pub enum Value<'a> {
     Double(f64),
     /// Always UTF-8. Held as bytes, so that reading a packed fact need not check it again.
     Text(&'a [u8]),
+    /// A host's text that is not compared letter for letter.
+    Marked(&'a [u8], Mark),
+    /// The same, for a text in the question.
+    Spelled(&'a Spelled),
     Bytes(&'a [u8]),
     List(List<'a>),
     Map(Map<'a>),
-    Version(&'a str),
+    Version(&'a str, Origin),
     Timestamp(&'a DateTime<FixedOffset>),
     Duration(&'a TimeDelta),
     Type(Kind),
 }
 
-impl Value<'_> {
+impl<'a> Value<'a> {
+    /// The letters of any kind of text.
+    #[inline(always)]
+    pub fn text(self) -> Option<&'a [u8]> {
+        match self {
+            Self::Text(text) | Self::Marked(text, _) => Some(text),
+            Self::Spelled(literal) => Some(literal.text.as_bytes()),
+            _ => None,
+        }
+    }
+
+    /// The same value, with any text as ordinary text.
+    #[inline(always)]
+    pub fn plain(self) -> Self {
+        self.text().map_or(self, Self::Text)
+    }
+
     pub fn kind(self) -> Kind {
         match self {
             Self::Null => Kind::Null,
@@ -31,11 +54,11 @@ impl Value<'_> {
             Self::Int(_) => Kind::Int,
             Self::Uint(_) => Kind::Uint,
             Self::Double(_) => Kind::Double,
-            Self::Text(_) => Kind::Text,
+            Self::Text(_) | Self::Marked(..) | Self::Spelled(_) => Kind::Text,
             Self::Bytes(_) => Kind::Bytes,
             Self::List(_) => Kind::List,
             Self::Map(_) => Kind::Map,
-            Self::Version(_) => Kind::Version,
+            Self::Version(..) => Kind::Version,
             Self::Timestamp(_) => Kind::Timestamp,
             Self::Duration(_) => Kind::Duration,
             Self::Type(_) => Kind::Type,
@@ -67,6 +90,9 @@ impl<'a> List<'a> {
             Self::Packed(list) => list.item(index),
             Self::Literals(items) => items[index].value(),
             Self::Built(items) => items[index],
+            Self::Keys(map) if map.ignores_case() => {
+                Value::Marked(map.entry(index).0, Mark::AnyCase)
+            }
             Self::Keys(map) => Value::Text(map.entry(index).0),
         }
     }
@@ -109,6 +135,7 @@ pub enum Literal {
     Uint(u64),
     Double(f64),
     Text(Box<str>),
+    Spelled(Box<Spelled>),
     Bytes(Box<[u8]>),
     Type(Kind),
 }
@@ -122,6 +149,7 @@ impl Literal {
             Self::Uint(uint) => Value::Uint(*uint),
             Self::Double(double) => Value::Double(*double),
             Self::Text(text) => Value::Text(text.as_bytes()),
+            Self::Spelled(literal) => Value::Spelled(literal),
             Self::Bytes(bytes) => Value::Bytes(bytes),
             Self::Type(kind) => Value::Type(*kind),
         }

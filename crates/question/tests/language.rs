@@ -114,7 +114,7 @@ fn a_failure_is_never_taken_for_no() {
 fn versions_order_by_number_and_not_by_letter() {
     assert_true(&[
         "patch < '7.2' && version(patch) > version('7.2') && version(patch) > '7.2'",
-        "version(packages.libssl3) < '3.0.11-1' && version('1:0.1') > '9'",
+        "version(packages.libssl3) < '3.0.11-1' && version('1:0.1') > '0:9'",
         "version('7.02') == '7.2' && string(version(patch)) == patch",
     ]);
 }

@@ -114,12 +114,12 @@ fn watch_shows_a_rise_while_its_answers_are_suspect() {
 fn a_version_that_is_compared_as_text_gets_a_warning_with_its_fix() {
     let rig = Rig::with_inventory(&[]);
     let file = rig.dir.path().join("new.jsonl");
-    let openssl = |n, version| host(n, json!({"packages": {"openssl": version}}));
+    let openssl = |n, version| host(n, json!({"bundled": {"openssl": version}}));
     let version = |n| ["3.0.19", "3.0.2"].get(n).unwrap_or(&"3.1.0");
     fs::write(&file, (0..200).map(|n| openssl(n, version(n))).collect::<String>()).unwrap();
     rig.fault(&["facts", file.to_str().unwrap()]);
 
-    let (slip, fix) = (r#"packages.openssl < "3.0.9""#, r#"packages.openssl < version("3.0.9")"#);
+    let (slip, fix) = (r#"bundled.openssl < "3.0.9""#, r#"bundled.openssl < version("3.0.9")"#);
     let answer = rig.verified(slip);
     assert_eq!(answer["hosts"], json!(["h0", "h1"]));
     assert!(text(&answer["warnings"][0]).contains(fix), "{answer}");

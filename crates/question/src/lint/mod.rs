@@ -8,7 +8,7 @@ use cel::IdedExpr;
 use cel::common::ast::{EntryExpr, Expr, LiteralValue};
 
 use crate::operators::Operator::{self, Greater, GreaterOrEqual, Less, LessOrEqual};
-use crate::{compare_versions, parse};
+use crate::{parse, version};
 
 /// What is probably wrong with a question that compiles.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -95,7 +95,23 @@ fn children(tree: &IdedExpr) -> Vec<&IdedExpr> {
 
 fn may_be_version(tree: &IdedExpr, versions: &[&str]) -> bool {
     let references = tree.references();
-    references.has_function("version") || versions.iter().any(|name| references.has_variable(name))
+    references.has_function("version")
+        || versions.iter().any(|name| references.has_variable(name))
+        || is_installed_version(tree)
+}
+
+/// Whether it is the kernel's version or a package's, which need no `version(...)`.
+fn is_installed_version(tree: &IdedExpr) -> bool {
+    let whole = match &tree.expr {
+        Expr::Ident(name) => return name == "kernel",
+        Expr::Select(select) => &*select.operand,
+        Expr::Call(call) if Operator::named(&call.func_name) == Some(Operator::Index) => {
+            &call.args[0]
+        }
+        _ => return false,
+    };
+    matches!(&whole.expr, Expr::Ident(name) if name == "packages" || name == "newer_packages")
+        || is_installed_version(whole)
 }
 
 /// `"12"`, `"3.0.9"` or `"1:2.4-1"`. Dates, times and padded numbers already order well as text.
@@ -107,5 +123,5 @@ fn looks_like_version(tree: &IdedExpr) -> bool {
         Some((major, _)) => major.splitn(2, ':').all(is_number),
         None => is_number(text),
     };
-    is_numbered && compare_versions(text, text).is_some()
+    is_numbered && version::as_version(text.as_bytes()).is_some()
 }

@@ -15,9 +15,6 @@ const NUMBERS: [(&str, &[&str]); 3] = [
     ("connections", &["local_port", "remote_port"]),
 ];
 
-/// What Linux keeps of a process's name.
-const KEPT_NAME_BYTES: usize = 15;
-
 pub fn warnings(question: &IdedExpr) -> BTreeSet<String> {
     let mut warnings = BTreeSet::new();
     find(question, &[], &mut warnings);
@@ -61,15 +58,6 @@ fn judge(literal: &IdedExpr, other: &IdedExpr, loops: &[(&str, &str)]) -> Option
              counts as failed."
                 .into(),
         ),
-        LiteralValue::String(text)
-            if (fact, member) == ("processes", "name") && text.inner().len() >= KEPT_NAME_BYTES =>
-        {
-            Some(format!(
-                "Linux cuts a process's name at {KEPT_NAME_BYTES} bytes, and the agent restores the \
-                 rest where the command shows it. `name.startsWith({:?})` finds it either way.",
-                &text.inner()[..text.inner().floor_char_boundary(KEPT_NAME_BYTES)]
-            ))
-        }
         LiteralValue::Int(number) if fact == "osquery" => Some(format!(
             "osquery's columns are text by default, which never equals `{}`. Put `int(...)` around \
              the column.",

@@ -8,10 +8,11 @@ use winreg::{HKLM, HKU, RegKey};
 
 use crate::Facts;
 use crate::sources::Reader;
-use crate::sources::packages::{Versions, add, to_facts};
+use crate::sources::packages::Installed;
 
 /// Nothing cheap tells that the lists are unchanged, and that of updates has thousands of keys.
 pub const PACKAGES_EVERY_S: u32 = 30;
+const MANAGER: &str = "windows";
 /// For 64-bit and 32-bit programs. The machine has both lists, and so has each user.
 const PROGRAMS: [&str; 2] = [
     r"SOFTWARE\Microsoft\Windows\CurrentVersion\Uninstall",
@@ -32,7 +33,7 @@ impl Packages {
 
 impl Reader for Packages {
     fn read(&mut self) -> Result<Facts> {
-        let mut packages = Versions::new();
+        let mut packages = Installed::default();
         let users = HKU.enum_keys().collect::<io::Result<Vec<_>>>().context("cannot list users")?;
         for list in PROGRAMS {
             for_each_entry(HKLM, list, "", |_, entry| add_program(&mut packages, entry))?;
@@ -44,7 +45,7 @@ impl Reader for Packages {
         for_each_entry(HKLM, UPDATES, "Package_for_", |name, it| {
             add_update(&mut packages, name, it)
         })?;
-        Ok(to_facts(packages))
+        packages.into_facts().context("the registry lists no program and no update")
     }
 }
 
@@ -76,21 +77,21 @@ fn open(parent: &RegKey, name: &str) -> io::Result<Option<RegKey>> {
     }
 }
 
-fn add_program(packages: &mut Versions, entry: &RegKey) {
+fn add_program(packages: &mut Installed, entry: &RegKey) {
     let text = |name| entry.get_value::<String, _>(name);
     if let Ok(name) = text("DisplayName") {
-        add(packages, name.trim(), text("DisplayVersion").unwrap_or_default().trim());
+        packages.add(MANAGER, name.trim(), text("DisplayVersion").unwrap_or_default().trim());
     }
 }
 
 /// A key's name is like `Package_for_KB5011048~31bf3856ad364e35~amd64~~10.0.9191.1`. A cumulative
 /// update has its number only in the path that it was installed from.
-fn add_update(packages: &mut Versions, name: &str, entry: &RegKey) {
+fn add_update(packages: &mut Installed, name: &str, entry: &RegKey) {
     let source: String = entry.get_value("InstallLocation").unwrap_or_default();
     if entry.get_value("CurrentState").is_ok_and(|state: u32| state == INSTALLED)
         && let Some(article) = article(name).or_else(|| article(&source))
     {
-        add(packages, &article, name.rsplit('~').next().unwrap_or_default());
+        packages.add(MANAGER, &article, name.rsplit('~').next().unwrap_or_default());
     }
 }
 

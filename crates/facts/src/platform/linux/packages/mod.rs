@@ -1,0 +1,175 @@
+//! Installed packages, from every database that the host has.
+//!
+//! If one cannot be read, the reading fails, or the others would pass for all that is installed.
+
+mod dpkg;
+mod rpm;
+
+use std::fs;
+use std::io;
+use std::io::ErrorKind::{NotADirectory, NotFound};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+
+use crate::Facts;
+use crate::sources::packages::Installed;
+use crate::sources::{Reader, cannot_read};
+use crate::stamp::Stamp;
+
+pub const PACKAGES_EVERY_S: u32 = 10;
+
+const NO_PACKAGES: &str = "no database of dpkg, rpm, apk or opkg lists any package";
+
+/// Snaps are last.
+const MANAGERS: [Manager; 5] = [
+    Manager { places: &["var/lib/dpkg/status"], files: dpkg::files, read: dpkg::read },
+    Manager {
+        places: &["usr/lib/opkg/status", "var/lib/opkg/status"],
+        files: only_file,
+        read: dpkg::read_opkg,
+    },
+    Manager {
+        places: &["usr/lib/sysimage/rpm", "var/lib/rpm", "usr/share/rpm"],
+        files: rpm::files,
+        read: rpm::read,
+    },
+    Manager {
+        places: &["lib/apk/db/installed", "usr/lib/apk/db/installed"],
+        files: only_file,
+        read: read_apk,
+    },
+    Manager { places: &["snap", "var/lib/snapd/snap"], files: snap_files, read: read_snaps },
+];
+
+/// The databases that the agent cannot read, each a directory with an entry for each package.
+const UNKNOWN: [(&str, &str); 8] = [
+    ("pacman", "var/lib/pacman/local"),
+    ("Portage", "var/db/pkg"),
+    ("XBPS", "var/db/xbps"),
+    ("pkgtools", "var/lib/pkgtools/packages"),
+    ("eopkg", "var/lib/eopkg/package"),
+    ("Nix", "nix/var/nix/profiles/system"),
+    ("Guix", "var/guix/profiles/system"),
+    ("a distroless image", "var/lib/dpkg/status.d"),
+];
+
+struct Manager {
+    /// Where its database may be. The first that has any files is read.
+    places: &'static [&'static str],
+    /// The files of the database at this place, which change whenever a package does.
+    files: fn(&Path) -> io::Result<Vec<PathBuf>>,
+    read: fn(&[PathBuf], &mut Installed) -> Result<()>,
+}
+
+pub struct Packages {
+    root: PathBuf,
+    last: Option<(Stamp, Facts)>,
+}
+
+impl Packages {
+    pub fn new(root: PathBuf) -> Self {
+        Self { root, last: None }
+    }
+
+    fn database_of(&self, manager: &Manager) -> Result<Vec<PathBuf>> {
+        for place in manager.places.iter().map(|it| self.root.join(it)) {
+            let files = (manager.files)(&place).with_context(cannot_read(&place))?;
+            if !files.is_empty() {
+                return Ok(files);
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    fn check_for_unknown_managers(&self) -> Result<()> {
+        for (manager, place) in UNKNOWN {
+            let place = self.root.join(place);
+            // pacman writes this file even where it has installed nothing.
+            let entries = entries(&place).with_context(cannot_read(&place))?;
+            if entries.iter().any(|it| !it.ends_with("ALPM_DB_VERSION")) {
+                bail!(
+                    "the agent cannot read the package database of {manager}, {}",
+                    place.display()
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Reader for Packages {
+    fn read(&mut self) -> Result<Facts> {
+        self.check_for_unknown_managers()?;
+        let databases =
+            MANAGERS.iter().map(|it| self.database_of(it)).collect::<Result<Vec<_>>>()?;
+        let stamp = Stamp::of(databases.iter().flatten());
+        if let Some((_, facts)) = self.last.as_ref().filter(|last| last.0 == stamp) {
+            return Ok(facts.clone());
+        }
+        let mut installed = Installed::default();
+        for (manager, files) in MANAGERS.iter().zip(&databases).filter(|it| !it.1.is_empty()) {
+            (manager.read)(files, &mut installed)?;
+        }
+        let facts = installed.into_facts().context(NO_PACKAGES)?;
+        self.last = Some((stamp, facts.clone()));
+        Ok(facts)
+    }
+}
+
+/// Each record is lines such as `P:name` and `V:version`, and then a blank line.
+fn read_apk(files: &[PathBuf], installed: &mut Installed) -> Result<()> {
+    let text = text_of(&files[0])?;
+    let damaged = || format!("apk's database {} is damaged", files[0].display());
+    ensure!(text.is_empty() || text.ends_with('\n'), damaged());
+    for record in text.split("\n\n").filter(|it| !it.trim().is_empty()) {
+        let field = |key| record.lines().find_map(|line| line.strip_prefix(key));
+        let (name, version) = field("P:").zip(field("V:")).with_context(damaged)?;
+        installed.add("apk", name, version);
+    }
+    Ok(())
+}
+
+fn snap_files(mounts: &Path) -> io::Result<Vec<PathBuf>> {
+    let files =
+        entries(mounts)?.into_iter().map(|it| only_file(&it.join("current/meta/snap.yaml")));
+    Ok(files.collect::<io::Result<Vec<_>>>()?.concat())
+}
+
+fn read_snaps(files: &[PathBuf], installed: &mut Installed) -> Result<()> {
+    // Snaps come on top of a system, whose own packages must not be denied.
+    ensure!(!installed.is_empty(), NO_PACKAGES);
+    for file in files {
+        let text = text_of(file)?;
+        let field = |key| text.lines().find_map(|line| line.strip_prefix(key));
+        let [name, version] =
+            ["name:", "version:"].map(|key| Some(field(key)?.trim().trim_matches(['"', '\''])));
+        let name = name.with_context(|| format!("{} names no snap", file.display()))?;
+        installed.add("snap", name, version.unwrap_or_default());
+    }
+    Ok(())
+}
+
+fn text_of(path: &Path) -> Result<String> {
+    Ok(String::from_utf8_lossy(&fs::read(path).with_context(cannot_read(path))?).into_owned())
+}
+
+fn only_file(path: &Path) -> io::Result<Vec<PathBuf>> {
+    Ok(Vec::from_iter(if_present(fs::metadata(path))?.map(|_| path.into())))
+}
+
+/// In order, and none if there is no such directory.
+fn entries(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let entries = if_present(fs::read_dir(directory))?.into_iter().flatten();
+    let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    paths.sort();
+    Ok(paths)
+}
+
+/// `None` only if there is no such file. One that is out of reach is an error.
+fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(None),
+        result => result.map(Some),
+    }
+}

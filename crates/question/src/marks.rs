@@ -1,0 +1,113 @@
+//! The texts among a host's facts that are not compared letter for letter: installed versions, the
+//! names of processes, and names in which case does not matter.
+//!
+//! They are marked once, in the packed facts. So a mark follows its text through any loop or list,
+//! and other texts cost nothing more.
+
+use crate::packed::{Edits, PackedMap};
+use crate::value::{List, Map, Value};
+use crate::version::Scheme;
+
+/// What Linux keeps of a process's name.
+pub const KEPT_NAME_BYTES: usize = 15;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mark {
+    Version(Scheme),
+    /// A process's name of more than [`KEPT_NAME_BYTES`], which `ps` shows cut.
+    LongName,
+    /// All that Linux kept of a process's name, which may have been longer.
+    CutName,
+    /// The name of a process on Windows, which some tools show without `.exe`.
+    Program,
+    AnyCase,
+}
+
+impl Mark {
+    pub const ALL: [Self; 9] = [
+        Self::Version(Scheme::Dpkg),
+        Self::Version(Scheme::Rpm),
+        Self::Version(Scheme::Apk),
+        Self::Version(Scheme::Kernel),
+        Self::Version(Scheme::Plain),
+        Self::LongName,
+        Self::CutName,
+        Self::Program,
+        Self::AnyCase,
+    ];
+}
+
+/// Marks a host's packed facts.
+pub fn mark(packed: &mut [u8]) {
+    let mut edits = Edits::of(packed);
+    let facts = Value::Map(Map::Packed(PackedMap::new(packed)));
+    let system = member(facts, "os").and_then(|os| text(os, "id"));
+    let is_windows = system == Some("windows");
+    edits.mark(member(facts, "hostname"), Mark::AnyCase);
+    edits.mark(member(facts, "kernel"), Mark::Version(Scheme::Kernel));
+    mark_packages(facts, is_windows, &mut edits);
+    for process in items(member(facts, "processes")) {
+        let is_cut = matches!(member(process, "name_is_cut"), Some(Value::Bool(true)));
+        mark_process(process, is_windows, is_cut, &mut edits);
+    }
+    // A query that has these two columns lists processes, and osquery restores no names.
+    let is_process = |row: &Value<'_>| member(*row, "pid").and(member(*row, "name")).is_some();
+    for rows in items(member(facts, "osquery")) {
+        for row in items(Some(rows)).take_while(is_process) {
+            let length = text(row, "name").map_or(0, str::len);
+            mark_process(row, is_windows, length == KEPT_NAME_BYTES, &mut edits);
+        }
+    }
+    edits.apply(packed);
+}
+
+fn mark_packages(facts: Value<'_>, is_windows: bool, edits: &mut Edits) {
+    let by = |manager: Option<&str>| Mark::Version(Scheme::of_manager(manager.unwrap_or_default()));
+    let (oldest, newer) = (member(facts, "packages"), member(facts, "newer_packages"));
+    let usual = by(text(facts, "package_manager"));
+    for version in items(oldest).chain(items(newer).flat_map(|list| items(Some(list)))) {
+        edits.mark(Some(version), usual);
+    }
+    for package in items(member(facts, "other_packages")) {
+        let of = |all: Option<_>| member(all?, text(package, "name")?);
+        let wanted = text(package, "version").map(str::as_bytes);
+        let version = of(oldest).into_iter().chain(items(of(newer))).find(|it| it.text() == wanted);
+        edits.mark(version, by(text(package, "manager")));
+    }
+    if is_windows {
+        [oldest, newer].into_iter().for_each(|map| edits.ignore_case_of_keys(map));
+    }
+}
+
+fn mark_process(process: Value<'_>, is_windows: bool, is_cut: bool, edits: &mut Edits) {
+    let name = member(process, "name");
+    if is_windows {
+        edits.mark(name, Mark::Program);
+        for key in ["command", "cmdline"] {
+            edits.mark(member(process, key), Mark::AnyCase);
+        }
+    } else if is_cut {
+        edits.mark(name, Mark::CutName);
+    } else if name.and_then(Value::text).is_some_and(|it| it.len() > KEPT_NAME_BYTES) {
+        edits.mark(name, Mark::LongName);
+    }
+}
+
+fn member<'a>(map: Value<'a>, key: &str) -> Option<Value<'a>> {
+    let Value::Map(Map::Packed(map)) = map else { return None };
+    map.get(key.as_bytes())
+}
+
+fn text<'a>(map: Value<'a>, key: &str) -> Option<&'a str> {
+    str::from_utf8(member(map, key)?.text()?).ok()
+}
+
+/// A list's items, or a map's values.
+fn items(all: Option<Value<'_>>) -> impl Iterator<Item = Value<'_>> {
+    let (list, map) = match all {
+        Some(Value::List(list)) => (list, Map::Built(&[])),
+        Some(Value::Map(map)) => (List::Built(&[]), map),
+        _ => (List::Built(&[]), Map::Built(&[])),
+    };
+    list.items().chain((0..map.keys().len()).map(move |index| map.value(index)))
+}

@@ -1,0 +1,73 @@
+//! A text in a question that is more than its letters. It is read once, when the question is
+//! compiled, so that ordinary text costs nothing more to compare.
+
+use crate::spelling::{self, Meaning};
+
+#[derive(Debug)]
+pub struct Spelled {
+    pub text: Box<str>,
+    /// What it stands for, if it is a whole value.
+    pub meaning: Option<Meaning>,
+    /// What else to look for when it is a part of a text.
+    pub part: Option<Part>,
+}
+
+#[derive(Debug)]
+pub enum Part {
+    /// This, in any case.
+    AnyCase(String),
+    /// This, in any case, if the text is an address or a hash. In other texts it may be a word.
+    OfAValue(String),
+    /// This, which is the text with its fangs put back.
+    Refanged(String),
+}
+
+impl Spelled {
+    pub fn new(text: &str) -> Self {
+        let meaning = Meaning::of(text);
+        let part = match &meaning {
+            // A MAC address's digits alone are not how any text spells it.
+            Some(Meaning::Hex(digits)) if digits.len() == 12 || text.contains('-') => {
+                Some(Part::AnyCase(text.into()))
+            }
+            Some(meaning) if let Some(usual) = meaning.usual() => Some(Part::AnyCase(usual)),
+            _ => part(text),
+        };
+        Self { text: text.into(), meaning, part }
+    }
+
+    /// Whether it can equal any text but its own.
+    pub fn has_other_spellings(&self) -> bool {
+        self.meaning.is_some() || matches!(self.part, Some(Part::Refanged(_)))
+    }
+}
+
+fn part(text: &str) -> Option<Part> {
+    let plain = spelling::refang(text);
+    let hyphenated = spelling::with_hyphens(text);
+    let is_of_a_cve = spelling::strip_prefix_in_any_case(&hyphenated, "cve-")
+        .is_some_and(|rest| rest.bytes().all(|it| it.is_ascii_digit() || it == b'-'));
+    let is_end_of_a_domain = plain.starts_with('.')
+        && matches!(Meaning::of(&format!("a{plain}")), Some(Meaning::Domain(_)));
+    let is_hex = plain.bytes().all(|it| it.is_ascii_hexdigit() || b":.-".contains(&it));
+    if is_of_a_cve {
+        Some(Part::AnyCase(hyphenated))
+    } else if is_end_of_a_domain {
+        Some(Part::AnyCase(plain.into()))
+    } else if is_hex && plain.contains(|it: char| it.is_ascii_alphabetic() || it == ':') {
+        Some(Part::OfAValue(shortened(&plain)))
+    } else {
+        (plain != text).then(|| Part::Refanged(plain.into()))
+    }
+}
+
+/// The start of an IPv6 address as the agent writes it: `2001:0db8:` as `2001:db8:`.
+fn shortened(start: &str) -> String {
+    let mapped = spelling::strip_prefix_in_any_case(start, "::ffff:").filter(|it| it.contains('.'));
+    let shorten = |group: &'_ str| match group.trim_start_matches('0') {
+        _ if group.len() != 4 || !start.contains(':') => group.to_owned(),
+        "" => "0".into(),
+        digits => digits.into(),
+    };
+    mapped.map_or_else(|| Vec::from_iter(start.split(':').map(shorten)).join(":"), String::from)
+}

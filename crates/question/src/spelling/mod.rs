@@ -1,0 +1,183 @@
+//! Values that have several spellings: addresses, hashes, CVEs, domains and Windows' paths.
+//!
+//! Nothing here knows of CEL, so whatever else reads such values can use it too.
+
+mod address;
+
+use std::borrow::Cow;
+
+pub use self::address::Addresses;
+
+/// No hash, CVE or domain is longer.
+const MAX_BYTES: usize = 512;
+/// How reports keep an address or a link from being clicked.
+const DEFANGED: [(&str, &str); 13] = [
+    ("[.]", "."),
+    ("(.)", "."),
+    ("{.}", "."),
+    ("[dot]", "."),
+    ("(dot)", "."),
+    ("[DOT]", "."),
+    ("[:]", ":"),
+    ("[::]", "::"),
+    ("[://]", "://"),
+    ("[/]", "/"),
+    ("[@]", "@"),
+    ("hxxp", "http"),
+    ("hXXp", "http"),
+];
+/// The digits of MD5, SHA-1 and the SHA-2s, and of a MAC address.
+const HEX_LENGTHS: [usize; 7] = [12, 32, 40, 56, 64, 96, 128];
+const HEX_LABELS: [&str; 7] = ["0x", "md5:", "sha1:", "sha224:", "sha256:", "sha384:", "sha512:"];
+/// A dotted name is a domain if it ends in one of these, or in two letters that are not among the
+/// next. Any other may be a file's name, in which case matters.
+const GENERIC_DOMAINS: &str = "com net org edu gov mil int info biz xyz top site online club shop \
+    store cloud tech live icu pro space website link click onion local internal lan example test";
+const FILE_ENDINGS: &str = "am bz cc cs db el go gz hs in js ko la md mk ml mo pl pm po ps py rb \
+    rc rs sh so ts xz";
+const WINDOWS_ROOTS: [&str; 6] = [r"\\", r"hklm\", r"hkcu\", r"hku\", r"hkcr\", "hkey_"];
+
+/// What a text stands for, however it is spelled.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Meaning {
+    Addresses(Addresses),
+    /// A hash, a UUID or a MAC address: its digits, in lower case.
+    Hex(String),
+    /// As `CVE-2026-31337`.
+    Cve(String),
+    /// In lower case, with no final dot.
+    Domain(String),
+    /// A path or a key of the registry, in lower case and with backslashes.
+    WindowsPath(String),
+}
+
+impl Meaning {
+    /// `None` for ordinary text.
+    pub fn of(text: &str) -> Option<Self> {
+        let text = text.trim();
+        if text.len() > MAX_BYTES {
+            return None;
+        }
+        (Addresses::parse(text).map(Self::Addresses))
+            .or_else(|| hex_digits(text).map(Self::Hex))
+            .or_else(|| cve(text).map(Self::Cve))
+            .or_else(|| domain(text).map(Self::Domain))
+            .or_else(|| windows_path(text).map(Self::WindowsPath))
+    }
+
+    /// Whether `text` is a spelling of this, or an address in this range.
+    pub fn covers(&self, text: &str) -> bool {
+        let (text, is_short) = (text.trim(), text.len() <= MAX_BYTES);
+        let is = |usual: &String, read: fn(&str) -> Option<String>| {
+            is_short && read(text).as_ref() == Some(usual)
+        };
+        match self {
+            Self::Addresses(range) => Addresses::parse(text).is_some_and(|it| range.covers(&it)),
+            Self::Hex(digits) => is(digits, hex_digits),
+            Self::Cve(id) => is(id, cve),
+            Self::Domain(name) => is_short && bare_domain(&refang(text)).eq_ignore_ascii_case(name),
+            Self::WindowsPath(path) => is(path, windows_path),
+        }
+    }
+
+    /// False if `text` is certainly not a spelling of this. It looks only at the text's end, so
+    /// that a search of a long list need parse few of its items.
+    #[inline]
+    pub fn may_cover(&self, text: &[u8]) -> bool {
+        let usual = match self {
+            Self::Addresses(_) => return true,
+            Self::Hex(it) | Self::Cve(it) | Self::Domain(it) | Self::WindowsPath(it) => it,
+        };
+        let mut ends = usual.bytes().rev().zip(text.iter().rev()).take(2);
+        ends.all(|it| it.0.eq_ignore_ascii_case(it.1)) || {
+            let mut last_two = text.iter().rev().take(2);
+            !last_two.all(u8::is_ascii_alphanumeric)
+        }
+    }
+
+    /// The spelling to look for within a longer text, in any case.
+    pub fn usual(&self) -> Option<String> {
+        match self {
+            Self::Addresses(range) => range.usual(),
+            Self::Hex(it) | Self::Cve(it) | Self::Domain(it) | Self::WindowsPath(it) => {
+                Some(it.clone())
+            }
+        }
+    }
+}
+
+/// `203.0.113[.]7` as `203.0.113.7`, and `hxxp` as `http`.
+pub fn refang(text: &str) -> Cow<'_, str> {
+    let mut text = Cow::from(text);
+    if text.contains(['[', '(', '{']) || text.starts_with("hxxp") || text.starts_with("hXXp") {
+        for (defanged, plain) in DEFANGED {
+            if text.contains(defanged) {
+                text = text.replace(defanged, plain).into();
+            }
+        }
+    }
+    text
+}
+
+/// A CVE's name, or the start of one, with plain hyphens in place of whatever parts it.
+pub(crate) fn with_hyphens(text: &str) -> String {
+    text.replace(|it| matches!(it, '_' | ' ' | ':' | '\u{2010}'..='\u{2015}' | '\u{2212}'), "-")
+}
+
+pub(crate) fn strip_prefix_in_any_case<'a>(text: &'a str, prefix: &str) -> Option<&'a str> {
+    let (start, rest) = text.split_at_checked(prefix.len())?;
+    start.eq_ignore_ascii_case(prefix).then_some(rest)
+}
+
+fn hex_digits(text: &str) -> Option<String> {
+    let labelled = HEX_LABELS.iter().find_map(|label| strip_prefix_in_any_case(text, label));
+    let text = labelled.unwrap_or(text).trim_start_matches(['{', ' ']).trim_end_matches('}');
+    let separator = text.chars().find(|it| !it.is_ascii_hexdigit()).unwrap_or(':');
+    let lengths = || text.split(separator).map(str::len);
+    let is_grouped = match separator {
+        ':' | ' ' => lengths().count() == 1 || lengths().all(|it| it == 2),
+        '-' => lengths().all(|it| it == 2) || lengths().eq([8, 4, 4, 4, 12]),
+        '.' => lengths().eq([4, 4, 4]),
+        _ => false,
+    };
+    let digits = is_grouped.then(|| text.replace(separator, "").to_ascii_lowercase())?;
+    let is_hex = digits.bytes().all(|it| it.is_ascii_hexdigit());
+    (is_hex && HEX_LENGTHS.contains(&digits.len())).then_some(digits)
+}
+
+fn cve(text: &str) -> Option<String> {
+    let named = strip_prefix_in_any_case(text, "cve").map(with_hyphens);
+    let (year, number) = match &named {
+        Some(rest) => {
+            let (year, number) = rest.trim_start_matches('-').split_at_checked(4)?;
+            (year, number.trim_start_matches('-'))
+        }
+        None => text.split_once('-')?,
+    };
+    let is_year = year.len() == 4 && year.parse().is_ok_and(|it: u16| (1999..2100).contains(&it));
+    let is_number = number.len() >= 4 && number.bytes().all(|it| it.is_ascii_digit());
+    (is_year && is_number).then(|| format!("CVE-{year}-{number}"))
+}
+
+fn domain(text: &str) -> Option<String> {
+    let plain = refang(text);
+    let name = bare_domain(&plain).to_ascii_lowercase();
+    let is_letter = |it: u8| it.is_ascii_alphanumeric() || matches!(it, b'-' | b'_');
+    let is_name = name.split('.').all(|label| !label.is_empty() && label.bytes().all(is_letter));
+    let last = name.rsplit_once('.')?.1;
+    let is_in = |list: &str| list.split_whitespace().any(|it| it == last);
+    let is_certain =
+        plain != text || is_in(GENERIC_DOMAINS) || last.len() == 2 && !is_in(FILE_ENDINGS);
+    (is_name && is_certain && last.bytes().all(|it| it.is_ascii_alphabetic())).then_some(name)
+}
+
+fn bare_domain(name: &str) -> &str {
+    name.strip_suffix('.').unwrap_or(name)
+}
+
+fn windows_path(text: &str) -> Option<String> {
+    let has_drive =
+        matches!(text.as_bytes(), [drive, b':', b'\\' | b'/', ..] if drive.is_ascii_alphabetic());
+    let has_root = WINDOWS_ROOTS.iter().any(|it| strip_prefix_in_any_case(text, it).is_some());
+    (has_drive || has_root).then(|| text.to_lowercase().replace('/', r"\"))
+}

@@ -1,0 +1,214 @@
+//! Equality and search, for texts that are [marked](crate::marks) or [spelled](crate::spelled).
+
+use memchr::memmem;
+
+use crate::error::{Failure, Outcome};
+use crate::marks::{KEPT_NAME_BYTES, Mark};
+use crate::meter::Meter;
+use crate::spelled::{Part, Spelled};
+use crate::spelling::Meaning;
+use crate::value::Value::{self, Marked};
+use crate::version;
+
+/// The rate for work that examines each byte separately.
+pub const SCANNED_BYTES_PER_STEP: usize = 4;
+const SEARCH_SETUP_STEPS: usize = 4;
+/// What stands for the half of a letter at the end of a cut name.
+const HALF_A_LETTER: &[u8] = "\u{fffd}".as_bytes();
+
+/// Where in a text a part is looked for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Place {
+    Whole,
+    Start,
+    End,
+    Anywhere,
+}
+
+/// Whether two values are the same text, or spellings of the same thing.
+#[inline]
+pub fn equal<'a>(left: Value<'a>, right: Value<'a>, meter: &Meter) -> Outcome<'a, bool> {
+    let (Some(ours), Some(theirs)) = (left.text(), right.text()) else { return Ok(false) };
+    meter.spend_bulk(ours.len().min(theirs.len()))?;
+    match (left, right) {
+        _ if ours == theirs => Ok(true),
+        (Value::Spelled(it), Value::Text(text)) | (Value::Text(text), Value::Spelled(it)) => {
+            covers(it, text, meter)
+        }
+        _ => Ok(is_also_known_as(left, right, meter)? || is_also_known_as(right, left, meter)?),
+    }
+}
+
+/// Whether `whole` has `part` at this place. `None` unless both are texts.
+#[inline]
+pub fn has<'a>(
+    whole: Value<'a>,
+    part: Value<'a>,
+    place: Place,
+    meter: &Meter,
+) -> Outcome<'a, Option<bool>> {
+    let (Some(text), Some(wanted)) = (whole.text(), part.text()) else { return Ok(None) };
+    let is_found = match (whole, part) {
+        (Marked(_, Mark::Program | Mark::AnyCase), _) => {
+            find_in_any_case(text, wanted, place, meter)?
+        }
+        // One search does for both spellings, so that a pass over long commands costs no more.
+        (_, Value::Spelled(Spelled { part: Some(Part::AnyCase(usual)), .. }))
+            if usual.as_bytes() == wanted =>
+        {
+            return Ok(Some(find_in_any_case(text, wanted, place, meter)?));
+        }
+        _ => find(text, wanted, place, meter)?,
+    };
+    Ok(Some(match (whole, part) {
+        _ if is_found => true,
+        (Marked(_, mark), _) if has_in_other_form(text, mark, wanted, place, meter)? => true,
+        (_, Value::Spelled(literal)) => has_other_spelling(text, literal, place, meter)?,
+        _ => false,
+    }))
+}
+
+pub fn pay_for_search(text: &[u8], part: &[u8], meter: &Meter) -> Outcome<'static, ()> {
+    meter.spend(SEARCH_SETUP_STEPS + part.len() + text.len() / SCANNED_BYTES_PER_STEP)
+}
+
+/// Pays for working out what `text` stands for.
+pub fn pay_for_reading<'a>(text: &'a [u8], meter: &Meter) -> Outcome<'static, &'a str> {
+    // A plain IPv4 address is the commonest by far, and is read in one go.
+    let is_plain = text.len() <= 15 && text.iter().all(|it| it.is_ascii_digit() || *it == b'.');
+    meter.spend(if is_plain { 3 } else { 4 + text.len() / 2 })?;
+    Ok(str::from_utf8(text).unwrap_or_default())
+}
+
+#[inline]
+fn covers(literal: &Spelled, text: &[u8], meter: &Meter) -> Outcome<'static, bool> {
+    Ok(match (&literal.meaning, &literal.part) {
+        (Some(meaning), _) => {
+            meaning.may_cover(text) && meaning.covers(pay_for_reading(text, meter)?)
+        }
+        (None, Some(Part::Refanged(plain))) => plain.as_bytes() == text,
+        _ => false,
+    })
+}
+
+fn is_also_known_as<'a>(value: Value<'a>, other: Value<'a>, meter: &Meter) -> Outcome<'a, bool> {
+    let asked = other.text().unwrap_or_default();
+    match value {
+        // A version such as 1.2.3.4 is no address.
+        Value::Spelled(_) if matches!(other, Marked(_, Mark::Version(_))) => Ok(false),
+        Value::Spelled(literal) => covers(literal, asked, meter),
+        Marked(_, Mark::Version(_)) => match version::order(value, other, meter) {
+            Err(Failure::OverBudget) => Err(Failure::OverBudget),
+            order => Ok(order.is_ok_and(|it| it.is_eq())),
+        },
+        Marked(name, mark) => has_in_other_form(name, mark, asked, Place::Whole, meter),
+        _ => Ok(false),
+    }
+}
+
+fn has_in_other_form(
+    text: &[u8],
+    mark: Mark,
+    part: &[u8],
+    place: Place,
+    meter: &Meter,
+) -> Outcome<'static, bool> {
+    match (mark, place) {
+        (Mark::Version(_), Place::Start) => {
+            Ok(version::without_epoch(text).is_some_and(|it| it.starts_with(part)))
+        }
+        (Mark::LongName, Place::Whole | Place::End) => {
+            let part = part.strip_suffix(HALF_A_LETTER).unwrap_or(part);
+            find(cut(text), part, place, meter)
+        }
+        (Mark::CutName, Place::Whole | Place::Start) => {
+            Ok(cut(part) == text.strip_suffix(HALF_A_LETTER).unwrap_or(text))
+        }
+        (Mark::AnyCase, Place::Whole) => find_in_any_case(text, part, place, meter),
+        (Mark::Program, Place::Whole) => {
+            let (stem, ending) = text.split_at(text.len().saturating_sub(".exe".len()));
+            Ok(find_in_any_case(text, part, place, meter)?
+                || ending.eq_ignore_ascii_case(b".exe")
+                    && find_in_any_case(stem, part, place, meter)?)
+        }
+        _ => Ok(false),
+    }
+}
+
+/// The whole letters that Linux keeps of a name.
+fn cut(name: &[u8]) -> &[u8] {
+    let kept = &name[..name.len().min(KEPT_NAME_BYTES)];
+    kept.utf8_chunks().next().map_or(&[], |it| it.valid().as_bytes())
+}
+
+fn has_other_spelling(
+    text: &[u8],
+    literal: &Spelled,
+    place: Place,
+    meter: &Meter,
+) -> Outcome<'static, bool> {
+    let is_found = match &literal.part {
+        Some(Part::AnyCase(part)) => find_in_any_case(text, part.as_bytes(), place, meter)?,
+        Some(Part::Refanged(part)) => find(text, part.as_bytes(), place, meter)?,
+        Some(Part::OfAValue(part)) => {
+            const MAX_VALUE_BYTES: usize = 200;
+            text.len() <= MAX_VALUE_BYTES
+                && find_in_any_case(text, part.as_bytes(), place, meter)?
+                && matches!(
+                    Meaning::of(pay_for_reading(text, meter)?),
+                    Some(Meaning::Hex(_) | Meaning::Addresses(_))
+                )
+        }
+        None => false,
+    };
+    // No spelling of a value is much longer than the value.
+    Ok(is_found || text.len() <= 3 * literal.text.len() + 32 && covers(literal, text, meter)?)
+}
+
+#[inline]
+fn find(text: &[u8], part: &[u8], place: Place, meter: &Meter) -> Outcome<'static, bool> {
+    if place == Place::Anywhere {
+        return pay_for_search(text, part, meter).map(|()| memmem::find(text, part).is_some());
+    }
+    meter.spend_bulk(part.len())?;
+    Ok(at(text, part.len(), place) == Some(part))
+}
+
+#[inline]
+fn find_in_any_case(
+    text: &[u8],
+    part: &[u8],
+    place: Place,
+    meter: &Meter,
+) -> Outcome<'static, bool> {
+    if !part.is_ascii() {
+        meter.spend(2 * (text.len() + part.len()))?;
+        let [text, part] = [text, part].map(|it| String::from_utf8_lossy(it).to_lowercase());
+        return find(text.as_bytes(), part.as_bytes(), place, meter);
+    }
+    let (Place::Anywhere, Some(first)) = (place, part.first()) else {
+        meter.spend(part.len() / 16)?;
+        return Ok(at(text, part.len(), place).is_some_and(|it| it.eq_ignore_ascii_case(part)));
+    };
+    meter.spend(SEARCH_SETUP_STEPS + text.len() / 16)?;
+    for start in memchr::memchr2_iter(first.to_ascii_lowercase(), first.to_ascii_uppercase(), text)
+    {
+        let pairs = text[start..].iter().zip(part);
+        let alike = pairs.take_while(|it| it.0.eq_ignore_ascii_case(it.1)).count();
+        meter.spend(1 + alike / SCANNED_BYTES_PER_STEP)?;
+        if alike == part.len() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// The `length` bytes at this place.
+#[inline]
+fn at(text: &[u8], length: usize, place: Place) -> Option<&[u8]> {
+    match place {
+        Place::Whole => Some(text),
+        Place::Start | Place::Anywhere => text.get(..length),
+        Place::End => text.get(text.len().checked_sub(length)?..),
+    }
+}

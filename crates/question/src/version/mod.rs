@@ -1,0 +1,111 @@
+//! Versions, which order by number and not by letter, so that 7.10 comes after 7.2.
+//!
+//! A package is ordered as its own manager would (`scheme`). An advisory seldom gives an epoch or a
+//! revision, so what the question's side leaves out is not compared (`parts`).
+
+mod parts;
+mod scheme;
+
+use std::cmp::Ordering;
+
+use self::parts::Parts;
+pub use self::scheme::Scheme;
+use crate::error::{Failure, Outcome};
+use crate::marks::Mark;
+use crate::meter::Meter;
+use crate::value::Value;
+
+const SETUP_STEPS: usize = 8;
+const BYTES_PER_STEP: usize = 2;
+
+/// Where a version comes from, which says how much of it may have been left out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    Question,
+    Fact,
+    Installed(Scheme),
+}
+
+impl Origin {
+    /// Whether a missing epoch or revision means any, and not the lowest.
+    fn may_omit(self, other: Self) -> bool {
+        matches!((self, other), (Self::Question, _) | (Self::Fact, Self::Installed(_)))
+    }
+}
+
+/// How two installed versions order, or `None` if either is not a version.
+pub fn compare_versions(scheme: Scheme, left: &str, right: &str) -> Option<Ordering> {
+    let [left, right] = [left, right].map(|it| as_version(it.as_bytes()));
+    Some(compare((left?, Origin::Installed(scheme)), (right?, Origin::Installed(scheme))))
+}
+
+pub fn parse<'a>(value: Value<'a>, meter: &Meter) -> Outcome<'a, Value<'a>> {
+    read(value, meter).map(|(text, origin)| Value::Version(text, origin))
+}
+
+/// Text next to a version is read as one, so that `version(patch) < "7.10"` is right.
+pub fn order<'a>(left: Value<'a>, right: Value<'a>, meter: &Meter) -> Outcome<'a, Ordering> {
+    let (left, right) = (read(left, meter)?, read(right, meter)?);
+    meter.spend(SETUP_STEPS + (left.0.len() + right.0.len()) / BYTES_PER_STEP)?;
+    Ok(compare(left, right))
+}
+
+/// `text` after its epoch, if it has one.
+pub fn without_epoch(text: &[u8]) -> Option<&[u8]> {
+    const MAX_DIGITS: usize = 10;
+    let digits = text.iter().take(MAX_DIGITS).take_while(|it| it.is_ascii_digit()).count();
+    text[digits..].strip_prefix(b":")
+}
+
+fn compare(left: (&str, Origin), right: (&str, Origin)) -> Ordering {
+    let scheme = match (left.1, right.1) {
+        (Origin::Installed(scheme), _) | (_, Origin::Installed(scheme))
+            if scheme != Scheme::Plain =>
+        {
+            scheme
+        }
+        _ => Scheme::shown_by(left.0).or(Scheme::shown_by(right.0)).unwrap_or(Scheme::Plain),
+    };
+    let (mut ours, mut theirs) =
+        (Parts::of(left.0, left.1, scheme), Parts::of(right.0, right.1, scheme));
+    let omits = [left.1.may_omit(right.1), right.1.may_omit(left.1)];
+    if omits[0] {
+        theirs.keep_only_what_is_in(&mut ours, scheme);
+    }
+    if omits[1] {
+        ours.keep_only_what_is_in(&mut theirs, scheme);
+    }
+    let is_upstream = ours.revision.is_none() || theirs.revision.is_none();
+    if scheme == Scheme::Kernel || is_upstream && (omits != [false; 2] || scheme == Scheme::Plain) {
+        ours.spell_as_upstream(scheme);
+        theirs.spell_as_upstream(scheme);
+    }
+    let [our_revision, their_revision] =
+        [ours.revision, theirs.revision].map(|it| it.unwrap_or(""));
+    deb_version::compare_versions(ours.epoch.unwrap_or("0"), theirs.epoch.unwrap_or("0"))
+        .then_with(|| scheme.compare(&ours.upstream, &theirs.upstream))
+        .then_with(|| scheme.compare(our_revision, their_revision))
+}
+
+fn read<'a>(value: Value<'a>, meter: &Meter) -> Outcome<'a, (&'a str, Origin)> {
+    let (text, origin) = match value {
+        Value::Version(text, origin) => return Ok((text, origin)),
+        Value::Marked(text, Mark::Version(scheme)) => (text, Origin::Installed(scheme)),
+        Value::Spelled(literal) => (literal.text.as_bytes(), Origin::Question),
+        Value::Text(text) | Value::Marked(text, _) => (text, Origin::Fact),
+        other => return Err(Failure::WrongType("version", other.kind(), None)),
+    };
+    meter.spend(1 + text.len() / 8)?;
+    Ok((as_version(text).ok_or(Failure::OutOfRange("version"))?, origin))
+}
+
+/// A version must start with a digit, after any `v`, so that "unknown" does not sort as a very new
+/// version. It must be ASCII, because `deb_version` panics on other text. A remark in brackets, as
+/// in "5.17.11 (34827)", is no part of it.
+pub fn as_version(text: &[u8]) -> Option<&str> {
+    let text = text.strip_prefix(b"v").or(text.strip_prefix(b"V")).unwrap_or(text);
+    let (text, rest) = text.split_at(text.iter().take_while(|it| it.is_ascii_graphic()).count());
+    let is_version = text.first()?.is_ascii_digit()
+        && (rest.trim_ascii_end().is_empty() || rest.starts_with(b" ("));
+    str::from_utf8(text).ok().filter(|_| is_version)
+}

@@ -1,0 +1,272 @@
+//! Versions order as their own managers have it, and a literal means what an advisory means by it.
+
+use std::cmp::Ordering::{self, Equal, Greater, Less};
+use std::io::Write;
+use std::process::{Command, Stdio};
+
+use proptest::prelude::*;
+use proptest::strategy::ValueTree;
+use proptest::test_runner::TestRunner;
+use serde_json::{Value, json};
+use tallyproof_question::{EvalError, Host, Question};
+
+fn host(facts: Value) -> Host {
+    Host::new("h", "s", "r", facts.as_object().unwrap().clone())
+}
+
+fn with_package(manager: &str, version: &str) -> Host {
+    host(json!({"package_manager": manager, "packages": {"p": version}}))
+}
+
+fn ask(host: &Host, question: &str) -> Result<bool, EvalError> {
+    Question::compile(question).unwrap().evaluate(host)
+}
+
+/// Tries every operator, on either side, with `version(...)` in each place.
+fn check(host: &Host, sides: &[[&str; 2]], literal: &str, order: Ordering) {
+    for [fact, asked] in sides {
+        let asked = asked.replace("LITERAL", &format!("'{literal}'"));
+        for (question, verdict) in [
+            (format!("{fact} < {asked}"), order.is_lt()),
+            (format!("{fact} <= {asked}"), order.is_le()),
+            (format!("{asked} < {fact}"), order.is_gt()),
+            (format!("{asked} <= {fact}"), order.is_ge()),
+            (format!("{fact} == {asked}"), order.is_eq()),
+            (format!("{asked} != {fact}"), order.is_ne()),
+            (format!("{fact} in ['99999', {asked}]"), order.is_eq()),
+            (format!("[{asked}].exists(it, {fact} > it)"), order.is_gt()),
+        ] {
+            let has = Question::compile(fact).unwrap().value_as_json(host, 99).unwrap();
+            assert_eq!(ask(host, &question), Ok(verdict), "{question}, of {has}");
+        }
+    }
+}
+
+fn check_packages(manager: &str, cases: &[(&str, Ordering, &str)]) {
+    let sides = [
+        ["version(packages.p)", "LITERAL"],
+        ["packages['p']", "version(LITERAL)"],
+        ["packages.p", "LITERAL"],
+        ["packages.map(name, packages[name])[0]", "LITERAL"],
+    ];
+    for (installed, order, literal) in cases {
+        check(&with_package(manager, installed), &sides, literal, *order);
+    }
+}
+
+#[test]
+fn a_debian_package_is_compared_by_what_the_literal_gives() {
+    check_packages(
+        "dpkg",
+        &[
+            ("2:8.2.3995-1ubuntu2.15", Less, "9.0.1"),
+            ("2:8.2.3995-1ubuntu2.15", Equal, "8.2.3995"),
+            ("2:8.2.3995-1ubuntu2.15", Equal, "2:8.2.3995"),
+            ("2:8.2.3995-1ubuntu2.15", Less, "8.2.3995-1ubuntu2.16"),
+            ("2:8.2.3995-1ubuntu2.15", Greater, "1:9.0-1"),
+            ("9.0-1", Less, "1:1.0"),
+            ("1.9.5p2-3", Less, "1.9.12p2"),
+            ("1.1.1w-0+deb11u1", Greater, "1.1.1"),
+            ("1:1.2.13.dfsg-1", Equal, "1.2.13"),
+            ("2.9.14+dfsg-1.3~deb12u1", Equal, "2.9.14"),
+            ("2.9.14+dfsg-1.3~deb12u1", Less, "2.9.14+dfsg-1.3"),
+            ("2.9.14+dfsg2-1", Greater, "2.9.14+dfsg"),
+            ("1.13.4~dfsg+~1.11.4-3", Equal, "1.13.4"),
+            ("5.6.1+really5.4.5-1", Less, "5.6.0"),
+            ("5.6.1+really5.4.5-1", Greater, "5.6.1-1"),
+            ("2.4+git20151223-1", Greater, "2.4"),
+            ("12.4+deb12u11", Equal, "12.4"),
+            ("12.4+deb12u11", Greater, "12.4+deb12u2"),
+            ("2.1.12-stable-8", Equal, "2.1.12-stable"),
+            ("2.0-1", Greater, "2.0-beta9"),
+            ("2.0~beta9-1", Equal, "2.0-beta9"),
+            ("2.0~rc1-1", Less, "2.0"),
+            ("1.2.3.4-1", Equal, "1.2.3.4"),
+            ("1.27.3-1", Less, "v1.27.10"),
+        ],
+    );
+}
+
+#[test]
+fn an_rpm_package_is_ordered_as_rpm_would() {
+    check_packages(
+        "rpm",
+        &[
+            ("5.14.0-362.el9", Less, "5.14.0-362.8.1.el9_3"),
+            ("2-7.1", Greater, "2-7.a"),
+            ("32:9.16.23-14.el9_3", Equal, "9.16.23"),
+            ("32:9.16.23-14.el9_3", Less, "32:9.16.23-14.el9_3.4"),
+            ("1.0^20240101-1", Less, "1.0.1"),
+            ("1.0^20240101-1", Greater, "1.0"),
+            ("1_2-1", Equal, "1.2-1"),
+        ],
+    );
+}
+
+#[test]
+fn an_alpine_package_is_ordered_as_apk_would() {
+    let ascending = "1.0_alpha2-r0 1.0_beta-r0 1.0_pre1-r0 1.0_rc1-r0 1.0_rc10-r0 1.0-r0 1.0-r2 1.0-r10 \
+        1.0_cvs1-r0 1.0_git2024-r0 1.0_p1_rc1-r0 1.0_p1-r0 1.0a-r0 1.0a_p1-r0 1.0b-r0 1.0.9-r0 1.005-r0 \
+        1.01-r0 1.1-r0 1.10-r0";
+    let ascending = Vec::from_iter(ascending.split_whitespace());
+    for (place, installed) in ascending.iter().enumerate() {
+        for (other, literal) in ascending.iter().enumerate() {
+            let sides = [["packages.p", "LITERAL"]];
+            check(&with_package("apk", installed), &sides, literal, place.cmp(&other));
+        }
+    }
+    check_packages(
+        "apk",
+        &[
+            ("3.1.4-r5", Equal, "3.1.4"),
+            ("9.7_p1-r4", Less, "9.8p1"),
+            ("9.8_p1-r0", Equal, "9.8p1"),
+            ("3.0.0_rc1-r0", Equal, "3.0.0-rc.1"),
+        ],
+    );
+}
+
+#[test]
+fn text_in_any_other_fact_is_ordered_as_its_authors_mean_it() {
+    let semver =
+        "1.0.0-alpha 1.0.0-alpha.1 1.0.0-alpha.beta 1.0.0-beta.2 1.0.0-beta.11 1.0.0-rc.1 1.0.0";
+    let steps = Vec::from_iter(semver.split(' '));
+    let steps = steps.windows(2).flat_map(|it| [(it[0], Less, it[1]), (it[1], Greater, it[0])]);
+    for (fact, order, literal) in steps.chain([
+        ("7.10", Greater, "7.2"),
+        ("23.01.00.0", Equal, "23.01"),
+        ("7.2", Equal, "7.2.0"),
+        ("v1.28.0+k3s1", Equal, "1.28.0"),
+        ("3.12.0b2", Less, "3.12.0rc1"),
+        ("3.12.0rc1", Less, "3.12"),
+        ("5.0.0.RC1", Less, "5.0.0"),
+        ("5.0.0-M1", Less, "5.0.0-RC1"),
+        ("2.1-SNAPSHOT", Less, "2.1"),
+        ("1.0.2b", Greater, "1.0.2"),
+        ("5.17.11 (34827)", Less, "5.17.12"),
+        ("1:2.39.5-0+deb12u3", Less, "2.45.1"),
+        ("5.6.1-1", Equal, "5.6.1"),
+        ("5.6.1", Less, "5.6.1-1"),
+        ("4.18.0-513.el8", Less, "4.18.0-513.5.1.el8_9"),
+    ]) {
+        let sides = [["version(app)", "LITERAL"], ["app", "version(LITERAL)"]];
+        check(&host(json!({"app": fact})), &sides, literal, order);
+        check_packages("windows", &[(fact, order, literal)]);
+    }
+}
+
+#[test]
+fn the_running_kernel_is_compared_without_its_flavour() {
+    for (kernel, order, literal) in [
+        ("5.15.0-91-generic", Less, "5.15.0-101"),
+        ("5.15.0-91-generic", Less, "5.15.0-101-generic"),
+        ("5.15.0-91-generic", Equal, "5.15.0-91"),
+        ("6.1.0-18-cloud-amd64", Equal, "6.1"),
+        ("6.1.0-18-cloud-amd64", Greater, "6.1.0-18-amd64"),
+        ("4.18.0-513.el8.x86_64", Equal, "4.18.0-513.el8"),
+        ("4.18.0-513.el8.x86_64", Less, "4.18.0-513.5.1.el8_9"),
+        ("6.6.31+rpt-rpi-v8", Equal, "6.6.31"),
+        ("6.9.0-rc3", Less, "6.9"),
+        ("5.4.0", Less, "5.10"),
+        ("10.0.19045.4529", Greater, "10.0.19045.999"),
+    ] {
+        let sides = [["version(kernel)", "LITERAL"], ["kernel", "LITERAL"]];
+        check(&host(json!({"kernel": kernel})), &sides, literal, order);
+    }
+}
+
+#[test]
+fn each_package_of_a_host_with_two_managers_has_its_own_order() {
+    let host = host(json!({
+        "package_manager": "dpkg",
+        "packages": {"deb": "1-5.a", "rpm": "1-5.a", "both": "1:0.9-1", "blank": ""},
+        "newer_packages": {"both": ["1:1-5.a"]},
+        "other_packages": [
+            {"name": "rpm", "version": "1-5.a", "manager": "rpm"},
+            {"name": "both", "version": "1:1-5.a", "manager": "rpm"},
+        ],
+        "policy": {"least": "1.0"},
+    }));
+    for (question, verdict) in [
+        ("packages.deb > '1-5.1' && packages.rpm < '1-5.1'", Ok(true)),
+        ("packages.both > '1-5.1'", Ok(false)),
+        ("packages.both == '1'", Err(EvalError::SeveralVersions)),
+        ("'1' in newer_packages.both && packages.both < policy.least", Ok(true)),
+        ("packages.both.startsWith('0.9') && packages.both.matches('^0[.]9')", Ok(true)),
+        (
+            "string(packages.deb) == '1' || packages.deb == 'none' || packages.blank == '1'",
+            Ok(false),
+        ),
+        ("packages.blank < '1'", Err(EvalError::OutOfRange("version"))),
+    ] {
+        assert_eq!(ask(&host, question), verdict, "{question}");
+    }
+}
+
+/// An epoch, an upstream version and a revision, from few enough pieces that pairs often agree in part.
+fn random_pairs(part: &'static str) -> Vec<[[String; 3]; 2]> {
+    let version = || ["(0:|1:|10:)?", part, part];
+    let pair = (version(), version(), any::<[bool; 3]>()).prop_map(|(ours, theirs, shared)| {
+        let theirs = [0, 1, 2].map(|at| if shared[at] { &ours[at] } else { &theirs[at] }.clone());
+        [ours, theirs]
+    });
+    let mut runner = TestRunner::deterministic();
+    (0..1500).map(|_| pair.new_tree(&mut runner).unwrap().current()).collect()
+}
+
+/// Gives `script` lines of two versions, and expects -1, 0 or 1 for each. Every pair is tried whole,
+/// and with a literal that lacks its epoch, its revision, and both.
+fn agrees_with(manager: &str, part: &'static str, arguments: [&str; 3]) {
+    if Command::new(manager).arg("--version").output().is_err() {
+        return eprintln!("skipped: there is no {manager} here");
+    }
+    let spell = |[epoch, upstream, revision]: &[String; 3], kept: [bool; 2]| {
+        let epoch = if !kept[0] {
+            ""
+        } else if epoch.is_empty() {
+            "0:"
+        } else {
+            epoch
+        };
+        format!("{epoch}{upstream}{}", if kept[1] { format!("-{revision}") } else { String::new() })
+    };
+    let (mut cases, mut lines) = (Vec::new(), String::new());
+    for [ours, theirs] in random_pairs(part) {
+        for kept in [[true, true], [false, true], [true, false], [false, false]] {
+            cases.push((format!("{}{}-{}", ours[0], ours[1], ours[2]), spell(&theirs, kept)));
+            lines += &format!("{} {}\n", spell(&ours, kept), spell(&theirs, kept));
+        }
+    }
+    let mut oracle = Command::new(arguments[0]);
+    oracle.args(&arguments[1..]).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut oracle = oracle.spawn().unwrap();
+    oracle.stdin.take().unwrap().write_all(lines.as_bytes()).unwrap();
+    let output = String::from_utf8(oracle.wait_with_output().unwrap().stdout).unwrap();
+    let orders =
+        Vec::from_iter(output.split_whitespace().map(|it| it.parse::<i8>().unwrap().cmp(&0)));
+    assert_eq!(orders.len(), cases.len());
+    for ((installed, literal), order) in cases.iter().zip(orders) {
+        let host = with_package(manager, installed);
+        let given = ["<", "==", ">"].map(|it| ask(&host, &format!("packages.p {it} '{literal}'")));
+        let wanted = [Less, Equal, Greater].map(|it| Ok(it == order));
+        assert_eq!(given, wanted, "{installed} and {literal}");
+    }
+}
+
+#[test]
+fn thousands_of_pairs_order_as_the_real_dpkg_has_them() {
+    let script = "while read a b; do if dpkg --compare-versions $a lt $b; then echo -1; \
+        elif dpkg --compare-versions $a eq $b; then echo 0; else echo 1; fi; done";
+    agrees_with("dpkg", r"[012](0|1|2|10|\.|\.|\.|~|\+|a|p|rc|Z|git){0,5}", ["sh", "-c", script]);
+}
+
+#[test]
+fn thousands_of_pairs_order_as_the_real_rpm_has_them() {
+    let script = "%{lua: for line in io.lines() do \
+        print(rpm.vercmp(line:match('(.*) (.*)')) .. ' ') end}";
+    agrees_with(
+        "rpm",
+        r"[012](0|1|2|10|\.|\.|_|~|\^|\+|a|el|rc|Z){0,5}",
+        ["rpm", "--eval", script],
+    );
+}
