@@ -7,7 +7,7 @@ use clap::{Parser, Subcommand};
 
 use crate::{
     Fault, Lab, Options, Seed, archive, attack, bench, check, churn, demo, inventory, larkspur,
-    node, simulator, supervisor,
+    node, scoreboard, simulator, supervisor,
 };
 
 /// Runs a whole Tallyproof fleet on lossy links, breaks it, and measures it.
@@ -62,6 +62,8 @@ enum Command {
     Attack(attack::Settings),
     /// Run fleets on virtual time: many small ones under seeded faults, or one of any size
     Simulate(simulator::Settings),
+    /// Play a fixed set of scenes in the simulator over fresh seeds, and print how the protocol does
+    Score(scoreboard::Settings),
     /// Print what each process of a running fleet has used so far, as JSON
     Meter {
         #[arg(long)]
@@ -105,6 +107,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Enrol(settings) => return churn::mass_enrolment::run(&settings),
         Command::Attack(settings) => return attack::run(&settings),
         Command::Simulate(settings) => return simulator::run(&settings),
+        Command::Score(settings) => return scoreboard::run(&settings),
         Command::Meter { dir } => {
             serde_json::to_writer(io::stdout().lock(), &Lab::attach(&dir)?.meter()?)?;
         }

@@ -7,7 +7,7 @@ use tallyproof_registry::{Registry, RelayId, StoreId};
 
 use crate::{
     Seed, Uneven,
-    hostile::Mode,
+    hostile::{DEFAULT_FLOOD_MBIT_S, Mode},
     mesh::{Coalition, Mesh},
     options::share,
 };
@@ -95,6 +95,12 @@ impl Damage {
         let all = hostile.chain(others.map(|(count, what)| (count, what.into())));
         all.filter(|(count, _)| *count > 0).map(|(count, what)| format!("{count} {what}")).collect()
     }
+}
+
+/// One machine carries every link, so more than a hundredth of the relays share that many's rate.
+pub(crate) fn flood_mbit_s(flooders: usize, registry: &Registry) -> f64 {
+    let at_full_rate = (registry.relays.len() / 100).max(3);
+    DEFAULT_FLOOD_MBIT_S * (at_full_rate as f64 / flooders as f64).min(1.0)
 }
 
 #[cfg(test)]

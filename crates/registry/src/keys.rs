@@ -36,7 +36,10 @@ impl SecretKey {
     }
 
     pub fn sign(&self, message: &[u8]) -> Signature {
-        Bytes(self.0.sign(message).to_bytes())
+        let signature = Bytes(self.0.sign(message).to_bytes());
+        #[cfg(feature = "test-hooks")]
+        crate::meter::note_made(|| self.public(), message, &signature);
+        signature
     }
 
     /// The secret that this key shares with the holder of `other`, or `None` if `other` is weak.
@@ -71,7 +74,9 @@ pub struct PublicKey(pub Bytes<32>);
 impl PublicKey {
     pub fn verify(&self, message: &[u8], signature: &Signature) -> bool {
         #[cfg(feature = "test-hooks")]
-        crate::meter::count(1);
+        if crate::meter::note_checked(&[(*self, message, *signature)]) {
+            return true;
+        }
         VerificationKey::try_from(self.0.0)
             .is_ok_and(|key| key.verify(&signature.0.into(), message).is_ok())
     }
@@ -97,7 +102,9 @@ pub fn verify_all<M: AsRef<[u8]>>(
         return items.iter().all(|(key, text, signature)| key.verify(text.as_ref(), signature));
     }
     #[cfg(feature = "test-hooks")]
-    crate::meter::count(items.len());
+    if crate::meter::note_checked(items) {
+        return true;
+    }
     let mut batch = batch::Verifier::new();
     for (key, text, signature) in items {
         batch.queue((VerificationKeyBytes::from(key.0.0), signature.0.into(), text.as_ref()));

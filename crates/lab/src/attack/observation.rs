@@ -10,8 +10,8 @@ use super::rig::Asked;
 pub struct Observation {
     /// The hosts that match, less those that were switched off or that churn had taken away.
     pub matches: Vec<AgentId>,
-    /// Stolen agents, which may say of themselves what they like.
-    pub liars: Vec<AgentId>,
+    /// What the judge found wrong with the answer.
+    pub wrong: Option<String>,
     /// `None` if it was refused, or there was no reply.
     pub answered: Option<(Answer, Statement)>,
     pub wait: Duration,
@@ -39,14 +39,16 @@ impl Observation {
     /// `is_excused` says which hosts may have been off or away. One that was heard all the same counts.
     pub fn new(
         asked: Asked,
+        wrong: Option<String>,
         mut matches: Vec<AgentId>,
         is_excused: impl Fn(AgentId) -> bool,
     ) -> Self {
         let Asked { answered, wait } = asked;
+        let answered = answered.map(|(answer, evidence)| (answer, evidence.statement));
         let is_counted =
             |agent| answered.as_ref().is_some_and(|(_, it)| it.hosts.matched.contains(agent));
         matches.retain(|&agent| is_counted(agent) || !is_excused(agent));
-        Self { matches, liars: Vec::new(), answered, wait }
+        Self { matches, wrong, answered, wait }
     }
 
     pub fn answer(&self) -> Option<&Answer> {
@@ -74,7 +76,7 @@ impl Observation {
     /// Verified, saved, right about every host that it heard, and within 15% of the truth.
     pub fn is_good(&self) -> bool {
         self.is(Status::Verified)
-            && self.counts_what_it_heard()
+            && self.is_right()
             && self.is_near()
             && self.answer().is_some_and(|it| it.saved)
     }
@@ -91,15 +93,9 @@ impl Observation {
         interval.is_some_and(|[low, high]| (low..=high).contains(&(self.matches.len() as u64)))
     }
 
-    /// Whether `count` is the number of true matches that the answer heard. An honest host that was heard
-    /// and is counted wrongly, either way, fails this.
-    pub fn counts_what_it_heard(&self) -> bool {
-        self.answered.as_ref().is_some_and(|(answer, Statement { hosts, .. })| {
-            let is_honest = |it: &AgentId| !self.liars.contains(it);
-            let heard = self.matches.iter().copied().filter(|&it| hosts.verdict(it).is_some());
-            hosts.matched.iter().filter(is_honest).eq(heard.filter(is_honest))
-                && answer.count.unwrap_or(0) == hosts.matched.iter().count() as u64
-        })
+    /// Whether there is an answer, and the judge found nothing wrong with it.
+    pub fn is_right(&self) -> bool {
+        self.answered.is_some() && self.wrong.is_none()
     }
 
     /// Whether the witnesses alone come within 15% of the count.
@@ -117,7 +113,7 @@ impl Observation {
     }
 
     pub fn outcome(&self, registry: &Registry) -> Outcome {
-        if !self.counts_what_it_heard() || (self.is(Status::Verified) && !self.holds_truth()) {
+        if !self.is_right() || (self.is(Status::Verified) && !self.holds_truth()) {
             return Outcome::Miss;
         } else if self.is(Status::Suspect) {
             return Outcome::Suspect;

@@ -10,7 +10,7 @@ use std::{
 use anyhow::Result;
 use tallyproof_registry::{Registry, RelayId};
 
-use crate::{Fault, Lab, Seed, damage::DamageOptions, options::share, summary::Roll};
+use crate::{Fault, Lab, Seed, damage::DamageOptions, judge::Roll, options::share};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Faults")]

@@ -6,11 +6,14 @@ use anyhow::{Result, ensure};
 use serde::Serialize;
 use tallyproof_sketch::{Answer, Group};
 
-use super::{
-    counts::{Claim, misses_allowed, overlaps},
-    truth::{Held, History, Truth},
+use super::truth::History;
+use crate::{
+    judge::{
+        Claim, Held, Truth,
+        estimates::{misses_allowed, overlaps},
+    },
+    larkspur::Grouping,
 };
-use crate::larkspur::Grouping;
 
 /// Totals over the groups in verified answers.
 #[derive(Clone, Copy, Default, Serialize)]
@@ -71,7 +74,7 @@ pub(super) fn judge(
     let mut sizes = HashMap::<_, Sizes>::new();
     for it in &truth.0 {
         let mut values: Vec<_> =
-            history.versions(it.host, in_flight).map(|it| grouping.of(it)).collect();
+            history.versions(it.host.index(), in_flight).map(|it| grouping.of(it)).collect();
         values.dedup();
         let has_value = if values.len() == 1 { Held::Throughout } else { Held::Partly };
         let listed = if claim.listed.contains(&it.host) { Held::Throughout } else { Held::Never };

@@ -1,4 +1,4 @@
-//! Checks each reply against the truth.
+//! Reads back all that was saved of each reply, and brings it before the judge.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -7,25 +7,24 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tallyproof_api::client::{Client, Reply};
 use tallyproof_api::hosts::HostPage;
-use tallyproof_registry::Registry;
+use tallyproof_registry::{AgentId, Registry, RelayId};
 use tallyproof_sketch::{Answer, Evidence, NamedRelay, Status};
 
 use super::{
-    counts::{Claim, Flaw, Sample},
     fault_plan::FaultPlan,
     groups::{self, GroupTally},
     load::{Asked, Due},
-    truth::{History, Truth},
+    truth::History,
 };
 use crate::{
     Lab,
-    larkspur::store_name,
-    summary::{Case, Damaged, Fate, Hearing},
+    judge::{Case, Damaged, Hearing, Record, RollCall, Truth, estimates::Sample},
+    summary::Fate,
 };
 
 #[derive(Default, Serialize)]
@@ -79,17 +78,6 @@ impl Outcome {
     }
 }
 
-/// What an answer says of the hosts that it could not count.
-#[derive(Default, Deserialize)]
-#[serde(default)]
-struct Uncounted {
-    unheard_count: Option<u64>,
-    unheard_hosts: Vec<String>,
-    unheard_stores: Vec<String>,
-    silent_hosts: Vec<String>,
-    switched_off: u64,
-}
-
 #[derive(Deserialize)]
 struct HostList {
     hosts: Vec<String>,
@@ -103,7 +91,7 @@ pub(super) fn judge_all(
 ) -> Result<Vec<Outcome>> {
     let client = lab.client()?;
     let registry = Registry::from_signed_json(&client.get("/v1/fleet")?.success()?.body)?;
-    let ids = history.fleet.hosts.iter().map(|host| host.name()).zip(0..).collect();
+    let ids = history.fleet.hosts.iter().map(|host| host.name()).zip((0..).map(AgentId)).collect();
     let judge = Judge { client, registry, history, ids, faults, switched_off: OnceLock::new() };
     // Use few threads, so that these reads do not overload a querier.
     let pool = rayon::ThreadPoolBuilder::new().num_threads(4).build()?;
@@ -114,10 +102,10 @@ struct Judge<'a> {
     client: Client,
     registry: Registry,
     history: &'a History<'a>,
-    ids: HashMap<String, usize>,
+    ids: HashMap<String, AgentId>,
     faults: &'a FaultPlan,
     /// The switched-off hosts, fetched when an answer first reports any.
-    switched_off: OnceLock<Result<Vec<String>, String>>,
+    switched_off: OnceLock<Result<HashSet<AgentId>, String>>,
 }
 
 impl Judge<'_> {
@@ -161,135 +149,89 @@ impl Judge<'_> {
         truth: &Truth,
         outcome: &mut Outcome,
     ) -> Result<()> {
-        let (answer, uncounted) = (reply.json::<Answer>()?, reply.json::<Uncounted>()?);
+        let answer = reply.json::<Answer>()?;
         if answer.status == Status::Verified && !answer.saved {
             outcome.status = "unsaved".into();
         }
         (outcome.count, outcome.interval, outcome.exact) =
             (answer.count, answer.interval, answer.exact);
-        (outcome.witnesses, outcome.unheard_count) = (answer.witnesses, uncounted.unheard_count);
+        (outcome.witnesses, outcome.unheard_count) = (answer.witnesses, Some(answer.unheard_count));
         outcome.estimate = answer.estimate;
         outcome.named_relays.clone_from(&answer.named_relays);
 
-        let is_same = answer.expression == outcome.expression && answer.options() == due.options();
-        ensure!(is_same, "it answers another question");
-        for NamedRelay { relay, proven, .. } in &answer.named_relays {
-            ensure!(!proven || self.faults.hostile.contains(relay), "it convicts honest {relay}");
+        ensure!(answer.options() == due.options(), "it answers another question");
+        let off = if answer.switched_off > 0 { self.switched_off()? } else { &HashSet::new() };
+        let mut evidence = None;
+        if answer.saved {
+            ensure!(self.read(&answer, "")?.body == reply.body, "it reads back changed");
+            let json = self.read(&answer, "/evidence")?.body;
+            outcome.evidence_bytes = json.len();
+            let evidence = evidence.insert(Evidence::from_json(&json)?);
+            self.check_saved_lists(&answer, evidence)?;
+            let unheard: HashSet<_> = evidence.statement.hosts.silent().collect();
+            outcome.hearing = self.faults.roll.call(&RollCall {
+                answer: &answer,
+                span_ms: self.history.span_ms(in_flight),
+                damaged: self.history.damaged(in_flight),
+                is_unheard: &|host| unheard.contains(&host),
+                is_excused: &|host| off.contains(&host),
+            });
         }
-        let claim = self.claim(&answer, uncounted)?;
+        let case = Case {
+            registry: &self.registry,
+            expression: &outcome.expression,
+            truth,
+            may_be_off: &|host| off.contains(&host),
+            is_stolen: &|_| false,
+            may_be_convicted: &|relay: RelayId| {
+                self.faults.hostile.contains(&self.registry.relays[relay.index()].name)
+            },
+        };
+        let record = evidence.as_ref().map_or(Record::Unsaved(&self.ids), Record::Saved);
+        let claim = case.judge(&answer, record)?;
         (outcome.exactly_right, outcome.sample) =
             (claim.is_exactly_right(truth), claim.sample(truth));
         // Exact groups are checked against the list of matches, which an unsaved answer may lack.
-        let groups =
-            due.group_by.filter(|_| claim.lists_all).map_or(Ok(GroupTally::default()), |by| {
-                groups::judge((&answer, &claim), (self.history, truth), by, in_flight)
-            });
-        outcome.groups = groups.as_ref().copied().unwrap_or_default();
-        self.check_count(&claim, truth)?;
-        groups?;
-        if answer.saved {
-            ensure!(self.read(&answer, "")?.body == reply.body, "it reads back changed");
-            let evidence = self.read(&answer, "/evidence")?.body;
-            outcome.evidence_bytes = evidence.len();
-            let evidence = Evidence::from_json(&evidence)?;
-            outcome.hearing = self.hearing(&answer, &evidence, in_flight)?;
-            let proven = evidence.verify(&self.registry)?;
-            ensure!(proven.groups == answer.groups, "its evidence shows other groups");
-            let agrees = (proven.count, proven.status) == (answer.count, answer.status);
-            ensure!(agrees, "its evidence shows {:?}, {:?}", proven.count, proven.status);
+        if let Some(by) = due.group_by.filter(|_| claim.lists_all) {
+            outcome.groups =
+                groups::judge((&answer, &claim), (self.history, truth), by, in_flight)?;
         }
         Ok(())
     }
 
-    fn hearing(
-        &self,
-        answer: &Answer,
-        evidence: &Evidence,
-        in_flight: &Range<Duration>,
-    ) -> Result<Hearing> {
-        let unheard: HashSet<_> = evidence.statement.hosts.silent().collect();
-        let off = if answer.switched_off > 0 { self.switched_off()? } else { &[] };
-        let off: HashSet<_> = off.iter().filter_map(|host| self.ids.get(host)).collect();
-        Ok(self.faults.roll.call(&Case {
-            answer,
-            span_ms: self.history.span_ms(in_flight),
-            damaged: self.history.damaged(in_flight),
-            is_unheard: &|host| unheard.contains(&host),
-            is_switched_off: &|host| off.contains(&host.index()),
-        }))
-    }
-
-    fn check_count(&self, claim: &Claim, truth: &Truth) -> Result<()> {
-        let (count, listed) = (claim.count, claim.listed.len() as u64);
-        ensure!(!claim.lists_all || count == listed, "it counts {count}, but lists {listed}");
-        let name = |host: usize| self.history.fleet.hosts[host].name();
-        match claim.flaw(truth) {
-            None => Ok(()),
-            Some(Flaw::Lists(host)) => {
-                bail!("it lists {}, which did not match or was not running", name(host))
-            }
-            Some(Flaw::Lacks(hosts)) => bail!(
-                "it counts {count}, but lacks {} matches that it does not mention, such as {}",
-                hosts.len(),
-                name(hosts[0])
-            ),
-            Some(Flaw::Outside([least, most])) => {
-                bail!("it counts {count}, where {least} to {most} hosts matched")
-            }
-        }
-    }
-
-    fn claim(&self, answer: &Answer, uncounted: Uncounted) -> Result<Claim> {
-        let id = |host: &String| {
-            self.ids.get(host).copied().with_context(|| format!("it lists unknown host {host}"))
+    /// The API's whole lists must be those of the evidence, where the answer's own are cut short.
+    fn check_saved_lists(&self, answer: &Answer, evidence: &Evidence) -> Result<()> {
+        let check = |state: &str, hosts: &mut dyn Iterator<Item = AgentId>| {
+            let mut saved =
+                self.read(answer, &format!("/hosts?state={state}"))?.json::<HostList>()?;
+            let mut proven = Vec::from_iter(hosts.map(|it| &self.registry.agents[it.index()].host));
+            saved.hosts.sort_unstable();
+            proven.sort_unstable();
+            ensure!(
+                saved.hosts.iter().eq(proven),
+                "its saved {state} hosts are not its evidence's"
+            );
+            Ok(())
         };
-        let saved = |state| -> Result<_> {
-            Ok(self.read(answer, &format!("/hosts?state={state}"))?.json::<HostList>()?.hosts)
-        };
-        let matches =
-            if answer.saved && !answer.exact { &saved("matched")? } else { &answer.hosts };
-        let listed: HashSet<_> = matches.iter().map(id).collect::<Result<_>>()?;
-        ensure!(listed.len() == matches.len(), "it lists a host twice");
-        ensure!(answer.error_share == 0.0, "it says that the question failed on some hosts");
-
-        let (mut unheard, unheard_count) = (uncounted.unheard_hosts, uncounted.unheard_count);
-        if answer.saved && unheard_count > Some(unheard.len() as u64) {
-            unheard = saved("unheard")?;
-            let saved = unheard.len() as u64;
-            ensure!(unheard_count == Some(saved), "its saved list has {saved} unheard hosts");
+        let hosts = &evidence.statement.hosts;
+        if !answer.exact {
+            check("matched", &mut hosts.matched.iter())?;
         }
-        let off = if uncounted.switched_off > 0 { self.switched_off()? } else { &[] };
-        let named = [&unheard[..], &uncounted.silent_hosts, off];
-        // A fleet that was already running may have enrolled hosts that we do not know.
-        let mut excused: HashSet<_> = named.into_iter().flatten().flat_map(id).collect();
-        if unheard_count.is_none() && !uncounted.unheard_stores.is_empty() {
-            let is_dark = |store| uncounted.unheard_stores.contains(&store_name(store));
-            let hosts = self.history.fleet.hosts.iter().zip(0..);
-            excused.extend(hosts.filter(|(host, _)| is_dark(host.store)).map(|(_, id)| id));
+        if answer.unheard_count > answer.unheard_hosts.len() as u64 {
+            check("unheard", &mut hosts.silent())?;
         }
-        Ok(Claim {
-            verified: answer.status == Status::Verified,
-            lists_all: answer.exact || answer.saved,
-            is_sampled: !answer.exact,
-            estimate: answer.estimate.unwrap_or(0),
-            count: answer.count.unwrap_or(0),
-            interval: answer.interval,
-            listed,
-            excused,
-            unnamed: unheard_count.unwrap_or(0).saturating_sub(unheard.len() as u64),
-            accounts_for_every_host: unheard_count.is_some(),
-        })
+        Ok(())
     }
 
     /// Lists the switched-off hosts, which an answer only counts. The benchmark switches no host
     /// off or on, so the list at the end of the run is valid for every answer.
-    fn switched_off(&self) -> Result<&[String]> {
+    fn switched_off(&self) -> Result<&HashSet<AgentId>> {
         let fetch = || -> Result<_> {
-            let (mut hosts, mut next) = (Vec::new(), Some(0));
+            let (mut hosts, mut next) = (HashSet::new(), Some(0));
             while let Some(from) = next {
                 let path = format!("/v1/hosts?state=switched_off&limit=10000&from={from}");
                 let page: HostPage = self.client.get(&path)?.success()?.json()?;
-                hosts.extend(page.hosts.into_iter().map(|listed| listed.host));
+                hosts.extend(page.hosts.iter().filter_map(|listed| self.ids.get(&listed.host)));
                 next = page.next;
             }
             Ok(hosts)

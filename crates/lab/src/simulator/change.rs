@@ -6,6 +6,7 @@ use tallyproof_registry::RelayView;
 
 use super::{
     fleet_spec::{FleetSpec, NodeId},
+    network::Lag,
     shard::{Shard, State, time},
     sim_node::SimNode,
 };
@@ -34,6 +35,8 @@ pub enum Change {
     /// Ends `Corrupt` or `CorruptAgent`.
     EndCorruption,
     Lot(u32),
+    /// The node holds all that it sends for a while, or with `None` no longer.
+    Slow(Option<Lag>),
     /// An agent's switch port is isolated from its segment, without the agent being told.
     BreakLan,
     RepairLan,
@@ -96,6 +99,7 @@ impl Shard {
             (Change::Lot(lot), SimNode::Agent(agent), NodeId::Agent(id)) => {
                 agent.shipped.set_host(plan.host(id, lot));
             }
+            (Change::Slow(lag), ..) => slot.lag = lag,
             (Change::BreakLan, SimNode::Agent(_), _) => _ = self.lans.isolated.insert(position),
             (Change::RepairLan, SimNode::Agent(_), _) => _ = self.lans.isolated.remove(&position),
             (Change::Segment(segment), SimNode::Agent(agent), NodeId::Agent(id)) => {

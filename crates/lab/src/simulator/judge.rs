@@ -1,16 +1,17 @@
-//! Checks the answers of one chosen fleet against the truth.
+//! Brings the answers of one chosen fleet before the judge, and sums them up.
 
 use std::{collections::BTreeSet, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use tallyproof_protocol::Time;
 use tallyproof_registry::AgentId;
-use tallyproof_sketch::{Answer, Evidence, Verdict};
+use tallyproof_sketch::{Answer, Evidence};
 
 use super::{Reply, World, link_meter::LinkMeter};
 use crate::{
     damage::Damage,
-    summary::{Case, Damaged, Fate, Hearing, Roll, Summary},
+    judge::{Case, Damaged, Hearing, Held, Record, Roll, RollCall, Truth},
+    summary::{Fate, Summary},
 };
 
 /// The time allowed for a host that churn has brought back to link again.
@@ -27,6 +28,7 @@ pub struct Judge<'a> {
 
 pub struct Asked {
     pub at: Time,
+    pub expression: String,
     /// In order, and whether they run or not.
     pub matches: Vec<AgentId>,
 }
@@ -52,7 +54,7 @@ impl<'a> Judge<'a> {
         let mut judged = Judged { asked_at, wait, status, is_wrong: false, hearing };
         if let Some((answer, evidence)) = reply.and_then(|reply| reply.answered.as_ref()) {
             let unheard: BTreeSet<_> = evidence.statement.hosts.silent().collect();
-            let case = Case {
+            let case = RollCall {
                 answer,
                 span_ms: (asked_at.micros / 1000).saturating_sub(RELINK_MS)..=at.micros / 1000,
                 damaged: match self.damaged_at {
@@ -61,9 +63,7 @@ impl<'a> Judge<'a> {
                     _ => Damaged::Later,
                 },
                 is_unheard: &|host| unheard.contains(&host),
-                is_switched_off: &|host| {
-                    world.ledger.notices.get(&host).is_some_and(|&it| it <= at)
-                },
+                is_excused: &|host| world.ledger.notices.get(&host).is_some_and(|&it| it <= at),
             };
             let wrong = self.check(world, asked, &case, evidence).err();
             judged.status = format!("{:?}", answer.status).to_lowercase();
@@ -93,48 +93,30 @@ impl<'a> Judge<'a> {
         Summary::new(&fates.collect::<Vec<_>>(), &meter.carried(world.lots.len()))
     }
 
-    /// No fact changes and no agent lies, so the count must be exactly the matches that were heard.
+    /// No fact changes, and no agent lies.
     fn check(
         &self,
         world: &World<'_>,
         asked: &Asked,
-        case: &Case<'_>,
+        call: &RollCall<'_>,
         evidence: &Evidence,
     ) -> Result<()> {
-        let (registry, answer) = (&world.plan.registry, case.answer);
-        ensure!(evidence.verify(registry)? == *answer, "its evidence gives another answer");
-        for named in answer.named_relays.iter().filter(|named| named.proven) {
-            let relay = registry.relay_named(&named.relay);
-            let is_hostile = self.damage.hostile_relays().any(|it| Some(it) == relay);
-            ensure!(is_hostile, "it convicts honest {}", named.relay);
-        }
-        // `verify` has checked that every witness agrees with this list.
-        for agent in evidence.statement.hosts.matched.iter() {
-            ensure!(asked.matches.binary_search(&agent).is_ok(), "{agent:?} has the wrong verdict");
-        }
-        for &agent in &asked.matches {
-            let verdict = evidence.statement.hosts.verdict(agent);
-            ensure!(
-                verdict.is_none_or(|it| it == Verdict::Match),
-                "{agent:?} has the wrong verdict"
-            );
-        }
-        let heard = || asked.matches.iter().filter(|&&host| !(case.is_unheard)(host));
-        let least = heard().filter(|&&host| !(case.is_switched_off)(host)).count() as u64;
-        let ran = |host: &&AgentId| {
-            world.ledger.notices.get(host).is_none_or(|&at| at > asked.at)
-                && world
-                    .plan
-                    .absences()
-                    .during(host.index(), case.span_ms.clone())
-                    .any(|down| !down)
+        let ran = |host: AgentId| match world.ledger.notices.get(&host) {
+            Some(&at) if at <= asked.at => Held::Never,
+            _ => {
+                let absences = world.plan.absences().during(host.index(), call.span_ms.clone());
+                Held::of(absences.map(|is_down| !is_down))
+            }
         };
-        let (most, count) = (heard().filter(ran).count() as u64, answer.count.unwrap_or(0));
-        ensure!(
-            (least..=most).contains(&count),
-            "the count is {count}, and it heard {least} to {most} matches"
-        );
-        Ok(())
+        let case = Case {
+            registry: &world.plan.registry,
+            expression: &asked.expression,
+            truth: &Truth::steady(&asked.matches, ran),
+            may_be_off: call.is_excused,
+            is_stolen: &|_| false,
+            may_be_convicted: &|relay| self.damage.hostile_relays().any(|it| it == relay),
+        };
+        case.judge(call.answer, Record::Collected(evidence)).map(drop)
     }
 }
 

@@ -1,15 +1,16 @@
 mod running;
 mod simulated;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use tallyproof_registry::{AgentId, Registry, RelayId, StoreId};
-use tallyproof_sketch::{Answer, Statement};
+use tallyproof_sketch::{Answer, Evidence};
 
 pub use self::{running::Running, simulated::Simulated};
 use crate::{
-    hostile::{AgentMode, DEFAULT_FLOOD_MBIT_S, Mode},
+    hostile::{AgentMode, Mode},
+    mesh::Coalition,
     simulator::Lots,
 };
 
@@ -37,6 +38,8 @@ pub trait Rig {
     /// Has the queriers forget the earlier matches, if that can be done.
     fn forget(&mut self) {}
 
+    fn harmed(&self) -> &Harmed;
+
     fn set_tolerance(&mut self, share: f64) -> Result<()>;
 
     /// Asks each question `gap` after the last, whether or not that has been answered.
@@ -56,15 +59,26 @@ pub enum FaultKind {
     SwitchOff(Vec<AgentId>),
 }
 
+/// Every node that has ever been so harmed, healed or not.
+#[derive(Default)]
+pub struct Harmed {
+    pub corrupted: Coalition,
+    pub switched_off: HashSet<AgentId>,
+}
+
+impl Harmed {
+    fn note(&mut self, fault_kind: &FaultKind) {
+        match fault_kind {
+            FaultKind::Corrupt(_, relays) => self.corrupted.extend(relays),
+            FaultKind::SwitchOff(hosts) => self.switched_off.extend(hosts),
+            FaultKind::CorruptAgents(..) | FaultKind::Kill(_) | FaultKind::Unplug(_) => {}
+        }
+    }
+}
+
 #[derive(Clone, Default)]
 pub struct Asked {
     /// `None` if it was refused, or there was no reply.
-    pub answered: Option<(Answer, Statement)>,
+    pub answered: Option<(Answer, Evidence)>,
     pub wait: Duration,
-}
-
-/// One machine carries every link, so more than a hundredth of the relays share that many's rate.
-fn flood_mbit_s(flooders: usize, registry: &Registry) -> f64 {
-    let at_full_rate = (registry.relays.len() / 100).max(3);
-    DEFAULT_FLOOD_MBIT_S * (at_full_rate as f64 / flooders as f64).min(1.0)
 }

@@ -14,11 +14,12 @@ use tallyproof_registry::{AgentId, Registry, RelayId, StoreId};
 use tallyproof_sketch::{Answer, Evidence};
 use tempfile::TempDir;
 
-use super::{Asked, FaultKind, Rig, flood_mbit_s};
+use super::{Asked, FaultKind, Harmed, Rig};
 use crate::{
     Fault, Lab, Options, Seed,
     absence::unix_ms,
     attack::{CHURN, Settings},
+    damage::flood_mbit_s,
     hostile::Mode,
     inventory::{self, Entry},
     larkspur,
@@ -33,6 +34,7 @@ pub struct Running {
     /// Planted hosts get lots that no host has had.
     next_lot: u32,
     killed: Vec<String>,
+    harmed: Harmed,
     /// Removed after the lab has stopped.
     dir: TempDir,
 }
@@ -63,9 +65,9 @@ impl Running {
         };
         let lab = Lab::start(&env::current_exe()?, &dir.path().join("lab"), &options)?;
         let client = lab.client()?;
-        let registry =
-            Registry::from_signed_json(&client.get("/v1/fleet")?.success()?.body)?.into();
-        Ok(Self { lab, client, registry, lots, next_lot: agents as u32, killed: Vec::new(), dir })
+        let (registry, next_lot) = (fetch_registry(&client)?, agents as u32);
+        let (killed, harmed) = Default::default();
+        Ok(Self { lab, client, registry, lots, next_lot, killed, harmed, dir })
     }
 
     /// An inventory of these hosts, with their lots for facts.
@@ -96,7 +98,7 @@ impl Running {
             let path = format!("/v1/queries/{}/evidence", hex::encode(answer.id.0));
             let reply =
                 self.client.until_done(|client| client.get(&path)).context("no evidence")?;
-            Ok((answer, Evidence::from_json(&reply.body)?.statement))
+            Ok((answer, Evidence::from_json(&reply.body)?))
         };
         let answered = reply.and_then(with_evidence);
         Asked {
@@ -104,6 +106,10 @@ impl Running {
             wait,
         }
     }
+}
+
+fn fetch_registry(client: &Client) -> Result<Arc<Registry>> {
+    Ok(Registry::from_signed_json(&client.get("/v1/fleet")?.success()?.body)?.into())
 }
 
 impl Rig for Running {
@@ -124,6 +130,7 @@ impl Rig for Running {
     }
 
     fn inject(&mut self, fault_kind: FaultKind) -> Result<()> {
+        self.harmed.note(&fault_kind);
         let fault = match fault_kind {
             FaultKind::Corrupt(Mode::Flood, relays) => {
                 let mbit_s = flood_mbit_s(relays.len(), &self.registry).ceil() as u16;
@@ -168,8 +175,14 @@ impl Rig for Running {
         Ok(())
     }
 
+    fn harmed(&self) -> &Harmed {
+        &self.harmed
+    }
+
     fn set_tolerance(&mut self, share: f64) -> Result<()> {
-        self.lab.set_tolerance(share)
+        self.lab.set_tolerance(share)?;
+        self.registry = fetch_registry(&self.client)?;
+        Ok(())
     }
 
     fn ask(&mut self, questions: &[String], gap: Duration) -> Vec<Asked> {

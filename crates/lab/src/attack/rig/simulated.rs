@@ -5,8 +5,11 @@ use tallyproof_protocol::Time;
 use tallyproof_registry::{AgentId, Registry, RelayId, StoreId};
 use tallyproof_sketch::Answer;
 
-use super::{Asked, FaultKind, Rig, flood_mbit_s};
-use crate::simulator::{Change, Lots, NodeId, Reply, World};
+use super::{Asked, FaultKind, Harmed, Rig};
+use crate::{
+    damage::flood_mbit_s,
+    simulator::{Change, Lots, NodeId, Reply, World},
+};
 
 const STEP: Duration = Duration::from_millis(20);
 
@@ -22,11 +25,12 @@ pub struct Simulated<'w, 'p> {
     world: &'w mut World<'p>,
     /// What it takes to heal.
     heal_steps: Vec<(Vec<NodeId>, Change)>,
+    harmed: Harmed,
 }
 
 impl<'w, 'p> Simulated<'w, 'p> {
     pub fn new(world: &'w mut World<'p>) -> Self {
-        Self { world, heal_steps: Vec::new() }
+        Self { world, heal_steps: Vec::new(), harmed: Harmed::default() }
     }
 }
 
@@ -46,6 +50,7 @@ impl Rig for Simulated<'_, '_> {
     fn inject(&mut self, fault_kind: FaultKind) -> Result<()> {
         let relays = |ids: Vec<RelayId>| Vec::from_iter(ids.into_iter().map(NodeId::Relay));
         let agents = |ids: Vec<AgentId>| Vec::from_iter(ids.into_iter().map(NodeId::Agent));
+        self.harmed.note(&fault_kind);
         let (nodes, change, cure) = match fault_kind {
             FaultKind::Corrupt(mode, ids) => {
                 let flood_mbit_s = flood_mbit_s(ids.len(), &self.registry());
@@ -85,6 +90,10 @@ impl Rig for Simulated<'_, '_> {
         self.world.clock_ahead_ms += TWO_DAYS_MS;
     }
 
+    fn harmed(&self) -> &Harmed {
+        &self.harmed
+    }
+
     fn set_tolerance(&mut self, share: f64) -> Result<()> {
         self.world.set_tolerance(share);
         Ok(())
@@ -104,8 +113,7 @@ impl Rig for Simulated<'_, '_> {
             for Reply { ticket, at: replied_at, answered, .. } in self.world.replies.drain(..) {
                 let (at, asked_at) = open.remove(&ticket).expect("a question has one answer");
                 // There is no ledger here to fail.
-                let answered =
-                    answered.map(|(answer, it)| (Answer { saved: true, ..answer }, it.statement));
+                let answered = answered.map(|(answer, it)| (Answer { saved: true, ..answer }, it));
                 all[at] = Asked { answered, wait: replied_at - asked_at };
             }
         }

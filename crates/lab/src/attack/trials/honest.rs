@@ -40,7 +40,7 @@ impl Range<'_> {
             observations.iter().map(Observation::holds_truth),
         );
         let answered = || observations.iter().filter(|it| it.answer().is_some());
-        let counts = answered().map(Observation::counts_what_it_heard);
+        let counts = answered().map(Observation::is_right);
         self.figures.share("count is the matches that were heard", AtLeast(100), counts);
         let estimates = answered().map(Observation::has_near_estimate);
         self.figures.share("estimate within 15% of the count", AtLeast(95), estimates);

@@ -4,7 +4,11 @@ mod hiding;
 mod honest;
 mod presence;
 
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::Result;
 use clap::ValueEnum;
@@ -16,9 +20,14 @@ use super::{
     CHURN, Settings,
     figure::{Figures, Target},
     observation::Observation,
-    rig::{FaultKind, Rig},
+    rig::{Asked, FaultKind, Rig},
 };
-use crate::{Absences, Seed, hostile::Mode, simulator::Lots};
+use crate::{
+    Absences, Seed,
+    hostile::Mode,
+    judge::{Case, Held, Match, Record, Truth},
+    simulator::Lots,
+};
 
 /// A new querier assumes the worst of its links, until it has swept about this many times.
 const WARM_UP: usize = 8;
@@ -192,22 +201,43 @@ impl<'a> Range<'a> {
         let texts: Vec<_> = questions.iter().map(|(lots, wording)| lots.worded(*wording)).collect();
         let start = self.rig.wait(Duration::ZERO);
         let replies = self.rig.ask(&texts, gap);
-        let lots = self.rig.lots();
-        let judge =
-            |(at, ((Lots(range), _), asked)): (u32, (&(Lots, usize), super::rig::Asked))| {
-                let agents = (0..).map(AgentId).zip(lots);
-                let matches =
-                    agents.filter(|(_, lot)| range.contains(lot)).map(|(it, _)| it).collect();
-                let due_ms = (start + gap * at).as_millis() as u64;
-                let span =
-                    due_ms.saturating_sub(100)..=due_ms + asked.wait.as_millis() as u64 + 100;
-                let observation = Observation::new(asked, matches, |agent| {
-                    self.switched_off.contains(&agent)
-                        || self.absences.during(agent.index(), span.clone()).any(|is_away| is_away)
-                });
-                Observation { liars: self.liars.clone(), ..observation }
-            };
-        (0..).zip(questions.iter().zip(replies)).map(judge).collect()
+        let observe = |(at, asked): (usize, Asked)| {
+            let Lots(range) = &questions[at].0;
+            let agents = (0..).map(AgentId).zip(self.rig.lots());
+            let matches: Vec<_> =
+                agents.filter(|(_, lot)| range.contains(lot)).map(|(it, _)| it).collect();
+            let due_ms = (start + gap * at as u32).as_millis() as u64;
+            let span = due_ms.saturating_sub(100)..=due_ms + asked.wait.as_millis() as u64 + 100;
+            let wrong =
+                self.check(&texts[at], &matches, &asked).err().map(|why| format!("{why:#}"));
+            wrong.iter().for_each(|why| eprintln!("WRONG: {why}"));
+            Observation::new(asked, wrong, matches, |agent| {
+                self.switched_off.contains(&agent)
+                    || self.absences.during(agent.index(), span.clone()).any(|is_away| is_away)
+            })
+        };
+        let observations: Vec<_> = replies.into_iter().enumerate().map(observe).collect();
+        let wrong = observations.iter().filter(|it| it.wrong.is_some()).count();
+        self.figures.total("wrong answers", Target::AtMost(0), wrong);
+        observations
+    }
+
+    /// The trials do not record when each host was cut off, so any match may have been heard.
+    fn check(&self, expression: &str, matches: &[AgentId], asked: &Asked) -> Result<()> {
+        let Some((answer, evidence)) = &asked.answered else { return Ok(()) };
+        let honest = matches.iter().map(|&host| (host, Held::Throughout));
+        let all =
+            BTreeMap::from_iter(honest.chain(self.liars.iter().map(|&it| (it, Held::Partly))));
+        let all = all.into_iter().map(|(host, matched)| Match { host, matched, ran: Held::Partly });
+        let case = Case {
+            registry: &self.rig.registry(),
+            expression,
+            truth: &Truth(all.collect()),
+            may_be_off: &|host| self.rig.harmed().switched_off.contains(&host),
+            is_stolen: &|host| self.liars.contains(&host),
+            may_be_convicted: &|relay| self.rig.harmed().corrupted.contains(&relay),
+        };
+        case.judge(answer, Record::Saved(evidence)).map(drop)
     }
 
     fn note_suspect(&mut self, what: &str, target: Target, observations: &[Observation]) {

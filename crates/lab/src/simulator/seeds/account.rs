@@ -5,10 +5,13 @@ use std::collections::BTreeSet;
 use anyhow::{Result, ensure};
 use tallyproof_protocol::Time;
 use tallyproof_registry::{AgentId, QuerierId, StoreId};
-use tallyproof_sketch::{Answer, Statement, Verdict};
+use tallyproof_sketch::{Answer, Evidence, Statement};
 
 use super::faults::Faults;
-use crate::simulator::{Lots, NodeId, World};
+use crate::{
+    judge::{Case, Held, Match, Record, Truth},
+    simulator::{Lots, NodeId, World},
+};
 
 #[derive(Clone, Debug)]
 pub struct Question {
@@ -20,6 +23,8 @@ pub struct Question {
 pub struct Asked {
     pub querier: QuerierId,
     pub question: Question,
+    /// The question, as it was worded.
+    pub text: String,
     pub at: Time,
     /// The hosts that had given notice of being off when the question was asked.
     pub noticed: BTreeSet<AgentId>,
@@ -51,9 +56,25 @@ impl Question {
 }
 
 impl Account<'_> {
-    pub fn check(&self) -> Result<()> {
-        self.nobody_is_counted_falsely()?;
-        self.every_match_is_counted_or_listed()?;
+    pub fn check(&self, evidence: &Evidence) -> Result<()> {
+        let describe = |host| {
+            let matched = match [true, false].map(|is_match| self.could_say(host, is_match)) {
+                [true, true] => Held::Partly,
+                [true, false] => Held::Throughout,
+                [false, _] => return None,
+            };
+            // Hosts that did not run are checked below, whether they match or not.
+            Some(Match { host, matched, ran: Held::Partly })
+        };
+        let case = Case {
+            registry: &self.world.plan.registry,
+            expression: &self.asked.text,
+            truth: &Truth(self.agents().filter_map(describe).collect()),
+            may_be_off: &|host| self.may_be_off(host),
+            is_stolen: &|host| self.faults.ever_lied.contains(&host),
+            may_be_convicted: &|relay| self.faults.ever_forged.contains(&relay),
+        };
+        case.judge(self.answer, Record::Collected(evidence))?;
         self.whoever_is_down_is_listed()
     }
 
@@ -75,39 +96,6 @@ impl Account<'_> {
     pub fn may_be_off(&self, agent: AgentId) -> bool {
         self.asked.noticed.contains(&agent)
             || self.faults.noticed_at.get(&agent).is_some_and(|&at| at >= self.asked.at)
-    }
-
-    fn nobody_is_counted_falsely(&self) -> Result<()> {
-        let Self { answer, statement, .. } = self;
-        let heard = self.agents().filter_map(|it| Some((it, statement.hosts.verdict(it)?)));
-        let mut matches = 0;
-        for (agent, verdict) in heard {
-            ensure!(
-                self.could_say(agent, verdict == Verdict::Match),
-                "{agent:?}'s verdict is not that of any facts that it held after the asking"
-            );
-            matches += u64::from(verdict == Verdict::Match);
-        }
-        let count = answer.count.unwrap_or(0);
-        ensure!(count == matches, "the count is {count}, and {matches} matches were heard");
-        Ok(())
-    }
-
-    fn every_match_is_counted_or_listed(&self) -> Result<()> {
-        let Self { answer, statement: Statement { hosts, .. }, .. } = self;
-        let signed: BTreeSet<_> = self.statement.matches().map(|it| it.agent).collect();
-        let is_counted =
-            |it| if answer.exact { signed.contains(&it) } else { hosts.matched.contains(it) };
-        let silent: BTreeSet<_> = hosts.silent().collect();
-        for agent in self.agents().filter(|&it| !self.could_say(it, false)) {
-            ensure!(
-                is_counted(agent) || silent.contains(&agent) || self.may_be_off(agent),
-                "{agent:?} matches, and is neither counted nor listed"
-            );
-        }
-        let may_be_off = self.agents().filter(|&it| self.may_be_off(it)).count() as u64;
-        ensure!(answer.switched_off <= may_be_off, "hosts are off that gave no notice");
-        Ok(())
     }
 
     /// A host that is down, or whose relays are all down, must be listed as unheard from the very

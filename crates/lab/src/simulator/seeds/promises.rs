@@ -14,10 +14,9 @@ use super::{
 };
 use crate::{
     hostile::Mode,
+    judge::is_scope_switched_off,
     simulator::{Change, NodeId, SeenReport, World},
 };
-
-const MAX_WITNESSES: usize = 600;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Tally {
@@ -71,14 +70,16 @@ impl Account<'_> {
                 hosts.iter().any(|&it| faults.is_up(NodeId::Agent(it)) && self.could_say(it, true));
             faults.has_path(world, store, asked.at) && (!has_match || is_tolerable(hosts))
         };
-        let in_scope = self.agents().filter(|&it| asked.question.has_in_scope(world, it));
+        let in_scope: Vec<_> =
+            self.agents().filter(|&it| asked.question.has_in_scope(world, it)).collect();
         let absent = self.agents().filter(is_absent).count();
         faults.is_up(NodeId::Querier(asked.querier))
+            && !is_scope_switched_off(self.answer, &self.statement.hosts, in_scope.clone())
             && !self.agents().any(|it| faults.is_lying(it))
             && !faults.ever_matched.iter().any(is_silent)
             && absent as f64 <= settings.tolerated_absent * world.lots.len() as f64
             && is_tolerable(self.agents().collect())
-            && is_tolerable(in_scope.collect())
+            && is_tolerable(in_scope)
             && stores(world).all(is_store_sound)
     }
 }
@@ -91,21 +92,13 @@ impl Tally {
         asked: &Asked,
         (answer, evidence): &(Answer, Evidence),
     ) -> Result<()> {
-        let again = evidence.verify(&world.plan.registry)?;
-        ensure!(again == *answer, "the evidence gives another answer");
-        ensure!(answer.witnesses <= MAX_WITNESSES, "{} witnesses", answer.witnesses);
-        for named in answer.named_relays.iter().filter(|named| named.proven) {
-            let relay = world.plan.registry.relay_named(&named.relay);
-            let forged = relay.is_some_and(|relay| faults.ever_forged.contains(&relay));
-            ensure!(forged, "{} is named as proven, and never forged", named.relay);
-        }
         ensure!(
             faults.ever_beyond_hosts || answer.named_relays.is_empty(),
             "only hosts have failed, and {} is named",
             answer.named_relays[0].relay
         );
         let account = Account { world, faults, asked, answer, statement: &evidence.statement };
-        account.check()?;
+        account.check(evidence)?;
         if asked.is_stable {
             self.check_reach(&account)?;
             if account.must_be_verified() {

@@ -194,7 +194,7 @@ impl SeedRun<'_, '_> {
         };
         self.say(format_args!("{querier:?} asks {ticket:?}: {text}"));
         let (at, noticed) = (self.world.now(), self.world.ledger.notices.keys().copied().collect());
-        self.open.insert(ticket, Asked { querier, question, at, noticed, is_stable });
+        self.open.insert(ticket, Asked { querier, question, text, at, noticed, is_stable });
         Ok(is_up)
     }
 

@@ -1,13 +1,10 @@
 //! The few lines that end `bench` and `simulate --agents`, so that their figures can be compared.
 
-mod hearing;
-
 use std::{collections::BTreeMap, fmt};
 
 use serde::Serialize;
 
-pub(crate) use self::hearing::{Case, Damaged, Hearing, Roll};
-use crate::meter::Flow;
+use crate::{judge::Hearing, meter::Flow};
 
 /// A reply that is not verified and saved counts as a wait of at least this, however fast it came.
 pub(crate) const MISS_S: f64 = 5.0;

@@ -6,7 +6,7 @@ use std::{
     ops::RangeInclusive,
 };
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, Registry, RelayId, StoreEntry, StoreId};
 use tallyproof_sketch::Answer;
 
@@ -36,36 +36,37 @@ pub(crate) enum Damaged {
 }
 
 /// One answer, and its circumstances.
-pub(crate) struct Case<'a> {
+pub(crate) struct RollCall<'a> {
     pub answer: &'a Answer,
     /// A host is running if churn leaves it alone for all this time.
     pub span_ms: RangeInclusive<u64>,
     pub damaged: Damaged,
     pub is_unheard: &'a dyn Fn(AgentId) -> bool,
-    pub is_switched_off: &'a dyn Fn(AgentId) -> bool,
+    /// Whether a host is switched off, or is otherwise not to be expected.
+    pub is_excused: &'a dyn Fn(AgentId) -> bool,
 }
 
 /// Every count is summed over the answers.
-#[derive(Default, Serialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Hearing {
-    answers: u64,
+    pub answers: u64,
     /// Answers that heard no running host of some store that had an honest, live route.
-    lacking_a_store: u64,
+    pub lacking_a_store: u64,
     /// Running hosts with an honest, live route.
-    hosts: Hosts,
-    hosts_by_class: BTreeMap<Class, Hosts>,
+    pub hosts: Hosts,
+    pub hosts_by_class: BTreeMap<Class, Hosts>,
     /// Stores that were offline or had no such route.
     lost_stores: LostStores,
-    honest_relays_named: BTreeSet<String>,
+    pub honest_relays_named: BTreeSet<String>,
 }
 
-#[derive(Clone, Copy, Default, Serialize)]
-struct Hosts {
-    running: u64,
-    unheard: u64,
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Hosts {
+    pub running: u64,
+    pub unheard: u64,
 }
 
-#[derive(Default, Serialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct LostStores {
     listed: u64,
     /// Not listed, because hostile relays let some of their hosts through.
@@ -91,10 +92,15 @@ impl Roll {
         Self { stores, churn: Absences { uneven: Uneven::NONE, ..absences }, lost_relays }
     }
 
-    pub fn call(&self, case: &Case<'_>) -> Hearing {
+    /// For a store that was given another line than its seed's.
+    pub fn set_class(&mut self, store: StoreId, class: Class) {
+        self.stores[store.index()].class = Some(class);
+    }
+
+    pub fn call(&self, case: &RollCall<'_>) -> Hearing {
         let mut hearing = Hearing { answers: 1, ..Hearing::default() };
         let is_running = |&&host: &&AgentId| {
-            !(case.is_switched_off)(host)
+            !(case.is_excused)(host)
                 && !self.churn.during(host.index(), case.span_ms.clone()).any(|is_away| is_away)
         };
         for store in &self.stores {
@@ -148,7 +154,7 @@ impl Hosts {
         self.unheard += other.unheard;
     }
 
-    fn unheard_in_10_000(self) -> f64 {
+    pub fn unheard_in_10_000(self) -> f64 {
         1e4 * self.unheard as f64 / self.running.max(1) as f64
     }
 }
@@ -205,8 +211,8 @@ mod tests {
             let is_unheard = &|it: AgentId| {
                 uneven.is_absent(it) || silent.contains(&registry.agents[it.index()].store)
             };
-            let is_switched_off = &|_| false;
-            json!(roll.call(&Case { answer, span_ms: 0..=0, damaged, is_unheard, is_switched_off }))
+            let is_excused = &|_| false;
+            json!(roll.call(&RollCall { answer, span_ms: 0..=0, damaged, is_unheard, is_excused }))
         };
         let figures = |it: serde_json::Value| {
             let named = it["honest_relays_named"].as_array().unwrap().len();

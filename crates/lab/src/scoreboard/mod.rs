@@ -1,0 +1,175 @@
+//! `score`: plays a fixed set of scenes in the simulator over fresh seeds, and prints rates.
+//!
+//! Timing cannot be judged by one seed, since any change draws the losses afresh.
+
+mod board;
+mod cast;
+mod compare;
+mod downtime;
+mod scene;
+mod scenes;
+mod stage;
+mod tally;
+
+use std::{
+    cmp::Reverse,
+    num::NonZero,
+    panic::{self, AssertUnwindSafe},
+    path::PathBuf,
+    process::ExitCode,
+    sync::Mutex,
+    thread,
+    time::Instant,
+};
+
+use anyhow::{Result, ensure};
+use clap::value_parser;
+
+use self::{
+    board::Board,
+    scene::{Pace, Scene},
+    tally::Tally,
+};
+use crate::Seed;
+
+#[derive(clap::Args)]
+pub struct Settings {
+    /// Play only the scenes whose names contain one of these, such as `late/` or `uneven`
+    #[arg(value_name = "SCENE")]
+    scenes: Vec<String>,
+    /// How many times to play each scene. Small scenes play several fleets each time
+    #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u64).range(1..=10_000))]
+    seeds: u64,
+    /// The first fleet's seed. The others follow it [default: a fresh one]
+    #[arg(long, value_name = "S")]
+    seed: Option<u32>,
+    /// The size of the fleet in the scenes under `fleet/`. Each thread needs 7 kB for each agent
+    #[arg(long, value_name = "N", default_value_t = 40_000, value_parser = value_parser!(u32).range(500..=4_000_000))]
+    agents: u32,
+    /// How many fleets to play at once [default: one for each core]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZero<usize>>,
+    /// Save the score in this file
+    #[arg(long, value_name = "FILE")]
+    json: Option<PathBuf>,
+    /// Compare with this saved score, and exit with 1 if some scene is worse beyond chance
+    #[arg(long, value_name = "FILE")]
+    compare: Option<PathBuf>,
+    /// Play nothing, and take the score from these files, pooled
+    #[arg(long, value_name = "FILE,...", value_delimiter = ',', conflicts_with_all = ["seeds", "seed", "agents", "replay"])]
+    from: Vec<PathBuf>,
+    /// Play only the fleet with this seed, and print every reply
+    #[arg(long, value_name = "S", conflicts_with_all = ["seeds", "seed"])]
+    replay: Option<u64>,
+    /// Print the scenes' names, and stop
+    #[arg(long)]
+    list: bool,
+}
+
+pub fn run(settings: &Settings) -> Result<ExitCode> {
+    tallyproof_daemon::logging::init(false);
+    let scenes = settings.choose_scenes()?;
+    if settings.list {
+        scenes.iter().for_each(|scene| println!("{}", scene.name));
+        return Ok(ExitCode::SUCCESS);
+    }
+    let saved = settings.compare.as_deref().map(Board::read).transpose()?;
+    let board =
+        if settings.from.is_empty() { settings.play(&scenes)? } else { settings.pool(&scenes)? };
+    print!("{board}");
+    let comparison = saved.map(|saved| board.compare_with(&saved));
+    comparison.iter().for_each(|it| print!("{it}"));
+    settings.json.iter().try_for_each(|path| board.write(path))?;
+    let is_good = board.is_right() && !comparison.is_some_and(|it| it.is_worse());
+    Ok(if is_good { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+impl Settings {
+    fn choose_scenes(&self) -> Result<Vec<Scene>> {
+        let mut all = scenes::all();
+        for word in &self.scenes {
+            let is_known = all.iter().any(|it| it.name.contains(word));
+            ensure!(is_known, "no scene's name contains `{word}`. `score --list` prints them");
+        }
+        all.retain(|it| {
+            self.scenes.is_empty() || self.scenes.iter().any(|word| it.name.contains(word))
+        });
+        Ok(all)
+    }
+
+    fn play(&self, scenes: &[Scene]) -> Result<Board> {
+        let (agents, began) = (self.agents as usize, Instant::now());
+        let first = self.seed.map_or_else(|| Seed::fresh().0, u64::from);
+        let seeds = |scene: &Scene| match self.replay {
+            Some(seed) => seed..seed + 1,
+            None => first..first + self.seeds * scene.fleets,
+        };
+        let mut plays: Vec<_> = (scenes.iter().enumerate())
+            .flat_map(|(at, scene)| seeds(scene).map(move |seed| (at, seed)))
+            .collect();
+        // The longest go first, so that no core is left with one at the end.
+        plays.sort_by_key(|&(at, _)| Reverse(weight(&scenes[at], agents)));
+        let threads = self.threads.map_or_else(thread::available_parallelism, Ok)?.get();
+        eprintln!("Playing {} fleets from seed {}, on {threads} threads", plays.len(), plays[0].1);
+
+        let (waiting, played) = (Mutex::new(plays.into_iter()), Mutex::new(Vec::new()));
+        let next = || waiting.lock().expect("no thread has panicked").next();
+        let work = || {
+            while let Some((at, seed)) = next() {
+                let rows = play_one(&scenes[at], agents, Seed(seed), self.replay.is_some());
+                played.lock().expect("no thread has panicked").push(((at, seed), rows));
+            }
+        };
+        thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+        eprintln!("That took {:.0?}", began.elapsed());
+
+        let mut played = played.into_inner().expect("no thread has panicked");
+        played.sort_by_key(|(play, _)| *play);
+        let mut board = Board { rows: Vec::new() };
+        played.into_iter().flat_map(|(_, rows)| rows).for_each(|(row, it)| board.add(row, it));
+        Ok(board)
+    }
+
+    fn pool(&self, scenes: &[Scene]) -> Result<Board> {
+        let chosen = Vec::from_iter(scenes.iter().flat_map(Scene::row_names));
+        let mut board = Board { rows: Vec::new() };
+        for path in &self.from {
+            for (row, tallies) in
+                Board::read(path)?.rows.into_iter().filter(|it| chosen.contains(&it.0))
+            {
+                for tally in tallies {
+                    board.check_fits(&row, &tally)?;
+                    board.add(row.clone(), tally);
+                }
+            }
+        }
+        board.rows.sort_by_key(|(row, _)| chosen.iter().position(|it| it == row));
+        Ok(board)
+    }
+}
+
+/// A panic in any node is a wrong answer, unless the build aborts on it.
+fn play_one(scene: &Scene, agents: usize, seed: Seed, verbose: bool) -> Vec<(String, Tally)> {
+    panic::catch_unwind(AssertUnwindSafe(|| stage::play(scene, agents, seed, verbose)))
+        .unwrap_or_else(|_| {
+            let mut tally = Tally {
+                seed: seed.0,
+                hosts: agents,
+                wrong: vec!["a node panicked".into()],
+                ..Tally::default()
+            };
+            tally.note("no reply", 0, false);
+            scene.row_names().take(1).map(|row| (row, tally.clone())).collect()
+        })
+}
+
+/// Roughly in proportion to the time that one fleet takes to play.
+fn weight(scene: &Scene, agents: usize) -> u64 {
+    let hosts = scene.size.hosts(agents);
+    let busy = scene.acts.iter().map(|act| match act.pace {
+        Pace::AMinute(rate) => act.ms * rate.min(600) / 200,
+        Pace::Gusts(_) => act.ms * 2,
+        Pace::Silence | Pace::Once | Pace::Every { .. } => act.ms / 4,
+    });
+    (hosts as u64 + 10_000) * (busy.sum::<u64>() + 12_000)
+}

@@ -1,0 +1,155 @@
+//! The table of scenes. Changing one makes its saved score meaningless, so add another instead.
+
+use clap::ValueEnum;
+
+use super::scene::{
+    Act,
+    Expects::{Suspect, VictimsHeardOrSuspect},
+    Fault::*,
+    Lan,
+    Links::{Bursts, Lines, Uneven, Uniform},
+    Pace::{self, AMinute, Every, Gusts, Once},
+    Relays::{OfVictims, Share},
+    Scene,
+    Size::{Large, Small},
+    Victims::{AddedStore, Hosts, InSmallStore, Stores},
+};
+use crate::{
+    Class::{Cellular, Dsl, Satellite},
+    hostile::{AgentMode, Mode},
+};
+
+/// Far enough apart that each question has the fleet to itself.
+const ONE_BY_ONE: Pace = Every { ms: 4000 };
+
+#[rustfmt::skip]
+pub fn all() -> Vec<Scene> {
+    let (scene, ask, unscored, wait) = (Scene::new, Act::ask, Act::unscored, Act::wait);
+    let (light, heavy) = (|| ask(AMinute(50), 30.0), || ask(AMinute(600), 15.0));
+    let once = || ask(Once, 0.0);
+    let every_mode = Mode::value_variants();
+
+    let mut scenes = vec![
+        // The whole fleet, as it is on an ordinary day and on a bad one.
+        scene("fleet/uniform-50", Large, Uniform, vec![light()]),
+        scene("fleet/uniform-600", Large, Uniform, vec![heavy()]),
+        scene("fleet/uniform-50-impatient", Large, Uniform, vec![light()]).options(r#"{"patience_ms": 0}"#),
+        scene("fleet/uneven-50", Large, Uneven, vec![light()]),
+        scene("fleet/uneven-600", Large, Uneven, vec![heavy()]),
+        scene("fleet/uneven-600-hostile", Large, Uneven, vec![heavy().with(Corrupt(Share(0.1), every_mode))]),
+        scene("fleet/bursts-600", Large, Bursts, vec![heavy()]),
+        scene("fleet/bursts-gusts", Large, Bursts, vec![ask(Gusts(100), 15.0)]),
+        scene("fleet/uneven-gusts", Large, Uneven, vec![ask(Gusts(100), 15.0)]),
+        scene("fleet/dead-relays", Large, Bursts, vec![ask(AMinute(200), 15.0).with(Kill(Share(0.1)))]),
+        scene("fleet/cold-leader", Large, Uneven, vec![wait(4.0), ask(AMinute(300), 8.0).with(KillLeader)]),
+
+        // More than the machines can take. Compare the rows' `a min` with that of `full`.
+        scene("load/tenfold", Small(8000), Uneven, vec![
+            ask(AMinute(600), 15.0).row("full"),
+            ask(AMinute(6000), 60.0).row("during"),
+            unscored(AMinute(200), 5.0),
+            ask(AMinute(200), 10.0).row("after"),
+        ]).cores(2.0),
+        scene("load/long", Small(4000), Uneven, vec![ask(AMinute(300), 120.0)]),
+        scene("load/stall", Small(8000), Uniform, vec![
+            unscored(AMinute(300), 3.0),
+            ask(AMinute(300), 7.0).with(Stall { ms: 2000 }).row("during"),
+            ask(AMinute(300), 8.0).row("after"),
+        ]),
+        scene("load/one-machine", Small(8000), Uniform, vec![
+            unscored(AMinute(300), 5.0).with(OwnMachine { cores: 0.02 }),
+            ask(AMinute(300), 15.0),
+        ]).on(Stores(0.1)),
+        scene("load/one-store", Small(8000), Lines, vec![
+            unscored(AMinute(600), 5.0).with(Line(Dsl)),
+            ask(AMinute(600), 15.0),
+        ]).on(AddedStore(1500, Lan::Works)),
+        scene("load/fleet-grows-slow", Small(4000), Lines, vec![ask(AMinute(300), 12.0).with(LongerLines { ms: 350 })]),
+
+        // Late hosts. A small count has up to five matches.
+        scene("late/first-1400-small", Small(1200), Uniform, vec![once().with(Late { ms: 1400 })]).about(Hosts(1), 3).fleets(12),
+        scene("late/first-300-large", Small(1200), Uniform, vec![once().with(Late { ms: 300 })]).about(Hosts(1), 30).fleets(12),
+        scene("late/first-700-large-uneven", Small(2400), Uneven, vec![once().with(Late { ms: 700 })]).about(Hosts(1), 30).fleets(12),
+        scene("late/known-1400-large", Small(1200), Uniform, known_to_be_late(1400)).about(Hosts(1), 30).fleets(4),
+        scene("late/known-2000-large", Small(1200), Uniform, known_to_be_late(2000)).about(Hosts(1), 30).fleets(4),
+        scene("late/known-3000-small", Small(1200), Uniform, known_to_be_late(3000)).about(Hosts(1), 3).fleets(4),
+        scene("late/known-1000-busy", Small(1200), Uniform, vec![
+            unscored(AMinute(300), 5.0).with(Late { ms: 1000 }),
+            ask(AMinute(300), 4.0),
+        ]).about(Hosts(1), 30).fleets(4),
+        scene("late/new-leader-1000-small", Small(1200), Uniform, vec![
+            ask(ONE_BY_ONE, 8.0).with(Late { ms: 1000 }).with(KillLeader),
+        ]).about(Hosts(1), 3).fleets(6),
+        scene("late/since-a-crash-1000-large", Small(1200), Uniform, vec![
+            unscored(Every { ms: 2000 }, 10.0).with(Crash),
+            unscored(ONE_BY_ONE, 8.0).with(Start).with(Late { ms: 1000 }),
+            ask(ONE_BY_ONE, 12.0),
+        ]).about(Hosts(1), 30).fleets(4),
+
+        // Stores that are large, far, or hard to reach.
+        scene("store/large-on-dsl", Small(1200), Lines, vec![wait(10.0).with(Line(Dsl)), light()]).on(AddedStore(3000, Lan::Works)).fleets(2),
+        scene("store/large-without-lan", Small(1200), Lines, vec![
+            wait(20.0).with(Line(Cellular)),
+            ask(ONE_BY_ONE, 24.0),
+        ]).on(AddedStore(2500, Lan::Absent)).fleets(2),
+        scene("store/far", Small(2400), Uneven, vec![far(), light()]).about(InSmallStore(10), 0).fleets(3),
+        scene("store/far-out-1800", Small(1200), Lines, far_and_out(1.8)).about(InSmallStore(10), 0).fleets(8),
+        scene("store/far-out-2800", Small(1200), Lines, far_and_out(2.8)).about(InSmallStore(10), 0).fleets(8),
+        scene("store/far-one-relay", Small(1200), Lines, vec![far(), ask(ONE_BY_ONE, 12.0).with(Kill(OfVictims(2)))]).about(InSmallStore(10), 0).fleets(4),
+        scene("store/far-cold-leader", Small(1200), Lines, vec![
+            unscored(Every { ms: 2000 }, 10.0).with(Line(Satellite)).with(Blackout).with(KillLeader),
+            wait(2.0),
+            once().with(EndBlackout),
+        ]).about(InSmallStore(10), 0).fleets(8),
+        scene("store/one-lossy-route", Small(2400), Bursts, vec![light().with(Kill(OfVictims(2)))]).about(InSmallStore(10), 0).fleets(3),
+        scene("store/one-route-out-1500", Small(1200), Uniform, vec![
+            ask(Once, 1.5).with(Kill(OfVictims(2))).with(Blackout),
+            wait(0.0).with(EndBlackout),
+        ]).about(InSmallStore(10), 0).fleets(8),
+        scene("store/opening-time", Small(8000), Uneven, vec![
+            ask(AMinute(50), 15.0).with(SwitchOff).row("closed"),
+            ask(AMinute(120), 5.0).with(Start).row("first-5-s"),
+            ask(AMinute(120), 10.0).row("then"),
+        ]).on(Stores(0.7)),
+
+        // Relays and agents that work on the timing.
+        scene("attack/primary-stalls", Small(4000), Uneven, vec![ask(AMinute(50), 15.0).with(Corrupt(OfVictims(1), &[Mode::Stall]))]).about(InSmallStore(10), 0).fleets(3),
+        scene("attack/two-of-three-hide", Small(4000), Uneven, vec![ask(AMinute(50), 15.0).with(Corrupt(OfVictims(2), &[Mode::HideStores, Mode::Stall]))]).about(InSmallStore(10), 0).fleets(3),
+        scene("attack/agents-flap", Small(4000), Uniform, vec![ask(AMinute(50), 15.0).with(Steal(AgentMode::Flap))]).on(InSmallStore(4)),
+        scene("attack/agents-spoil-tags", Small(4000), Uniform, vec![ask(AMinute(300), 8.0).with(Steal(AgentMode::BadTag))]).on(Hosts(12)),
+        scene("attack/after-poisoning", Small(8000), Uniform, vec![
+            unscored(AMinute(120), 10.0).with(Corrupt(OfVictims(3), &[Mode::Stall])),
+            wait(4.0),
+            ask(AMinute(300), 8.0).with(EndCorruption),
+        ]).on(Stores(0.25)),
+
+        // A hidden fifth must be flagged, and never refused or verified.
+        scene("fifth/stores", Small(8000), Uneven, vec![ask(AMinute(300), 10.0).with(Corrupt(OfVictims(3), &[Mode::Drop, Mode::Stall, Mode::HideStores]))]).on(Stores(0.22)).expects(Suspect),
+        scene("fifth/hosts", Small(8000), Uneven, vec![ask(AMinute(300), 10.0).with(Corrupt(Share(1.0), &[Mode::HideFifth]))]).expects(Suspect),
+        scene("fifth/like-overload", Small(4000), Lines, vec![
+            unscored(AMinute(300), 10.0).with(LongerLines { ms: 400 }).with(Corrupt(OfVictims(3), &[Mode::Drop])),
+            ask(AMinute(300), 15.0),
+        ]).on(Stores(0.22)).expects(Suspect),
+    ];
+
+    // Relays own every path to an outbreak before anybody asks about it.
+    for modes in every_mode.chunks(1) {
+        let acts = vec![wait(8.0).with(Corrupt(OfVictims(3), modes)), ask(ONE_BY_ONE, 12.0)];
+        let hidden = Scene::new(&format!("outbreak/{}", modes[0]), Small(4000), Uniform, acts);
+        scenes.push(hidden.about(InSmallStore(12), 0).expects(VictimsHeardOrSuspect).fleets(2));
+    }
+    scenes
+}
+
+fn known_to_be_late(ms: u32) -> Vec<Act> {
+    vec![Act::unscored(ONE_BY_ONE, 8.0).with(Late { ms }), Act::ask(ONE_BY_ONE, 16.0)]
+}
+
+/// Time for the leader to learn that the victims' store is on a satellite link.
+fn far() -> Act {
+    Act::unscored(Every { ms: 2500 }, 15.0).with(Line(Satellite))
+}
+
+fn far_and_out(seconds: f64) -> Vec<Act> {
+    vec![far(), Act::ask(Once, seconds).with(Blackout), Act::wait(0.0).with(EndBlackout)]
+}
