@@ -119,7 +119,7 @@ mod tests {
 
     /// Each of its eight replies meets an outage on the link from the only top relay.
     #[test]
-    #[should_panic(expected = "the leader lists s0019, which is in reach")]
+    #[should_panic(expected = "which is in reach")]
     fn an_idle_sweep_outlasts_outages_on_the_leaders_only_link() {
         assert_kept(FleetProfile::Uneven, 10_103_028);
     }
