@@ -69,6 +69,11 @@ pub fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
 
+/// `RESEED=1`, `2` and so on draw every test's losses afresh, which shows whether it passes by luck.
+fn reseed() -> u64 {
+    std::env::var("RESEED").map_or(0, |it| it.parse().expect("RESEED is a number"))
+}
+
 #[track_caller]
 pub fn assert_exactly(answer: &Answer, count: u64) {
     let found = (answer.status, answer.count, answer.exact);
@@ -121,7 +126,7 @@ impl World {
             in_flight: BTreeMap::new(),
             term: 0,
             cache: SweepCache::default(),
-            rng: StdRng::seed_from_u64(seed),
+            rng: StdRng::seed_from_u64(seed + 1000 * reseed()),
         };
         world.start_new_agents();
         world
