@@ -369,7 +369,7 @@ impl Querier {
         sweep.check_replies(now, &mut self.fleet, &self.cores);
         self.fleet.forgers.update(now, std::mem::take(&mut sweep.reports.forgeries));
         self.fleet.strangers.take_from(&mut sweep.reports.strangers);
-        sweep.tick(now, &self.fleet, (&mut self.rng, &self.cores), out);
+        sweep.tick(now, (&self.fleet, &self.sweeps), (&mut self.rng, &self.cores), out);
         self.events.extend(sweep.reports.proofs[known..].iter().cloned().map(Event::Proven));
         if sweep.shortfall.is_some() {
             self.fleet.shortfalls.note_trouble(now);

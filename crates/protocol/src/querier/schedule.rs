@@ -246,6 +246,7 @@ impl Querier {
     }
 
     pub(super) fn start_sweep(&mut self, now: Time) {
+        let late_by = now - self.queue.next_late(self.time_needed()).unwrap_or(now);
         let mut requests = self.queue.take(self.free_width().max(1));
         let every = if self.idle_sweep.is_some() { TUNING.idle_sweep_every } else { RECHECK_EVERY };
         if let Some(timer) = self.idle_sweep.as_mut().or(self.recheck.as_mut()) {
@@ -270,8 +271,13 @@ impl Querier {
         let is_light = self.fleet.pace.is_light(topology.hosts.len(), requests.len());
         let behind = self.sweeps.iter().map(|it| serial.number - it.signed.sweep.serial.number);
         let behind = behind.max().unwrap_or(0).try_into().unwrap_or(u8::MAX);
-        let sweep =
-            OpenSweep::new(now, (serial, behind, requests), topology, &self.fleet, &mut self.rng);
+        let sweep = OpenSweep::new(
+            now,
+            (serial, behind, requests),
+            (topology, late_by),
+            &self.fleet,
+            &mut self.rng,
+        );
         self.schedule.started_at = now + sweep.spread;
         self.schedule.free_at =
             now + self.schedule.sweep_time.max(sweep.spread + TUNING.initial_rtt);

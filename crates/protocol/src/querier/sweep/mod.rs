@@ -145,7 +145,7 @@ impl OpenSweep {
     pub fn new(
         now: Time,
         (serial, open_behind, requests): (Serial, u8, Vec<Request>),
-        topology: Arc<Topology>,
+        (topology, late_by): (Arc<Topology>, Duration),
         fleet: &FleetState,
         rng: &mut impl CryptoRng,
     ) -> Self {
@@ -166,6 +166,8 @@ impl OpenSweep {
         let queries = requests.into_iter().enumerate().map(open).collect();
         let receipts = Receipts::new(Arc::clone(&topology), &fleet.absences);
         let spread = fleet.pace.spread(topology.hosts.len(), signed.sweep.queries());
+        // A sweep that starts late makes that up, so that its last flow has the time that it needs.
+        let spread = spread.saturating_sub(late_by).max(spread / 2);
         let (flows, median_trip) = plan_flows((now, spread), &receipts, fleet, rng);
         Self {
             signed,
@@ -215,7 +217,7 @@ impl OpenSweep {
     pub fn tick(
         &mut self,
         now: Time,
-        fleet: &FleetState,
+        (fleet, others): (&FleetState, &[Self]),
         (rng, cores): (&mut impl CryptoRng, &Cores),
         out: &mut Outbox,
     ) {
@@ -259,7 +261,8 @@ impl OpenSweep {
 
         // A fleet that is near its limit has no room for trials of sweeps that may yet end well.
         let is_late = self.is_late(now, fleet);
-        self.is_choked |= is_late && self.spare_copies.are_lost();
+        let copies = || others.iter().chain([&*self]).map(|it| &it.spare_copies);
+        self.is_choked |= is_late && SpareCopies::together(copies()).are_lost();
         let is_full = !self.is_choked && (self.is_crowded() || self.leaves_no_room(&fleet.pace));
         let is_late = is_late && !is_full;
         let asked = self.queries.iter().filter(|it| !it.is_answered && is_late);

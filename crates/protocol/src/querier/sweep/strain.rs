@@ -77,6 +77,16 @@ impl SpareCopies {
         self.by_relay.entry(top).and_modify(|it| it.1 += 1);
     }
 
+    /// The link is the same for all sweeps, and a full one lets too little of each through to tell.
+    pub fn together<'a>(all: impl Iterator<Item = &'a Self>) -> Self {
+        let mut sum = Self::default();
+        for (&top, &(sent, arrived)) in all.flat_map(|it| &it.by_relay) {
+            let total = sum.by_relay.entry(top).or_default();
+            *total = (total.0 + sent, total.1 + arrived);
+        }
+        sum
+    }
+
     /// Whether under a third have come from most top relays, since a few can claim what they like. A
     /// link that loses a fifth brings 70% of them.
     pub fn are_lost(&self) -> bool {
