@@ -30,9 +30,9 @@ pub fn bound_s(fact: &str) -> u32 {
         "packages" | "newer_packages" | "package_manager" | "other_packages" => 60,
         "connections" => 60,
         "os" | "kernel" | "arch" | "hostname" | "booted_at" => 120,
-        "signatures" | "signature_files" => SIGNATURES_S,
+        "signatures" | "signature_files" | "signature_sources" => SIGNATURES_S,
         "indicators" | "indicator_scans" => INDICATORS_S,
-        "osquery" => OSQUERY_S,
+        "osquery" | "fact_gaps" => OSQUERY_S,
         _ => DROPPED_S,
     }
 }

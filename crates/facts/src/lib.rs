@@ -27,7 +27,7 @@ pub use watch::{Watcher, watch};
 pub type Facts = BTreeMap<String, Fact>;
 
 /// The facts that an agent gathers by itself, and what each holds.
-pub const KNOWN: [(&str, &str); 18] = [
+pub const KNOWN: [(&str, &str); 20] = [
     ("os", "the operating system: os.id, os.version, os.name"),
     ("kernel", "the running kernel's release"),
     ("arch", "the processor's architecture"),
@@ -44,6 +44,8 @@ pub const KNOWN: [(&str, &str); 18] = [
     ("osquery", "scheduled osquery queries, from name to rows"),
     ("signatures", "YARA rules that match, and recent Suricata alerts"),
     ("signature_files", "the files that the host's own YARA rules match, each with rule and path"),
+    ("signature_sources", "what the signatures come from: suricata, yara or both"),
+    ("fact_gaps", "the lists that the host knows only in part, from name to the reason"),
     ("indicators", "published indicators: indicators[\"NAME\"] is whether the host has it"),
     ("indicator_scans", "each published indicator's scan, with its state, rule and path"),
 ];

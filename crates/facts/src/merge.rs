@@ -41,7 +41,14 @@ pub fn merge(parts: &[Part]) -> Facts {
 }
 
 fn union(left: &Fact, right: &Fact) -> Fact {
-    let lists = [left.to_json(), right.to_json()];
+    let lists = match [left.to_json(), right.to_json()] {
+        // Any source may add to `fact_gaps`.
+        [Value::Object(left), Value::Object(right)] => {
+            return Value::Object(left.into_iter().chain(right).collect()).into();
+        }
+        [map @ Value::Object(_), _] | [_, map @ Value::Object(_)] => return map.into(),
+        lists => lists,
+    };
     let names = lists.iter().filter_map(Value::as_array).flatten().filter_map(Value::as_str);
     BTreeSet::from_iter(names).into_iter().map(Value::from).collect()
 }
@@ -67,6 +74,14 @@ mod tests {
         let suricata = part(&["signatures"], json!({"signatures": ["a", "b"]}));
         assert_eq!(merge(&[yara(), suricata])["signatures"].to_json(), json!(["a", "b", "c"]));
         assert!(merge(&[yara(), part(&["signatures"], Value::Null)]).is_empty());
+    }
+
+    #[test]
+    fn the_gaps_of_all_sources_are_kept() {
+        let gap = |owns: &'static [&str]| part(owns, json!({"fact_gaps": {owns[0]: "why"}}));
+        let merged =
+            merge(&[gap(&["ports"]), gap(&["osquery"]), part(&[], json!({"fact_gaps": 1}))]);
+        assert_eq!(merged["fact_gaps"].to_json(), json!({"osquery": "why", "ports": "why"}));
     }
 
     #[test]

@@ -21,11 +21,20 @@ fn text(line: &Value) -> String {
     line.as_str().map_or_else(|| line.to_string(), str::to_owned)
 }
 
-fn osquery(lines: &[Value]) -> Option<Value> {
-    let log = log(lines);
-    let logs = vec![log.path().into(), "/nonexistent/osqueryd.snapshots.log".into()];
+fn osquery_facts(log: &std::path::Path) -> serde_json::Map<String, Value> {
+    let logs = vec![log.into(), "/nonexistent/osqueryd.snapshots.log".into()];
     let osquery = Some(OsqueryConfig { logs, max_age_s: 3600 });
-    collect(&Config { osquery, ..Config::default() }).remove("osquery")
+    collect(&Config { osquery, root: "/nonexistent".into(), ..Config::default() })
+}
+
+/// Each query's rows, and a null after those that are known only in part.
+fn osquery(lines: &[Value]) -> Option<Value> {
+    let mut facts = osquery_facts(log(lines).path());
+    let mut tables = facts.remove("osquery")?;
+    for name in facts.get("fact_gaps").iter().flat_map(|it| it.as_object().unwrap().keys()) {
+        tables[name.strip_prefix("osquery.").unwrap()].as_array_mut().unwrap().push(Value::Null);
+    }
+    Some(tables)
 }
 
 fn result(name: &str, age_s: i64, counter: u64, mut rest: Value) -> Value {
@@ -61,7 +70,7 @@ fn osquery_rows_are_rebuilt_from_all_four_formats() {
 }
 
 #[test]
-fn osquery_rows_that_are_stale_or_partly_known_are_missing_and_not_empty() {
+fn osquery_rows_that_are_stale_are_missing_and_those_partly_known_are_marked() {
     let old = result("old", 4000, 0, row("snapshot", "a"));
     assert_eq!(osquery(std::slice::from_ref(&old)), None);
     let tables = osquery(&[
@@ -70,7 +79,88 @@ fn osquery_rows_that_are_stale_or_partly_known_are_missing_and_not_empty() {
         result("gap", 9, 0, row("added", "a")),
         result("gap", 5, 2, row("added", "b")),
     ]);
-    assert_eq!(tables, Some(json!({})));
+    let [a, b] = ["a", "b"].map(|user| json!({"user": user}));
+    assert_eq!(tables, Some(json!({"start_rotated_away": [a, null], "gap": [b, null]})));
+}
+
+#[test]
+fn a_run_whose_counter_is_back_at_0_denies_no_row_that_may_still_be_there() {
+    const WEEK_S: i64 = 7 * 24 * 3600;
+    let after = |first_age_s, run: &[(&str, &str)]| {
+        let first = ["a", "b", "c"].map(|it| result("q", first_age_s, 0, row("added", it)));
+        let run = run.iter().map(|(action, user)| result("q", 20, 0, row(action, user)));
+        let next = result("q", 10, 1, row("added", "z"));
+        let tables = osquery(&Vec::from_iter(first.into_iter().chain(run).chain([next]))).unwrap();
+        let users = tables["q"].as_array().unwrap().iter();
+        String::from_iter(users.map(|it| it["user"].as_str().unwrap_or("?")))
+    };
+    assert_eq!(after(2 * WEEK_S, &[("added", "d")]), "abcdz");
+    assert_eq!(after(60, &[("added", "d"), ("removed", "a")]), "bcdz");
+    // A new database logs every row again.
+    assert_eq!(after(2 * WEEK_S, &[("added", "a"), ("added", "c"), ("added", "d")]), "acdz");
+    assert_eq!(after(2 * WEEK_S, &[("added", "a")]), "az?");
+    assert_eq!(after(60, &[("added", "d")]), "dz?");
+}
+
+#[test]
+fn a_new_epoch_starts_afresh_and_the_removal_of_an_unknown_row_shows_a_gap() {
+    let mut new_epoch = result("epochs", 10, 0, row("added", "b"));
+    new_epoch["epoch"] = 1.into();
+    let tables = osquery(&[
+        result("epochs", 900_000, 0, row("added", "a")),
+        new_epoch,
+        result("reset", 10, 0, row("removed", "a")),
+    ]);
+    assert_eq!(tables, Some(json!({"epochs": [{"user": "b"}], "reset": [null]})));
+}
+
+#[test]
+fn a_first_run_is_found_however_many_rotations_ago_it_was() {
+    let dir = tempfile::tempdir().unwrap();
+    for (counter, name) in
+        (0..).zip(["results.log.3", "results.log.2", "results.log.1", "results.log"])
+    {
+        let line = result("q", 9 - counter as i64, counter, row("added", name));
+        fs::write(dir.path().join(name), format!("{line}\n")).unwrap();
+    }
+    let facts = osquery_facts(&dir.path().join("results.log"));
+    assert_eq!(
+        (facts["osquery"]["q"].as_array().unwrap().len(), facts.get("fact_gaps")),
+        (4, None)
+    );
+}
+
+#[test]
+fn of_too_many_rows_the_latest_are_given_and_marked() {
+    let rows = Vec::from_iter((0..5_001).map(|it| json!({"n": it})));
+    let tables = osquery(&[result("q", 1, 0, json!({"action": "snapshot", "snapshot": rows}))]);
+    let rows = &tables.unwrap()["q"];
+    assert_eq!([&rows[4_999], &rows[5_000]], [&json!({"n": 5_000}), &Value::Null]);
+    assert_eq!(rows.as_array().unwrap().len(), 5_001);
+}
+
+#[test]
+fn osquerys_escapes_are_undone_and_other_backslashes_are_kept() {
+    for (action, logged, meant) in [
+        ("added", r"\xE6\x97\xA5\xE6\x9C\xAC.pdf", "日本.pdf"),
+        ("added", r"sh -c a\x0Ab\x1B", "sh -c a\nb\x1b"),
+        ("added", r"C:\Users\Zo\xC3\xAB\x64\x11\xAB\x", r"C:\Users\Zoë\x64\x11\xAB\x"),
+        ("added", r"printf é\xc3\xa9\xé", r"printf é\xc3\xa9\xé"),
+        ("snapshot", r"printf \xC3\xA9", r"printf \xC3\xA9"),
+    ] {
+        let tables = osquery(&[result("q", 1, 0, row(action, logged))]);
+        assert_eq!(tables, Some(json!({"q": [{"user": meant}]})));
+    }
+}
+
+#[test]
+fn bytes_that_are_not_utf8_cost_no_row() {
+    let lines =
+        log(&[result("q", 2, 0, row("snapshot", "a")), result("r", 1, 0, row("snapshot", "~"))]);
+    let bytes = fs::read(&lines).unwrap().into_iter().map(|it| if it == b'~' { 0xfc } else { it });
+    fs::write(&lines, Vec::from_iter(bytes)).unwrap();
+    let expected = json!({"q": [{"user": "a"}], "r": [{"user": "\u{fffd}"}]});
+    assert_eq!(osquery_facts(lines.path())["osquery"], expected);
 }
 
 #[test]
@@ -86,7 +176,9 @@ fn an_unreadable_osquery_line_costs_every_query_that_it_may_belong_to() {
             result("first_row_lost", 20, 0, row("snapshot", "c")),
             result("run_since", 10, 0, row("snapshot", "b")),
         ]);
-        assert_eq!(tables, Some(json!({"run_since": [{"user": "b"}]})));
+        let [b, c] = ["b", "c"].map(|user| json!({"user": user}));
+        let expected = json!({"users": [null], "not_run_since": [null], "first_row_lost": [b, c, null], "run_since": [b]});
+        assert_eq!(tables, Some(expected));
     }
 }
 
@@ -145,6 +237,40 @@ fn recent_suricata_alerts_are_signatures_until_suricata_falls_silent() {
 
     log.as_file().set_modified(SystemTime::now() - Duration::from_secs(700)).unwrap();
     assert_eq!(collect(&config).get("signatures"), None);
+}
+
+#[test]
+fn an_alert_gives_the_cves_in_its_text_metadata_references_and_rule() {
+    let alert = json!({
+        "signature": "Probe (cve-2031-1001/1002)", "signature_id": 5,
+        "metadata": {"cve": ["CVE_2031_1003_CVE_2031_1004", "2031_1005"], "updated_at": ["2031_0101"]},
+        "references": ["https://cve.mitre.org/cgi-bin/cvename.cgi?name=2031-1006", "https://a.example/2031-9999"],
+        "rule": "alert tcp any 2000:3000 -> any any (reference:cve,2031-1007; sid:5;)",
+    });
+    let event = json!({"timestamp": Timestamp::now(), "event_type": "alert", "alert": alert});
+    let log = log(&[format!("@cee: {event}").into()]);
+    let suricata = Some(SuricataConfig { log: log.path().into(), ..SuricataConfig::default() });
+    let facts = collect(&Config { suricata, ..Config::default() });
+    let cves = (1001..=1007).map(|it| format!("CVE-2031-{it}"));
+    let others = ["Probe (cve-2031-1001/1002)", "sid:5"].map(String::from);
+    assert_eq!(facts["signatures"], Value::from_iter(cves.chain(others)));
+    assert_eq!(facts["signature_sources"], json!(["suricata"]));
+}
+
+#[test]
+fn a_dropped_file_counts_as_windows_names_and_encodes_it() {
+    let (dir, marked) = (tempfile::tempdir().unwrap(), "\u{feff}{\"scan\": \"café\"}\r\n");
+    fs::write(dir.path().join("10-defaults.json"), r#"{"scan": "clean"}"#).unwrap();
+    let utf16 = marked.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    for (bytes, expected) in [
+        (marked.into(), Some("café")),
+        (utf16, Some("café")),
+        (b"{\"scan\": \"\xe9\"}".to_vec(), None),
+    ] {
+        fs::write(dir.path().join("20-Scan.Json"), bytes).unwrap();
+        let facts = collect(&Config { directory: dir.path().into(), ..Config::default() });
+        assert_eq!(facts.get("scan").and_then(Value::as_str), expected);
+    }
 }
 
 #[test]

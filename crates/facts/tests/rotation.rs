@@ -22,11 +22,15 @@ impl Host {
     }
 
     fn alert(&self, signature: &str, age_hours: i64) {
+        self.alert_in("eve.json", signature, age_hours);
+    }
+
+    fn alert_in(&self, log: &str, signature: &str, age_hours: i64) {
         let (alert, time) = (
             json!({"signature": signature, "signature_id": 1}),
             Timestamp::now() - age_hours.hours(),
         );
-        let path = self.0.path().join("eve.json");
+        let path = self.0.path().join(log);
         let mut log = File::options().create(true).append(true).open(path).unwrap();
         writeln!(log, "{}", json!({"timestamp": time, "event_type": "alert", "alert": alert}))
             .unwrap();
@@ -168,4 +172,57 @@ fn alerts_that_were_dropped_as_too_old_count_again_once_the_window_holds_them() 
     host.alert("b", 0);
     assert_eq!(host.signatures_within(3600), Some(json!(["b", "sid:1"])));
     assert_eq!(host.signatures(), Some(json!(["a", "b", "sid:1"])));
+}
+
+#[test]
+fn every_threads_log_is_followed_through_rotations_and_restarts() {
+    for is_new_agent in [false, true] {
+        let host = Host::new();
+        host.alert("before threads", 3);
+        host.alert_in("eve.2.json", "quiet", 2);
+        host.alert_in("eve.12.json", "a", 0);
+        assert!(is_new_agent || host.signatures().is_some());
+        host.alert_in("eve.12.json", "b", 0);
+        host.run("for log in eve.2.json eve.12.json; do mv $log $log.1; : >$log; done; gzip eve.12.json.1");
+        host.alert_in("eve.1.json", "c", 0);
+        host.alert_in("eve.12.json", "d", 0);
+        let expected = json!(["a", "b", "before threads", "c", "d", "quiet", "sid:1"]);
+        assert_eq!(host.signatures(), Some(expected));
+    }
+}
+
+#[test]
+fn signatures_are_missing_if_all_threads_fall_silent_or_one_loses_lines() {
+    let host = Host::new();
+    host.alert_in("eve.1.json", "a", 2);
+    host.alert_in("eve.2.json", "b", 1);
+    assert_eq!(host.signatures(), None);
+    host.alert_in("eve.1.json", "a", 0);
+    assert_eq!(host.signatures(), Some(json!(["a", "b", "sid:1"])));
+    host.run("rm eve.2.json");
+    assert_eq!(host.signatures(), None);
+}
+
+#[test]
+fn rotated_files_that_are_named_like_threads_logs_are_still_read_as_rotated() {
+    let host = Host::new();
+    for (name, age) in [("a", 3), ("b", 2), ("c", 0)] {
+        host.alert(name, age);
+        host.signatures();
+        host.run("[ ! -e eve.2.json ] || mv eve.2.json eve.3.json; [ ! -e eve.1.json ] || mv eve.1.json eve.2.json");
+        host.run("mv eve.json eve.1.json");
+        host.signatures();
+    }
+    host.alert("d", 0);
+    assert_eq!(host.signatures(), Some(json!(["a", "b", "c", "d", "sid:1"])));
+}
+
+#[test]
+fn logs_that_suricata_names_by_their_dates_are_read() {
+    let host = Host::new();
+    host.alert_in("eve-2031-01-01.json", "a", 2);
+    host.alert_in("eve-2031-01-02.json", "b", 0);
+    assert_eq!(host.signatures(), Some(json!(["a", "b", "sid:1"])));
+    host.alert_in("eve-2031-01-02.json", "c", 0);
+    assert_eq!(host.signatures(), Some(json!(["a", "b", "c", "sid:1"])));
 }

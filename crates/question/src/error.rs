@@ -49,6 +49,9 @@ pub enum EvalError {
     OverBudget,
     #[error("it is true only of a newer version that is installed too; see `newer_packages`")]
     SeveralVersions,
+    /// The result depends on what a list may lack.
+    #[error("this host cannot tell: {0}")]
+    Incomplete(String),
 }
 
 /// An [`EvalError`] that needs no allocation, since `||`, `&&` and loops discard most errors.
@@ -59,6 +62,7 @@ pub(crate) enum Failure<'a> {
     WrongType(&'static str, Kind, Option<Kind>),
     OutOfRange(&'static str),
     OverBudget,
+    Incomplete(&'a [u8]),
 }
 
 pub(crate) type Outcome<'a, T> = Result<T, Failure<'a>>;
@@ -79,6 +83,7 @@ impl From<Failure<'_>> for EvalError {
                 Self::WrongType { operation, types: [left.name(), right.name()].join(" and ") }
             }
             Failure::OutOfRange(operation) => Self::OutOfRange(operation),
+            Failure::Incomplete(reason) => Self::Incomplete(name(reason)),
             Failure::OverBudget => Self::OverBudget,
         }
     }

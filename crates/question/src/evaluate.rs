@@ -2,6 +2,7 @@
 
 use crate::error::{EvalError, Failure, Outcome};
 use crate::functions::Function;
+use crate::gaps::{self, Gaps};
 use crate::host::Host;
 use crate::installed::Choices;
 use crate::kind::Kind;
@@ -14,21 +15,32 @@ use crate::plan::{Goal, Loop, MAX_NESTED_LOOPS, Node};
 use crate::value::{List, Map, Value};
 use crate::version::without_epoch;
 
-pub fn verdict(plan: &Node, reads_packages: bool, host: &Host) -> Result<bool, EvalError> {
-    let meter = &Meter::new();
+pub fn verdict<'a>(
+    plan: &'a Node,
+    reads_packages: bool,
+    host: &'a Host,
+    gaps: Option<&'a Gaps<'a>>,
+    meter: &'a Meter,
+) -> Result<bool, EvalError> {
     let truth = |value| match value {
         Value::Bool(matches) => Ok(matches),
         other => Err(EvalError::NotBoolean(other.kind().name())),
     };
-    if truth(value(plan, host.facts(), meter)?)? {
+    if truth(gaps::value(plan, host.facts(), gaps, meter)?)? {
         return Ok(true);
     }
     // A no must hold for every combination of the installed versions that it depends on.
     let Some(choices) = &Choices::of(host.facts()).filter(|_| reads_packages) else {
         return Ok(false);
     };
+    let gaps = gaps.map(Gaps::afresh);
     loop {
-        if truth(value(plan, Versioned { facts: host.facts(), choices }, meter)?)? {
+        if truth(gaps::value(
+            plan,
+            Versioned { facts: host.facts(), choices },
+            gaps.as_ref(),
+            meter,
+        )?)? {
             return Err(EvalError::SeveralVersions);
         }
         if !choices.try_next(0) {
@@ -58,6 +70,12 @@ pub trait Scope<'a>: Copy {
     /// `None` if each package has just the version that `packages` gives.
     #[inline(always)]
     fn choices(self) -> Option<&'a Choices<'a>> {
+        None
+    }
+
+    /// `None` if the host knows each of its lists in full.
+    #[inline(always)]
+    fn gaps(self) -> Option<&'a Gaps<'a>> {
         None
     }
 }
@@ -95,9 +113,17 @@ struct Evaluation<'a, S> {
 }
 
 impl<'a, S: Scope<'a>> Evaluation<'a, S> {
-    /// Evaluates leaves inline, because most nodes are leaves.
     #[inline(always)]
     fn value(&mut self, node: &'a Node) -> Outcome<'a, Value<'a>> {
+        match self.scope.gaps() {
+            Some(gaps) => gaps.check(node, self.meter, || self.known_value(node)),
+            None => self.known_value(node),
+        }
+    }
+
+    /// Evaluates leaves inline, because most nodes are leaves.
+    #[inline(always)]
+    fn known_value(&mut self, node: &'a Node) -> Outcome<'a, Value<'a>> {
         self.meter.spend(1)?;
         match node {
             Node::Literal(literal) => Ok(literal.value()),

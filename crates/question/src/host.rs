@@ -15,6 +15,8 @@ const INLINE_BYTES: usize = 592;
 #[derive(Clone, PartialEq, Eq)]
 pub struct Host {
     packed: SmallVec<[u8; INLINE_BYTES]>,
+    /// Worked out once, so that other hosts pay for no lookup in each evaluation.
+    may_have_gaps: bool,
 }
 
 impl Host {
@@ -34,7 +36,7 @@ impl Host {
         let mut out = Vec::with_capacity(INLINE_BYTES);
         packed::write_entries(&facts, packed::write_value, &mut out);
         marks::mark(&mut out);
-        Self { packed: out.as_slice().into() }
+        Self::packed(out.as_slice().into())
     }
 
     /// Like [`Host::new`], for facts that are too large to hold as JSON.
@@ -51,7 +53,15 @@ impl Host {
         packed::write_entries(&facts, |fact, out| out.extend(fact.packed()), &mut out);
         marks::mark(&mut out);
         out.shrink_to_fit();
-        Self { packed: out.into() }
+        Self::packed(out.into())
+    }
+
+    fn packed(packed: SmallVec<[u8; INLINE_BYTES]>) -> Self {
+        Self { may_have_gaps: crate::gaps::may_have_gaps(PackedMap::new(&packed)), packed }
+    }
+
+    pub(crate) fn may_have_gaps(&self) -> bool {
+        self.may_have_gaps
     }
 
     /// The names of the labels and facts, in alphabetical order.

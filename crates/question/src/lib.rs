@@ -24,6 +24,7 @@ mod evaluate;
 mod example;
 mod fact;
 mod functions;
+mod gaps;
 mod host;
 mod installed;
 mod json;
@@ -42,6 +43,7 @@ mod partial;
 mod pattern;
 mod plan;
 mod reach;
+mod signature_sources;
 mod spelled;
 pub mod spelling;
 mod suggest;
@@ -51,9 +53,11 @@ mod version;
 
 pub use error::{EvalError, QuestionError};
 pub use fact::Fact;
+pub use gaps::FACT_GAPS;
 pub use host::Host;
 pub use lint::{Lint, lint};
 pub use partial::Prospect;
+pub use signature_sources::SIGNATURE_SOURCES;
 pub use suggest::nearest;
 pub use version::{Scheme, compare_versions};
 
@@ -67,6 +71,8 @@ pub struct Question {
     names: Vec<String>,
     /// Only a querier needs it.
     shared: std::sync::OnceLock<partial::Shared>,
+    /// Only a host that has gaps needs it.
+    sought: std::sync::OnceLock<signature_sources::Sought>,
 }
 
 impl Question {
@@ -76,12 +82,20 @@ impl Question {
         let (plan, names) =
             lower::lower(&tree).map_err(|mistake| parse::locate(expression, mistake))?;
         cost::check(&plan).map_err(|message| QuestionError::at(expression, 0, message))?;
-        Ok(Self { plan, names, shared: Default::default() })
+        Ok(Self { plan, names, shared: Default::default(), sought: Default::default() })
     }
 
     /// Whether the host matches. The same question and host always give the same result.
     pub fn evaluate(&self, host: &Host) -> Result<bool, EvalError> {
-        evaluate::verdict(&self.plan, self.facts().any(|it| it == "packages"), host)
+        let (meter, gaps) = (meter::Meter::new(), self.gaps(host));
+        let reads_packages = self.facts().any(|it| it == "packages");
+        evaluate::verdict(&self.plan, reads_packages, host, gaps.as_ref(), &meter)
+    }
+
+    #[inline(always)]
+    fn gaps<'a>(&self, host: &'a Host) -> Option<gaps::Gaps<'a>> {
+        let sought = || self.sought.get_or_init(|| signature_sources::Sought::by_loops(&self.plan));
+        host.may_have_gaps().then(|| gaps::Gaps::of(host.facts(), &self.names, *sought()))?
     }
 
     /// A few made-up hosts that match, with these labels unless it asks for others. There are none
@@ -96,8 +110,8 @@ impl Question {
     /// The first `limit` bytes of the JSON of the expression's value on the host, whatever its
     /// type. Versions, times and bytes are written as strings.
     pub fn value_as_json(&self, host: &Host, limit: usize) -> Result<String, EvalError> {
-        let meter = meter::Meter::new();
-        Ok(json::start_of(evaluate::value(&self.plan, host.facts(), &meter)?, limit))
+        let (meter, gaps) = (meter::Meter::new(), self.gaps(host));
+        Ok(json::start_of(gaps::value(&self.plan, host.facts(), gaps.as_ref(), &meter)?, limit))
     }
 
     /// The facts and labels that the question reads, once each, in order of appearance.

@@ -49,6 +49,10 @@ impl<'a> PackedMap<'a> {
         self.0[WORD - 1] & ANY_CASE != 0
     }
 
+    pub fn address(self) -> usize {
+        self.0.as_ptr().addr()
+    }
+
     /// Whether they are the very same map, and not just equal ones.
     pub fn is(self, other: Self) -> bool {
         self.0.as_ptr() == other.0.as_ptr()
@@ -87,6 +91,10 @@ pub struct PackedList<'a>(&'a [u8]);
 impl<'a> PackedList<'a> {
     pub fn len(self) -> usize {
         read_word(self.0, 0)
+    }
+
+    pub fn address(self) -> usize {
+        self.0.as_ptr().addr()
     }
 
     pub fn item(self, index: usize) -> Value<'a> {

@@ -1,4 +1,4 @@
-//! Established TCP connections, in the agent's network namespace.
+//! Established TCP connections, in every network namespace.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use serde_json::json;
 
-use super::Reader;
 use super::sockets::{Kind, Socket};
+use super::{Reader, gaps};
 use crate::Facts;
 use crate::platform::Sockets;
 
@@ -25,7 +25,7 @@ impl Connections {
 
 impl Reader for Connections {
     fn read(&mut self) -> Result<Facts> {
-        let sockets = BTreeSet::from_iter(self.0.list(Kind::TcpConnection)?);
+        let [sockets] = self.0.list([Kind::TcpConnection])?.map(BTreeSet::from_iter);
         ensure!(sockets.len() <= MAX_CONNECTIONS, "there are over {MAX_CONNECTIONS} connections");
         // An IPv6 socket shows an IPv4 peer as ::ffff:192.0.2.7, which no analyst would ask about.
         let describe = |Socket { local, remote }| {
@@ -34,6 +34,8 @@ impl Reader for Connections {
                 "remote_address": remote.0.to_canonical(), "remote_port": remote.1,
             })
         };
-        Ok(Facts::from([("connections".into(), sockets.into_iter().map(describe).collect())]))
+        let list = ("connections".to_owned(), sockets.into_iter().map(describe).collect());
+        let gaps = gaps(self.0.gap().map(|why| (list.0.clone(), why)));
+        Ok([list].into_iter().chain(gaps).collect())
     }
 }

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use serde_json::Value;
+use tallyproof_files as files;
 
 use super::{Reader, cannot_read};
 use crate::Facts;
@@ -53,7 +54,7 @@ fn json_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
     // Take regular files only, because opening a named pipe would block forever. A link that
     // cannot be followed stays, so that it counts as a file that cannot be read.
     files.retain(|path| {
-        path.extension().is_some_and(|it| it == "json")
+        path.extension().is_some_and(|it| it.eq_ignore_ascii_case("json"))
             && path.metadata().ok().is_none_or(|it| it.is_file())
     });
     files.sort();
@@ -73,7 +74,10 @@ fn load(files: &[PathBuf], stamp: Stamp, now: Timestamp) -> Loaded {
                 continue;
             }
         };
-        match parse(&bytes).inspect(|_| bytes_left -= bytes.len()) {
+        // What cannot be decoded may stand for anything.
+        let text = files::text(&bytes);
+        let shown = text.as_deref().unwrap_or_default().to_owned();
+        match text.and_then(|it| parse(&it)).inspect(|_| bytes_left -= bytes.len()) {
             Ok((more, expiry)) if now < expiry => {
                 facts.extend(more);
                 next_expiry = next_expiry.min(expiry);
@@ -82,14 +86,13 @@ fn load(files: &[PathBuf], stamp: Stamp, now: Timestamp) -> Loaded {
                 tracing::warn!("no facts from {}: it expired at {expiry}", path.display());
                 facts.retain(|name, _| !stale.contains_key(name));
             }
-            Err(error) if may_stand_for_anything(&bytes) => {
+            Err(error) if may_stand_for_anything(&shown) => {
                 tracing::warn!("no facts from {} or earlier files: {error:#}", path.display());
                 facts.clear();
             }
             Err(error) => {
                 tracing::warn!("no facts from {}: {error:#}", path.display());
-                let text = String::from_utf8_lossy(&bytes);
-                facts.retain(|name, _| !text.contains(name.as_str()));
+                facts.retain(|name, _| !shown.contains(name.as_str()));
             }
         }
     }
@@ -98,11 +101,10 @@ fn load(files: &[PathBuf], stamp: Stamp, now: Timestamp) -> Loaded {
 
 /// It is cut short, as on a full disk, or holds something like an error message in place of an
 /// object. After a power cut, zeros may stand for what was not written.
-fn may_stand_for_anything(bytes: &[u8]) -> bool {
-    let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes).trim_ascii_start();
-    !text.starts_with(b"{")
-        || bytes.contains(&0)
-        || serde_json::from_slice::<Value>(bytes).is_err_and(|it| it.is_eof())
+fn may_stand_for_anything(text: &str) -> bool {
+    !text.trim_ascii_start().starts_with('{')
+        || text.contains('\0')
+        || serde_json::from_str::<Value>(text).is_err_and(|it| it.is_eof())
 }
 
 fn read(path: &Path, bytes_left: usize) -> Result<Vec<u8>> {
@@ -112,9 +114,9 @@ fn read(path: &Path, bytes_left: usize) -> Result<Vec<u8>> {
     Ok(bytes)
 }
 
-fn parse(bytes: &[u8]) -> Result<(Facts, Timestamp)> {
+fn parse(text: &str) -> Result<(Facts, Timestamp)> {
     let mut facts: serde_json::Map<_, _> =
-        serde_json::from_slice(bytes).context("it must be one JSON object")?;
+        serde_json::from_str(text).context("it must be one JSON object")?;
     let expiry = facts.remove(EXPIRY).map(serde_json::from_value).transpose();
     let expiry = expiry.with_context(|| format!("write `{EXPIRY}` like 2027-01-31T12:00:00Z"))?;
     let facts = facts.into_iter().map(|(name, fact)| (name, fact.into())).collect();

@@ -1,4 +1,4 @@
-//! Sockets that wait for connections or datagrams, in the agent's network namespace.
+//! Sockets that wait for connections or datagrams, in every network namespace.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use anyhow::Result;
 use serde_json::{Value, json};
 
-use super::Reader;
 use super::sockets::Kind;
+use super::{Reader, gaps};
 use crate::Facts;
 use crate::platform::Sockets;
 
@@ -24,8 +24,8 @@ impl Listeners {
 impl Reader for Listeners {
     fn read(&mut self) -> Result<Facts> {
         let mut listeners = BTreeSet::new();
-        for (protocol, kind) in [("tcp", Kind::TcpListener), ("udp", Kind::UdpListener)] {
-            let found = self.0.list(kind)?;
+        let found = self.0.list([Kind::TcpListener, Kind::UdpListener])?;
+        for (protocol, found) in ["tcp", "udp"].into_iter().zip(found) {
             listeners.extend(
                 found.into_iter().map(|it| (protocol, it.local.1, it.local.0.to_canonical())),
             );
@@ -35,6 +35,8 @@ impl Reader for Listeners {
             json!({"protocol": protocol, "address": address, "port": port})
         });
         let ports = BTreeSet::from_iter(ports).into_iter().map(Value::from).collect();
-        Ok(Facts::from([("ports".into(), ports), ("listeners".into(), described.collect())]))
+        let lists = [("ports".into(), ports), ("listeners".into(), described.collect())];
+        let gaps = gaps(NAMES.iter().filter_map(|name| Some((name.to_string(), self.0.gap()?))));
+        Ok(lists.into_iter().chain(gaps).collect())
     }
 }

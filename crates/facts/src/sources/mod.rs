@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde_json::Value;
+use tallyproof_question::{FACT_GAPS, Fact};
 
 use crate::platform::{PACKAGES_EVERY_S, Packages, Processes};
 use crate::{Config, Facts, age};
@@ -57,7 +58,7 @@ pub fn configured(config: &Config) -> Vec<Source> {
     }
     if let Some(config) = &config.suricata {
         let suricata =
-            source("Suricata", &["signatures"], 5, suricata::Suricata::new(config, data_dir));
+            source("Suricata", suricata::NAMES, 5, suricata::Suricata::new(config, data_dir));
         sources.push(suricata.lagging(config.max_silence_s));
     }
     if let Some(config) = &config.yara {
@@ -79,6 +80,12 @@ impl Source {
 
 pub fn facts<const N: usize>(named: [(&str, Value); N]) -> Facts {
     named.into_iter().map(|(name, fact)| (name.into(), fact.into())).collect()
+}
+
+/// The fact that names a source's incomplete lists and says why they are, if it has any.
+pub fn gaps(lists: impl IntoIterator<Item = (String, &'static str)>) -> Option<(String, Fact)> {
+    let lists = serde_json::Map::from_iter(lists.into_iter().map(|(name, why)| (name, why.into())));
+    (!lists.is_empty()).then(|| (FACT_GAPS.into(), Value::Object(lists).into()))
 }
 
 fn source(

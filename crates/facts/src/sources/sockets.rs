@@ -9,7 +9,7 @@ pub struct Socket {
     pub remote: (IpAddr, u16),
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
     TcpListener,
     UdpListener,

@@ -7,12 +7,14 @@ use anyhow::Result;
 use serde_json::json;
 use tallyproof_indicators::scanner::{self, MAX_MATCHES, Signatures};
 use tallyproof_indicators::{Finding, Match};
+use tallyproof_question::SIGNATURE_SOURCES;
+use tallyproof_question::spelling::{cves_in, cves_in_field};
 
 use super::{Reader, facts};
 use crate::age::SIGNATURES_S;
 use crate::{Facts, YaraConfig};
 
-pub const NAMES: &[&str] = &["signatures", FILES];
+pub const NAMES: &[&str] = &["signatures", SIGNATURE_SOURCES, FILES];
 const FILES: &str = "signature_files";
 
 pub struct Yara(pub YaraConfig);
@@ -23,10 +25,19 @@ impl Reader for Yara {
         // A scan that takes any longer is too old to use by the time that it ends.
         let within = Duration::from_secs(SIGNATURES_S.into());
         let found = scanner::signatures(Signatures { rules, paths, max_file_bytes }, within)?;
-        let mut all = facts([("signatures", json!(found.names))]);
+        let mut names = BTreeSet::from_iter(found.names.iter().cloned());
+        names.extend(found.names.iter().flat_map(|it| cves_named_by(it)));
+        let mut all = facts([("signatures", json!(names)), (SIGNATURE_SOURCES, json!(["yara"]))]);
         all.extend(found.matches.map(|matches| (FILES.into(), json!(matches).into())));
         Ok(all)
     }
+}
+
+/// `text` is a rule's name, or else its `cve` metadata as it was written.
+fn cves_named_by(text: &str) -> Vec<String> {
+    let is_rule = !text.starts_with(|it: char| it.is_ascii_digit())
+        && text.chars().all(|it| it.is_ascii_alphanumeric() || it == '_');
+    if is_rule { cves_in(text) } else { cves_in_field("cve", text) }
 }
 
 /// `reading` is `None` if it failed or is stale, and `age` is `None` until the first has ended.

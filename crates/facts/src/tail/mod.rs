@@ -15,11 +15,12 @@ use serde::{Deserialize, Serialize};
 
 use self::file::{FirstLine, LogFile};
 use self::rotated::Rotated;
+pub use self::rotated::beside;
 
 /// A longer line is cut short, so that its reader finds it malformed and knows of the loss.
 const MAX_LINE_BYTES: u64 = 1 << 20;
 /// How long a writer may go on adding to a file after the next one has begun.
-const LINGER: Duration = Duration::from_secs(60);
+pub const LINGER: Duration = Duration::from_secs(60);
 /// A reading starts again if the files move under it.
 const MAX_TRIES: usize = 10;
 
@@ -49,6 +50,16 @@ pub struct Tail {
     left: Option<(LogFile, Position, Instant)>,
     /// The rotated files, if they have been read and the log has had no line since.
     passed: Option<Vec<Rotated>>,
+    history: History,
+    /// Other logs, whose names would pass for those of rotated files.
+    others: Vec<PathBuf>,
+}
+
+/// Which rotated files a first reading goes through.
+#[derive(Clone, Copy, PartialEq)]
+enum History {
+    Recent,
+    All,
 }
 
 impl Position {
@@ -59,7 +70,18 @@ impl Position {
 
 impl Tail {
     pub fn new(path: &Path, position: Option<Position>) -> Self {
-        Self { path: path.into(), position, open: None, left: None, passed: None }
+        let (history, others) = (History::Recent, Vec::new());
+        Self { path: path.into(), position, open: None, left: None, passed: None, history, others }
+    }
+
+    /// Starts with the oldest rotated file. One from before `since` that cannot be opened is lost.
+    pub fn with_all_history(self) -> Self {
+        Self { history: History::All, ..self }
+    }
+
+    /// Takes neither these logs nor their rotated files for its own.
+    pub fn apart_from(self, others: Vec<PathBuf>) -> Self {
+        Self { others, ..self }
     }
 
     pub fn path(&self) -> &Path {
@@ -119,14 +141,14 @@ impl Tail {
             (Some(open), Some(position)) => open.read(position, is_closed, each)?,
             _ => false,
         };
-        let listed = rotated::list(&self.path)?;
+        let listed = rotated::list(&self.path, &self.others)?;
         if self.passed.as_ref() == Some(&listed) {
             return Ok(true);
         }
         let Some(Unread { rest, later }) = self.unread(&listed, current, has_rest, since)? else {
             return Ok(false);
         };
-        if !rotated::list(&self.path)?
+        if !rotated::list(&self.path, &self.others)?
             .iter()
             .map(|it| &it.path)
             .eq(listed.iter().map(|it| &it.path))
@@ -164,7 +186,7 @@ impl Tail {
         for (number, Rotated { path, suffix, written, .. }) in listed.iter().enumerate() {
             let is_earlier = match self.position {
                 Some(at) => *written < at.written,
-                None => number > 0 && *written < since,
+                None => self.history == History::Recent && number > 0 && *written < since,
             };
             let was_read = has_rest && self.position.is_some_and(|at| at.written == *written);
             match LogFile::open(path, suffix) {

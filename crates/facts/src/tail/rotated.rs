@@ -17,12 +17,20 @@ pub struct Rotated {
     number: u16,
 }
 
-/// Those beside the log, newest first: `eve.json.1`, `eve.json-20270131.gz`, `eve.2.json.xz`...
-pub fn list(log: &Path) -> io::Result<Vec<Rotated>> {
+/// Everything in the log's directory.
+pub fn beside(log: &Path) -> io::Result<Vec<PathBuf>> {
     let directory = log.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect()
+}
+
+/// Those beside the log, newest first: `eve.json.1`, `eve.json-20270131.gz`, `eve.2.json.xz`...
+/// The logs in `others` are left out, and so are the files that they have been rotated into.
+pub fn list(log: &Path, others: &[PathBuf]) -> io::Result<Vec<Rotated>> {
     let mut found = Vec::new();
-    for entry in fs::read_dir(directory)? {
-        let path = entry?.path();
+    for path in beside(log)? {
+        if others.iter().any(|other| *other == path || parts(other, &path).is_some()) {
+            continue;
+        }
         let Some((number, suffix)) = parts(log, &path) else { continue };
         match fs::metadata(&path) {
             Ok(file) if file.is_file() => {

@@ -3,10 +3,13 @@
 //! Nothing here knows of CEL, so whatever else reads such values can use it too.
 
 mod address;
+mod cve;
 
 use std::borrow::Cow;
 
 pub use self::address::Addresses;
+pub(crate) use self::cve::cve;
+pub use self::cve::{cves_in, cves_in_field};
 
 /// No hash, CVE or domain is longer.
 const MAX_BYTES: usize = 512;
@@ -143,20 +146,6 @@ fn hex_digits(text: &str) -> Option<String> {
     let digits = is_grouped.then(|| text.replace(separator, "").to_ascii_lowercase())?;
     let is_hex = digits.bytes().all(|it| it.is_ascii_hexdigit());
     (is_hex && HEX_LENGTHS.contains(&digits.len())).then_some(digits)
-}
-
-fn cve(text: &str) -> Option<String> {
-    let named = strip_prefix_in_any_case(text, "cve").map(with_hyphens);
-    let (year, number) = match &named {
-        Some(rest) => {
-            let (year, number) = rest.trim_start_matches('-').split_at_checked(4)?;
-            (year, number.trim_start_matches('-'))
-        }
-        None => text.split_once('-')?,
-    };
-    let is_year = year.len() == 4 && year.parse().is_ok_and(|it: u16| (1999..2100).contains(&it));
-    let is_number = number.len() >= 4 && number.bytes().all(|it| it.is_ascii_digit());
-    (is_year && is_number).then(|| format!("CVE-{year}-{number}"))
 }
 
 fn domain(text: &str) -> Option<String> {

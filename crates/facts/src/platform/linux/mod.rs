@@ -1,6 +1,11 @@
+mod contained;
+mod namespaces;
 mod packages;
+mod pids;
+mod process_name;
 mod processes;
 mod sock_diag;
+mod socket_tables;
 mod sockets;
 mod system;
 

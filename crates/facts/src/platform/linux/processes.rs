@@ -7,32 +7,26 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Read};
-use std::os::unix::fs::{DirEntryExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use nix::sys::time::TimeSpec;
-use nix::time::ClockId;
-use nix::unistd::Pid;
 use serde_json::json;
 use tallyproof_question::Fact;
 
+use super::pids::{CpuTime, HIDDEN, Pids, has_exited};
+use super::process_name::Name;
 use crate::Facts;
 use crate::sources::processes::{MAX_BYTES_OF_ALL_COMMANDS, MAX_COMMAND_BYTES, MAX_PROCESSES};
 use crate::sources::{Reader, cannot_read};
 
 /// Enough for the lines that we need, which come first.
 const STATUS_BYTES: usize = 512;
-/// The kernel keeps this much of a name.
-const NAME_BYTES: usize = 15;
-const ESRCH: i32 = 3;
 /// In one reading, while new processes end before they can be described.
 const MAX_LISTINGS: usize = 8;
 
 pub struct Processes {
-    proc: PathBuf,
-    /// Whether a pid in `proc` means the same process to our own system calls.
-    shares_pids: bool,
+    pids: Pids,
     known: BTreeMap<u32, Process>,
     /// The sum over `known`.
     command_bytes: usize,
@@ -43,8 +37,8 @@ pub struct Processes {
 struct Process {
     /// The inode of its `/proc` directory, which differs for a later process with the same pid.
     inode: u64,
-    /// Its CPU clock, and the clock's reading just before the process was described.
-    cpu: Option<(ClockId, TimeSpec)>,
+    /// Just before it was described.
+    cpu: CpuTime,
     parent: Option<u32>,
     is_zombie: bool,
     command_bytes: usize,
@@ -54,37 +48,24 @@ struct Process {
 
 impl Processes {
     pub fn new(root: PathBuf) -> Self {
-        let proc = root.join("proc");
-        // This lists our pid in each namespace, from that of `proc` down to our own.
-        let status = fs::read_to_string(proc.join("self/status")).unwrap_or_default();
-        let pids = status.lines().find_map(|line| line.strip_prefix("NSpid:"));
-        let shares_pids = pids.is_some_and(|pids| pids.split_whitespace().count() == 1);
-        Self { proc, shares_pids, known: BTreeMap::new(), command_bytes: 0, list: None }
+        Self { pids: Pids::new(&root), known: BTreeMap::new(), command_bytes: 0, list: None }
     }
 
-    /// The pid and inode of every process, in order.
-    fn directories(&self) -> io::Result<Vec<(u32, u64)>> {
-        let mut found = Vec::with_capacity(self.known.len());
-        for entry in fs::read_dir(&self.proc)? {
-            let entry = entry?;
-            let pid = entry.file_name().to_str().and_then(|name| name.parse().ok());
-            found.extend(pid.map(|pid| (pid, entry.ino())));
-        }
-        found.sort_unstable();
-        Ok(found)
+    fn directories(&self) -> Result<Vec<(u32, u64)>> {
+        self.pids.list().with_context(cannot_read(&self.pids.proc))
     }
 
     fn describe_again(&mut self, pid: u32, inode: u64) -> Result<()> {
-        let clock = self.shares_pids.then(|| ClockId::pid_cpu_clock_id(Pid::from_raw(pid as i32)));
-        let cpu = clock.and_then(Result::ok).and_then(|clock| Some((clock, clock.now().ok()?)));
-        let directory = self.proc.join(pid.to_string());
+        let cpu = self.pids.cpu_time(pid);
+        let directory = self.pids.proc.join(pid.to_string());
         let before = self.known.remove(&pid);
         self.command_bytes -= before.as_ref().map_or(0, |process| process.command_bytes);
         let before = before.and_then(|process| process.description);
         let now = match describe(pid, &directory, inode, cpu) {
             Err(error) if has_exited(&error) => {
                 let device = |path| fs::metadata(path).ok().map(|it| it.dev());
-                let is_hidden = device(&directory).is_some_and(|it| Some(it) != device(&self.proc));
+                let is_hidden =
+                    device(&directory).is_some_and(|it| Some(it) != device(&self.pids.proc));
                 ensure!(!is_hidden, "something is mounted on {}", directory.display());
                 None
             }
@@ -103,7 +84,7 @@ impl Processes {
 
     fn update(&mut self) -> Result<()> {
         // Every time: the last pid that was handed out proves nothing, since pids go round.
-        let listed = self.directories().with_context(cannot_read(&self.proc))?;
+        let listed = self.directories()?;
         self.describe_all(listed)
     }
 
@@ -119,7 +100,9 @@ impl Processes {
         let (mut asleep, mut new, mut has_ended) = (Vec::new(), Vec::new(), false);
         for (pid, inode) in listed {
             match self.known.get(&pid) {
-                Some(process) if !process.has_run() => asleep.push((pid, inode, process.parent)),
+                Some(process) if !process.cpu.has_run() => {
+                    asleep.push((pid, inode, process.parent))
+                }
                 Some(&Process { is_zombie, .. }) => {
                     self.describe_again(pid, inode)?;
                     has_ended |= !is_zombie && !self.is_alive(pid);
@@ -149,7 +132,7 @@ impl Processes {
             if listings == MAX_LISTINGS || !std::mem::take(&mut has_ended) {
                 break;
             }
-            new = self.directories().with_context(cannot_read(&self.proc))?;
+            new = self.directories()?;
             new.retain(|(pid, _)| !self.known.contains_key(pid));
         }
         Ok(())
@@ -158,10 +141,7 @@ impl Processes {
 
 impl Reader for Processes {
     fn read(&mut self) -> Result<Facts> {
-        ensure!(
-            self.proc.join("1/status").exists(),
-            "other users' processes are hidden; add the agent to the group named by /proc's `gid=`"
-        );
+        ensure!(!self.pids.are_hidden(), HIDDEN);
         self.update().inspect_err(|_| (self.known, self.list) = Default::default())?;
         let descriptions = self.known.values().filter_map(|it| it.description.as_ref());
         let list = self.list.get_or_insert_with(|| descriptions.collect());
@@ -169,20 +149,9 @@ impl Reader for Processes {
     }
 }
 
-impl Process {
-    fn has_run(&self) -> bool {
-        self.cpu.is_none_or(|(clock, then)| clock.now() != Ok(then))
-    }
-}
-
-fn describe(
-    pid: u32,
-    directory: &Path,
-    inode: u64,
-    cpu: Option<(ClockId, TimeSpec)>,
-) -> io::Result<Process> {
+fn describe(pid: u32, directory: &Path, inode: u64, cpu: CpuTime) -> io::Result<Process> {
     let (status, _) = read_start(&directory.join("status"), &mut [0; STATUS_BYTES])?;
-    let field = |name| status.lines().find_map(|line| line.strip_prefix(name));
+    let field = |name| status.split('\n').find_map(|line| line.strip_prefix(name));
     let number = |name| field(name)?.split_whitespace().next()?.parse::<u32>().ok();
     let is_zombie = field("State:\t").is_some_and(|state| state.starts_with(['Z', 'X']));
     let (arguments, is_whole) = read_arguments(directory, is_zombie)?;
@@ -195,8 +164,14 @@ fn describe(
             "pid": pid,
             "parent": parent,
             "uid": number("Uid:"),
-            "name": field("Name:\t").map(|name| whole_name(name, &arguments, directory)),
         });
+        match field("Name:\t").map(|name| Name::of(name, &arguments, directory)) {
+            Some(Name::Whole(name)) => description["name"] = name.into(),
+            Some(Name::Cut(name)) => {
+                (description["name"], description["name_is_cut"]) = (name.into(), true.into());
+            }
+            None => {}
+        }
         if let Some(command) = &command {
             description["command"] = command.as_str().into();
         }
@@ -220,33 +195,12 @@ fn read_arguments(directory: &Path, is_zombie: bool) -> io::Result<(String, bool
     read(directory)
 }
 
-/// Completes a name that the kernel may have cut, from the file name of the program or its script.
-fn whole_name(name: &str, arguments: &str, directory: &Path) -> String {
-    if name.len() < NAME_BYTES {
-        return name.into();
-    }
-    let start = name.trim_end_matches(char::REPLACEMENT_CHARACTER);
-    let complete = |path: &str| {
-        let rest = path.rsplit('/').next()?.strip_prefix(start)?;
-        // A process may put its whole command in its first argument, and commands are sensitive.
-        Some(format!("{start}{}", rest.split(' ').next()?))
-    };
-    let program = || complete(&fs::read_link(directory.join("exe")).ok()?.to_string_lossy());
-    // A script comes after its interpreter, which may have one option.
-    let named = arguments.split('\0').take(3).find_map(complete);
-    named.or_else(program).unwrap_or_else(|| name.into())
-}
-
 /// The start of a file, and whether that is all of it. Invalid UTF-8 is replaced, so that a process
 /// cannot hide behind such a name.
 fn read_start(path: &Path, buffer: &mut [u8]) -> io::Result<(String, bool)> {
     // The kernel gives all it has in one read, and a second would double the cost of a listing.
     let length = File::open(path)?.read(buffer)?;
     Ok((String::from_utf8_lossy(&buffer[..length]).into_owned(), length < buffer.len()))
-}
-
-fn has_exited(error: &io::Error) -> bool {
-    error.kind() == io::ErrorKind::NotFound || error.raw_os_error() == Some(ESRCH)
 }
 
 #[cfg(test)]
@@ -279,7 +233,7 @@ mod tests {
         loop {
             let description = look(processes, pid);
             thread::sleep(Duration::from_millis(100));
-            if !processes.shares_pids || !processes.known[&pid].has_run() {
+            if !processes.pids.are_ours || !processes.known[&pid].cpu.has_run() {
                 return description;
             }
         }

@@ -1,4 +1,6 @@
-//! The sockets in one state, from `sock_diag` or else from `/proc/net`.
+//! The sockets in one state, in every network namespace.
+//!
+//! Our own is listed by `sock_diag`, or else from `/proc/net`.
 
 use std::fs::{self, File};
 use std::mem;
@@ -6,13 +8,11 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use netlink_packet_sock_diag::constants::{
-    IPPROTO_TCP, IPPROTO_UDP, TCP_CLOSE, TCP_ESTABLISHED, TCP_LISTEN,
-};
-use procfs::FromReadSI;
-use procfs::net::TcpNetEntries;
+use netlink_packet_sock_diag::constants::IPPROTO_UDP;
 
+use super::contained::Contained;
 use super::sock_diag::{Found, SockDiag};
+use super::socket_tables::{self, count_in, selection};
 use crate::sources::cannot_read;
 use crate::sources::sockets::{Kind, Socket};
 
@@ -27,6 +27,7 @@ pub struct Sockets {
     /// The files that count the sockets of IPv4 and IPv6.
     counts: Vec<File>,
     has_warned: bool,
+    contained: Contained,
 }
 
 impl Sockets {
@@ -34,16 +35,27 @@ impl Sockets {
         let tables = root.join("proc/net");
         let counts =
             ["sockstat", "sockstat6"].iter().flat_map(|it| File::open(tables.join(it))).collect();
-        Self { tables, kernel: None, udp: Vec::new(), counts, has_warned: false }
+        let contained = Contained::new(&root);
+        Self { tables, kernel: None, udp: Vec::new(), counts, has_warned: false, contained }
     }
 
-    pub fn list(&mut self, kind: Kind) -> Result<Vec<Socket>> {
-        let (protocol, number, state) = match kind {
-            Kind::TcpListener => ("tcp", IPPROTO_TCP, TCP_LISTEN),
-            // An unconnected UDP socket is in this state.
-            Kind::UdpListener => ("udp", IPPROTO_UDP, TCP_CLOSE),
-            Kind::TcpConnection => ("tcp", IPPROTO_TCP, TCP_ESTABLISHED),
-        };
+    /// The sockets of each kind.
+    pub fn list<const N: usize>(&mut self, kinds: [Kind; N]) -> Result<[Vec<Socket>; N]> {
+        let mut lists = kinds.map(|_| Vec::new());
+        for (list, kind) in lists.iter_mut().zip(kinds) {
+            *list = self.list_own(kind)?;
+        }
+        self.contained.add_to(&mut lists, &kinds)?;
+        Ok(lists)
+    }
+
+    /// Why there may be sockets that [`Self::list`] does not find.
+    pub fn gap(&self) -> Option<&'static str> {
+        self.contained.gap
+    }
+
+    fn list_own(&mut self, kind: Kind) -> Result<Vec<Socket>> {
+        let (_, number, state) = selection(kind);
         // Fail if `root` has no `/proc/net`. With a wrong `root`, `sock_diag` would list a
         // container's sockets as if they were the host's.
         fs::metadata(&self.tables).with_context(cannot_read(&self.tables))?;
@@ -52,7 +64,7 @@ impl Sockets {
             if !mem::replace(&mut self.has_warned, true) {
                 tracing::info!("reading /proc/net, which costs more than sock_diag: {error}");
             }
-            self.read_tables(protocol, state)
+            socket_tables::read(&self.tables, kind, [None; 2])
         })
     }
 
@@ -76,9 +88,7 @@ impl Sockets {
         let count = |file: &File| {
             let mut bytes = [0; 512];
             let length = file.read_at(&mut bytes, 0).ok()?;
-            let line =
-                str::from_utf8(&bytes[..length]).ok()?.lines().find(|it| it.starts_with("UDP"))?;
-            line.split(' ').nth(2)?.parse::<usize>().ok()
+            count_in(str::from_utf8(&bytes[..length]).ok()?, "udp")
         };
         // A count is added up over the processors, so one that is taken during a change can be off.
         let is_all =
@@ -88,27 +98,13 @@ impl Sockets {
             && (0..2).all(|_| is_all())
             && self.udp.iter().all(|it| kernel.is_unchanged(it))
     }
-
-    /// Costs about 50 times as much as asking `sock_diag`, and more with every open connection.
-    fn read_tables(&self, protocol: &str, state: u8) -> Result<Vec<Socket>> {
-        let mut found = Vec::new();
-        let ipv6 = Some(self.tables.join(format!("{protocol}6"))).filter(|it| it.exists());
-        for table in [self.tables.join(protocol)].into_iter().chain(ipv6) {
-            // UDP's table has the columns and the states of TCP's.
-            let rows = TcpNetEntries::from_file(&table, procfs::current_system_info());
-            let rows = rows.with_context(cannot_read(&table))?.0;
-            found.extend(rows.iter().filter(|row| row.state.to_u8() == state).map(|row| Socket {
-                local: (row.local_address.ip(), row.local_address.port()),
-                remote: (row.remote_address.ip(), row.remote_address.port()),
-            }));
-        }
-        Ok(found)
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
+
+    use netlink_packet_sock_diag::constants::{IPPROTO_TCP, TCP_ESTABLISHED, TCP_LISTEN};
 
     use super::*;
 
@@ -118,14 +114,14 @@ mod tests {
         let udp = UdpSocket::bind("[::1]:0").or_else(|_| UdpSocket::bind("127.0.0.1:0")).unwrap();
         let stream = TcpStream::connect(tcp.local_addr().unwrap()).unwrap();
         let end = |at: std::io::Result<SocketAddr>| at.map(|at| (at.ip(), at.port())).unwrap();
-        let remotes = |protocol, state, local| {
-            let found = Sockets::new("/".into()).read_tables(protocol, state).unwrap();
+        let remotes = |kind, local| {
+            let found = socket_tables::read("/proc/net".as_ref(), kind, [None; 2]).unwrap();
             Vec::from_iter(found.into_iter().filter(|it| it.local == local).map(|it| it.remote))
         };
-        assert!(!remotes("tcp", TCP_LISTEN, end(tcp.local_addr())).is_empty());
-        assert!(!remotes("udp", TCP_CLOSE, end(udp.local_addr())).is_empty());
+        assert!(!remotes(Kind::TcpListener, end(tcp.local_addr())).is_empty());
+        assert!(!remotes(Kind::UdpListener, end(udp.local_addr())).is_empty());
         // Another program's connection may have the same local port.
-        let remotes = remotes("tcp", TCP_ESTABLISHED, end(stream.local_addr()));
+        let remotes = remotes(Kind::TcpConnection, end(stream.local_addr()));
         assert!(remotes.contains(&end(tcp.local_addr())), "{remotes:?}");
     }
 
@@ -149,7 +145,7 @@ mod tests {
     fn a_udp_socket_is_seen_at_once_when_it_opens_takes_anothers_place_or_connects() {
         let mut sockets = Sockets::new("/".into());
         let mut lists = |at: SocketAddr| {
-            let listed = sockets.list(Kind::UdpListener).unwrap();
+            let [listed] = sockets.list([Kind::UdpListener]).unwrap();
             listed.iter().any(|it| it.local == (at.ip(), at.port()))
         };
         // Nothing else uses these addresses.

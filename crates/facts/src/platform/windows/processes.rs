@@ -10,6 +10,10 @@ use crate::Facts;
 use crate::sources::Reader;
 use crate::sources::processes::{MAX_BYTES_OF_ALL_COMMANDS, MAX_COMMAND_BYTES, MAX_PROCESSES};
 
+/// The pid of `System`, which is the kernel.
+const KERNEL: u32 = 4;
+const SYSTEM_ACCOUNT: &str = "S-1-5-18";
+
 pub struct Processes(Option<System>);
 
 impl Processes {
@@ -32,14 +36,18 @@ impl Reader for Processes {
 
         let mut command_bytes = 0;
         let described = processes.into_iter().map(|process| {
-            let mut description = json!({
-                "pid": process.pid().as_u32(),
-                "parent": process.parent().map_or(0, Pid::as_u32),
-                "uid": process.user_id().map(|sid| sid.to_string()).unwrap_or_default(),
-                "name": process.name().to_string_lossy(),
-            });
+            let (pid, parent) = (process.pid().as_u32(), process.parent().map_or(0, Pid::as_u32));
+            let name = process.name().to_string_lossy();
+            // Parts of the kernel, such as `Registry`, are listed too, and have no command at all.
+            let is_kernel = pid <= KERNEL || parent == KERNEL && !name.contains('.');
+            let mut description = json!({"pid": pid, "parent": parent, "name": name});
+            // What Windows withholds is left out, so that a search of it fails and does not say no.
+            let uid = process.user_id().map(|sid| sid.to_string());
+            if let Some(uid) = uid.or_else(|| is_kernel.then(|| SYSTEM_ACCOUNT.into())) {
+                description["uid"] = uid.into();
+            }
             let command = process.cmd().join(" ".as_ref());
-            if command.len() < MAX_COMMAND_BYTES {
+            if command.len() < MAX_COMMAND_BYTES && (is_kernel || !command.is_empty()) {
                 command_bytes += command.len();
                 description["command"] = command.to_string_lossy().into();
             }

@@ -15,8 +15,19 @@ impl Sockets {
         Self
     }
 
+    /// The sockets of each kind.
+    pub fn list<const N: usize>(&mut self, kinds: [Kind; N]) -> Result<[Vec<Socket>; N]> {
+        let lists = kinds.into_iter().map(Self::of_kind).collect::<Result<Vec<_>>>()?;
+        Ok(lists.try_into().expect("there is one for each kind"))
+    }
+
+    /// Why there may be sockets that [`Self::list`] does not find.
+    pub fn gap(&self) -> Option<&'static str> {
+        None
+    }
+
     /// Windows does not say which UDP sockets are connected, so all count as listeners.
-    pub fn list(&mut self, kind: Kind) -> Result<Vec<Socket>> {
+    fn of_kind(kind: Kind) -> Result<Vec<Socket>> {
         let (protocol, state) = match kind {
             Kind::TcpListener => (ProtocolFlags::TCP, Some(TcpState::Listen)),
             Kind::UdpListener => (ProtocolFlags::UDP, None),

@@ -1,23 +1,34 @@
 //! Signatures from the recent alerts in Suricata's `eve.json`.
 
+mod event;
+mod threads;
+
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 use tallyproof_files as files;
+use tallyproof_question::SIGNATURE_SOURCES;
+use tallyproof_question::spelling::cves_in;
 
+use self::event::{alert_in, times_in};
 use super::{CLOCK_SLACK_S, Reader, cannot_read, facts};
 use crate::tail::{Entry, Position, Tail};
 use crate::{Facts, SuricataConfig};
 
+pub const NAMES: &[&str] = &["signatures", SIGNATURE_SOURCES];
 const MAX_SIGNATURES: usize = 10_000;
 
 pub struct Suricata {
     log: Tail,
+    /// While Suricata writes a log for each thread, and not `log`.
+    threads: BTreeMap<PathBuf, Tail>,
     window: SignedDuration,
     max_silence_s: i64,
     alerts: Alerts,
@@ -31,6 +42,8 @@ pub struct Suricata {
 struct Alerts {
     log: PathBuf,
     position: Option<Position>,
+    #[serde(default)]
+    thread_positions: BTreeMap<PathBuf, Position>,
     /// Earlier alerts have been dropped.
     oldest: Timestamp,
     last_seen: BTreeMap<String, Timestamp>,
@@ -49,10 +62,16 @@ impl Suricata {
     pub fn new(config: &SuricataConfig, data_dir: Option<&Path>) -> Self {
         let saved = data_dir.map(|it| it.join("suricata.json"));
         let alerts = saved.as_ref().and_then(|it| serde_json::from_slice(&fs::read(it).ok()?).ok());
-        let alerts = (alerts.filter(|it: &Alerts| it.log == config.log))
+        let mut alerts = (alerts.filter(|it: &Alerts| it.log == config.log))
             .unwrap_or_else(|| Alerts::new(&config.log));
+        // An earlier release may have saved texts whose CVEs it did not find.
+        for (name, seen) in alerts.last_seen.clone() {
+            cves_in(&name).into_iter().for_each(|cve| alerts.note(cve, seen));
+        }
+        let threads = alerts.thread_positions.iter();
         Self {
             log: Tail::new(&config.log, alerts.position),
+            threads: threads.map(|(log, at)| (log.clone(), Tail::new(log, Some(*at)))).collect(),
             window: SignedDuration::from_secs(config.window_s.into()),
             max_silence_s: config.max_silence_s.into(),
             alerts,
@@ -67,28 +86,51 @@ impl Suricata {
         alerts.oldest = oldest;
         alerts.last_seen.retain(|_, seen| *seen >= oldest);
         let since = UNIX_EPOCH + Duration::from_secs(oldest.as_second().try_into().unwrap_or(0));
-        let mut has_grown = false;
-        let read = self.log.read(since, |entry| match entry {
-            Entry::Line(line) => {
-                has_grown = true;
-                alerts.take(&String::from_utf8_lossy(line), now);
-            }
-            Entry::Lost(None) => alerts.is_in_gap = true,
-            Entry::Lost(Some(until)) => {
-                alerts.last_unread = alerts.last_unread.max(until.try_into().unwrap_or(now));
-            }
-        });
-        // A rotation gives files new times, but leaves the log empty.
-        if let Some(log) = fs::metadata(path).ok().filter(|it| has_grown && it.len() > 0) {
-            alerts.last_logged = log.modified()?.try_into()?;
+        let logs = threads::logs_beside(path).with_context(cannot_read(path))?;
+        // During a rotation, the threads may have no logs for a moment.
+        if logs.is_empty() && (self.threads.is_empty() || !files::is_absent(path)) {
+            self.threads.clear();
+            return alerts.read(&mut self.log, since, now);
         }
-        read.with_context(cannot_read(path))
+        // What was logged before the threads' logs began still counts.
+        if self.threads.is_empty() {
+            alerts.read(&mut Tail::new(path, None).apart_from(logs.clone()), since, now)?;
+        }
+        for log in logs {
+            self.threads.entry(log).or_insert_with_key(|log| Tail::new(log, None));
+        }
+        let is_past = |time: &Timestamp| time.duration_since(now).as_secs() <= CLOCK_SLACK_S;
+        let mut latest = Some(alerts.last_logged).filter(is_past);
+        let mut gone = Vec::new();
+        for log in self.threads.values_mut() {
+            let read = alerts.read(log, since, now);
+            latest = latest.max(Some(alerts.last_logged).filter(is_past));
+            // No line of another thread shows where this one's gap ends.
+            if std::mem::take(&mut alerts.is_in_gap) {
+                alerts.last_unread = now;
+                gone.extend(Some(log.path().to_owned()).filter(|it| !it.exists()));
+            }
+            read?;
+        }
+        self.threads.retain(|log, _| !gone.contains(log));
+        alerts.last_logged = latest.unwrap_or(Timestamp::MIN);
+        Ok(())
     }
 
     fn save(&mut self) {
-        let Some(position) = self.log.position() else { return };
-        let before = self.alerts.position.replace(position);
-        let was_rotated = before.is_some_and(|it| !it.is_in_same_file(&position));
+        let threads =
+            self.threads.iter().filter_map(|(log, it)| Some((log.clone(), it.position()?)));
+        let before = self.alerts.positions();
+        self.alerts.position = self.log.position().or(self.alerts.position);
+        self.alerts.thread_positions = threads.collect();
+        let after = self.alerts.positions();
+        if after.is_empty() {
+            return;
+        }
+        let has_left = |(log, at): (&PathBuf, &Position)| {
+            after.get(log).is_none_or(|now| !now.is_in_same_file(at))
+        };
+        let was_rotated = before.iter().any(has_left);
         if was_rotated {
             // What went missing while the clock was ahead must not count until that date. Doing this
             // at every reading would forget it whenever a host starts with its clock behind.
@@ -98,7 +140,7 @@ impl Suricata {
             }
         }
         if let Some(path) = &self.saved
-            && (was_rotated || before.is_none() || !self.is_saved)
+            && (was_rotated || before.len() < after.len() || !self.is_saved)
         {
             let json = serde_json::to_vec(&self.alerts).map_err(Into::into);
             let saved = json.and_then(|json| files::write_secret(path, &json));
@@ -118,6 +160,7 @@ impl Reader for Suricata {
         if dropped_before.duration_since(self.alerts.oldest).as_secs() > CLOCK_SLACK_S {
             read = read.and_then(|()| {
                 self.log = Tail::new(&self.alerts.log, None);
+                self.threads.clear();
                 self.catch_up(Timestamp::now())
             });
             if read.is_err() {
@@ -130,7 +173,7 @@ impl Reader for Suricata {
         let silence = Timestamp::now().duration_since(self.alerts.last_logged);
         ensure!(
             (-CLOCK_SLACK_S..=self.max_silence_s).contains(&silence.as_secs()),
-            "{} has not grown in {} s; is Suricata running, with `stats` among its eve-log types?",
+            "{} is missing or has not grown in {} s; is Suricata running, with `stats` among its eve-log types?",
             log.display(),
             self.max_silence_s
         );
@@ -144,7 +187,8 @@ impl Reader for Suricata {
             "part of {} was rotated away unread; keep the rotated files beside it",
             log.display()
         );
-        Ok(facts([("signatures", self.alerts.last_seen.keys().cloned().collect())]))
+        let names = self.alerts.last_seen.keys().cloned().collect();
+        Ok(facts([("signatures", names), (SIGNATURE_SOURCES, json!(["suricata"]))]))
     }
 }
 
@@ -153,6 +197,7 @@ impl Alerts {
         Self {
             log: log.into(),
             position: None,
+            thread_positions: BTreeMap::new(),
             oldest: Timestamp::MIN,
             last_seen: BTreeMap::new(),
             last_logged: Timestamp::MIN,
@@ -160,6 +205,35 @@ impl Alerts {
             last_unreadable: Timestamp::MIN,
             last_unread: Timestamp::MIN,
             is_in_gap: false,
+        }
+    }
+
+    fn positions(&self) -> BTreeMap<PathBuf, Position> {
+        let own = self.position.map(|it| (self.log.clone(), it));
+        self.thread_positions.clone().into_iter().chain(own).collect()
+    }
+
+    fn read(&mut self, log: &mut Tail, since: SystemTime, now: Timestamp) -> Result<()> {
+        let mut has_grown = false;
+        let read = log.read(since, |entry| match entry {
+            Entry::Line(line) => {
+                has_grown = true;
+                self.take(&String::from_utf8_lossy(line), now);
+            }
+            Entry::Lost(None) => self.is_in_gap = true,
+            Entry::Lost(Some(until)) => {
+                self.last_unread = self.last_unread.max(until.try_into().unwrap_or(now));
+            }
+        });
+        // A rotation gives files new times, but leaves the log empty.
+        if let Some(log) = fs::metadata(log.path()).ok().filter(|it| has_grown && it.len() > 0) {
+            self.last_logged = log.modified()?.try_into()?;
+        }
+        match read {
+            // Logs whose names hold their dates are read as the rotated files of one that never
+            // exists. If there are none either, the silence tells.
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            read => read.with_context(cannot_read(log.path())),
         }
     }
 
@@ -174,63 +248,15 @@ impl Alerts {
             None
         });
         let Some(event) = event.filter(|it| it.timestamp >= self.oldest) else { return };
-        for name in event.alert.names() {
-            let is_lost =
-                self.last_seen.len() >= MAX_SIGNATURES && !self.last_seen.contains_key(&name);
-            let seen = match is_lost {
-                true => &mut self.last_lost,
-                false => self.last_seen.entry(name).or_insert(event.timestamp),
-            };
-            *seen = event.timestamp.max(*seen);
-        }
+        event.alert.names().for_each(|name| self.note(name, event.timestamp));
     }
-}
 
-#[derive(Deserialize)]
-struct Event {
-    timestamp: Timestamp,
-    alert: Alert,
-}
-
-#[derive(Deserialize)]
-struct Alert {
-    signature: String,
-    signature_id: u64,
-    #[serde(default)]
-    metadata: Metadata,
-}
-
-#[derive(Default, Deserialize)]
-#[serde(default)]
-struct Metadata {
-    cve: Vec<String>,
-}
-
-/// Fails with the time of an alert that cannot be read, or with the present if that is lost too.
-fn alert_in(line: &str) -> Result<Option<Event>, Timestamp> {
-    // Most lines are flows, and a search is far cheaper than a parse.
-    let event = line.contains("\"alert\"").then(|| serde_json::from_str(line));
-    match event.transpose() {
-        Err(_) if line.contains(r#""event_type":"alert""#) => {
-            Err(times_in(line).max().unwrap_or_else(Timestamp::now))
-        }
-        other => Ok(other.unwrap_or_default()),
-    }
-}
-
-/// A line that was cut off by a crash runs into the next, and so has two times.
-fn times_in(line: &str) -> impl Iterator<Item = Timestamp> {
-    let fields = line.split(r#""timestamp":"#).skip(1);
-    fields.filter_map(|rest| rest.split('"').nth(1)?.parse().ok())
-}
-
-impl Alert {
-    /// The names by which an analyst may ask for an alert: its text, its signature ID and its CVEs.
-    fn names(self) -> impl Iterator<Item = String> {
-        let cves = self.metadata.cve.into_iter().map(|cve| {
-            let number = cve.trim_start_matches(|letter: char| !letter.is_ascii_digit());
-            format!("CVE-{}", number.replace('_', "-"))
-        });
-        [self.signature, format!("sid:{}", self.signature_id)].into_iter().chain(cves)
+    fn note(&mut self, name: String, time: Timestamp) {
+        let is_lost = self.last_seen.len() >= MAX_SIGNATURES && !self.last_seen.contains_key(&name);
+        let seen = match is_lost {
+            true => &mut self.last_lost,
+            false => self.last_seen.entry(name).or_insert(time),
+        };
+        *seen = time.max(*seen);
     }
 }

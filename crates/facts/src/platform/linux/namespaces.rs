@@ -1,0 +1,94 @@
+//! Finds the host's network namespaces, such as those of containers, through their processes.
+//!
+//! `/proc/PID/ns/net` may be read only with the right to trace that process. But anyone may read
+//! `/proc/PID/net`, whose files have inodes of their own in each namespace.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use super::pids::{CpuTime, Pids, has_exited};
+
+pub type Namespace = u64;
+
+/// The processes in one namespace.
+#[derive(Default)]
+pub struct Members {
+    /// The `net` directory of each.
+    pub tables: Vec<PathBuf>,
+    /// Whether any is new, or has run, since the last listing.
+    pub have_run: bool,
+}
+
+pub struct Namespaces {
+    pids: Pids,
+    /// By pid and inode. A process must run to change its namespace.
+    known: BTreeMap<(u32, u64), Member>,
+    /// Whether the last listing was kept from some process.
+    was_denied: bool,
+}
+
+struct Member {
+    cpu: CpuTime,
+    /// With its directory of tables. `None` once it has ended.
+    namespace: Option<(Namespace, PathBuf)>,
+}
+
+impl Namespaces {
+    pub fn new(root: &Path) -> Self {
+        Self { pids: Pids::new(root), known: BTreeMap::new(), was_denied: false }
+    }
+
+    pub fn are_hidden(&self) -> bool {
+        self.was_denied || self.pids.are_hidden()
+    }
+
+    /// Each namespace but our own.
+    pub fn others(&mut self) -> io::Result<BTreeMap<Namespace, Members>> {
+        let own = namespace_of(&self.pids.proc.join("net"))?;
+        let listed = self.pids.list()?;
+        self.known.retain(|id, member| listed.binary_search(id).is_ok() && !member.cpu.has_run());
+        self.was_denied = false;
+        let mut others = BTreeMap::<_, Members>::new();
+        for id @ (pid, _) in listed {
+            let has_run = !self.known.contains_key(&id);
+            if has_run {
+                let cpu = self.pids.cpu_time(pid);
+                match locate(&self.pids.proc.join(pid.to_string())) {
+                    Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                        self.was_denied = true;
+                    }
+                    namespace => _ = self.known.insert(id, Member { cpu, namespace: namespace? }),
+                }
+            }
+            let located = self.known.get(&id).and_then(|it| it.namespace.as_ref());
+            if let Some((namespace, tables)) = located.filter(|it| Some(it.0) != own) {
+                let members = others.entry(*namespace).or_default();
+                members.tables.push(tables.clone());
+                members.have_run |= has_run;
+            }
+        }
+        Ok(others)
+    }
+}
+
+/// A process whose first thread has ended has a namespace only through its others.
+fn locate(process: &Path) -> io::Result<Option<(Namespace, PathBuf)>> {
+    let threads = std::iter::once_with(|| fs::read_dir(process.join("task")));
+    let threads = threads.flatten().flatten().flatten().map(|it| it.path());
+    for tables in [process.into()].into_iter().chain(threads).map(|it| it.join("net")) {
+        if let Some(namespace) = namespace_of(&tables)? {
+            return Ok(Some((namespace, tables)));
+        }
+    }
+    Ok(None)
+}
+
+fn namespace_of(tables: &Path) -> io::Result<Option<Namespace>> {
+    match fs::metadata(tables.join("tcp")) {
+        Err(error) if has_exited(&error) => Ok(None),
+        table => Ok(Some(table?.ino())),
+    }
+}

@@ -1,0 +1,236 @@
+//! Lists that a host knows only in part. What they hold can be found, but nothing else is denied.
+//!
+//! Each node is evaluated as usual, on the known items. If an operand was such a list, the result
+//! stands only where no further item could change it.
+
+use std::cell::Cell;
+use std::cmp::Ordering;
+
+use crate::error::{Failure, Outcome};
+use crate::evaluate::{self, Scope};
+use crate::installed::Choices;
+use crate::meter::Meter;
+use crate::operators::Operator;
+use crate::packed::PackedMap;
+use crate::plan::{Goal, Node};
+use crate::signature_sources::{Sought, Source};
+use crate::value::{List, Map, Value};
+
+/// The fact that names the incomplete lists, as `ports` or `osquery.users`, each with its reason.
+pub const FACT_GAPS: &str = "fact_gaps";
+
+pub struct Gaps<'a> {
+    /// In order of their lists' addresses.
+    lists: Vec<(usize, Gap<'a>)>,
+    /// What the question's loops look for among the signatures.
+    sought: Sought,
+    operands: Cell<Operands<'a>>,
+}
+
+#[derive(Clone, Copy)]
+enum Gap<'a> {
+    /// Any item may be missing, for this reason. Of a number: it may be higher.
+    Any(&'a [u8]),
+    /// The signatures that only this source gives are missing.
+    Source(Source),
+}
+
+/// What the node that is being evaluated has read so far.
+#[derive(Clone, Copy, Default)]
+struct Operands<'a> {
+    count: usize,
+    first: [Option<Value<'a>>; 2],
+    /// With its place among the operands, which is `usize::MAX` if several have gaps.
+    gap: Option<(usize, Gap<'a>)>,
+}
+
+/// Whether a host with these facts may have any gap.
+pub fn may_have_gaps(facts: PackedMap<'_>) -> bool {
+    facts.get(FACT_GAPS.as_bytes()).is_some() || Source::lacking(facts).is_some()
+}
+
+/// The value of a whole expression, on a host that may have gaps.
+#[inline(always)]
+pub fn value<'a>(
+    plan: &'a Node,
+    scope: impl Scope<'a>,
+    gaps: Option<&'a Gaps<'a>>,
+    meter: &'a Meter,
+) -> Outcome<'a, Value<'a>> {
+    let Some(gaps) = gaps else { return evaluate::value(plan, scope, meter) };
+    let value = evaluate::value(plan, WithGaps(scope, gaps), meter);
+    gaps.check_result().and(value)
+}
+
+impl<'a> Gaps<'a> {
+    /// `None` if the facts with these `names` have none.
+    pub fn of(facts: PackedMap<'a>, names: &[String], sought: Sought) -> Option<Self> {
+        let mut gaps = Vec::new();
+        if let Some(Value::Map(Map::Packed(named))) = facts.get(FACT_GAPS.as_bytes()) {
+            for (path, reason) in (0..named.len()).map(|at| named.entry(at)) {
+                let reason = reason.text().unwrap_or(path);
+                gaps.push((path, Gap::Any(reason)));
+            }
+        }
+        gaps.extend(Source::lacking(facts).map(|it| (&b"signatures"[..], Gap::Source(it))));
+        gaps.retain(|(path, _)| {
+            let fact = path.split(|it| *it == b'.').next();
+            names.iter().any(|it| Some(it.as_bytes()) == fact)
+        });
+        let located = |(path, gap)| Some((address(look_up(facts, path)?)?, gap));
+        let mut lists = Vec::from_iter(gaps.into_iter().filter_map(located));
+        lists.sort_by_key(|it| it.0);
+        (!lists.is_empty()).then(|| Self { lists, sought, operands: Cell::default() })
+    }
+
+    /// A copy, for an evaluation whose values live less long.
+    pub fn afresh<'b>(&self) -> Gaps<'b>
+    where
+        'a: 'b,
+    {
+        Gaps { lists: self.lists.clone(), sought: self.sought, operands: Cell::default() }
+    }
+
+    /// The value that `evaluate` gives `node`, unless a gap in an operand leaves it in doubt.
+    pub fn check(
+        &self,
+        node: &Node,
+        meter: &Meter,
+        evaluate: impl FnOnce() -> Outcome<'a, Value<'a>>,
+    ) -> Outcome<'a, Value<'a>> {
+        let mut outer = self.operands.take();
+        let outcome = evaluate();
+        let operands = self.operands.get();
+        let outcome = outcome.and_then(|value| {
+            let passed_on = self.passed_on(node, operands, value, meter)?;
+            outer.add(value, passed_on.or_else(|| self.gap_of(value)));
+            Ok(value)
+        });
+        outer.count += 1;
+        self.operands.set(outer);
+        outcome
+    }
+
+    /// Fails if the value of the whole expression is itself known only in part.
+    fn check_result(&self) -> Outcome<'a, ()> {
+        match self.operands.take().gap {
+            Some((_, Gap::Any(reason))) => Err(Failure::Incomplete(reason)),
+            _ => Ok(()),
+        }
+    }
+
+    fn gap_of(&self, value: Value<'a>) -> Option<Gap<'a>> {
+        let at = self.lists.binary_search_by_key(&address(value)?, |it| it.0).ok()?;
+        Some(self.lists[at].1)
+    }
+
+    /// The gap that `value` inherits from the node's operands.
+    fn passed_on(
+        &self,
+        node: &Node,
+        operands: Operands<'a>,
+        value: Value<'a>,
+        meter: &Meter,
+    ) -> Outcome<'a, Option<Gap<'a>>> {
+        let Some((place, gap)) = operands.gap else { return Ok(None) };
+        let reason = match (gap, node, operands.first[0]) {
+            (Gap::Any(reason), ..) => reason,
+            (Gap::Source(source), Node::Operator(Operator::In, _), Some(name))
+                if Sought::paid_for(name, meter)?.needs(source) =>
+            {
+                source.absence().as_bytes()
+            }
+            (Gap::Source(source), Node::Loop(_), _) if self.sought.needs(source) => {
+                source.absence().as_bytes()
+            }
+            (Gap::Source(_), ..) => return Ok(None),
+        };
+        let is = |wanted| matches!(value, Value::Bool(truth) if truth == wanted);
+        let is_settled = match (node, place) {
+            (Node::Call(function, _), 0) if function.name == "size" => return Ok(Some(gap)),
+            (Node::Conditional(_), _) => return Ok(Some(gap)),
+            (Node::Loop(body), 0) => match body.goal {
+                Goal::Exists => is(true),
+                Goal::All => is(false),
+                Goal::ExistsOne => false,
+                Goal::Collect(_) => return Ok(Some(Gap::Any(reason))),
+            },
+            (Node::Has(..), 0) | (Node::Operator(Operator::In, _), 1) => is(true),
+            (Node::Field(..) | Node::Operator(Operator::Index, _), 0) => true,
+            (Node::Operator(operator, _), 0 | 1) => {
+                holds_for_more(*operator, place, operands.first)
+            }
+            _ => false,
+        };
+        if is_settled { Ok(None) } else { Err(Failure::Incomplete(reason)) }
+    }
+}
+
+impl<'a> Operands<'a> {
+    fn add(&mut self, value: Value<'a>, gap: Option<Gap<'a>>) {
+        if let Some(slot) = self.first.get_mut(self.count) {
+            *slot = Some(value);
+        }
+        self.gap = match (self.gap, gap) {
+            (None, gap) => gap.map(|it| (self.count, it)),
+            (Some(_), Some(gap @ Gap::Any(_))) => Some((usize::MAX, gap)),
+            (earlier, _) => earlier,
+        };
+    }
+}
+
+/// Whether a comparison comes out the same however much the operand at `place` grows.
+fn holds_for_more(operator: Operator, place: usize, operands: [Option<Value<'_>>; 2]) -> bool {
+    use Operator::{Equal, Greater, GreaterOrEqual, Less, LessOrEqual, NotEqual};
+    let sizes = operands.map(|operand| match operand? {
+        Value::Int(number) => Some(number),
+        Value::List(list) => list.len().try_into().ok(),
+        _ => None,
+    });
+    match (sizes[place].zip(sizes[1 - place]).map(|(part, other)| part.cmp(&other)), operator) {
+        (
+            Some(Ordering::Greater),
+            Equal | NotEqual | Less | LessOrEqual | Greater | GreaterOrEqual,
+        ) => true,
+        (Some(Ordering::Equal), GreaterOrEqual | Less) => place == 0,
+        (Some(Ordering::Equal), LessOrEqual | Greater) => place == 1,
+        _ => false,
+    }
+}
+
+/// A fact, or what follows the first dot as its member.
+fn look_up<'a>(facts: PackedMap<'a>, path: &[u8]) -> Option<Value<'a>> {
+    let mut names = path.splitn(2, |it| *it == b'.');
+    match (facts.get(names.next()?)?, names.next()) {
+        (fact, None) => Some(fact),
+        (Value::Map(Map::Packed(map)), Some(member)) => map.get(member),
+        _ => None,
+    }
+}
+
+/// Tells one of a host's lists or maps from all others, however a question reaches it.
+fn address(value: Value<'_>) -> Option<usize> {
+    match value {
+        Value::List(List::Packed(list)) => Some(list.address()),
+        Value::Map(Map::Packed(map)) => Some(map.address()),
+        _ => None,
+    }
+}
+
+/// A scope, on a host that has gaps.
+#[derive(Clone, Copy)]
+struct WithGaps<'a, S>(S, &'a Gaps<'a>);
+
+impl<'a, S: Scope<'a>> Scope<'a> for WithGaps<'a, S> {
+    fn fact(self, name: &'a [u8], meter: &Meter) -> Outcome<'a, Value<'a>> {
+        self.0.fact(name, meter)
+    }
+
+    fn choices(self) -> Option<&'a Choices<'a>> {
+        self.0.choices()
+    }
+
+    fn gaps(self) -> Option<&'a Gaps<'a>> {
+        Some(self.1)
+    }
+}

@@ -1,0 +1,108 @@
+//! Which of YARA and Suricata a signature can come from, going by its spelling.
+//!
+//! A YARA rule's name is one word of letters, digits and `_`. An alert is `sid:NUMBER` or a phrase.
+//! Either may name a CVE, so a host that has one of the two answers for those.
+
+use crate::error::Outcome;
+use crate::meter::Meter;
+use crate::operators::Operator;
+use crate::packed::PackedMap;
+use crate::plan::Node;
+use crate::spelling;
+use crate::value::{Literal, Value};
+
+/// The fact that lists what a host's `signatures` come from: `suricata`, `yara` or both.
+pub const SIGNATURE_SOURCES: &str = "signature_sources";
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Source {
+    Suricata,
+    Yara,
+}
+
+impl Source {
+    /// `None` too if the signatures are from a file, of which nothing more is known.
+    pub fn lacking(facts: PackedMap<'_>) -> Option<Self> {
+        let Value::List(sources) = facts.get(SIGNATURE_SOURCES.as_bytes())? else { return None };
+        let has = |name| sources.items().any(|it| it.text() == Some(name));
+        match (has(&b"suricata"[..]), has(b"yara")) {
+            (false, true) => Some(Self::Suricata),
+            (true, false) => Some(Self::Yara),
+            _ => None,
+        }
+    }
+
+    pub fn absence(self) -> &'static str {
+        match self {
+            Self::Suricata => {
+                "it has no Suricata, whose alert that would be; see `signature_sources`"
+            }
+            Self::Yara => "it has no YARA rules, whose name that would be; see `signature_sources`",
+        }
+    }
+}
+
+/// The sources without which something cannot be ruled out.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sought {
+    alert: bool,
+    rule: bool,
+}
+
+impl Sought {
+    pub fn needs(self, source: Source) -> bool {
+        if source == Source::Suricata { self.alert } else { self.rule }
+    }
+
+    pub fn paid_for<'a>(name: Value<'a>, meter: &Meter) -> Outcome<'a, Self> {
+        let Some(name) = name.text() else { return Ok(Self::default()) };
+        meter.spend(8 + name.len() / 2).map(|()| Self::whole(name))
+    }
+
+    fn whole(name: &[u8]) -> Self {
+        let is_word = name.iter().all(|it| it.is_ascii_alphanumeric() || *it == b'_');
+        let is_cve = str::from_utf8(name).ok().and_then(spelling::cve).is_some();
+        if is_cve { Self::default() } else { Self { alert: !is_word, rule: is_word } }
+    }
+
+    /// Any text can be part of an alert's.
+    fn part(text: &[u8]) -> Self {
+        let may_be_cve = text.iter().all(|it| b"CVEcve-".contains(it) || it.is_ascii_digit());
+        Self { alert: text == b"sid" || !may_be_cve && Self::whole(text).alert, rule: false }
+    }
+
+    /// What the plan's loops over `signatures` look for, going by the texts in them.
+    pub fn by_loops(plan: &Node) -> Self {
+        match plan {
+            Node::Loop(body) if reads_signatures(&body.range) => Self::in_node(plan, Self::part),
+            _ => Self::any(plan.children().into_iter().map(Self::by_loops)),
+        }
+    }
+
+    fn in_node(node: &Node, of_text: fn(&[u8]) -> Self) -> Self {
+        let of_literal = |it: &Literal| it.value().text().map(of_text).unwrap_or_default();
+        let within =
+            |of_text| Self::any(node.children().into_iter().map(|it| Self::in_node(it, of_text)));
+        match node {
+            Node::Literal(literal) => of_literal(literal),
+            Node::Literals(literals) => Self::any(literals.iter().map(of_literal)),
+            Node::Matches(_, pattern) => {
+                Self::part(pattern.example().unwrap_or_default().as_bytes())
+            }
+            Node::Operator(Operator::Equal | Operator::NotEqual | Operator::In, _) => {
+                within(Self::whole)
+            }
+            _ => within(Self::part),
+        }
+    }
+
+    fn any(all: impl Iterator<Item = Self>) -> Self {
+        let both = |a: Self, b: Self| Self { alert: a.alert || b.alert, rule: a.rule || b.rule };
+        all.fold(Self::default(), both)
+    }
+}
+
+fn reads_signatures(node: &Node) -> bool {
+    matches!(node, Node::Fact(name) if **name == *b"signatures")
+        || node.children().into_iter().any(reads_signatures)
+}
