@@ -8,7 +8,7 @@
 
 **Fix.** None stands. For a while, a primary whose aggregate was spoiled was replaced only if the others brought most of the part. That was worse than the bug, and was undone. The querier cannot tell whether an agent or the relay made a wrong tag, so any such excuse serves a hostile primary too.
 
-**Test.** `nor_do_they_depose_the_primary_in_any_term` in `crates/protocol/tests/fleet/outages.rs` shows the bug. `a_primary_that_leaves_hosts_out_is_replaced_though_it_also_brings_a_wrong_tag` in `patience_attacks.rs` beside it guards against that fix.
+**Test.** `stolen_agents_depose_no_primary_whatever_is_lost` in `crates/protocol/tests/fleet/outages.rs` shows the bug. `a_primary_that_leaves_hosts_out_is_replaced_though_it_also_brings_a_wrong_tag` in `patience_attacks.rs` beside it guards against that fix.
 
 **Cost.** None.
 

@@ -101,13 +101,18 @@ impl Schedule {
             }
         }
         sweep.has_shown_queue |= is_overloaded;
-        if !sweep.has_shown_queue && elapsed >= sweep.spread + sweep.median_trip + TUNING.queueing {
+        let is_due = elapsed >= sweep.spread + sweep.median_trip + TUNING.queueing;
+        // A question that starts now needs the latest measure, and the first flows do not give it.
+        if is_due && (!sweep.has_shown_queue || self.busy.iter().any(|it| it.0 == number)) {
+            self.median_trip = sweep.measured_trip();
+        }
+        if is_due && !sweep.has_shown_queue {
             // A fleet that never replies is not behind, but dark. And the first flows to be heard
             // do not speak for the rest.
             let verdict = sweep.is_behind().filter(|&it| it || !sweep.is_busy());
             let verdict = verdict.or(sweep.is_answered().then_some(false));
             if let Some(is_behind) = verdict {
-                (sweep.has_shown_queue, self.median_trip) = (true, sweep.measured_trip());
+                sweep.has_shown_queue = true;
                 sweep.was_behind = is_behind && sweep.knows_trips;
                 if is_current {
                     pace.follow(sweep.queries.len(), is_behind);

@@ -246,15 +246,11 @@ fn aggregates_that_stolen_agents_spoil_are_not_taken_for_congestion() {
     spoil_aggregates(World::with_stores(3000, 20, 45, 3, 3));
 }
 
-/// The next relay would start with a lower budget. A term changes every sweep, and so what is lost.
+/// The next relay would start with a lower budget. It happens with about one seed in six.
 #[test]
 #[should_panic(expected = "budget(&world) >= before")]
-fn nor_do_they_depose_the_primary_in_any_term() {
-    for term in 1..=24 {
-        let mut world = World::with_stores(3000, 20, 45, 3, 3);
-        world.querier.set_term(term);
-        spoil_aggregates(world);
-    }
+fn stolen_agents_depose_no_primary_whatever_is_lost() {
+    (4..64).for_each(|seed| spoil_aggregates(World::with_stores(3000, 20, 45, 3, seed)));
 }
 
 fn spoil_aggregates(mut world: World) {

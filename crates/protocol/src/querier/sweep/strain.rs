@@ -87,12 +87,12 @@ impl SpareCopies {
         sum
     }
 
-    /// Whether under a third have come from most top relays, since a few can claim what they like. A
+    /// Whether under half have come from most top relays, since a few can claim what they like. A
     /// link that loses a fifth brings 70% of them.
     pub fn are_lost(&self) -> bool {
         let senders = self.by_relay.values().filter(|it| it.0 > 0);
-        let lossy = senders.clone().filter(|(sent, arrived)| 3 * arrived < *sent);
-        let lacking: usize = lossy.clone().map(|(sent, arrived)| sent - 3 * arrived).sum();
+        let lossy = senders.clone().filter(|(sent, arrived)| 2 * arrived < *sent);
+        let lacking: usize = lossy.clone().map(|(sent, arrived)| sent - 2 * arrived).sum();
         lacking > FEW_COPIES && 2 * lossy.count() > senders.count()
     }
 }
