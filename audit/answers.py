@@ -66,8 +66,9 @@ class Answer:
         """Each member's state by the evidence, with `no_match` for those in no set."""
         agents = self.registry["agents"]
         states = dict.fromkeys(protocol.members_at(self.registry, self.evidence["registry_version"]), "no_match")
+        sets = protocol.sets_of(self.evidence)
         for state in protocol.STATES:
-            states.update(dict.fromkeys(protocol.members_of(self.evidence["hosts"][state]), state))
+            states.update(dict.fromkeys(sets[state], state))
         return {agents[agent]["host"]: state for agent, state in states.items()}
 
     def hosts_in(self, *states):

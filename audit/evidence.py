@@ -1,4 +1,4 @@
-"""Checks evidence, and works out its answer, from docs/protocol.md alone. It shares no code with the product or its
+"""Checks evidence, and works out its answer, from docs/evidence.md alone. It shares no code with the product or its
 examples.
 
 It does not check the registry's own signature, whose layout is not on that page. We get the registry from our own
@@ -13,7 +13,7 @@ import zlib
 from nacl.bindings import crypto_shorthash_siphash24, crypto_sign_open
 from nacl.exceptions import BadSignatureError
 
-STATES = "matched", "failed", "unheard", "away", "switched_off", "not_asked"
+STATES = "matched", "failed", "unheard", "away", "switched_off", "not_asked", "dormant"
 VERDICT_BYTES = {"no_match": b"\0", "match": b"\1", "error": b"\2"}
 
 
@@ -40,6 +40,11 @@ def is_signed(key, message, signature):
 def members_of(bitmap):
     bits = int.from_bytes(zlib.decompress(bytes.fromhex(bitmap)), "little")
     return {number for number in range(bits.bit_length()) if bits >> number & 1}
+
+
+def sets_of(evidence: dict) -> dict[str, set[int]]:
+    """The members in each state. Evidence leaves `dormant` out if there are none."""
+    return {"dormant": set()} | {name: members_of(bitmap) for name, bitmap in evidence["hosts"].items()}
 
 
 def members_at(registry, version):
@@ -150,6 +155,8 @@ def status_of(evidence, signed, withheld, not_awaited):
         return "suspect"
     if (
         not evidence["complete"]
+        or (evidence["version"] >= 4 and scope["heard"] == 0 and absent(scope) + coverage.get("dormant_in_scope", 0) > 0)
+        or coverage.get("registry_incomplete")
         or mostly_failed(coverage, evidence["reads_indicators"])
         or not_awaited > (0 if matched <= 512 else (signed + withheld + not_awaited) / 20)
     ):
@@ -162,7 +169,9 @@ def examine(evidence, registry):
     supports."""
     broken, coverage, version = [], evidence["coverage"], evidence["registry_version"]
     fleet, scope, members = coverage["fleet"], coverage["scope"], members_at(registry, version)
-    sets = {name: members_of(bitmap) for name, bitmap in evidence["hosts"].items()}
+    sets = sets_of(evidence)
+    dormant, strangers = coverage.get("dormant", 0), coverage.get("unregistered", 0)
+    is_restored = coverage.get("registry_incomplete", False)
     others = {
         name: members_of(evidence[name])
         for name in ("not_awaited", "silent_matches", "switched_off_matches", "hidden_matches")
@@ -182,7 +191,7 @@ def examine(evidence, registry):
     key = fleet_key_at(registry, version)
     rule(
         1,
-        evidence["version"] == 3
+        evidence["version"] in (3, 4)
         and key
         and is_signed(key, b"tallyproof evidence v1" + sha256(unsigned.encode()), evidence["signature"]),
     )
@@ -197,11 +206,12 @@ def examine(evidence, registry):
         5,
         sets["cut_off"] <= sets["unheard"]
         and sum(len(sets[name]) for name in STATES) == len(set().union(*sets.values()))
-        and all(len(sets[name]) == {**coverage, **fleet}[name] for name in STATES),
+        and all(len(sets[name]) == {"dormant": 0, **coverage, **fleet}[name] for name in STATES),
     )
     rule(
         6,
-        sum(fleet.values()) + coverage["not_asked"] == len(members)
+        sum(fleet.values()) + coverage["not_asked"] + dormant == len(members)
+        and coverage.get("dormant_in_scope", 0) <= dormant
         and all(scope[name] <= fleet[name] for name in fleet)
         and coverage["failed_in_scope"] <= min(coverage["failed"], scope["heard"]),
     )
@@ -237,7 +247,7 @@ def examine(evidence, registry):
     rule(9, not evidence["proofs"])  # Every relay here is honest, so no proof can be true.
 
     m = sum(witness["verdict"] == "match" for witness in witnesses)
-    has_count = fleet["heard"] > 0 or len(members) <= coverage["not_asked"]
+    has_count = fleet["heard"] > 0 or absent(fleet) == 0
     status = status_of(evidence, m, len(withheld), len(others["not_awaited"] & sets["matched"]))
     rule(10, (evidence["count"], evidence["status"]) == (matched if has_count else None, status))
 
@@ -255,21 +265,22 @@ def examine(evidence, registry):
         coverage["probably_hidden"],
         len(others["silent_matches"]) + len(others["switched_off_matches"]),
     )
+    most = matched + min(likely + coverage["in_unheard_stores"], absent(scope)) + coverage["failed_in_scope"]
+    most = len(members) if is_restored else most + coverage.get("dormant_in_scope", 0)
+    failed, noes = coverage["failed"], sum(witness["verdict"] == "no_match" for witness in witnesses)
+    if evidence["version"] == 3:
+        failed, noes = 0, len(witnesses) - m
     answer = {
         name: evidence.get(name) for name in ("id", "where", "group_by", "asked_at", "answered_at", "unheard_stores")
     } | {
         "status": status,
         "count": matched if has_count else None,
         "estimate": scaled(m, cutoff) if has_count else None,
-        "complement": fleet["heard"] - matched + coverage["not_asked"] if has_count else None,
-        "complement_estimate": scaled(len(witnesses) - m, complement_cutoff) + coverage["not_asked"]
-        if has_count
-        else None,
-        "interval": [
-            matched,
-            matched + min(likely + coverage["in_unheard_stores"], absent(scope)) + coverage["failed_in_scope"],
-        ],
+        "complement": fleet["heard"] - matched - failed + coverage["not_asked"] if has_count else None,
+        "complement_estimate": scaled(noes, complement_cutoff) + coverage["not_asked"] if has_count else None,
+        "interval": [matched, most + strangers],
         "exact": has_count
+        and not is_restored
         and m == matched
         and evidence["complete"]
         and not mostly_failed(coverage, evidence["reads_indicators"]),
@@ -283,4 +294,7 @@ def examine(evidence, registry):
         "witnesses": len(witnesses),
         "hosts": sorted(witness["host"] for witness in witnesses if witness["verdict"] == "match"),
     }
+    if evidence["version"] >= 4:
+        answer |= {"in_scope": scope, "dormant": dormant, "unregistered": strangers}
+        answer["certain"] = status == "verified" and answer["interval"] == [matched, matched]
     return broken, bad_witnesses(evidence, registry), answer

@@ -77,7 +77,13 @@ if __name__ == "__main__":
     except Rejected as reason:
         sys.exit(f"rejected: {reason}")
     print(describe(answer, registry))
-    about = "" if answer.get("groups_exact") else "about "
-    for group in answer.get("groups", []):
-        print(f"  {json.dumps(group['value'])}: {about}{group['count']}")
+    for warning in answer["warnings"]:
+        print(f"warning: {warning}", file=sys.stderr)
+    for group in answer.get("groups", []) + answer.get("unheard_groups", []):
+        count, most = group["count"], group["interval"][1]
+        counted = f"{count} to {most}" if most > count else count
+        value = "(failed)" if group.get("failed") else json.dumps(group["value"])
+        print(f"  {value}: {counted if answer['groups_exact'] else f'about {count}'}")
+    if others := answer.get("other_groups"):
+        print(f"  and {others['values']} more values")
     sys.exit({"verified": 0, "suspect": 3, "incomplete": 4}[answer["status"]])

@@ -41,6 +41,6 @@ def read(text):
 
 
 def listed_matches(evidence, registry):
-    if evidence["version"] == 3:
+    if evidence["version"] >= 3:
         return version_3.agents(evidence["hosts"]["matched"], members_of(evidence, registry))
     return version_2.agents(evidence["census"]["matched"]) if "census" in evidence else None

@@ -1,6 +1,7 @@
 """Runs the example against a small live fleet. `ask` compares every answer with its evidence."""
 
 import copy
+import json
 import subprocess
 import sys
 from pathlib import Path
@@ -21,7 +22,7 @@ class ExampleTest(LabTest):
         script = Path(__file__).with_name("ask.py")
         command = [sys.executable, script, "true", "--fleet-key"]
         output = subprocess.check_output([*command, call("/v1/fleet")["registry"]["fleet_key"]], text=True)
-        self.assertRegex(output, r"^verified: \d+ hosts match\n\d+ witnesses alone give an estimate of \d+")
+        self.assertRegex(output, r"^verified: (\d+ hosts match|at least \d+ hosts match, and up to \d+ may)\n\d+ witnesses alone give an estimate of \d+")
         refused = subprocess.run([*command, "00" * 32], capture_output=True, text=True)
         self.assertEqual((refused.returncode, refused.stderr), (1, "rejected: the registry is of another fleet\n"))
 
@@ -30,6 +31,16 @@ class ExampleTest(LabTest):
         self.assertFalse(ask("role != 'pos'")[0]["exact"])
         failing = ask("no_such_fact ==\t'é \"\\n😀'")[0]
         self.assertEqual((failing["error_share"], failing["status"]), (1, "incomplete"))
+        self.assertEqual((failing["complement"], failing["complement_estimate"]), (0, 0))
+
+    def test_a_question_about_a_host_that_is_switched_off_is_incomplete_for_both_verifiers(self):
+        registry = call("/v1/fleet")["registry"]
+        agent = registry["agents"][-1]
+        host = {"host": agent["host"], "store": registry["stores"][agent["store"]]["name"], "region": agent["region"]}
+        (self.dir / "off.jsonl").write_text(json.dumps({**host, "facts": {}}))
+        self.fault("switch-off", self.dir / "off.jsonl")
+        answers = (ask(f"host == '{agent['host']}'")[0] for _ in range(100))
+        self.assertEqual(next(it for it in answers if it["switched_off"])["status"], "incomplete")
 
     def test_groups_check_out_until_a_value_is_altered(self):
         for group_by in ["patch", "[host, 'é', 1.5]", "host + host + host + host + host", "missing"]:

@@ -69,17 +69,17 @@ class Forgery:
         """Puts the non-matches of highest rank in another state."""
         lost, self.others = self.others[-how_many:], self.others[:-how_many]
         hosts, coverage = self.evidence["hosts"], self.coverage
-        hosts[state] = encode(agents(hosts[state], self.members) | set(lost))
+        hosts[state] = encode(agents(hosts.get(state, encode([])), self.members) | set(lost))
         if state == "failed":
             coverage["failed"] += how_many
             coverage["failed_in_scope"] += how_many
             return
         for group in (coverage["fleet"], coverage["scope"]):
             group["heard"] -= how_many
-            if state != "not_asked":
+            if state in group:
                 group[state] += how_many
-        if state == "not_asked":
-            coverage[state] += how_many
+        if state not in coverage["fleet"]:
+            coverage[state] = coverage.get(state, 0) + how_many
 
 
 class ForgeryTest(LabTest):
@@ -127,6 +127,16 @@ class ForgeryTest(LabTest):
             self.assert_rejected(forgery, "sampled host is left out")
             forgery.list_matches([*forgery.matches, forgery.witness(forgery.others)])
             self.assert_rejected(forgery, "disagree with a witness")
+
+    def test_dormant_hosts_and_those_that_the_registry_lacks_widen_the_interval(self):
+        forgery = self.forge(self.few)
+        forgery.lose("dormant", 300)
+        forgery.coverage.update(dormant_in_scope=200, unregistered=7)
+        self.assert_accepted(forgery)
+        least, most = verify(forgery.evidence, self.registry)["interval"]
+        self.assertEqual(most - least, 207)
+        forgery.coverage["registry_incomplete"] = True
+        self.assert_only_incomplete(forgery)
 
     def assert_only_incomplete(self, forgery):
         self.assert_rejected(forgery, "result is wrong")
@@ -197,7 +207,7 @@ class ForgeryTest(LabTest):
         stranger, first = len(self.registry["agents"]), self.many["witnesses"][0]["agent"]
         too_large = zlib.compress(bytes(LARGEST_BITMAP + 1)).hex()
         for reason, alter in [
-            ("unknown version", lambda it: it.update(version=4)),
+            ("unknown version", lambda it: it.update(version=5)),
             ("malformed", lambda it: it.pop("hosts")),
             ("negative", lambda it: it["coverage"].update(probably_hidden=-1)),
             ("lower-case", lambda it: it.update(cutoff="FF" * 8)),

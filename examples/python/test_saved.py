@@ -14,7 +14,7 @@ from nacl.bindings import crypto_core_ed25519_add, crypto_scalarmult_ed25519_bas
 from ask import ask, check_groups
 from groups import group_counts
 from signatures import Rejected, signed
-from verify import check_claims, verify
+from verify import check_claims, describe, verify
 
 SAVED = Path(__file__).parents[2] / "crates/sketch/tests"
 
@@ -29,6 +29,7 @@ class SavedEvidenceTest(unittest.TestCase):
             ("round-1", "verified proof suspect"),
             ("round-2", "census sampled suspect"),
             ("round-3", "none grouped"),
+            ("round-4", "failing off"),
         ]:
             registry = load(f"{folder}/fleet")["registry"]
             for name in names.split():
@@ -40,6 +41,21 @@ class SavedEvidenceTest(unittest.TestCase):
                 evidence["count"] += 1
                 self.assertRaisesRegex(Rejected, "result is wrong", check_claims, evidence, registry)
                 self.assertRaisesRegex(Rejected, "no querier signed", verify, evidence, registry)
+
+    def test_version_3_is_not_worded_as_if_failed_or_absent_hosts_said_no(self):
+        def words(name):
+            registry = load(name.split("/")[0] + "/fleet")["registry"]
+            return describe(verify(load(name), registry), registry).splitlines()[:-1]
+
+        self.assertEqual(
+            words("round-4/failing"),
+            [
+                "verified: at least 5 hosts match, and up to 25 may",
+                "58 witnesses alone give an estimate of 5 that match, and 53 that do not, or failed",
+                "not in the count: 2 switched off, 18 on which the question failed",
+            ],
+        )
+        self.assertEqual(words("round-3/none")[0], "verified: no match among the hosts that could answer")
 
     def test_a_querier_that_gives_no_likely_interval_can_still_be_asked(self):
         evidence = {"id": "1", "where": "true"}
@@ -80,7 +96,7 @@ class SavedEvidenceTest(unittest.TestCase):
             done = subprocess.run(command, capture_output=True, text=True)
             return done.returncode, (done.stdout + done.stderr).splitlines()[0]
 
-        self.assertEqual(run("round-2"), (0, "verified: 25 hosts match"))
+        self.assertEqual(run("round-2"), (0, "verified: about 25 of the hosts that were heard match"))
         self.assertEqual(run("round-1"), (1, "rejected: the registry is of another fleet"))
 
     def test_a_file_that_nobody_signed_is_rejected_before_it_can_cost_anything(self):

@@ -1,17 +1,25 @@
-"""Checks Tallyproof evidence as docs/protocol.md says to, with none of Tallyproof's code."""
+"""Checks Tallyproof evidence as docs/evidence.md says to, with none of Tallyproof's code."""
 
 import argparse
 import json
 import sys
 import zlib
 from pathlib import Path
+from typing import Any
 
 import version_1
 import version_2
 import version_3
 from signatures import Rejected, check_querier, check_witnesses, convicts, members_of, require
 
-VERSIONS = {None: version_1, 2: version_2, 3: version_3}
+VERSIONS = {None: version_1, 2: version_2, 3: version_3, 4: version_3}
+GAPS = {
+    "unheard_count": "unheard",
+    "switched_off": "switched off",
+    "failed_count": "on which the question failed",
+    "dormant": "dormant",
+    "unregistered": "that the registry lacks",
+}
 MALFORMED = (ArithmeticError, AttributeError, LookupError, RecursionError, TypeError, ValueError, zlib.error)
 
 
@@ -50,12 +58,30 @@ def check_numbers(value):
 
 
 def describe(answer, registry):
-    count = "no count" if answer["count"] is None else f"{answer['count']} hosts match"
-    lines = [f"{answer['status']}: {count}", f"fleet key: {registry['fleet_key']}"]
+    lines = [f"{answer['status']}: {headline(answer)}"]
     if answer.get("estimate") is not None:
         estimates = f"{answer['estimate']} that match, and {answer['complement_estimate']} that do not"
-        lines.insert(1, f"{answer['witnesses']} witnesses alone give an estimate of {estimates}")
-    return "\n".join(lines)
+        if answer["failed_count"] and "evidence_version" not in answer:
+            estimates += ", or failed"
+        lines.append(f"{answer['witnesses']} witnesses alone give an estimate of {estimates}")
+    if gaps := [f"{answer[name]} {words}" for name, words in GAPS.items() if answer.get(name)]:
+        lines.append(f"not in the count: {', '.join(gaps)}")
+    return "\n".join([*lines, f"fleet key: {registry['fleet_key']}"])
+
+
+def headline(answer: dict[str, Any]) -> str:
+    """Gives the count as the whole truth only if the answer rules out every other host."""
+    count = answer["count"]
+    if count is None:
+        return "no count"
+    if answer.get("estimate") is None:  # Versions 1 and 2 may have scaled it up from a sample.
+        return f"about {count} of the hosts that were heard match"
+    # Without a `likely_interval`, `interval` takes the absent hosts for random ones.
+    most = answer["interval"][1] if "likely_interval" in answer else None
+    if answer["status"] == "verified" and most == count:
+        return f"{count} hosts match"
+    least = f"at least {count} hosts match" if count else "no match among the hosts that could answer"
+    return f"{least}, and up to {most} may" if most and most > count else least
 
 
 def add_fleet_key(parser):

@@ -1,19 +1,21 @@
-"""Evidence that lists every host's state, and proves a sample of the matches and of the others."""
+"""Evidence of versions 3 and 4, which lists every host's state, and proves a sample of the matches and of the others."""
 
 import zlib
 from math import sqrt
+from typing import Any
 
 from signatures import check_names, cutoff_of, rank, require, unhex
 from silence import lost_and_all, too_silent
 
 SKETCH, COMPLEMENT, LARGEST_BITMAP = 512, 88, 4 << 20
-STATES = ("matched", "failed", "unheard", "away", "switched_off", "not_asked")
+STATES = ("matched", "failed", "unheard", "away", "switched_off", "not_asked", "dormant")
 GROUP = ("heard", "unheard", "away", "switched_off")
 LISTED_VERDICTS = {"matched": "match", "failed": "error", None: "no_match"}
 
 
 def result(evidence, members):
     """The fields of the answer that follow from the evidence."""
+    evidence = with_defaults(evidence)
     coverage, witnesses = evidence["coverage"], evidence["witnesses"]
     check_names(witnesses, members)
     states = states_of(evidence, members)
@@ -21,6 +23,7 @@ def result(evidence, members):
     require(members.keys() >= set(evidence["withheld"] + evidence["unheard_examples"]), "a host is not a member")
     earlier = sum(len(agents(evidence[name], members)) for name in ("silent_matches", "switched_off_matches"))
     agents(evidence["hidden_matches"], members)
+    agents(evidence["ruled_out"], members)
 
     ranks = {agent: rank(evidence["rank_key"], agent) for agent in members}
     below, below_complement = (
@@ -36,24 +39,49 @@ def result(evidence, members):
 
     fleet, matched, not_asked = coverage["fleet"], coverage["matched"], coverage["not_asked"]
     matches = sum(witness["verdict"] == "match" for witness in witnesses)
+    # Version 3 took the hosts on which the question failed for part of the complement.
+    noes = ("no_match", "error") if evidence["version"] == 3 else ("no_match",)
+    failed = 0 if "error" in noes else coverage["failed"]
     counts = {
         "count": matched,
         "estimate": scale(matches, members, below),
-        "complement_estimate": scale(len(witnesses) - matches, members, below_complement) + not_asked,
-        "complement": fleet["heard"] - matched + not_asked,
+        "complement_estimate": scale(sum(it["verdict"] in noes for it in witnesses), members, below_complement) + not_asked,
+        "complement": fleet["heard"] - matched - failed + not_asked,
     }
-    if fleet["heard"] == 0 and len(members) > not_asked:
+    if fleet["heard"] == 0 and total(fleet) > 0:
         counts = dict.fromkeys(counts)
     if coverage["in_unheard_stores"] >= absent(coverage["scope"]):  # Or else `interval` assumes chance too.
         counts["likely_interval"] = [matched, matched + extra({**coverage, "in_unheard_stores": 0}, earlier)]
-    return {
+    answer = {
         **counts,
         "interval": [matched, matched + extra(coverage, earlier)],
-        "status": status(evidence, len(members), matches, list(sampled.values()).count("match")),
+        "status": status(evidence, len(members) - coverage["dormant"], matches, list(sampled.values()).count("match")),
         "exact": counts["count"] == matches and evidence["complete"] and not mostly_failed(evidence),
         "registered": len(members),
         "witnesses": len(witnesses),
         "unheard_count": silent(fleet),
+        "switched_off": fleet["switched_off"],
+        "failed_count": coverage["failed_in_scope"],
+    }
+    if evidence["version"] >= 4:
+        answer["evidence_version"] = evidence["version"]
+        answer["certain"] = answer["status"] == "verified" and answer["interval"] == [matched, matched]
+        answer |= {name: coverage[name] for name in ("dormant", "unregistered")}
+    if coverage["registry_incomplete"]:
+        answer |= {"interval": [matched, len(members) + coverage["unregistered"]], "exact": False}
+        answer.pop("likely_interval", None)
+    return answer
+
+
+def with_defaults(evidence: dict[str, Any]) -> dict[str, Any]:
+    """A copy that has the fields which evidence leaves out while they are empty."""
+    nobody = zlib.compress(b"").hex()
+    coverage = {"dormant": 0, "dormant_in_scope": 0, "unregistered": 0, "registry_incomplete": False}
+    return {
+        "ruled_out": nobody,
+        **evidence,
+        "hosts": {"dormant": nobody, **evidence["hosts"]},
+        "coverage": {**coverage, **evidence["coverage"]},
     }
 
 
@@ -87,7 +115,9 @@ def states_of(evidence, members):
 def check_coverage(coverage, registered):
     """Rule 6."""
     fleet, scope = coverage["fleet"], coverage["scope"]
-    require(total(fleet) + coverage["not_asked"] == registered, "the hosts do not add up to the fleet")
+    others = coverage["not_asked"] + coverage["dormant"]
+    require(total(fleet) + others == registered, "the hosts do not add up to the fleet")
+    require(coverage["dormant_in_scope"] <= coverage["dormant"], "the scope is larger than the fleet")
     require(all(scope[name] <= fleet[name] for name in GROUP), "the scope is larger than the fleet")
     require(coverage["failed_in_scope"] <= min(coverage["failed"], scope["heard"]), "too many failed in the scope")
 
@@ -125,6 +155,9 @@ def status(evidence, registered, matches, sampled_matches):
         or lost > 0.1 * everything
     ):
         return "suspect"
+    hears_none = scope["heard"] == 0 and total(scope) + coverage["dormant_in_scope"] > 0
+    if coverage["registry_incomplete"] or (evidence["version"] >= 4 and hears_none):
+        return "incomplete"
     return "verified" if evidence["complete"] and not (mostly_failed(evidence) or unproven) else "incomplete"
 
 
@@ -148,7 +181,7 @@ def extra(coverage, earlier):
     expected = max(absent(scope) - dark, 0) * max(coverage["matched"], 0.5) / max(scope["heard"] - failed, 0.5)
     by_chance = int(expected + 2.1 * sqrt(expected) + 0.5)
     likely = max(by_chance, coverage["possibly_missed"], coverage["probably_hidden"], earlier)
-    return min(likely + dark, absent(scope)) + failed
+    return min(likely + dark, absent(scope)) + failed + coverage["dormant_in_scope"] + coverage["unregistered"]
 
 
 def silent(group):

@@ -8,7 +8,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{AskOptions, Group, OtherGroups, QueryId};
+use crate::{AskOptions, Group, HostCounts, OtherGroups, QueryId, Version};
 
 /// The warning on an answer whose querier could not confirm what it knows of the fleet. Queriers
 /// of different releases know such an answer by these very words, so they must not change.
@@ -19,11 +19,23 @@ pub const OUT_OF_TOUCH: &str = "This querier was out of touch with the others. H
 pub const CANNOT_RULE_OUT: &str =
     "the querier was out of touch with the others, so it cannot rule a match out";
 
+/// Why an answer is `incomplete` if no host in its scope was heard, and too few of them are silent to
+/// make it `suspect`.
+pub const ALL_SWITCHED_OFF: &str = "the hosts that could match, by their labels, are switched off \
+    or dormant, so none gave a verdict; ask again when they are on";
+
+/// Why an answer is `incomplete` after a restore.
+pub const REGISTRY_INCOMPLETE: &str = "the ledger was restored, and the registry may lack hosts; see \
+    `tallyproof restore status`";
+
 /// What the analyst is told.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Answer {
     #[schema(value_type = String)]
     pub id: QueryId,
+    /// The version of the answer's evidence. Answers saved before version 4 lack it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub evidence_version: Option<u64>,
     #[serde(rename = "where")]
     pub expression: String,
     /// Only in answers from before evidence version 3, when only a census counted the receipts.
@@ -42,6 +54,10 @@ pub struct Answer {
     /// more than this long before `asked_at`. 0 if the question reads only labels. The API fills it in.
     #[serde(default)]
     pub facts_age_s: Option<u32>,
+    /// Sentences that say what was scanned for each indicator that the question reads. The API fills
+    /// them in.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub scanned: Vec<String>,
     pub status: Status,
     /// Why the status is not `verified`.
     pub reason: Option<String>,
@@ -59,11 +75,15 @@ pub struct Answer {
     /// host in scope matches that was unheard, away or switched off, or on which the question failed.
     /// If the querier was out of touch with the others, it runs up to `registered`.
     pub interval: Option<[u64; 2]>,
-    /// Holds the true count 95% of the time, but only if chance chose the hosts that were not
-    /// heard. An attacker can make it wrong, so use it for trends, and `interval` to rule things
-    /// out. Answers saved by release 0.2.0 or before lack it, and have this figure as `interval`.
+    /// Holds the true count 95% of the time, but only if chance chose the scattered hosts that were
+    /// not heard. Like `interval`, it allows that all match which are switched off, or in an unheard
+    /// store. An attacker can make it wrong, so use `interval` to rule things out. Answers saved by release 0.2.0 or before lack it, and have this figure as `interval`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub likely_interval: Option<[u64; 2]>,
+    /// Whether `count` is the whole truth: the answer is `verified`, and `interval` is one number.
+    /// Otherwise at least `count` hosts match. Answers saved before evidence version 4 lack it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub certain: Option<bool>,
     /// Whether `hosts` lists every match that was heard. It is false above 512 matches, which is no
     /// reason to doubt `count`.
     pub exact: bool,
@@ -74,15 +94,24 @@ pub struct Answer {
     /// What `groups` had no room for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub other_groups: Option<OtherGroups>,
+    /// With `group_by` `store` or `region`, those in which no match was heard, though some of their
+    /// hosts may match. Each has a `count` of 0. At most 100, the least known first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unheard_groups: Vec<Group>,
     /// Whether the groups were counted host by host, and not estimated from a sample.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub groups_exact: Option<bool>,
-    /// How many hosts were heard and do not match, and the `not_asked`, which cannot.
+    /// How many hosts were heard and said no, and the `not_asked`, which cannot match. Before
+    /// evidence version 4, it also counted the hosts on which the question failed.
     pub complement: Option<u64>,
     /// `complement`, with the heard hosts as the signed witnesses alone show them.
     #[serde(default)]
     pub complement_estimate: Option<u64>,
     pub registered: u64,
+    /// The hosts that could match, going by their labels. Answers saved before evidence version 4
+    /// lack it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub in_scope: Option<HostCounts>,
     /// How many registered hosts have given notice that they are off.
     #[serde(default)]
     pub switched_off: u64,
@@ -98,6 +127,13 @@ pub struct Answer {
     /// How many hosts were not waited for, because their labels rule out a match.
     #[serde(default)]
     pub not_asked: u64,
+    /// How many registered hosts have expired, and were not heard. They count against no tolerance,
+    /// and `interval` allows for those in scope.
+    #[serde(default)]
+    pub dormant: u64,
+    /// How many machines the querier knows of that the registry lacks. `interval` allows for them.
+    #[serde(default)]
+    pub unregistered: u64,
     /// On how many hosts that could match, by their labels, the expression failed.
     #[serde(default)]
     pub failed_count: u64,
@@ -122,9 +158,15 @@ pub struct Answer {
     /// then fell silent together.
     #[serde(default)]
     pub silent_hosts: Vec<String>,
-    /// The same, for hosts that have switched off. Malware can stop an agent too.
+    /// How many such hosts there are in all. Answers saved before evidence version 4 lack it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub silent_hosts_count: Option<u64>,
+    /// The same as `silent_hosts`, for hosts that have switched off. Malware can stop an agent too.
     #[serde(default)]
     pub switched_off_hosts: Vec<String>,
+    /// How many such hosts there are in all. Answers saved before evidence version 4 lack it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub switched_off_hosts_count: Option<u64>,
     /// Stores in which hosts should be running, and none was heard, or most were not.
     pub unheard_stores: Vec<String>,
     pub named_relays: Vec<NamedRelay>,
@@ -140,6 +182,37 @@ impl Answer {
     /// Whether the question's labels ruled out every host, so that none was asked.
     pub fn has_empty_scope(&self) -> bool {
         self.registered == 0 || self.warnings.iter().any(|it| it == crate::NO_HOST_IN_SCOPE)
+    }
+
+    /// Whether the answer is from before evidence version 4. If so, `complement` and its estimate
+    /// count the failed hosts, and `likely_interval` takes the switched-off ones for random.
+    pub fn is_before_version_4(&self) -> bool {
+        self.evidence_version < Some(Version::V4.into())
+    }
+
+    /// Widens the intervals, but for the likely one, until they rule out no machine that is known.
+    pub fn allow_for_every_host(&mut self) {
+        let Some([_, most]) = self.interval else { return };
+        let all = self.registered + self.unregistered;
+        let ruled_out = all.saturating_sub(most);
+        self.upper_ends().for_each(|most| *most = all.min(*most + ruled_out));
+        self.certain = Some(false);
+    }
+
+    /// Widens every interval by some machines whose labels are not known.
+    pub(crate) fn allow_for_unregistered(&mut self, machines: u64) {
+        self.unregistered = machines;
+        self.upper_ends().for_each(|most| *most += machines);
+        self.likely_interval.iter_mut().for_each(|[_, most]| *most += machines);
+        self.certain = self.certain.map(|is_certain| is_certain && machines == 0);
+    }
+
+    fn upper_ends(&mut self) -> impl Iterator<Item = &mut u64> {
+        let groups = self.groups.iter_mut().flatten().chain(&mut self.unheard_groups);
+        (groups.map(|group| &mut group.interval))
+            .chain(self.other_groups.as_mut().map(|others| &mut others.interval))
+            .chain(&mut self.interval)
+            .map(|[_, most]| most)
     }
 
     pub fn is_out_of_touch(&self) -> bool {
@@ -158,8 +231,8 @@ pub enum Status {
     Verified,
     /// Every witness is valid, but too much is unaccounted for, so the count may be low.
     Suspect,
-    /// Time ran out, the question failed on too many hosts, or a querier that was out of touch
-    /// with the others found no match.
+    /// Time ran out, the question failed on too many hosts, the hosts that could match are switched
+    /// off, the registry may lack hosts, or a querier that was out of touch with the others found no match.
     Incomplete,
     /// The question was not put to the fleet.
     #[default]

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use statrs::distribution::{Binomial, DiscreteCDF};
 use tallyproof_registry::Settings;
+use utoipa::ToSchema;
 
 /// The accepted probability of an alarm when hosts fail at exactly the tolerated rate.
 const FALSE_ALARMS: f64 = 0.001;
@@ -38,12 +39,29 @@ pub struct Coverage {
     /// How many of the silent hosts probably match: earlier matches that fell silent together,
     /// or [`Missed::hidden`](crate::Missed::hidden).
     pub probably_hidden: u32,
-    /// How many matches may be absent, if chance chose the absent hosts. Earlier releases gave only
-    /// [`Missed::at_most`](crate::Missed::at_most).
+    /// How many matches may be absent, if chance chose the hosts that are silent in stores that are
+    /// otherwise well. Version 3 took the switched-off hosts for random ones too.
     pub possibly_missed: u32,
+    /// Members that have expired, and were not heard. `fleet` and every tolerance leave them out.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub dormant: u32,
+    /// How many of the dormant hosts could match, going by their labels. `scope` leaves them out.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub dormant_in_scope: u32,
+    /// Machines that the querier knows of and the registry lacks. Any of them may match.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub unregistered: u32,
+    /// Whether the registry may lack more machines than those, as after a restore.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub registry_incomplete: bool,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+/// Some hosts, by whether they were heard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct HostCounts {
     pub heard: u32,
     pub unheard: u32,
@@ -66,7 +84,17 @@ pub struct Tolerance {
 
 impl Coverage {
     pub fn registered(&self) -> u64 {
+        self.not_dormant() + u64::from(self.dormant)
+    }
+
+    /// The hosts of which the tolerances are shares.
+    pub fn not_dormant(&self) -> u64 {
         self.fleet.total() + u64::from(self.not_asked)
+    }
+
+    /// Whether some members could match, going by their labels, and none of them was heard.
+    pub fn hears_none_in_scope(&self) -> bool {
+        self.scope.heard == 0 && (self.scope.absent() > 0 || self.dormant_in_scope > 0)
     }
 
     /// Whether the figures fit each other, and a fleet of this many members.
@@ -75,6 +103,7 @@ impl Coverage {
         self.registered() == members as u64
             && states(self.scope).into_iter().zip(states(self.fleet)).all(|(some, all)| some <= all)
             && self.failed_in_scope <= self.failed.min(self.scope.heard)
+            && self.dormant_in_scope <= self.dormant
     }
 }
 

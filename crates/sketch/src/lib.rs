@@ -1,5 +1,5 @@
 //! Receipts, witnesses, the count, and the evidence for it. There is no I/O and no clock here.
-//! `docs/protocol.md` specifies every byte that is hashed or signed.
+//! `docs/evidence.md` specifies every byte that is hashed or signed.
 
 mod agent_set;
 mod answer;
@@ -18,12 +18,15 @@ mod tally;
 mod witness;
 
 pub use agent_set::AgentSet;
-pub use answer::{Answer, CANNOT_RULE_OUT, NamedRelay, OUT_OF_TOUCH, Offence, Status};
+pub use answer::{
+    ALL_SWITCHED_OFF, Answer, CANNOT_RULE_OUT, NamedRelay, OUT_OF_TOUCH, Offence,
+    REGISTRY_INCOMPLETE, Status,
+};
 pub use ask_options::{AskOptions, Wording};
 pub use coverage::{Coverage, HostCounts, Tolerance, chance_of_at_least};
 pub use evidence::{
     AgentList, Evidence, HostList, HostLists, HostSets, HostState, MAX_LISTED_HOSTS, OpenedWitness,
-    Rejection, Statement, verify,
+    Rejection, Statement, Version, verify,
 };
 pub use groups::{Group, GroupValue, MAX_GROUPS, OtherGroups};
 pub use missed::{Missed, StoreMatches};

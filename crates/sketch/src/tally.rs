@@ -117,7 +117,8 @@ impl Sample {
 
     /// Whether the question's labels rule out every host of the fleet.
     pub fn has_empty_scope(&self) -> bool {
-        self.coverage.scope.total() == 0 && self.coverage.registered() > 0
+        let Coverage { scope, dormant_in_scope, .. } = self.coverage;
+        scope.total() == 0 && dormant_in_scope == 0 && self.coverage.registered() > 0
     }
 
     pub(crate) fn warnings(&self) -> Vec<String> {
@@ -146,15 +147,16 @@ impl Sample {
 
     /// An upper bound on the matches that are not counted, given that `matched` are.
     ///
-    /// Every host that failed may match, and so may every one of `in_unheard_stores`.
+    /// Every member that failed or is dormant may match, and so may every one of `in_unheard_stores`.
     pub(crate) fn most_missed(&self, matched: u64) -> u64 {
         self.coverage.most_absent_matches(matched, self.missing_matches)
             + u64::from(self.coverage.failed_in_scope)
+            + u64::from(self.coverage.dormant_in_scope)
     }
 
     fn silence_alarm(&self) -> Option<Alarm> {
         let (Coverage { fleet, scope, .. }, registered) =
-            (self.coverage, self.coverage.registered());
+            (self.coverage, self.coverage.not_dormant());
         let is_over =
             |hosts: u64, ppm: u32| hosts as f64 * 1e6 > registered as f64 * f64::from(ppm);
         if fleet.exceeds(self.tolerance) {

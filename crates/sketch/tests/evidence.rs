@@ -7,9 +7,9 @@ use serde_json::{Value, json};
 use sha2::{Digest as _, Sha256};
 use tallyproof_registry::{AgentId, Bytes, QuerierId, Registry, RelayId, SecretKey, Settings};
 use tallyproof_sketch::{
-    AgentSet, Answer, Coverage, Cutoff, HostCounts, HostLists, HostSets, HostState, OpenedWitness,
-    Opening, Proof, Query, Rejection, Report, Serial, Sketch, Statement, Status, Verdict, Witness,
-    verify,
+    AgentSet, Answer, Coverage, Cutoff, Evidence, HostCounts, HostLists, HostSets, HostState,
+    OpenedWitness, Opening, Proof, Query, Rejection, Report, Serial, Sketch, Statement, Status,
+    Verdict, Version, Witness, verify,
 };
 
 const HOSTS: u32 = 200;
@@ -94,11 +94,13 @@ static GENUINE: LazyLock<Value> = LazyLock::new(|| {
             away: set([194]),
             switched_off: set(195..198),
             not_asked: set([193]),
+            dormant: set([]),
         },
         unheard_examples: UNHEARD.map(AgentId).into(),
         silent_matches: [AgentId(199)].into_iter().collect(),
         hidden_matches: Default::default(),
         switched_off_matches: [AgentId(197)].into_iter().collect(),
+        ruled_out: set([]),
         unheard_stores: vec!["s9".into()],
         proofs: vec![Proof { query_digest: digest, report }],
         suspected_relays: vec!["r0".into()],
@@ -223,6 +225,75 @@ fn a_querier_cannot_claim_a_result_that_its_own_figures_do_not_give() {
     }
 }
 
+/// The answer to the genuine statement once it is changed, which its evidence must give too.
+fn answer_after(change: impl FnOnce(&mut Statement)) -> Answer {
+    let mut statement = Evidence::from_json(GENUINE.to_string().as_bytes()).unwrap().statement;
+    statement.coverage.in_unheard_stores = 6;
+    change(&mut statement);
+    let members = REGISTRY.members_in(REGISTRY.version);
+    let (answer, evidence) = statement.conclude(&REGISTRY, &members, &fleet_key());
+    assert_eq!(check(&json!(evidence)).as_ref(), Ok(&answer));
+    answer
+}
+
+/// Lets the question fail on every host of the complement but the first ten that signed.
+fn fail_most(statement: &mut Statement) {
+    let signers = statement.witnesses.iter_mut().filter(|it| it.verdict == Verdict::NoMatch);
+    let digest = postcard::from_bytes::<Query>(&statement.query).unwrap().digest();
+    let fail = |it: &mut OpenedWitness| {
+        let secret = REGISTRY.agent_secret(&fleet_key(), it.agent);
+        let opening = Opening::new(&secret, &digest, Verdict::Error);
+        let signed = Witness::sign(&key(it.agent.0), &digest, it.agent, opening.seal(EXPRESSION));
+        (it.verdict, it.salt, it.signature) = (Verdict::Error, opening.salt, signed.signature);
+        it.agent
+    };
+    statement.hosts.failed = signers.skip(10).map(fail).collect();
+    (statement.coverage.failed, statement.coverage.failed_in_scope) = (77, 77);
+}
+
+#[test]
+fn hosts_that_failed_are_in_the_complement_only_in_version_3() {
+    let now = answer_after(fail_most);
+    let then = answer_after(|it| {
+        fail_most(it);
+        it.version = Version::V3;
+    });
+    assert_eq!((now.complement, then.complement), (Some(57), Some(134)));
+    assert!(now.complement_estimate < Some(25) && then.complement_estimate > Some(100));
+}
+
+#[test]
+fn a_scope_in_which_nobody_was_heard_is_incomplete_though_few_of_it_are_silent() {
+    for (switched_off, dormant_in_scope) in [(3, 0), (0, 1)] {
+        let answer = answer_after(|it| {
+            make_one_dormant(it);
+            it.coverage.scope = HostCounts { switched_off, ..HostCounts::default() };
+            it.coverage.dormant_in_scope = dormant_in_scope;
+        });
+        assert_eq!((answer.status, answer.has_empty_scope()), (Status::Incomplete, false));
+    }
+}
+
+fn make_one_dormant(Statement { hosts, coverage, .. }: &mut Statement) {
+    (hosts.away, hosts.dormant) = (set([]), set([194]));
+    (coverage.fleet.away, coverage.scope.away) = (0, 0);
+    (coverage.dormant, coverage.dormant_in_scope) = (1, 1);
+}
+
+#[test]
+fn the_interval_allows_for_dormant_hosts_and_for_those_that_the_registry_lacks() {
+    let outcome = |it: Answer| (it.status, it.interval.unwrap(), it.unheard_count, it.dormant);
+    assert_eq!(outcome(answer_after(|_| ())), (Status::Verified, [60, 66], 3, 0));
+    assert_eq!(outcome(answer_after(make_one_dormant)), (Status::Verified, [60, 66], 2, 1));
+    let with_strangers = answer_after(|it| it.coverage.unregistered = 4);
+    assert_eq!(outcome(with_strangers), (Status::Verified, [60, 70], 3, 0));
+    let restored = answer_after(|it| {
+        (it.coverage.unregistered, it.coverage.registry_incomplete) = (4, true);
+    });
+    assert_eq!((restored.likely_interval, restored.certain), (None, Some(false)));
+    assert_eq!(outcome(restored), (Status::Incomplete, [60, 204], 3, 0));
+}
+
 #[test]
 fn a_querier_cannot_convict_a_relay_that_did_not_sign() {
     let framed = rejection_of_signed(|it| it["proofs"][0]["report"]["relay"] = json!(0));
@@ -231,8 +302,8 @@ fn a_querier_cannot_convict_a_relay_that_did_not_sign() {
 
 #[test]
 fn a_later_version_is_refused_with_advice_whatever_its_fields() {
-    let rejection = check(&json!({"version": 4})).unwrap_err();
-    assert!(rejection.to_string().contains("version 4 needs a newer release"), "{rejection}");
+    let rejection = check(&json!({"version": 5})).unwrap_err();
+    assert!(rejection.to_string().contains("version 5 needs a newer release"), "{rejection}");
 }
 
 #[test]

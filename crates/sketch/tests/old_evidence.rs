@@ -6,7 +6,9 @@
 //! switched off: a sampled count with groups, a census by region, and two stores offline.
 //! Those in `round-3/` are from commit 5bb9bfa, on 300 hosts of which three were unplugged and a
 //! store switched off. Its intervals took those for random hosts.
-//! Each `.answer.json` is what that release's `tallyproof verify --json` printed.
+//! Those in `round-4/` are from commit 23f36eb5, on 60 hosts of which two were switched off: a
+//! question that failed on 18, and one about a host that was off.
+//! Each `.answer.json` is what that release's `tallyproof verify --json` printed, but for the keys.
 
 use std::{fs, path::Path};
 
@@ -38,7 +40,8 @@ fn rejection(name: &str, alter: impl FnOnce(&mut Value)) -> Rejection {
 fn old_evidence_gives_the_answer_that_it_gave_then() {
     let first = ["round-1/verified", "round-1/suspect", "round-1/proof"];
     let second = ["round-2/sampled", "round-2/census", "round-2/suspect"];
-    for name in first.into_iter().chain(second).chain(["round-3/none", "round-3/grouped"]) {
+    let third = ["round-3/none", "round-3/grouped", "round-4/failing", "round-4/off"];
+    for name in first.into_iter().chain(second).chain(third) {
         let now = json!(verify(&read(name), &registry(name)).unwrap());
         for (field, then) in value(&format!("{name}.answer")).as_object().unwrap() {
             assert_eq!(&now[field], then, "{field} of {name}");
@@ -64,6 +67,9 @@ fn old_evidence_cannot_be_altered() {
     assert_eq!(framed, Rejection::InvalidProof(0));
     let relabelled = rejection("round-1/verified", |it| it["version"] = json!(2));
     assert!(matches!(relabelled, Rejection::Malformed(_)));
+
+    let upgraded = rejection("round-4/failing", |it| it["version"] = json!(4));
+    assert_eq!(upgraded, Rejection::BadSignature);
 
     let recounted = rejection("round-2/sampled", |it| it["coverage"]["matched"] = json!(600));
     assert_eq!(recounted, Rejection::BadSignature);

@@ -71,8 +71,10 @@ pub fn finding(finding: &Finding) -> Option<String> {
         "pending" => Some("Its scan has not ended."),
         "unreadable" => Some("It could not read everything, so it may not be clean."),
         "outside_limits" => Some("The host's limits kept it from looking everywhere."),
-        "too_large" => Some("A file was too large for a rule to judge."),
-        "undecided" => Some("Whether a file matches depends on the version of YARA."),
+        "too_large" => Some("A file was too large for a rule to judge, or to hash in time."),
+        "undecided" => {
+            Some("Whether a file matches depends on the version of YARA, or on a damaged header.")
+        }
         "out_of_time" => Some("The scan ran out of time, and carries on at the next."),
         "failed" => Some("The scanner failed. The agent's log says why."),
         _ => Some("It did not have this indicator when it reported."),

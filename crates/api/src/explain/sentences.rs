@@ -1,9 +1,12 @@
 //! The sentences about an answer.
 
-use tallyproof_sketch::{Answer, CANNOT_RULE_OUT, MAX_LISTED_HOSTS, NamedRelay, Offence, Status};
+use tallyproof_sketch::{
+    ALL_SWITCHED_OFF, Answer, CANNOT_RULE_OUT, NamedRelay, Offence, REGISTRY_INCOMPLETE, Status,
+};
 
 use super::reading::{
-    NEARLY_ALL, Split, fails_too_often, has_full_lists, has_receipts, is_sample, is_whole, split,
+    NEARLY_ALL, Split, Total, fails_too_often, has_full_lists, has_receipts, is_sample, is_whole,
+    split,
 };
 use crate::figures::{number, percent, plural, roughly};
 
@@ -44,8 +47,11 @@ pub fn basis(answer: &Answer) -> Option<String> {
     };
     if let (Some(matches), Some(others)) = (answer.estimate, answer.complement_estimate) {
         let [matches, others] = [matches, others].map(number);
+        let has_failures = answer.is_before_version_4() && answer.error_share > 0.0;
+        let or_failed = if has_failures { ", or failed" } else { "" };
         text += &format!(
-            " The witnesses alone give estimates of {matches} that match and {others} that do not."
+            " The witnesses alone give estimates of {matches} that match and {others} that do \
+             not{or_failed}."
         );
     }
     Some(text + " The rest is the querier's word, including that it left out no match.")
@@ -86,6 +92,12 @@ pub fn headline(answer: &Answer) -> String {
         Status::Incomplete if answer.reason.as_deref() == Some(CANNOT_RULE_OUT) => {
             "This querier was out of touch, so it cannot rule a match out".into()
         }
+        Status::Incomplete if answer.reason.as_deref() == Some(ALL_SWITCHED_OFF) => {
+            "Nothing is known: none of the hosts that could match is on".into()
+        }
+        Status::Incomplete if answer.reason.as_deref() == Some(REGISTRY_INCOMPLETE) => {
+            format!("The registry may lack hosts; {matches}")
+        }
         Status::Incomplete if count == 0 => "Time ran out before any match was proven".into(),
         Status::Incomplete => format!("Time ran out; so far, {matches}"),
         _ if count > 0 => matches[..1].to_uppercase() + &matches[1..] + &lacking_stores(answer),
@@ -109,7 +121,7 @@ fn lacking_stores(answer: &Answer) -> String {
 pub fn account(answer: &Answer) -> String {
     match gaps(answer).join(", ") {
         gaps if !gaps.is_empty() => format!("Not in the count: {gaps}."),
-        _ if answer.is_out_of_touch() => {
+        _ if answer.is_out_of_touch() || answer.reason.as_deref() == Some(REGISTRY_INCOMPLETE) => {
             "There may be hosts that this querier does not know of.".into()
         }
         _ if answer.not_asked > 0 => "Every host that could match was heard.".into(),
@@ -124,11 +136,8 @@ fn gaps(answer: &Answer) -> Vec<String> {
         true => plural(hosts, "host"),
         false => format!("about {} hosts", roughly(hosts)),
     };
-    let earlier = |names: &[String]| match names.len() {
-        0 => None,
-        MAX_LISTED_HOSTS.. => Some(format!("{MAX_LISTED_HOSTS} or more matched before")),
-        some => Some(format!("{some} matched before")),
-    };
+    let [were_matches, off_were_matches] = Total::of_earlier_matches(answer)
+        .map(|total| (total != Total::Exactly(0)).then(|| format!("{total} matched before")));
     let stores = answer.unheard_stores.len() as u64;
     let stores = (stores > 0).then(|| plural(stores, "whole store"));
     let [away, cut_off] = [(answer.away, "away"), (answer.cut_off, "cut off")]
@@ -153,9 +162,11 @@ fn gaps(answer: &Answer) -> Vec<String> {
     });
     let parts = [
         withheld,
-        part(unheard, "unheard", &[away, cut_off, stores, earlier(&answer.silent_hosts)]),
-        part(switched_off, "switched off", &[earlier(&answer.switched_off_hosts)]),
+        part(unheard, "unheard", &[away, cut_off, stores, were_matches]),
+        part(switched_off, "switched off", &[off_were_matches]),
         part(failed, "on which the question failed", &[]),
+        part(answer.dormant, "dormant", &[]),
+        part(answer.unregistered, "that the registry lacks", &[]),
     ];
     parts.into_iter().flatten().collect()
 }

@@ -21,16 +21,17 @@ fn three_lossy_layers_count_exactly_at_any_size() {
         let answer = world.ask("true");
         assert_eq!((answer.status, answer.count), (Status::Verified, Some(6000)));
     }
-    for (question, status, error_share) in [
-        ("n < 1200 || missing", Status::Incomplete, 0.8),
-        ("n < 1200 || (n < 4800 && missing)", Status::Verified, 0.6),
+    for (question, status, error_share, noes) in [
+        ("n < 1200 || missing", Status::Incomplete, 0.8, 0),
+        ("n < 1200 || (n < 4800 && missing)", Status::Verified, 0.6, 1200),
     ] {
         let answer = world.ask(question);
         assert_eq!((answer.status, answer.withheld_hosts.len()), (status, 0));
         assert!((600 - 512 / 20 - 88 / 10..=600).contains(&answer.witnesses));
         assert_eq!(answer.witnesses as u64 + answer.not_awaited, 600);
         assert!(answer.estimate.unwrap().abs_diff(1200) <= 180);
-        assert!(answer.complement_estimate.unwrap().abs_diff(4800) <= 720);
+        assert!(answer.complement_estimate.unwrap().abs_diff(noes) <= noes.min(720));
+        assert_eq!(answer.complement, Some(noes));
         assert_eq!((answer.count, answer.error_share), (Some(1200), error_share));
     }
 }

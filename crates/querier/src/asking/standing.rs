@@ -96,13 +96,7 @@ impl Known {
 /// For an answer that was made out of touch. Its matches stand, but any other host may have a clone
 /// or new labels that only the others know of. Its evidence does not show that, and is never given out.
 pub fn rule_nothing_out(answer: &mut Answer) {
-    let Some([_, most]) = &mut answer.interval else { return };
-    let ruled_out = answer.registered.saturating_sub(*most);
-    *most += ruled_out;
-    let groups = answer.groups.iter_mut().flatten().map(|it| &mut it.interval);
-    for [_, most] in groups.chain(answer.other_groups.as_mut().map(|it| &mut it.interval)) {
-        *most = answer.registered.min(*most + ruled_out);
-    }
+    answer.allow_for_every_host();
     if answer.count == Some(0) {
         answer.likely_interval = answer.interval;
         if answer.status == Status::Verified {

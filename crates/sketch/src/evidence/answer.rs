@@ -2,29 +2,38 @@
 
 use tallyproof_registry::{AgentId, Registry};
 
-use super::{MAX_LISTED_HOSTS, Statement, sorted};
+use super::{MAX_LISTED_HOSTS, Statement, Version, sorted};
 use crate::{
-    AgentSet, Answer, Coverage, NamedRelay, Rank, Sample, Status, Tally,
+    ALL_SWITCHED_OFF, AgentSet, Answer, Coverage, NamedRelay, REGISTRY_INCOMPLETE, Rank, Sample,
+    Status, Tally, Verdict,
     groups::{Breakdown, Draw},
 };
 
 impl Statement {
     pub(super) fn answer(&self, registry: &Registry, members: &[AgentId]) -> Answer {
-        let Coverage { fleet, matched, failed, failed_in_scope, not_asked, .. } = self.coverage;
+        let Coverage { fleet, scope, matched, failed, failed_in_scope, not_asked, .. } =
+            self.coverage;
         let sample = self.sample();
         let tally = sample.tally();
         let has_count = fleet.heard > 0 || fleet.total() == 0;
+        let Coverage { dormant, unregistered, registry_incomplete, .. } = self.coverage;
         let counted = |hosts: u64| has_count.then_some(hosts);
         let (status, reason) = self.status(&tally, has_count);
-        let is_settled = has_count && self.complete && tally.failure.is_none();
+        let is_settled =
+            has_count && self.complete && tally.failure.is_none() && !registry_incomplete;
         let name = |agent: AgentId| registry.agents[agent.index()].host.clone();
         let some = |set: &AgentSet| sorted(set.iter().take(MAX_LISTED_HOSTS).map(name));
         let breakdown = self.breakdown(registry, &sample, &tally);
         let [estimate, complement_estimate] = self.estimates(members);
         // Evidence of 0.2.0 took some of the absent hosts for random ones.
         let is_certain = u64::from(self.coverage.in_unheard_stores) >= self.coverage.scope.absent();
-        Answer {
+        let not_matched = match self.version {
+            Version::V3 => fleet.heard.saturating_sub(matched),
+            Version::V4 => fleet.heard.saturating_sub(matched).saturating_sub(failed),
+        };
+        let mut answer = Answer {
             id: self.id,
+            evidence_version: Some(self.version.into()),
             expression: self.expression.clone(),
             group_by: self.group_by.clone(),
             asked_at: self.asked_at.clone(),
@@ -35,19 +44,23 @@ impl Statement {
             matching_receipts: counted(tally.count),
             estimate: counted(estimate),
             interval: Some(tally.interval),
-            likely_interval: is_certain.then_some(tally.likely_interval),
+            likely_interval: (is_certain && !registry_incomplete).then_some(tally.likely_interval),
+            certain: Some(status == Status::Verified && tally.interval[0] == tally.interval[1]),
             exact: is_settled && sample.witnessed == matched,
             groups_exact: breakdown.as_ref().map(|it| is_settled && it.exact),
             other_groups: breakdown.as_ref().and_then(|it| it.others),
+            unheard_groups: breakdown.as_ref().map(|it| it.unheard.clone()).unwrap_or_default(),
             groups: breakdown.map(|it| it.groups),
-            complement: counted(u64::from(fleet.heard.saturating_sub(matched) + not_asked)),
+            complement: counted(u64::from(not_matched) + u64::from(not_asked)),
             complement_estimate: counted(complement_estimate + u64::from(not_asked)),
             registered: members.len() as u64,
+            in_scope: Some(scope),
             switched_off: fleet.switched_off.into(),
             unheard_count: fleet.silent(),
             away: fleet.away.into(),
             cut_off: self.hosts.cut_off.len(),
             not_asked: not_asked.into(),
+            dormant: dormant.into(),
             failed_count: failed_in_scope.into(),
             silent_share: fleet.silent() as f64 / members.len().max(1) as f64,
             error_share: f64::from(failed) / f64::from(fleet.heard.max(1)),
@@ -57,7 +70,9 @@ impl Statement {
             withheld_hosts: sorted(self.withheld.iter().copied().map(name)),
             unheard_hosts: self.unheard_examples.iter().copied().map(name).collect(),
             silent_hosts: some(&self.silent_matches),
+            silent_hosts_count: Some(self.silent_matches.len()),
             switched_off_hosts: some(&self.switched_off_matches),
+            switched_off_hosts_count: Some(self.switched_off_matches.len()),
             unheard_stores: self.unheard_stores.clone(),
             named_relays: NamedRelay::list(
                 registry,
@@ -67,7 +82,12 @@ impl Statement {
             ),
             warnings: sample.warnings(),
             ..Answer::default()
+        };
+        answer.allow_for_unregistered(unregistered.into());
+        if registry_incomplete {
+            answer.allow_for_every_host();
         }
+        answer
     }
 
     fn status(&self, tally: &Tally, has_count: bool) -> (Status, Option<String>) {
@@ -79,6 +99,10 @@ impl Statement {
             (Status::Incomplete, Some(format!("{cause}, so {effect}; ask again")))
         } else if let Some(failure) = tally.failure {
             (Status::Incomplete, Some(failure.to_string()))
+        } else if self.coverage.registry_incomplete {
+            (Status::Incomplete, Some(REGISTRY_INCOMPLETE.into()))
+        } else if self.version >= Version::V4 && self.coverage.hears_none_in_scope() {
+            (Status::Incomplete, Some(ALL_SWITCHED_OFF.into()))
         } else {
             (Status::Verified, None)
         }
@@ -92,15 +116,19 @@ impl Statement {
         for rank in members.iter().map(|&agent| Rank::of(&self.rank_key, agent)) {
             covered = [0, 1].map(|at| covered[at] + u32::from(cutoffs[at].covers(rank)));
         }
-        let matches = self.matches().count();
-        let signed = [matches, self.witnesses.len() - matches];
+        let is_no = |verdict| match self.version {
+            Version::V3 => verdict != Verdict::Match,
+            Version::V4 => verdict == Verdict::NoMatch,
+        };
+        let signed =
+            [self.matches().count(), self.witnesses.iter().filter(|it| is_no(it.verdict)).count()];
         let scale = covered.map(|hosts| members.len() as f64 / f64::from(hosts.max(1)));
         [0, 1].map(|at| (signed[at] as f64 * scale[at]).round() as u64)
     }
 
     fn breakdown(&self, registry: &Registry, sample: &Sample, tally: &Tally) -> Option<Breakdown> {
         let (hosts, group_by) = (&self.hosts, self.group_by.as_deref()?.trim());
-        let unknown = hosts.silent().chain(hosts.switched_off.iter()).chain(hosts.failed.iter());
+        let unknown = hosts.unknown().filter(|&agent| !self.ruled_out.contains(agent));
         let most_missing = tally.interval[1] - tally.count;
         Breakdown::of_label(group_by, registry, hosts.matched.iter(), unknown, most_missing)
             .or_else(|| {

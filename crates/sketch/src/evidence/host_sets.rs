@@ -22,12 +22,16 @@ pub struct HostSets {
     pub switched_off: AgentSet,
     /// Not heard and not waited for, because their labels rule out a match.
     pub not_asked: AgentSet,
+    /// Not heard, and expired.
+    #[serde(default, skip_serializing_if = "AgentSet::is_empty")]
+    pub dormant: AgentSet,
 }
 
 impl HostSets {
     /// What a member's receipt said. `None` if it was not heard.
     pub fn verdict(&self, agent: AgentId) -> Option<Verdict> {
-        let absent = [&self.unheard, &self.away, &self.switched_off, &self.not_asked];
+        let absent =
+            [&self.unheard, &self.away, &self.switched_off, &self.not_asked, &self.dormant];
         if self.matched.contains(agent) {
             Some(Verdict::Match)
         } else if self.failed.contains(agent) {
@@ -42,6 +46,12 @@ impl HostSets {
         self.unheard.iter().chain(self.away.iter())
     }
 
+    /// The hosts that were asked, or would have been, and said neither yes nor no.
+    pub fn unknown(&self) -> impl Iterator<Item = AgentId> {
+        let others = [&self.switched_off, &self.failed, &self.dormant];
+        self.silent().chain(others.into_iter().flat_map(AgentSet::iter))
+    }
+
     /// Checks that no host has two states, and that the sets have the sizes in `coverage`.
     pub(super) fn check(&self, coverage: &Coverage, checker: &Checker) -> Result<(), Rejection> {
         let sets = [
@@ -51,6 +61,7 @@ impl HostSets {
             (&self.away, coverage.fleet.away),
             (&self.switched_off, coverage.fleet.switched_off),
             (&self.not_asked, coverage.not_asked),
+            (&self.dormant, coverage.dormant),
         ];
         for (at, (set, size)) in sets.into_iter().enumerate() {
             for agent in set.iter() {

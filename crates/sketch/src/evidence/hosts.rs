@@ -24,6 +24,8 @@ pub enum HostState {
     CutOff,
     /// It had given notice that it was off.
     SwitchedOff,
+    /// It had expired, and was not heard.
+    Dormant,
     /// Its receipt says that it matches, and its witness never arrived.
     Withheld,
 }
@@ -51,13 +53,14 @@ pub struct AgentList {
 }
 
 impl HostState {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Matched,
         Self::Failed,
         Self::Unheard,
         Self::Away,
         Self::CutOff,
         Self::SwitchedOff,
+        Self::Dormant,
         Self::Withheld,
     ];
 
@@ -69,6 +72,7 @@ impl HostState {
             Self::Away => "away",
             Self::CutOff => "cut_off",
             Self::SwitchedOff => "switched_off",
+            Self::Dormant => "dormant",
             Self::Withheld => "withheld",
         }
     }
@@ -84,7 +88,8 @@ impl HostLists {
         use HostState::*;
         match &self.0 {
             AnyEvidence::Old(it) if !it.is_census() => &[Matched, Withheld, Unheard],
-            _ => &[Matched, Failed, Unheard, SwitchedOff],
+            AnyEvidence::Old(_) => &[Matched, Failed, Unheard, SwitchedOff],
+            AnyEvidence::Present(_) => &[Matched, Failed, Unheard, SwitchedOff, Dormant],
         }
     }
 
@@ -137,6 +142,7 @@ impl Statement {
             HostState::Away => checker.members(hosts.away.iter()),
             HostState::CutOff => checker.members(hosts.cut_off.iter()),
             HostState::SwitchedOff => checker.members(hosts.switched_off.iter()),
+            HostState::Dormant => checker.members(hosts.dormant.iter()),
             HostState::Withheld => checker.members(self.withheld.iter().copied()),
         }?;
         let sampled = state == HostState::Withheld && self.cutoff != Cutoff::ALL;

@@ -7,6 +7,7 @@ mod hosts;
 mod old;
 mod proof_sketch;
 mod reason;
+mod version;
 
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, Bytes, Registry, SecretKey, Signature};
@@ -17,6 +18,7 @@ pub use self::{
     checks::Rejection,
     host_sets::HostSets,
     hosts::{AgentList, HostList, HostLists, HostState},
+    version::Version,
 };
 use crate::{
     AgentSet, Answer, Coverage, Cutoff, GroupValue, NamedRelay, Offence, Proof, QueryId, Rank,
@@ -41,7 +43,7 @@ pub struct Evidence {
 /// receipts, which only the querier could check.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Statement {
-    pub version: u8,
+    pub version: Version,
     pub id: QueryId,
     #[serde(rename = "where")]
     pub expression: String,
@@ -80,6 +82,10 @@ pub struct Statement {
     pub hidden_matches: AgentSet,
     /// Earlier matches that have switched off.
     pub switched_off_matches: AgentSet,
+    /// The hosts that gave no verdict, and whose labels rule out a match. Only with `group_by`,
+    /// whose groups they could otherwise be in.
+    #[serde(default, skip_serializing_if = "AgentSet::is_empty")]
+    pub ruled_out: AgentSet,
     pub unheard_stores: Vec<String>,
     pub proofs: Vec<Proof>,
     /// Relays that seem to drop what they should pass on. Nothing can prove that.
@@ -122,20 +128,18 @@ impl AnyEvidence {
             version: Option<u64>,
         }
         let Versioned { version } = serde_json::from_slice(json)?;
-        match (OldEvidence::from_json(version, json), version.unwrap_or_default()) {
-            (Some(old), _) => old.map(Self::Old),
-            (None, 3) => parse_strictly(json).map(Self::Present),
-            (None, other) => Err(needs_newer_release(other)),
+        if let Some(old) = OldEvidence::from_json(version, json) {
+            return old.map(Self::Old);
         }
+        // This comes first, since a later version may also lack fields.
+        Version::try_from(version.unwrap_or_default())
+            .map_err(|unknown| Rejection::Malformed(unknown.to_string()))?;
+        parse_strictly(json).map(Self::Present)
     }
 }
 
-fn needs_newer_release(version: u64) -> Rejection {
-    Rejection::Malformed(format!("version {version} needs a newer release"))
-}
-
 impl Statement {
-    pub const VERSION: u8 = 3;
+    pub const VERSION: Version = Version::V4;
 
     /// Works out the answer, and signs the evidence for it. `members` are the agents that count
     /// in the statement's version of the registry.
@@ -176,7 +180,7 @@ impl Statement {
         for set in [&self.silent_matches, &self.hidden_matches, &self.switched_off_matches] {
             checker.members(set.iter())?;
         }
-        checker.members(self.unheard_examples.iter().copied())?;
+        checker.members(self.unheard_examples.iter().copied().chain(self.ruled_out.iter()))?;
         self.hosts.check(&self.coverage, &checker)?;
         self.coverage.adds_up_to(members.len()).then_some(()).ok_or(Rejection::WrongCoverage)?;
         self.check_sketches(members, &checker)?;
@@ -185,13 +189,9 @@ impl Statement {
 }
 
 impl Evidence {
-    /// Reads evidence of the present version. Layout and the order of keys do not matter.
+    /// Reads evidence of version 3 or 4. Layout and the order of keys do not matter.
     pub fn from_json(json: &[u8]) -> Result<Self, Rejection> {
-        let evidence: Self = parse_strictly(json)?;
-        match evidence.statement.version {
-            Statement::VERSION => Ok(evidence),
-            other => Err(needs_newer_release(other.into())),
-        }
+        parse_strictly(json)
     }
 
     /// Checks every signature, and works out the answer again.

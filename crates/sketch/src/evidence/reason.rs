@@ -21,7 +21,7 @@ impl Statement {
             ),
             Alarm::Silent { .. } | Alarm::SilentInScope { .. } => (
                 String::new(),
-                "repair the hosts that are away, or remove them with `tallyproof host expire`",
+                "repair the hosts that are away, or make them dormant with `tallyproof host expire`",
             ),
             Alarm::Absent { .. } => (String::new(), "ask again when more are on"),
             Alarm::Withheld { .. } => (

@@ -50,6 +50,8 @@ pub struct OtherGroups {
 pub(crate) struct Breakdown {
     pub groups: Vec<Group>,
     pub others: Option<OtherGroups>,
+    /// The labels that no counted match has, though a host with no verdict does.
+    pub unheard: Vec<Group>,
     pub exact: bool,
 }
 
@@ -90,7 +92,7 @@ impl Breakdown {
             let (count, interval) = estimate(seen, range);
             OtherGroups { values: rest.len(), count, interval }
         });
-        Self { groups, others, exact: draw.matches == witnessed }
+        Self { groups, others, unheard: Vec::new(), exact: draw.matches == witnessed }
     }
 
     /// Exact groups, if `group_by` is a label that the registry has for every host. A group's
@@ -109,14 +111,17 @@ impl Breakdown {
         };
         let mut labels = BTreeMap::<_, (u64, u64)>::new();
         matches.for_each(|it| labels.entry(label(registry, it)).or_default().0 += 1);
-        unknown.for_each(|it| _ = labels.entry(label(registry, it)).and_modify(|it| it.1 += 1));
-        let mut groups: Vec<_> = (labels.into_iter())
+        unknown.for_each(|it| labels.entry(label(registry, it)).or_default().1 += 1);
+        let (mut groups, mut unheard): (Vec<_>, Vec<_>) = (labels.into_iter())
             .map(|(label, (count, unknown))| {
                 let interval = [count, count + unknown.min(most_missing)];
                 Group { value: label.into(), count, interval, cut: false, failed: false }
             })
-            .collect();
+            .filter(|group| group.interval[1] > 0)
+            .partition(|group| group.count > 0);
         groups.sort_by_key(|group| Reverse(group.count));
-        Some(Self { groups, others: None, exact: true })
+        unheard.sort_by_key(|group| Reverse(group.interval[1]));
+        unheard.truncate(MAX_GROUPS);
+        Some(Self { groups, others: None, unheard, exact: true })
     }
 }

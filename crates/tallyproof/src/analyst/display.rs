@@ -185,9 +185,10 @@ fn bar(answer: &Answer) -> Vec<String> {
         ("x", RED, "failed", failed),
         ("?", YELLOW, "unheard", unheard),
         ("-", DIM, "switched off", switched_off),
+        (".", DIM, "dormant", answer.dormant),
     ];
     // Answers from the first release have no count of switched-off hosts.
-    let parts = &parts[..if has_receipts { 5 } else { 4 }];
+    let parts = &parts[..4 + usize::from(has_receipts) + usize::from(answer.dormant > 0)];
     let registered = answer.registered.max(1);
     let (mut bar, mut legend) = (String::from("  "), Vec::new());
     for &(mark, style, label, hosts) in parts {

@@ -79,6 +79,8 @@ enum Hosts {
     /// They had given notice that they were off
     #[value(alias = "switched_off")]
     SwitchedOff,
+    /// They had expired, and were not heard
+    Dormant,
     /// They were asked, were not heard, and gave no notice
     Unheard,
     /// They are unheard, and have for long been neither heard nor checked in
@@ -200,6 +202,7 @@ impl From<Hosts> for HostState {
             Hosts::Matched => Self::Matched,
             Hosts::Failed => Self::Failed,
             Hosts::SwitchedOff => Self::SwitchedOff,
+            Hosts::Dormant => Self::Dormant,
             Hosts::Unheard => Self::Unheard,
             Hosts::Away => Self::Away,
             Hosts::CutOff => Self::CutOff,

@@ -165,6 +165,8 @@ impl Collected {
         let [silent, off] = self.earlier.missing(present, receipts, is_in_scope);
         let name = |&(store, _): &(StoreId, u32)| registry.stores[store.index()].name.clone();
         let [asked_at, answered_at] = self.asked.times.map(rfc_3339);
+        let is_grouped = self.asked.options.group_by.is_some();
+        let ruled_out = hosts.unknown().filter(|&it| is_grouped && !is_in_scope(it)).collect();
         let mut statement = Statement {
             version: Statement::VERSION,
             id: query.answer_id(self.caller),
@@ -190,6 +192,7 @@ impl Collected {
             silent_matches: silent.listed.into_iter().collect(),
             hidden_matches: silent.hidden.into_iter().collect(),
             switched_off_matches: off.listed.into_iter().collect(),
+            ruled_out,
             unheard_stores: receipts.unheard_stores().iter().map(name).collect(),
             proofs: std::mem::take(&mut self.proofs),
             suspected_relays: std::mem::take(&mut self.suspected_relays),
@@ -238,7 +241,9 @@ impl Collected {
             coverage.scope += hosts;
             let whole = receipts.counts_in(parts.clone());
             let is_short = whole.is_dark_for(baseline) || whole.is_short_for(baseline);
-            coverage.in_unheard_stores += if is_short { hosts.silent() as u32 } else { 0 };
+            // Chance does not choose who switches off: whole stores close, or all their tills do.
+            coverage.in_unheard_stores +=
+                if is_short { hosts.absent() as u32 } else { hosts.switched_off };
             let [matched, failed] = [Verdict::Match, Verdict::Error].map(|verdict| {
                 let said = |part| receipts.said(part, self.asked.index, verdict) & scope[part];
                 parts.clone().map(|part| said(part).len() as u32).sum()

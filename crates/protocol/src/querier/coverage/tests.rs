@@ -1,5 +1,5 @@
 use tallyproof_registry::{Bytes, QuerierId, Registry, SecretKey, Settings};
-use tallyproof_sketch::{Serial, Status, Witness};
+use tallyproof_sketch::{Group, Serial, Status, Witness};
 
 use super::*;
 use crate::querier::{Topology, sweep::Absences};
@@ -62,6 +62,32 @@ fn hosts_in_scope_are_unheard_even_if_they_were_not_waited_for() {
         (answer.status, answer.not_asked, answer.unheard_count),
         (Status::Suspect, 200, 100)
     );
+}
+
+#[test]
+fn hosts_that_are_switched_off_are_not_taken_for_a_random_sample() {
+    let mut collected = collected("infected");
+    let topology = Arc::clone(&collected.receipts.topology);
+    // A closed store, a store's tills, and one host.
+    let off = Vec::from_iter((100..260).chain([399]).map(AgentId));
+    let absences = Absences { switched_off: off.clone().into(), ..Absences::default() };
+    let mut receipts = Receipts::new(topology, &absences);
+    for agent in (0..400).map(AgentId).filter(|it| !off.contains(it)) {
+        receipts.hear(agent, if agent.0 < 10 { Verdict::Match } else { Verdict::NoMatch });
+    }
+    (collected.receipts, collected.parts_not_awaited) = (receipts.into(), Vec::new());
+    assert_eq!(answer(collected).likely_interval, Some([10, 171]));
+}
+
+#[test]
+fn a_store_in_scope_that_was_not_heard_has_a_group_of_its_own() {
+    let mut collected = collected("store in ['s0', 's1'] && infected");
+    (collected.asked.options.group_by, collected.parts_not_awaited) =
+        (Some("store".into()), vec![]);
+    let (Answer { groups, unheard_groups, .. }, _) = collected.conclude();
+    let rows = |it: Vec<Group>| Vec::from_iter(it.into_iter().map(|it| (it.value, it.interval)));
+    assert_eq!(rows(groups.unwrap()), [("s0".into(), [10, 10])]);
+    assert_eq!(rows(unheard_groups), [("s1".into(), [0, 100])]);
 }
 
 #[test]

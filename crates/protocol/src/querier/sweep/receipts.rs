@@ -254,6 +254,7 @@ impl Receipts {
             away: self.agents(Presence::Away).collect(),
             switched_off: self.agents(Presence::SwitchedOff).collect(),
             not_asked: self.agents(Presence::NotAsked).collect(),
+            dormant: Default::default(),
         }
     }
 
