@@ -143,8 +143,12 @@ def status_of(evidence, signed, withheld, not_awaited):
     fleet, scope, matched = coverage["fleet"], coverage["scope"], coverage["matched"]
     registered = absent(fleet) + fleet["heard"] + coverage["not_asked"]
     lost = withheld * matched / max(signed + withheld, 1) + coverage["probably_hidden"]
+    direct = coverage.get("direct_path", {"left_out": 0})
+    bypassed = direct["heard"] if direct["left_out"] else 0
+    by_relays = fleet | {"heard": fleet["heard"] - bypassed, "unheard": fleet["unheard"] + bypassed}
     if (
         is_too_silent(fleet, tolerance["unheard_ppm"])
+        or is_too_silent(by_relays, tolerance["unheard_ppm"])
         or is_too_silent(scope, tolerance["unheard_ppm"])
         or silent(fleet) * 10**6 > registered * tolerance["silent_ppm"]
         or absent(fleet) * 10**6 > registered * tolerance["absent_ppm"]

@@ -77,6 +77,7 @@ def with_defaults(evidence: dict[str, Any]) -> dict[str, Any]:
     """A copy that has the fields which evidence leaves out while they are empty."""
     nobody = zlib.compress(b"").hex()
     coverage = {"dormant": 0, "dormant_in_scope": 0, "unregistered": 0, "registry_incomplete": False}
+    coverage["direct_path"] = {"heard": 0, "left_out": 0, "was_down": False}
     return {
         "ruled_out": nobody,
         **evidence,
@@ -117,6 +118,7 @@ def check_coverage(coverage, registered):
     fleet, scope = coverage["fleet"], coverage["scope"]
     others = coverage["not_asked"] + coverage["dormant"]
     require(total(fleet) + others == registered, "the hosts do not add up to the fleet")
+    require(coverage["direct_path"]["heard"] <= fleet["heard"], "more were heard directly than in all")
     require(coverage["dormant_in_scope"] <= coverage["dormant"], "the scope is larger than the fleet")
     require(all(scope[name] <= fleet[name] for name in GROUP), "the scope is larger than the fleet")
     require(coverage["failed_in_scope"] <= min(coverage["failed"], scope["heard"]), "too many failed in the scope")
@@ -147,8 +149,11 @@ def status(evidence, registered, matches, sampled_matches):
     lost, everything = lost_and_all(evidence, matches)
     not_awaited = sampled_matches - matches - len(evidence["withheld"])
     unproven = not_awaited > (sampled_matches // 20 if coverage["matched"] > SKETCH else 0)
+    direct = coverage["direct_path"]
+    bypassed = direct["heard"] if direct["left_out"] else 0
+    by_relays = {**fleet, "heard": fleet["heard"] - bypassed, "unheard": fleet["unheard"] + bypassed}
     if (
-        any(too_silent(group, ppm) or many_unheard(group, ppm) for group in (fleet, scope))
+        any(too_silent(group, ppm) or many_unheard(group, ppm) for group in (fleet, by_relays, scope))
         or silent(fleet) * 1_000_000 > registered * tolerance["silent_ppm"]
         or absent(fleet) * 1_000_000 > registered * tolerance["absent_ppm"]
         or (silent(scope) > 0 and silent(scope) * 5 >= total(scope))

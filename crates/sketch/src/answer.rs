@@ -134,6 +134,9 @@ pub struct Answer {
     /// How many machines the querier knows of that the registry lacks. `interval` allows for them.
     #[serde(default)]
     pub unregistered: u64,
+    /// What the path with no relay did. It is left out if that played no part.
+    #[serde(default, skip_serializing_if = "crate::coverage::is_default")]
+    pub direct_path: crate::DirectPath,
     /// On how many hosts that could match, by their labels, the expression failed.
     #[serde(default)]
     pub failed_count: u64,

@@ -54,6 +54,19 @@ pub struct Coverage {
     /// Whether the registry may lack more machines than those, as after a restore.
     #[serde(default, skip_serializing_if = "is_default")]
     pub registry_incomplete: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub direct_path: DirectPath,
+}
+
+/// What the path with no relay did for a query.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DirectPath {
+    /// How many hosts were heard over it, and had not come through their relays.
+    pub heard: u32,
+    /// How many unheard hosts it could have asked, but for its bound.
+    pub left_out: u32,
+    /// Whether most of a sample of running hosts did not answer over it.
+    pub was_down: bool,
 }
 
 pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -87,6 +100,15 @@ impl Coverage {
         self.not_dormant() + u64::from(self.dormant)
     }
 
+    /// The counts as they would be without the direct path, if its bound has left hosts unasked. Relays
+    /// could otherwise hide a little more than it carries.
+    pub fn by_relays_alone(&self) -> Option<HostCounts> {
+        let (fleet, DirectPath { heard, left_out, .. }) = (self.fleet, self.direct_path);
+        let (heard, unheard) =
+            (fleet.heard.saturating_sub(heard), fleet.unheard.saturating_add(heard));
+        (left_out > 0).then_some(HostCounts { heard, unheard, ..fleet })
+    }
+
     /// The hosts of which the tolerances are shares.
     pub fn not_dormant(&self) -> u64 {
         self.fleet.total() + u64::from(self.not_asked)
@@ -103,6 +125,7 @@ impl Coverage {
         self.registered() == members as u64
             && states(self.scope).into_iter().zip(states(self.fleet)).all(|(some, all)| some <= all)
             && self.failed_in_scope <= self.failed.min(self.scope.heard)
+            && self.direct_path.heard <= self.fleet.heard
             && self.dormant_in_scope <= self.dormant
     }
 }
@@ -155,6 +178,18 @@ impl HostCounts {
         let is_closed = u64::from(self.switched_off) >= self.silent();
         let missing = if is_closed { self.unheard.into() } else { self.silent() };
         missing > self.heard.into() && (self.heard == 0 || self.is_short_for(fleet))
+    }
+
+    /// The most of its running hosts that could be unheard, and not exceed the tolerance.
+    pub fn most_tolerated(self, tolerance: Tolerance) -> u32 {
+        let running = self.running() as u32;
+        let (mut tolerated, mut too_many) = (0, running);
+        while tolerated + 1 < too_many {
+            let unheard = tolerated.midpoint(too_many);
+            let counts = Self { heard: running - unheard, unheard, ..self };
+            *if counts.exceeds(tolerance) { &mut too_many } else { &mut tolerated } = unheard;
+        }
+        tolerated
     }
 
     /// Whether more hosts are unheard than independent failures at the tolerated rate would

@@ -23,7 +23,7 @@ pub use answer::{
     REGISTRY_INCOMPLETE, Status,
 };
 pub use ask_options::{AskOptions, Wording};
-pub use coverage::{Coverage, HostCounts, Tolerance, chance_of_at_least};
+pub use coverage::{Coverage, DirectPath, HostCounts, Tolerance, chance_of_at_least};
 pub use evidence::{
     AgentList, Evidence, HostList, HostLists, HostSets, HostState, MAX_LISTED_HOSTS, OpenedWitness,
     Rejection, Statement, Version, verify,

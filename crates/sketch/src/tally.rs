@@ -51,6 +51,11 @@ pub struct Tally {
 pub enum Alarm {
     #[error("{unheard} of the {running} hosts that should be running were not heard")]
     Unheard { unheard: u32, running: u64 },
+    #[error(
+        "the relays did not bring {missing} of the {running} hosts that should be running, which is more \
+         than can be asked without them"
+    )]
+    Bypassed { missing: u32, running: u64 },
     #[error("{silent} of the {registered} hosts are away or were not heard")]
     Silent { silent: u64, registered: u64 },
     #[error("{absent} of the {registered} hosts are switched off or were not heard")]
@@ -135,7 +140,11 @@ impl Sample {
                 "None of the hosts that could match was heard, so nothing is known of them.",
             ),
         };
-        failures.into_iter().chain(nobody.map(String::from)).collect()
+        let is_exposed = self.coverage.direct_path.was_down && scope.unheard > 0;
+        let direct = is_exposed.then_some(
+            "The path with no relay was down, so relays could have hidden any host that was not heard.",
+        );
+        failures.into_iter().chain(nobody.into_iter().chain(direct).map(String::from)).collect()
     }
 
     /// On how many hosts the question failed, and of how many that were heard. Those are the hosts
@@ -161,6 +170,10 @@ impl Sample {
             |hosts: u64, ppm: u32| hosts as f64 * 1e6 > registered as f64 * f64::from(ppm);
         if fleet.exceeds(self.tolerance) {
             Some(Alarm::Unheard { unheard: fleet.unheard, running: fleet.running() })
+        } else if let Some(alone) =
+            self.coverage.by_relays_alone().filter(|it| it.exceeds(self.tolerance))
+        {
+            Some(Alarm::Bypassed { missing: alone.unheard, running: alone.running() })
         } else if is_over(fleet.silent(), self.tolerance.silent_ppm) {
             Some(Alarm::Silent { silent: fleet.silent(), registered })
         } else if is_over(fleet.absent(), self.tolerance.absent_ppm) {
@@ -290,6 +303,17 @@ mod tests {
         assert!(matches!(tally(1500, 0, 8501).alarm, Some(Alarm::Silent { .. })));
         assert!(matches!(tally(360, 80_000, 8000).alarm, Some(Alarm::Unheard { .. })));
         assert_eq!(tally(0, 0, 5000).interval, [4000, 4241]);
+    }
+
+    #[test]
+    fn hosts_that_were_heard_directly_count_as_unheard_only_if_others_were_left_out() {
+        let alarm = |heard, left_out| {
+            let mut sample = sample(40, 1000, 0);
+            sample.coverage.direct_path = crate::DirectPath { heard, left_out, was_down: false };
+            sample.tally().alarm
+        };
+        let bypassed = Alarm::Bypassed { missing: 3000, running: 100_000 };
+        assert_eq!([alarm(2000, 0), alarm(500, 1), alarm(2000, 1)], [None, None, Some(bypassed)]);
     }
 
     #[test]

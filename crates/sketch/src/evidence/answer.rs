@@ -61,6 +61,7 @@ impl Statement {
             cut_off: self.hosts.cut_off.len(),
             not_asked: not_asked.into(),
             dormant: dormant.into(),
+            direct_path: self.coverage.direct_path,
             failed_count: failed_in_scope.into(),
             silent_share: fleet.silent() as f64 / members.len().max(1) as f64,
             error_share: f64::from(failed) / f64::from(fleet.heard.max(1)),

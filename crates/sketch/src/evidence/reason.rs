@@ -23,6 +23,9 @@ impl Statement {
                 String::new(),
                 "repair the hosts that are away, or make them dormant with `tallyproof host expire`",
             ),
+            Alarm::Bypassed { .. } => {
+                (String::new(), "see which relays are down or named, with `tallyproof relay list`")
+            }
             Alarm::Absent { .. } => (String::new(), "ask again when more are on"),
             Alarm::Withheld { .. } => (
                 String::new(),
