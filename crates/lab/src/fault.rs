@@ -46,6 +46,14 @@ pub enum Fault {
     },
     /// The hosts in this inventory file shut down cleanly, and give the queriers notice
     SwitchOff { file: PathBuf },
+    /// Start the hosts in this inventory file again, after switch-off or unplug
+    SwitchOn { file: PathBuf },
+    /// The hosts in this inventory file hold all that they send for this many milliseconds
+    Slow {
+        #[arg(value_parser = clap::value_parser!(u32).range(1..=600_000))]
+        ms: u32,
+        file: PathBuf,
+    },
     /// These stores' hosts stop hearing each other
     BreakLan {
         #[arg(required = true)]
@@ -74,7 +82,7 @@ pub enum Fault {
         #[arg(required = true)]
         hosts: Vec<String>,
     },
-    /// End isolate, cut, offline, switch-off, break-lan, unplug and all hostile modes, and lift any
-    /// quarantine
+    /// End isolate, cut, offline, switch-off, break-lan, unplug, slow and all hostile modes, and
+    /// lift any quarantine
     Heal,
 }

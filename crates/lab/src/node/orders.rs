@@ -74,6 +74,8 @@ pub struct Faults {
     pub broken_lans: Vec<StoreId>,
     pub switched_off: BTreeSet<AgentId>,
     pub unplugged: BTreeSet<AgentId>,
+    /// For how many milliseconds each of these hosts holds what it sends.
+    pub slow: BTreeMap<AgentId, u32>,
 }
 
 /// A node confirms each order with a [`Receipt`], once the order is in force.

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
-use tallyproof_registry::StoreId;
+use tallyproof_registry::{AgentId, StoreId};
 
 use super::{
     fleet::{Fleet, start_all},
@@ -69,7 +69,16 @@ impl Fleet {
                 self.add_stores(&stores, |faults| &mut faults.broken_lans)?
             }
             Fault::SwitchOff { file } => self.switch_off(&file)?,
-            Fault::Unplug { file } => self.unplug(&file)?,
+            Fault::SwitchOn { file } => self.change_hosts(&file, |faults, host| {
+                faults.switched_off.remove(&host);
+                faults.unplugged.remove(&host);
+            })?,
+            Fault::Unplug { file } => {
+                self.change_hosts(&file, |faults, host| _ = faults.unplugged.insert(host))?
+            }
+            Fault::Slow { ms, file } => {
+                self.change_hosts(&file, |faults, host| _ = faults.slow.insert(host, ms))?
+            }
             Fault::Facts { file } => self.change_facts(&file)?,
             Fault::Corrupt { mode, relays } => self.corrupt(&relays, mode, None)?,
             Fault::Flood { mbit_s, relays } => self.corrupt(&relays, Mode::Flood, Some(mbit_s))?,
@@ -140,13 +149,14 @@ impl Fleet {
         })
     }
 
-    fn unplug(&mut self, file: &Path) -> Result<()> {
+    /// Edits the faults of the agents' processes, for each host in this inventory.
+    fn change_hosts(&mut self, file: &Path, edit: impl Fn(&mut Faults, AgentId)) -> Result<()> {
         let hosts = inventory::read(file)?;
         let agents = hosts.iter().map(|entry| self.labels.agent(&entry.host));
         let agents = agents.collect::<Result<Vec<_>>>()?;
         self.change(|_, role, faults| {
             if role == Role::Agents {
-                faults.unplugged.extend(&agents);
+                agents.iter().for_each(|&agent| edit(faults, agent));
             }
         })
     }
