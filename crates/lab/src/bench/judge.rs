@@ -188,15 +188,16 @@ impl Judge<'_> {
             },
         };
         let record = evidence.as_ref().map_or(Record::Unsaved(&self.ids), Record::Saved);
-        let claim = case.judge(&answer, record)?;
+        let claim = case.read_claim(&answer, record)?;
         (outcome.exactly_right, outcome.sample) =
             (claim.is_exactly_right(truth), claim.sample(truth));
         // Exact groups are checked against the list of matches, which an unsaved answer may lack.
-        if let Some(by) = due.group_by.filter(|_| claim.lists_all) {
-            outcome.groups =
-                groups::judge((&answer, &claim), (self.history, truth), by, in_flight)?;
-        }
-        Ok(())
+        let groups =
+            due.group_by.filter(|_| claim.lists_all).map_or(Ok(GroupTally::default()), |by| {
+                groups::judge((&answer, &claim), (self.history, truth), by, in_flight)
+            });
+        outcome.groups = groups.as_ref().copied().unwrap_or_default();
+        case.check_claim(&claim).and(groups.map(drop))
     }
 
     /// The API's whole lists must be those of the evidence, where the answer's own are cut short.

@@ -50,9 +50,13 @@ pub(crate) enum Record<'a> {
 }
 
 impl Case<'_> {
-    /// Returns what the answer claims, or the first thing that is wrong with it. No lab's question
-    /// fails on an honest host.
-    pub fn judge(&self, answer: &Answer, record: Record<'_>) -> Result<Claim> {
+    /// Fails with the first thing that is wrong. No lab's question fails on an honest host.
+    pub fn judge(&self, answer: &Answer, record: Record<'_>) -> Result<()> {
+        self.check_claim(&self.read_claim(answer, record)?)
+    }
+
+    /// The first half of [`Self::judge`], for callers that keep figures on wrong counts too.
+    pub fn read_claim(&self, answer: &Answer, record: Record<'_>) -> Result<Claim> {
         ensure!(answer.expression == self.expression, "it answers another question");
         ensure!(answer.witnesses <= MAX_WITNESSES, "it has {} witnesses", answer.witnesses);
         for named in answer.named_relays.iter().filter(|named| named.proven) {
@@ -62,24 +66,28 @@ impl Case<'_> {
         let signers = HashSet::<&String>::from_iter(&answer.hosts);
         ensure!(signers.len() == answer.hosts.len(), "it lists a host twice");
 
-        let claim = match record {
+        match record {
             Record::Collected(evidence) => {
                 let proven = evidence.verify(self.registry)?;
                 ensure!(proven == *answer, "its evidence gives another answer");
-                self.read_evidence(answer, evidence)?
+                self.read_evidence(answer, evidence)
             }
             Record::Saved(evidence) => {
                 check_agreement(answer, &evidence.verify(self.registry)?)?;
-                self.read_evidence(answer, evidence)?
+                self.read_evidence(answer, evidence)
             }
-            Record::Unsaved(ids) => self.read_answer(answer, ids)?,
-        };
-        self.check_count(&claim)?;
-        if let Some(interval) = answer.interval {
+            Record::Unsaved(ids) => self.read_answer(answer, ids),
+        }
+    }
+
+    /// The second half, which compares the count and the interval with the truth.
+    pub fn check_claim(&self, claim: &Claim) -> Result<()> {
+        self.check_count(claim)?;
+        if let Some(interval) = claim.interval {
             let truth = self.truth.bounds_of_all();
             ensure!(overlaps(interval, truth), "its interval is {interval:?}, and {truth:?} match");
         }
-        Ok(claim)
+        Ok(())
     }
 
     fn read_evidence(&self, answer: &Answer, evidence: &Evidence) -> Result<Claim> {

@@ -45,10 +45,11 @@ fn each_way_of_being_wrong_is_found_with_evidence_and_without() {
 
     for record in [Record::Collected(&evidence), Record::Saved(&evidence), Record::Unsaved(&ids)] {
         let assert_wrong = |case: Case<'_>, answer: &Answer, words: &[&str]| {
-            let why = case.judge(answer, record).err().expect("it is wrong").to_string();
+            let why = case.judge(answer, record).unwrap_err().to_string();
             assert!(words.iter().any(|it| why.contains(it)), "{why}");
         };
-        assert!(true_case.judge(&answer, record).unwrap().is_exactly_right(&truth));
+        true_case.judge(&answer, record).unwrap();
+        assert!(true_case.read_claim(&answer, record).unwrap().is_exactly_right(&truth));
         for (truth, words) in [
             (truth_of(&[1, 2, 3, 4], &[]), "it lists h0"),
             (truth_of(&[0, 1, 2, 3, 4], &[AgentId(1)]), "it lists h1"),

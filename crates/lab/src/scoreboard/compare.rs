@@ -42,12 +42,17 @@ const FIGURES: [Figure; 9] = [
         one_event: Some(|it| 100.0 / it.asked() as f64),
     },
     Figure {
-        name: "median, s",
-        of: |it| it.waits_s()[0],
+        name: "median of the hits, s",
+        of: |it| it.waits_of_hits_s()[0],
         least_that_matters: 0.05,
         one_event: None,
     },
-    Figure { name: "p99, s", of: |it| it.waits_s()[1], least_that_matters: 0.1, one_event: None },
+    Figure {
+        name: "p99 of the hits, s",
+        of: |it| it.waits_of_hits_s()[1],
+        least_that_matters: 0.1,
+        one_event: None,
+    },
     Figure {
         name: "unheard in 10,000",
         of: |it| it.hearing().hosts.unheard_in_10_000(),
@@ -186,7 +191,7 @@ mod tests {
     #[test]
     fn a_real_change_is_found_either_way_and_one_fleet_proves_nothing() {
         let (good, bad) = (fleets(1, 4, 1000, 0.0), fleets(2, 4, 1500, 0.2));
-        for figure in ["median, s", "misses, %"] {
+        for figure in ["median of the hits, s", "misses, %"] {
             assert_eq!(verdict(&good, &bad, figure), Some(Verdict::Worse));
             assert_eq!(verdict(&bad, &good, figure), Some(Verdict::Better));
             assert_eq!(verdict(&good[..1], &bad[..1], figure), Some(Verdict::PerhapsWorse));

@@ -173,3 +173,55 @@ fn weight(scene: &Scene, agents: usize) -> u64 {
     });
     (hosts as u64 + 10_000) * (busy.sum::<u64>() + 12_000)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::{
+        scene::{Act, Expects, Fault, Links, Size, Victims},
+        tally::Row,
+        *,
+    };
+
+    /// Two questions about a host that is so late, in a tiny fleet.
+    fn play_late(ms: u32, expects: Expects) -> Vec<Tally> {
+        let acts = vec![Act::ask(Pace::Every { ms: 4000 }, 8.0).with(Fault::Late { ms })];
+        let scene = Scene::new("late", Size::Small(300), Links::Uniform, acts);
+        let scene = scene.about(Victims::Hosts(1), 2).expects(expects);
+        (0..2).map(|seed| play_one(&scene, 0, Seed(seed), false).remove(0).1).collect()
+    }
+
+    #[test]
+    fn a_host_that_is_left_out_shows_in_the_score_and_in_its_comparison() {
+        let [prompt, late] = [10, 60_000].map(|ms| play_late(ms, Expects::VictimsHeard));
+        let figures =
+            |row: Row<'_>| [row.asked(), row.hits(), row.wrong(), row.hearing().hosts.unheard];
+        assert_eq!([figures(Row(&prompt)), figures(Row(&late))], [[4, 4, 0, 0], [4, 0, 0, 4]]);
+        assert_eq!(Row(&play_late(10, Expects::Suspect)).hits(), 0);
+
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let [prompt, late] = [prompt, late].map(|it| Board { rows: vec![("late".into(), it)] });
+        prompt.write(file.path()).unwrap();
+        let saved = Board::read(file.path()).unwrap();
+        assert_eq!(saved.to_string(), prompt.to_string());
+        assert!(late.compare_with(&saved).is_worse() && !prompt.compare_with(&saved).is_worse());
+    }
+
+    #[test]
+    fn a_tiny_run_has_no_wrong_answer_and_replays_exactly() {
+        let names = ["fleet/uneven-50", "store/far-cold-leader", "outbreak/forge"];
+        for scene in scenes::all().into_iter().filter(|it| names.contains(&&*it.name)) {
+            let size = if let Size::Large = scene.size { Size::Large } else { Size::Small(600) };
+            let scene = Scene { size, ..scene };
+            let [first, second] = [(); 2].map(|()| Board {
+                rows: play_one(&scene, 600, Seed(1), false)
+                    .into_iter()
+                    .map(|(row, it)| (row, vec![it]))
+                    .collect(),
+            });
+            assert!(first.is_right(), "{first}");
+            assert_eq!(first.to_string(), second.to_string());
+            let Tally { uplink_bytes, datagrams, cpu_ms, .. } = first.rows[0].1[0];
+            assert!(uplink_bytes > 0 && datagrams > 0 && cpu_ms > 0, "{first}");
+        }
+    }
+}

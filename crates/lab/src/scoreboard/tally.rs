@@ -69,9 +69,14 @@ impl Row<'_> {
 
     /// The median and the 99th percentile, with each miss as [`MISS_S`].
     pub fn waits_s(self) -> [f64; 2] {
-        let hits = self.0.iter().flat_map(|it| &it.hits_ms).map(|&ms| ms as f64 / 1000.0);
         let misses = std::iter::repeat_n(MISS_S, (self.asked() - self.hits()) as usize);
-        percentiles(hits.chain(misses), [50, 99])
+        percentiles(self.hits_s().chain(misses), [50, 99])
+    }
+
+    /// The same without the misses, unless there is nothing else. A single miss can make a fleet's
+    /// p99 jump, which would pass for a real change.
+    pub fn waits_of_hits_s(self) -> [f64; 2] {
+        if self.hits() == 0 { self.waits_s() } else { percentiles(self.hits_s(), [50, 99]) }
     }
 
     pub fn hearing(self) -> Hearing {
@@ -99,6 +104,10 @@ impl Row<'_> {
 
     pub fn cpu_s_for_each_question(self) -> f64 {
         self.sum(|it| it.cpu_ms) as f64 / 1000.0 / self.asked() as f64
+    }
+
+    fn hits_s(self) -> impl Iterator<Item = f64> {
+        self.0.iter().flat_map(|it| &it.hits_ms).map(|&ms| ms as f64 / 1000.0)
     }
 
     fn sum(self, amount: impl Fn(&Tally) -> u64) -> u64 {

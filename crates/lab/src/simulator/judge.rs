@@ -116,7 +116,7 @@ impl<'a> Judge<'a> {
             is_stolen: &|_| false,
             may_be_convicted: &|relay| self.damage.hostile_relays().any(|it| it == relay),
         };
-        case.judge(call.answer, Record::Collected(evidence)).map(drop)
+        case.judge(call.answer, Record::Collected(evidence))
     }
 }
 

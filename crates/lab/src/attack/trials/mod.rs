@@ -237,7 +237,7 @@ impl<'a> Range<'a> {
             is_stolen: &|host| self.liars.contains(&host),
             may_be_convicted: &|relay| self.rig.harmed().corrupted.contains(&relay),
         };
-        case.judge(answer, Record::Saved(evidence)).map(drop)
+        case.judge(answer, Record::Saved(evidence))
     }
 
     fn note_suspect(&mut self, what: &str, target: Target, observations: &[Observation]) {
