@@ -221,7 +221,7 @@ pub const ENROLMENT: Target = Target {
 pub const LEDGER: Target = Target {
     name: "ledger",
     run: tallyproof_ledger::test_hooks::decode_peer_frame,
-    seeds: || (0..10).map(|kind| [[kind].as_slice(), &[0, 1].repeat(24)].concat()).collect(),
+    seeds: tallyproof_ledger::test_hooks::peer_frames,
 };
 
 fn signed_again(mut evidence: Value) -> Option<Value> {

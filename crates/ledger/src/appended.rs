@@ -1,8 +1,8 @@
-//! Lets a message grow, so that queriers can be upgraded one at a time.
+//! Reads the fields that were added to stored values in `postcard`, which has no names.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-/// A field at the very end of a message. An earlier release ignores it, and sends none.
+/// A field at the very end of a value, which those that were stored earlier lack.
 #[derive(Clone, Debug)]
 pub struct Appended<T>(pub Option<T>);
 
@@ -29,7 +29,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn each_release_reads_the_others_message() {
+    fn a_value_is_read_with_or_without_it() {
         let new = postcard::to_stdvec(&(7u64, Appended(Some(9u64)))).unwrap();
         assert_eq!(postcard::from_bytes::<u64>(&new), Ok(7));
         let read = |bytes: &[u8]| postcard::from_bytes::<(u64, Appended<u64>)>(bytes).unwrap().1.0;

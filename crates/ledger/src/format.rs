@@ -1,4 +1,5 @@
 //! The version of all that the ledger stores: its own keys, its callers' rows, and backups.
+//! Queriers talk only to those of their own format, so none is sent what it cannot read.
 //!
 //! Raise [`FORMAT`] when a release writes something that the one before would misread or drop. Keep
 //! reading what earlier ones wrote: `scripts/keep-release` makes the fixtures that check this.

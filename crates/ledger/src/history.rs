@@ -59,7 +59,7 @@ pub async fn enter(
 ) -> Result<(), Unavailable> {
     let mut origin = origin(own, others);
     let kin = others.iter().filter(|other| is_kin(other, own, others));
-    let is_restored = |it: &PeerStatus| it.lineage() == Lineage::Restored;
+    let is_restored = |it: &PeerStatus| it.lineage == Lineage::Restored;
     let best = kin.clone().chain([own]).max_by_key(|it| (it.last_log_id, !is_restored(it), it.id));
     let is_live = kin.clone().any(|other| other.recovered);
     // An empty disk that has a vote has begun to copy this history.
@@ -101,7 +101,7 @@ pub async fn follow(
     others: &[PeerStatus],
 ) -> Result<(), Unavailable> {
     for other in others {
-        if let lineage @ Lineage::Forked { parent, at, .. } = other.lineage()
+        if let lineage @ Lineage::Forked { parent, at, .. } = other.lineage
             && let Some(origin) = other.origin
             && (own.origin.is_some() && own.origin == parent && own.last_log_id <= at)
             && !node.peek(|view| Ok(view.has_answers_ahead()))?

@@ -18,7 +18,8 @@ use crate::{Change, Scan};
 
 /// By the name of a set of rows, then the table and the key.
 const ROWS: &str = "ledger.kept-rows";
-/// From an answer's ID to the name of its set.
+/// From an answer's ID to the name of its set. It is empty while the answer has come back, and its
+/// store has not been read.
 pub const SETS: &str = "ledger.kept-answers";
 /// In a kept store, a line for each set that was made of it: how many writes it had, and the name.
 pub const MADE: &str = "sets-of-rows";
@@ -70,6 +71,15 @@ pub async fn save(node: &Node, store: PathBuf) -> io::Result<Option<String>> {
 /// Before the answer is saved.
 pub async fn attach(node: &Node, set: &str, answer: &str) -> io::Result<()> {
     commit(node, Change::new().put(SETS, answer, set.to_owned())).await
+}
+
+/// For an answer that is saved again before its store is read.
+pub fn still_wanted(answer: &str) -> Change {
+    Change::new().expect(SETS, answer, None).put(SETS, answer, "")
+}
+
+pub fn is_wanted(view: &View, answer: &str) -> Result<bool, Fault> {
+    Ok(view.row(SETS, answer)?.is_some_and(|row| row.value.is_empty()))
 }
 
 async fn commit(node: &Node, change: Change) -> io::Result<()> {

@@ -34,6 +34,7 @@ pub const LEFT: &str = "changes-to-make-by-hand";
 /// Beside the note, an operator's word that the store will never again have all that it had.
 const REST_IS_LOST: &str = "the-rest-is-lost";
 /// A row for each change that was made again, by its ID. It is empty unless a part was left out.
+/// Each row that was appended again has one too.
 pub const REPEATED: &str = "ledger.repeated";
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -42,6 +43,8 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 pub enum Replay {
     /// It takes something away, or is sound by itself. It is made even if the rest of its change is not.
     Always,
+    /// The same, together with these tables, keys and values, which a destroyed change had written.
+    After(Vec<(&'static str, String, Vec<u8>)>),
     /// With its whole change, if what that expects still holds and its rows have not changed since.
     IfUnchanged,
     /// The same, and also with any write of its change that is made `Always`. So are appends.
@@ -277,9 +280,25 @@ fn next_step(
         whole = None;
     }
     let (is_whole, mut again, mut is_in_part) = (whole.is_some(), whole.unwrap_or_default(), false);
-    let any_is_made = is_whole || judged.iter().any(|it| it.replay == Replay::Always);
+    let any_is_made =
+        is_whole || judged.iter().any(|it| matches!(it.replay, Replay::Always | Replay::After(_)));
+    let mut appends = BTreeSet::new();
     for Judged { write, replay, present } in judged {
+        // Another copy of the store, with other damage, may have known its change by another ID.
+        if write.key.is_none() && any_is_made && matches!(replay, Replay::Always | Replay::Along) {
+            let name = name_of_append(later.revision, write);
+            if view.row(REPEATED, &name)?.is_some() {
+                continue;
+            }
+            appends.insert(name);
+        }
         match replay {
+            Replay::After(lost) => {
+                for (table, key, value) in lost {
+                    again = again.expect(table, &key, None).put(table, &key, value);
+                }
+                again = with(again, write, present);
+            }
             Replay::Instead(others) => {
                 is_in_part = true;
                 again = others.into_iter().fold(again, |all, it| all.put(it.0, &it.1, it.2));
@@ -292,8 +311,16 @@ fn next_step(
     if again.writes.is_empty() {
         return Ok(Step::Done(None, lines("")));
     }
+    for name in appends {
+        again = again.expect(REPEATED, &name, None).put(REPEATED, &name, "");
+    }
     let mark = if is_in_part { "in part" } else { "" };
     Ok(Step::Propose(again.expect(REPEATED, &id, None).put(REPEATED, &id, mark)))
+}
+
+fn name_of_append(revision: Option<Revision>, write: &Write) -> String {
+    let named = postcard::to_stdvec(&(revision, write)).expect("a write always serialises");
+    format!("append/{}", blake3::hash(&named))
 }
 
 struct Judged<'a> {

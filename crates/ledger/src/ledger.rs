@@ -10,6 +10,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::task::JoinHandle;
 use tokio::time::timeout_at;
 
+use crate::absence::{self, Searched};
 use crate::consensus::{Command, Outcome};
 use crate::later_changes::REPEATED;
 use crate::leader::{COPIES, too_few_disks};
@@ -429,8 +430,8 @@ impl Ledger {
         Ok(Some(found.answer))
     }
 
-    /// An answer never changes, so a local hit is correct even on an old disk. Only the leader can
-    /// confirm a miss. Also says whether the hit was local.
+    /// An answer never changes, so a local hit is correct even on an old disk. The leader confirms
+    /// a miss by key, and `absence.rs` one by ID. Also says whether the hit was local.
     async fn fetch(
         &self,
         lookup: Lookup,
@@ -448,6 +449,11 @@ impl Ledger {
         }
         let is_local = found.is_some();
         if !is_local {
+            found = self.node.read_at_leader(lookup.clone(), deadline).await?;
+        }
+        if let (None, Lookup::Answer { id } | Lookup::Evidence { id }) = (&found, &lookup)
+            && let Searched::Saved = absence::search_all(&self.node, id, deadline).await?
+        {
             found = self.node.read_at_leader(lookup, deadline).await?;
         }
         let Some(found) = found else { return Ok(None) };

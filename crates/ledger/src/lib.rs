@@ -4,6 +4,7 @@
 //! Consensus is `openraft` and the disk is `fjall`. What this crate adds is the assumption that a disk
 //! may come back empty, old or damaged: `recovery.rs` has the rule, and `supervisor.rs` applies it.
 
+mod absence;
 mod appended;
 mod backup;
 mod calls;
@@ -16,6 +17,7 @@ mod fast_election;
 mod format;
 mod history;
 mod kept_rows;
+mod kinship;
 mod later_changes;
 mod leader;
 mod ledger;
@@ -37,6 +39,7 @@ mod tables;
 #[cfg(feature = "test-hooks")]
 pub mod test_hooks;
 mod whole_file;
+pub mod wire;
 
 pub use backup::{BackupError, restore};
 pub use calls::CallError;

@@ -6,15 +6,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use tokio::time::sleep;
 
 use crate::config::STORE;
 use crate::consensus::Command;
 use crate::node::Node;
 use crate::peers::{ADDRESSES, AddressBook};
-use crate::retention::retention_ms;
+use crate::retention::{oldest_kept_ms, retention_ms};
 use crate::store::{Fault, Store, Sweeper, View};
-use crate::{Scan, Unavailable, recovery, salvage};
+use crate::{Scan, Unavailable, kinship, recovery, salvage};
 
 const ROUND: Duration = Duration::from_secs(1);
 /// A pause after each answer keeps the scrub to about 1 MB/s: a year's answers in two weeks.
@@ -49,6 +50,8 @@ async fn tidy(node: &Node, store: &Arc<Store>) -> Result<Infallible, Fault> {
             return Err(Fault::Disk("the store has been deleted".into()));
         }
         node.peers.remember().await.map_err(|error| Fault::Disk(error.to_string()))?;
+        let now_ms = node.clocks.median_ms(node.config.unix_ms());
+        store.run(move |store| store.tidy_dropped(oldest_kept_ms(&store.view()?, now_ms)?)).await?;
         sweeper = store
             .run(move |store| store.retire_journals().and_then(|()| sweeper.step(store)))
             .await?;
@@ -62,15 +65,18 @@ async fn keep_in_touch(node: &Node) -> Infallible {
     loop {
         sleep(if node.leader_lacks_copies.load(Relaxed) { ROUND / 5 } else { ROUND }).await;
         let (mut replies, mut clocks_ms) = (recovery::ask_everyone(node), Vec::new());
-        let mut lacks_copies = false;
+        let (mut lacks_copies, mut in_touch) = (false, Vec::new());
         while let Some(reply) = replies.next().await {
             let Some(peer) = reply else { continue };
             clocks_ms.push(peer.unix_ms);
-            lacks_copies |= peer.lacks_copies.0 == Some(true);
+            in_touch.push(peer.id);
+            lacks_copies |= peer.lacks_copies;
             node.leader_lacks_copies.fetch_or(lacks_copies, Relaxed);
         }
         node.leader_lacks_copies.store(lacks_copies, Relaxed);
         clocks_ms.push(node.config.unix_ms());
+        // Followers compare their lines now, so that an election need not wait for it.
+        join_all(in_touch.into_iter().map(|id| kinship::check(node, id))).await;
         // A change that is still to be repeated may keep answers for longer.
         if (node.leads() && node.is_caught_up())
             && let Some(now_ms) = agreed_time_ms(clocks_ms, node.config.majority())

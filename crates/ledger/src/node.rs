@@ -13,9 +13,9 @@ use openraft::LogIdOptionExt;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 
-use crate::appended::Appended;
 use crate::clocks::Clocks;
 use crate::consensus::{LeaderId, LogId, Types, Vote};
+use crate::kinship::{Kinship, different_histories};
 use crate::peer_status::PeerStatus;
 use crate::peers::{Peers, Reply, Request};
 use crate::retention::retention_ms;
@@ -50,6 +50,7 @@ pub struct Node {
     /// When any call last heard from each querier.
     pub calls_heard: watch::Sender<BTreeMap<NodeId, Instant>>,
     pub clocks: Clocks,
+    pub kinship: Kinship,
     #[cfg(feature = "test-hooks")]
     pub hung: Arc<std::sync::RwLock<()>>,
     /// Bounds the threads that a disk which hangs can hold.
@@ -116,6 +117,7 @@ impl Node {
             open_calls: AtomicU32::new(0),
             calls_heard: watch::Sender::default(),
             clocks: Clocks::default(),
+            kinship: Kinship::default(),
             #[cfg(feature = "test-hooks")]
             hung: Default::default(),
             reads: Arc::new(Semaphore::new(MAX_READS)),
@@ -222,7 +224,7 @@ impl Node {
             return Ok(PeerStatus { unix_ms: self.config.unix_ms(), ..peer_status.clone() });
         }
         let (lineage, origin) = self.peek(|view| Ok((view.lineage()?, view.head.origin)))?;
-        let lacks_copies = Appended(Some(self.leads_without_copies()));
+        let lacks_copies = self.leads_without_copies();
         let lifecycle = self.lifecycle.borrow();
         let (vote, last_log_id) =
             lifecycle.store.as_ref().ok_or_else(|| lifecycle.obstacle())?.position();
@@ -238,12 +240,12 @@ impl Node {
                 .is_some_and(|led| Some(*led.leader_id()) == vote.map(|vote| vote.leader_id)),
             damaged: lifecycle.rebuilding,
             unix_ms: self.config.unix_ms(),
-            lineage: Appended(Some(lineage)),
+            lineage,
             lacks_copies,
-            remains: Appended(*self.remains.borrow()),
-            has_line: Appended(Some(true)),
-            is_searching: Appended(Some(!lifecycle.has_searched)),
-            repeaters: Appended(Some(self.repeaters())),
+            remains: *self.remains.borrow(),
+            is_searching: !lifecycle.has_searched,
+            repeaters: self.repeaters(),
+            has_store: true,
             line: Box::default(),
         })
     }
@@ -254,10 +256,6 @@ impl Node {
         let read = move |store: &Arc<Store>| {
             let view = store.view()?;
             let mut line = view.line()?;
-            // An earlier release could not read such a place, and asks about none.
-            if places.iter().any(Place::is_in_tables) {
-                line.add(view.samples(view.last_in_tables()?));
-            }
             line.add(view.samples(places));
             Ok(line)
         };
@@ -293,6 +291,8 @@ impl Node {
             Some("this querier's disk is not finishing its writes or reads".to_string())
         } else if is_replaced {
             Some("this querier was replaced".to_string())
+        } else if let (None, Some(other)) = (leader, self.kinship.parted()) {
+            Some(different_histories(self.config.id, other).reason)
         } else if leader.is_none() {
             let newest = lifecycle.log_watermark.map(|_| ", and one must have the newest entries");
             Some(format!(

@@ -99,13 +99,7 @@ impl Operator {
         for (connection, hello) in
             join_all(self.peers.iter().map(visit)).await.into_iter().flatten()
         {
-            match hello.identity.0 {
-                Some(identity) => roster.merge(identity.replacements),
-                None if hello.id == id => continue,
-                None => {
-                    return Err(Unavailable::new(format!("upgrade querier {} first", hello.id)));
-                }
-            }
+            roster.merge(hello.replacements);
             reached.push((hello.id, connection));
         }
         // So many that the old machine has no majority without one of them.

@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
-use crate::appended::Appended;
 use crate::consensus::{LogId, Vote};
 use crate::store::{Line, Lineage, Remains};
 
@@ -24,27 +23,24 @@ pub struct PeerStatus {
     /// Its wall clock. Expiry uses a majority of the clocks, so that one wrong clock deletes
     /// nothing.
     pub unix_ms: u64,
-    pub lineage: Appended<Lineage>,
+    pub lineage: Lineage,
     /// Whether it leads, and is in touch with too few to save an answer.
-    pub lacks_copies: Appended<bool>,
+    pub lacks_copies: bool,
     /// If it is `damaged`, what the store that it set aside still shows.
-    pub remains: Appended<Remains>,
-    /// Whether it can be asked for its `line`, which is too long to be sent every second.
-    pub has_line: Appended<bool>,
+    pub remains: Option<Remains>,
     /// If it is `damaged`, whether it has yet to take back what it can.
-    pub is_searching: Appended<bool>,
+    pub is_searching: bool,
     /// The queriers that, as far as it knows, have yet to repeat the changes in a damaged store.
-    pub repeaters: Appended<Vec<NodeId>>,
+    pub repeaters: Vec<NodeId>,
+    /// False while its disk is out of service. This is then its last status, and it has no `line`.
+    pub has_store: bool,
+    /// Asked for apart, since it is too long to be sent every second.
     #[serde(skip)]
     pub line: Box<Line>,
 }
 
 impl PeerStatus {
     pub fn repeats(&self) -> bool {
-        self.repeaters.0.as_ref().is_some_and(|all| all.contains(&self.id))
-    }
-
-    pub fn lineage(&self) -> Lineage {
-        self.lineage.0.unwrap_or_default()
+        self.repeaters.contains(&self.id)
     }
 }

@@ -12,6 +12,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 
 use crate::consensus::{LogId, Vote};
+use crate::kinship::different_histories;
 use crate::node::Node;
 use crate::peer_status::PeerStatus;
 use crate::peers::{Reply, Request, VOTE_WINDOW};
@@ -35,10 +36,7 @@ pub async fn survey(node: &Node, started: Instant) -> Result<Watermarks, Unavail
     // Allow 10% extra for clocks that run at different rates.
     let old_votes_expired = started.elapsed() > VOTE_WINDOW + VOTE_WINDOW / 10;
     let restarts = node.peers.restarts();
-    let mut own = PeerStatus {
-        line: node.line(vec![Place::Audited(0)]).await?.into(),
-        ..node.peer_status()?
-    };
+    let mut own = PeerStatus { line: node.line(Vec::new()).await?.into(), ..node.peer_status()? };
     let places = own.line.places();
     let mut replies: FuturesUnordered<_> =
         node.config.others().map(|id| ask_with_line(node, id, places.clone())).collect();
@@ -60,7 +58,7 @@ pub async fn survey(node: &Node, started: Instant) -> Result<Watermarks, Unavail
     };
     let is_silent = |id: &&NodeId| **id != own.id && others.iter().all(|it| it.id != **id);
     if verdict.is_ok() && node.raft().is_err() {
-        let awaited = others.iter().flat_map(|it| it.repeaters.0.iter().flatten());
+        let awaited = others.iter().flat_map(|it| &it.repeaters);
         awaited.filter(is_silent).for_each(|id| node.set_repeating(*id, true));
     }
     let all_are_kin = others.len() + 1 == own.members.len()
@@ -92,6 +90,7 @@ pub fn ask_everyone(node: &Node) -> FuturesUnordered<impl Future<Output = Option
 async fn ask(node: &Node, id: NodeId) -> Option<PeerStatus> {
     let reply = node.peers.call(id, &Request::PeerStatus, SURVEY_TIMEOUT).await;
     let Ok(Reply::PeerStatus(peer_status)) = reply else { return None };
+    node.kinship.hear(id);
     node.clocks.note(id, peer_status.unix_ms, node.config.unix_ms());
     if peer_status.repeats() {
         node.set_repeating(id, true);
@@ -99,13 +98,11 @@ async fn ask(node: &Node, id: NodeId) -> Option<PeerStatus> {
     Some(peer_status)
 }
 
-async fn ask_with_line(node: &Node, id: NodeId, mut places: Vec<Place>) -> Option<PeerStatus> {
+async fn ask_with_line(node: &Node, id: NodeId, places: Vec<Place>) -> Option<PeerStatus> {
     let peer_status = ask(node, id).await?;
-    if peer_status.has_line.0 != Some(true) {
+    if !peer_status.has_store {
         return Some(peer_status);
     }
-    // The two came with the same release.
-    places.retain(|place| !place.is_in_tables() || peer_status.repeaters.0.is_some());
     match node.peers.call(id, &Request::Line(places), SURVEY_TIMEOUT).await {
         Ok(Reply::Line(line)) => Some(PeerStatus { line: line.into(), ..peer_status }),
         _ => None,
@@ -134,7 +131,7 @@ fn judge(
     if let Some(other) =
         others.iter().filter(|it| it.line.does_without(&own.line)).nth(majority - 1)
     {
-        return Err(different_histories(own, other));
+        return Err(different_histories(own.id, other.id));
     }
 
     // A majority that excludes this querier overlaps every majority that included it. That majority
@@ -154,7 +151,7 @@ fn judge(
         let has_parted = |it: &&PeerStatus| it.line.has_parted_from(&stranger.line);
         let other = heard().chain(&strangers).find(has_parted);
         let other = other.or_else(|| heard().rfind(|it| it.origin.is_some()));
-        return Err(different_histories(other.unwrap_or(own), stranger));
+        return Err(different_histories(other.unwrap_or(own).id, stranger.id));
     }
 
     // Without such a majority, any one disk may hold the last copy of an entry, so every querier
@@ -170,17 +167,15 @@ fn judge(
     // What is committed is on a majority. So if that many disks are known to be lost, any entry in a
     // damaged store may be a last copy. A disk that is old does not show, but what was applied does.
     let lost = heard().filter(|it| it.damaged || it.last_log_id.is_none()).count() >= majority;
-    let may_hold_more = |it: &PeerStatus| match it.remains.0 {
+    let may_hold_more = |it: &PeerStatus| match it.remains {
         Some(remains) if lost => Some(remains.last) > watermarks.log,
         Some(remains) => remains.applied > watermarks.log,
         // Without a journal, only a search of its other files shows how far it had got.
-        None => lost || (it.is_searching.0 == Some(true) && !it.line.is_running()),
+        None => lost || (it.is_searching && !it.line.is_running()),
     };
     let damaged: Vec<_> = heard().filter(|it| it.damaged).collect();
     if damaged.len() >= majority || damaged.iter().any(|it| may_hold_more(it)) {
-        if let Some(PeerStatus { id, .. }) =
-            damaged.iter().find(|it| it.is_searching.0 == Some(true))
-        {
+        if let Some(PeerStatus { id, .. }) = damaged.iter().find(|it| it.is_searching) {
             return Err(Unavailable::new(format!(
                 "querier {id} is searching its damaged store for last copies; leave its files alone"
             )));
@@ -194,9 +189,7 @@ fn judge(
     }
     // One that never restarted makes no survey, and would serve as soon as there is a leader.
     for PeerStatus { id, .. } in heard().filter(|it| it.repeats()) {
-        let is_unaware = |it: &&PeerStatus| {
-            it.line.is_running() && it.repeaters.0.as_ref().is_some_and(|all| !all.contains(id))
-        };
+        let is_unaware = |it: &&PeerStatus| it.line.is_running() && !it.repeaters.contains(id);
         if let Some(other) = others.iter().find(is_unaware) {
             return Err(Unavailable::new(format!(
                 "querier {} has yet to hear that querier {id} has changes to repeat",
@@ -205,15 +198,6 @@ fn judge(
         }
     }
     Ok(watermarks)
-}
-
-fn different_histories(one: &PeerStatus, other: &PeerStatus) -> Unavailable {
-    Unavailable::new(format!(
-        "the disks of queriers {} and {} hold different histories: one is from before a restore or a \
-         rollback, or from another fleet; where the history is not wanted, empty the data_dir, or \
-         rename its `ledger` directory to `kept-1` to keep the answers",
-        one.id, other.id
-    ))
 }
 
 fn check_same_cluster(own: &PeerStatus, other: &PeerStatus) -> Result<(), Unavailable> {
@@ -229,7 +213,6 @@ fn check_same_cluster(own: &PeerStatus, other: &PeerStatus) -> Result<(), Unavai
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::appended::Appended;
     use crate::store::Remains;
 
     fn peer_status(id: NodeId, term: u64, index: u64) -> PeerStatus {
@@ -323,8 +306,8 @@ mod tests {
     fn a_damaged_disk_holds_the_others_up_only_if_it_may_have_a_last_copy() {
         let carries_on = |own: PeerStatus, last, applied| {
             let at = |index| peer_status(0, 7, index).last_log_id;
-            let remains = Appended(Some(Remains { last: at(last).unwrap(), applied: at(applied) }));
-            let damaged = |id| PeerStatus { damaged: true, remains: remains.clone(), ..empty(id) };
+            let remains = Some(Remains { last: at(last).unwrap(), applied: at(applied) });
+            let damaged = |id| PeerStatus { damaged: true, remains, ..empty(id) };
             let others = [damaged(2), damaged(3), recovered(4, 7, 90), recovered(5, 7, 90)];
             judge(&own, &others, true).is_ok()
         };

@@ -11,3 +11,9 @@ pub fn retention_ms(view: &View) -> Result<Option<u64>, Fault> {
         .row(SETTINGS, RETENTION_MS)?
         .and_then(|row| str::from_utf8(&row.value).ok()?.parse().ok()))
 }
+
+/// An answer that was asked before this has expired, or soon will.
+pub fn oldest_kept_ms(view: &View, now_ms: u64) -> Result<u64, Fault> {
+    let by_period = retention_ms(view)?.map_or(0, |period| now_ms.saturating_sub(period));
+    Ok(by_period.max(view.head.expired_to_ms.0.map_or(0, |expired| expired + 1)))
+}

@@ -15,8 +15,9 @@ use std::{fs, io};
 use futures_util::StreamExt;
 use tokio::task::spawn_blocking;
 
+use crate::absence::save_again;
 use crate::config::DAMAGED;
-use crate::consensus::{Command, LogId, Outcome};
+use crate::consensus::LogId;
 use crate::kept_rows::MADE;
 use crate::later_changes::{LEFT, NOTE};
 use crate::node::Node;
@@ -177,28 +178,23 @@ async fn save_strays_in(node: &Node, path: PathBuf) -> io::Result<u64> {
             let has_expired = at < oldest_ms
                 || (serial.is_some_and(|serial| serial < first)
                     && Some(at) <= view.head.expired_to_ms.0);
-            Ok(!has_expired && !view.has_answer(&summary.id)?)
+            let is_whole =
+                view.has_answer(&summary.id)? && !kept_rows::is_wanted(&view, &summary.id)?;
+            Ok(!has_expired && !is_whole)
         };
         strays(&path, is_missing, |stray| sender.blocking_send(stray).map_err(io::Error::other))?;
         io::Result::Ok(())
     });
-    let save = async |packed| {
-        let command = Command::Save(Arc::new(packed));
-        node.write(command, Instant::now() + SAVE_TIMEOUT).await.map_err(io::Error::other)
-    };
     let (mut answers, mut set) = (0, None);
-    while let Some((mut packed, may_be_confirmed)) = found.recv().await {
+    while let Some((packed, may_be_confirmed)) = found.recv().await {
         if answers == 0 {
             set = kept_rows::save(node, kept.clone()).await?;
         }
         if let Some(set) = &set {
             kept_rows::attach(node, set, &packed.label.summary.id).await?;
         }
-        // Its key may have been used again since.
-        if save(packed.clone()).await? != Outcome::Done && may_be_confirmed {
-            packed.label.key = None;
-            save(packed).await?;
-        }
+        let deadline = Instant::now() + SAVE_TIMEOUT;
+        save_again(node, packed, may_be_confirmed, deadline).await.map_err(io::Error::other)?;
         answers += 1;
     }
     search.await??;

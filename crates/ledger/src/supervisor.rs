@@ -222,6 +222,9 @@ async fn find_watermarks(node: &Node, started: Instant) -> Watermarks {
         match attempt.await {
             Ok(watermarks) => return watermarks,
             Err(mut reason) => {
+                if let Some((id, format)) = node.peers.known().other_formats.first_key_value() {
+                    reason = Unavailable::new(format!("cannot talk to querier {id}: {format}"));
+                }
                 if let Some(address) = node.peers.replaced_by() {
                     reason = Unavailable::new(format!(
                         "this querier was replaced by the one at {address}; turn it off, or if this \
@@ -386,8 +389,8 @@ async fn withdraw(node: &Node, reason: String) -> Option<PeerStatus> {
             last_log_id,
             recovered: false,
             leading: false,
-            has_line: Default::default(),
-            is_searching: Default::default(),
+            is_searching: false,
+            has_store: false,
             ..was
         });
         _ = tokio::task::spawn_blocking(|| Store::close(store)).await;

@@ -1,7 +1,9 @@
-//! One TLS connection that carries messages: a length, then that many bytes of `postcard`.
+//! One TLS connection that carries messages: a length, then that many bytes. See `wire.rs`.
 
 use std::io;
 
+use rustls::AlertDescription::NoApplicationProtocol;
+use rustls::Error::AlertReceived;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
@@ -12,6 +14,7 @@ use super::message::{Hello, Machine};
 use super::{PeerTls, tls};
 #[cfg(feature = "test-hooks")]
 use crate::link_filter::FilteredConnection;
+use crate::wire;
 
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
@@ -28,12 +31,12 @@ impl Connection {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
         let name = tls::NAME.try_into().expect("the name is a constant");
-        Ok(Connection::over(tls.connector.connect(name, socket).await?.into()))
+        Connection::over(tls.connector.connect(name, socket).await.map_err(explain)?.into())
     }
 
     pub async fn accept(socket: TcpStream, tls: &PeerTls) -> io::Result<Connection> {
         socket.set_nodelay(true)?;
-        Ok(Connection::over(tls.acceptor.accept(socket).await?.into()))
+        Connection::over(tls.acceptor.accept(socket).await?.into())
     }
 
     /// Connects as an operator does, and not as a querier.
@@ -65,7 +68,7 @@ impl Connection {
         if self.filtered.as_mut().is_some_and(FilteredConnection::drops_outgoing) {
             return Ok(());
         }
-        let mut frame = postcard::to_extend(message, vec![0; 4]).map_err(io::Error::other)?;
+        let mut frame = wire::encode(message, vec![0; 4]);
         let length = check_length(frame.len() - 4)? as u32;
         frame[..4].copy_from_slice(&length.to_be_bytes());
         self.stream.write_all(&frame).await?;
@@ -89,7 +92,7 @@ impl Connection {
             tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await?;
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
-        postcard::from_bytes(&frame).map_err(io::Error::other)
+        wire::decode(&frame)
     }
 
     async fn read_frame(&mut self) -> io::Result<Vec<u8>> {
@@ -98,13 +101,32 @@ impl Connection {
         Ok(frame)
     }
 
-    fn over(stream: TlsStream<TcpStream>) -> Connection {
-        Connection {
+    fn over(stream: TlsStream<TcpStream>) -> io::Result<Connection> {
+        // Releases of format 1 name no protocol, and TLS lets that pass.
+        if stream.get_ref().1.alpn_protocol().is_none() {
+            return Err(io::Error::other(OtherFormat::Earlier));
+        }
+        Ok(Connection {
             stream,
             peer: None,
             #[cfg(feature = "test-hooks")]
             filtered: None,
-        }
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub enum OtherFormat {
+    #[error("it runs an earlier release, which cannot share a ledger with this one; upgrade it")]
+    Earlier,
+    #[error("its release cannot share a ledger with this one; run the later of the two on both")]
+    Unknown,
+}
+
+fn explain(error: io::Error) -> io::Error {
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(AlertReceived(NoApplicationProtocol)) => io::Error::other(OtherFormat::Unknown),
+        _ => error,
     }
 }
 

@@ -5,11 +5,11 @@ use std::io;
 use std::sync::MutexGuard;
 use std::time::Duration;
 
-use super::message::{Hello, Identity, Machine};
+use super::connection::OtherFormat;
+use super::message::{Hello, Machine};
 use super::roster::{Generation, Replacements, Roster};
 use super::runs::Runs;
 use super::{AddressBook, Connection, Peers, within};
-use crate::appended::Appended;
 use crate::{NodeId, Unavailable};
 
 const DIAL_BACK: Duration = Duration::from_secs(1);
@@ -26,6 +26,8 @@ pub struct Known {
     /// The address that each querier gave as its own when we last called it.
     pub(super) answered_as: BTreeMap<NodeId, String>,
     pub(super) runs: BTreeMap<NodeId, Runs>,
+    /// The queriers whose last handshake showed another format.
+    pub other_formats: BTreeMap<NodeId, OtherFormat>,
     /// What an empty disk has been told by the queriers of each history. It neither keeps that nor
     /// passes it on until it knows its own, since replacements do not outlast a restore.
     hearsay: BTreeMap<u128, Known>,
@@ -79,7 +81,8 @@ impl Peers {
     pub async fn recall(&self, has_joined: bool, history: Option<u128>) -> io::Result<()> {
         let (mut on_disk, dir) = (self.roster_on_disk.lock().await, self.config.data_dir.clone());
         let found = tokio::task::spawn_blocking(move || Roster::read(&dir)).await??;
-        *on_disk = found.as_ref().map(Roster::encode).unwrap_or_default();
+        // It is written afresh, in case it was in the file of format 1.
+        on_disk.clear();
         let Roster { own, replacements } = found.unwrap_or_else(|| Roster {
             own: has_joined.then(Default::default),
             ..Roster::default()
@@ -149,8 +152,7 @@ impl Peers {
         let (id, address) = (self.config.id, &self.config.peers[&self.config.id]);
         match within(DIAL_BACK, Connection::visit(address, &self.config.tls)).await {
             Ok((_, hello))
-                if (hello.id == id && hello.machine().run != Some(self.run))
-                    && hello.machine().generation >= generation =>
+                if (hello.id == id && hello.run != self.run) && hello.generation >= generation =>
             {
                 Err(Unavailable::new(format!(
                     "another machine answers as this querier at {address}; turn one of them off"
@@ -191,17 +193,16 @@ impl Peers {
             address: self.config.peers[&id].clone(),
             generation: self.generation(known, None),
             history: known.history,
-            run: Some(self.run),
+            run: self.run,
         }
     }
 
     pub(super) fn hello(&self) -> Hello {
         let known = self.known();
-        let Machine { id, address, generation, history, .. } = self.machine(&known);
+        let Machine { id, address, generation, history, run } = self.machine(&known);
         let replacements = known.roster.replacements.clone();
-        let identity = Identity { run: self.run, generation, history, replacements };
         let address_book = known.address_book.clone();
-        Hello { id, address, address_book, identity: Appended(Some(identity)) }
+        Hello { id, address, address_book, run, generation, history, replacements }
     }
 
     pub(super) fn meet(&self, connection: &mut Connection, hello: Hello) -> io::Result<()> {
@@ -209,13 +210,12 @@ impl Peers {
         #[cfg(feature = "test-hooks")]
         connection.apply_link_filter(&self.config, machine.id);
         let mut known = self.known();
-        let replacements = hello.identity.0.map(|it| it.replacements).unwrap_or_default();
         known.histories.remove(&machine.id);
         if let (None, Some(theirs)) = (known.history, machine.history) {
             known.histories.insert(machine.id, theirs);
-            known.hearsay.entry(theirs).or_default().learn(hello.address_book, replacements);
+            known.hearsay.entry(theirs).or_default().learn(hello.address_book, hello.replacements);
         } else if !known.is_foreign(&machine) {
-            known.learn(hello.address_book, replacements);
+            known.learn(hello.address_book, hello.replacements);
         }
         drop(known);
         connection.identify(machine);
@@ -224,7 +224,7 @@ impl Peers {
 
     /// Before a new process is served, finds out whether its querier's address leads to it.
     pub(super) async fn call_back(&self, connection: &Connection) {
-        let Some(&Machine { id, run: Some(run), .. }) = connection.peer() else { return };
+        let Some(&Machine { id, run, .. }) = connection.peer() else { return };
         if !self.known().runs.entry(id).or_default().is_current(run) {
             let was_answered = within(CALL_BACK, self.connect(id)).await.is_ok();
             self.known().runs.entry(id).or_default().called(run, was_answered);
@@ -238,7 +238,7 @@ impl Peers {
             return Err(io::Error::other(format!("querier {id} is not in the list of peers")));
         }
         let known = self.known();
-        if known.runs.get(id).zip(machine.run).is_some_and(|(runs, run)| runs.is_ousted(run)) {
+        if known.runs.get(id).is_some_and(|runs| runs.is_ousted(machine.run)) {
             return Err(io::Error::other(format!("another machine answers as querier {id}")));
         }
         // An operator may have changed only the configs. Then the one that we call has the number.

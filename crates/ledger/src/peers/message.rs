@@ -11,12 +11,11 @@ use serde::{Deserialize, Serialize};
 
 use super::AddressBook;
 use super::roster::{Generation, Replacement, Replacements};
-use crate::appended::Appended;
 use crate::consensus::{Types, Vote};
 use crate::leader::{Done, Task};
 use crate::peer_status::PeerStatus;
 use crate::record::Packed;
-use crate::store::{Head, Line, Place, Serial};
+use crate::store::{Head, Held, Line, Place, Serial};
 use crate::{NodeId, Status, Unavailable};
 
 /// The first message on a connection, from each side. An operator sends `None` in its place.
@@ -25,11 +24,7 @@ pub struct Hello {
     pub id: NodeId,
     pub address: String,
     pub address_book: AddressBook,
-    pub identity: Appended<Identity>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Identity {
+    /// Random, and new in each process.
     pub run: u128,
     pub generation: Generation,
     pub history: Option<u128>,
@@ -42,17 +37,13 @@ pub struct Machine {
     pub address: String,
     pub generation: Generation,
     pub history: Option<u128>,
-    /// `None` from an earlier release.
-    pub run: Option<u128>,
+    pub run: u128,
 }
 
 impl Hello {
     pub fn machine(&self) -> Machine {
-        let identity = self.identity.0.as_ref();
-        let (generation, history) =
-            identity.map(|it| (it.generation, it.history)).unwrap_or_default();
-        let run = identity.map(|it| it.run);
-        Machine { id: self.id, address: self.address.clone(), generation, history, run }
+        let &Hello { id, generation, history, run, .. } = self;
+        Machine { id, address: self.address.clone(), generation, history, run }
     }
 }
 
@@ -88,9 +79,12 @@ pub enum Request {
     /// Asks for this querier's own state, leader or none. The reply is `Head`. If the caller then
     /// sends a serial, pieces follow from that answer on.
     State,
-    /// Only for a querier whose status says that it `has_line`. It adds what it holds in these
-    /// places.
+    /// The reply adds what it holds in these places.
     Line(Vec<Place>),
+    /// Asks whether an answer is anywhere on this querier's disk.
+    Search {
+        id: String,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,6 +104,7 @@ pub enum Reply {
     Transfer(TransferLeaderResponse<Types>),
     Noted,
     Line(Line),
+    Searched(Option<Held>),
 }
 
 impl Reply {

@@ -130,7 +130,12 @@ impl Peers {
         // TCP's handshake is one round trip. TLS and the hellos are two more.
         #[cfg(feature = "test-hooks")]
         crate::link_filter::travel(self.config.link_filter.as_ref(), 2).await;
-        let mut connection = Connection::dial(&address, &self.config.tls).await?;
+        let dialled = Connection::dial(&address, &self.config.tls).await;
+        match dialled.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref()) {
+            Some(&format) => self.known().other_formats.insert(to, format),
+            None => self.known().other_formats.remove(&to),
+        };
+        let mut connection = dialled?;
         connection.send(&Some(self.hello())).await?;
         let hello: Hello = connection.receive().await?;
         #[cfg(feature = "test-hooks")]
@@ -142,7 +147,7 @@ impl Peers {
             )));
         }
         self.known().answered_as.insert(to, hello.address.clone());
-        self.known().runs.entry(to).or_default().answered(hello.machine().run);
+        self.known().runs.entry(to).or_default().answered(hello.run);
         self.meet(&mut connection, hello)?;
         Ok(connection)
     }

@@ -14,10 +14,10 @@ use openraft::raft::{
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 
 use super::{Reply, Request, timeout_for, transfer};
-use crate::NodeId;
 use crate::consensus::{LEASE, Types, Vote, size_bytes};
 use crate::node::Node;
 use crate::store::SnapshotData;
+use crate::{NodeId, kinship};
 
 /// A vote counts only this long after its election began. Recovery relies on it: once this time has
 /// passed, no vote that a querier gave and then forgot can still decide an election.
@@ -65,7 +65,14 @@ impl Client {
         if node.store().is_ok_and(|store| store.is_stalled()) {
             return Err(Unreachable::from_string("this querier's disk has stalled"));
         }
-        node.peers.call(self.target, &request, timeout).await.map_err(unreachable)
+        self.check_kinship().await?;
+        let reply = node.peers.call(self.target, &request, timeout).await.map_err(unreachable)?;
+        node.kinship.hear(self.target);
+        Ok(reply)
+    }
+
+    async fn check_kinship(&self) -> Result<(), Unreachable<Types>> {
+        kinship::check(&self.network.node, self.target).await.map_err(|it| Unreachable::new(&it))
     }
 
     async fn request_vote(
@@ -141,6 +148,7 @@ impl RaftNetworkV2<Types> for Client {
         let SnapshotData::Outgoing(view) = snapshot.snapshot else {
             unreachable!("the state machine only builds outgoing snapshots")
         };
+        self.check_kinship().await?;
         tokio::select! {
             closed = cancel => Err(closed.into()),
             sent = transfer::send_copy(&self.network.node, self.target, vote, view) => {

@@ -13,7 +13,10 @@ use serde::{Deserialize, Serialize};
 use crate::{Change, NodeId, whole_file};
 
 /// The file in `data_dir`. It is outside the store, which may be set aside.
-const FILE: &str = "machine";
+const FILE: &str = "roster";
+/// Its name in format 1. Those releases know of no formats, and would run on any store. A directory
+/// of this name stops them, since they take it for a disk that fails.
+const OLD_FILE: &str = "machine";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Generation {
@@ -65,10 +68,12 @@ impl Roster {
 
     /// `None` if there is no file. A damaged one counts as an empty disk's.
     pub fn read(dir: &Path) -> io::Result<Option<Roster>> {
-        let bytes = match fs::read(dir.join(FILE)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            bytes => bytes?,
+        let Some(path) =
+            [FILE, OLD_FILE].map(|it| dir.join(it)).into_iter().find(|it| it.is_file())
+        else {
+            return Ok(None);
         };
+        let bytes = fs::read(path)?;
         let whole = bytes.split_first_chunk().filter(|(hash, rest)| blake3::hash(rest) == **hash);
         Ok(Some(whole.and_then(|(_, rest)| postcard::from_bytes(rest).ok()).unwrap_or_default()))
     }
@@ -80,6 +85,11 @@ impl Roster {
 
     pub fn write(dir: &Path, encoded: &[u8]) -> io::Result<()> {
         fs::create_dir_all(dir)?;
-        whole_file::write(dir, FILE, encoded)
+        whole_file::write(dir, FILE, encoded)?;
+        let old = dir.join(OLD_FILE);
+        if old.is_file() {
+            fs::remove_file(&old)?;
+        }
+        fs::create_dir_all(old)
     }
 }

@@ -28,11 +28,9 @@ impl Runs {
     }
 
     /// This process answered at the querier's address.
-    pub fn answered(&mut self, run: Option<u128>) {
-        self.ousted.retain(|it| Some(*it) != run);
-        if let Some(earlier) =
-            std::mem::replace(&mut self.current, run).filter(|it| Some(*it) != run)
-        {
+    pub fn answered(&mut self, run: u128) {
+        self.ousted.retain(|it| *it != run);
+        if let Some(earlier) = self.current.replace(run).filter(|it| *it != run) {
             self.oust(earlier);
         }
     }
@@ -43,7 +41,7 @@ impl Runs {
         match (self.is_current(run) || self.is_ousted(run), was_answered) {
             (true, _) => {}
             (false, true) => self.oust(run),
-            (false, false) => self.answered(Some(run)),
+            (false, false) => self.answered(run),
         }
     }
 

@@ -13,7 +13,7 @@ use super::message::Hello;
 use super::{Connection, Reply, Request, transfer, within};
 use crate::consensus::Types;
 use crate::node::Node;
-use crate::{Unavailable, calls};
+use crate::{Unavailable, absence, calls};
 
 const MAX_CONNECTIONS: usize = 2048;
 const HELLO_TIMEOUT: Duration = Duration::from_secs(3);
@@ -47,7 +47,15 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener) {
 async fn serve_connection(node: Arc<Node>, socket: TcpStream) -> io::Result<()> {
     let mut connection = within(HELLO_TIMEOUT, handshake(&node, socket)).await?;
     loop {
-        let request = within(IDLE_TIMEOUT, connection.receive()).await?;
+        let request = match within(IDLE_TIMEOUT, connection.receive()).await {
+            // A later release has more kinds of request.
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => {
+                let refusal = Reply::Refused(Unavailable::new(error));
+                within(IDLE_TIMEOUT, connection.send(&refusal)).await?;
+                continue;
+            }
+            request => request?,
+        };
         // Not in the handshake, which is all that a call back consists of.
         node.peers.call_back(&connection).await;
         node.peers.check(&connection)?;
@@ -127,6 +135,7 @@ async fn respond(
         Request::Status => Reply::Status(node.status()),
         Request::Lead { task, pass_on } => Reply::Done(node.lead_for_peer(task, pass_on).await?),
         Request::Line(places) => Reply::Line(node.line(places).await?),
+        Request::Search { id } => Reply::Searched(absence::search_here(node, id).await?),
         Request::Fetch(_) if !node.is_among_kin() => {
             return Err(Unavailable::new("this querier's serials may be those of another history"));
         }

@@ -8,6 +8,8 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::FORMAT;
+
 pub(super) const NAME: &str = "ledger.tallyproof.invalid";
 
 /// The DER that precedes an Ed25519 seed in PKCS #8 (RFC 8410, section 7).
@@ -26,6 +28,11 @@ impl PeerTls {
     pub fn from_secrets(own: &[u8; 32], others: &[[u8; 32]]) -> PeerTls {
         derive(own, others).expect("any 32 bytes are an Ed25519 seed")
     }
+}
+
+/// Named in the handshake, so that no message passes between queriers of different formats.
+pub(super) fn protocol() -> Vec<u8> {
+    format!("tallyproof-ledger/{FORMAT}").into()
 }
 
 type Credential = (CertificateDer<'static>, PrivatePkcs8KeyDer<'static>);
@@ -55,13 +62,14 @@ fn derive(own: &[u8; 32], others: &[[u8; 32]]) -> Result<PeerTls, Box<dyn Error>
     let provider = Arc::new(rustls::crypto::ring::default_provider());
     let verifier =
         WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
-    let server = ServerConfig::builder_with_provider(provider.clone())
+    let mut server = ServerConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(verifier)
         .with_single_cert(vec![certificate.clone()], key.clone_key().into())?;
-    let client = ClientConfig::builder_with_provider(provider)
+    let mut client = ClientConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_root_certificates(roots)
         .with_client_auth_cert(vec![certificate], key.into())?;
+    (server.alpn_protocols, client.alpn_protocols) = (vec![protocol()], vec![protocol()]);
     Ok(PeerTls { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
 }

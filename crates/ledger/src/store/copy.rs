@@ -142,6 +142,7 @@ impl CopyReceiver {
 
     pub fn finish(self, store: &Store) -> Result<(), Fault> {
         assert!(self.has_every_answer(), "a head must not name answers that are not there");
+        store.keep_overtaken(&self.head)?;
         store.state.insert(keys::HEAD, encode(&self.head))?;
         store.state.remove(keys::COPIED)?;
         store.sync_and_mark()?;

@@ -12,6 +12,8 @@ pub const DUMMY_WRITE: &[u8] = b"n";
 pub const SYNCED: &[u8] = b"y";
 /// Followed by the log index.
 pub const ENTRY: u8 = b'l';
+/// Followed by a hash of the ID, and when it was asked. See `dropped.rs`.
+pub const DROPPED: u8 = b'd';
 
 // In the state keyspace.
 pub const HEAD: &[u8] = b"h";

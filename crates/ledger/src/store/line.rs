@@ -44,12 +44,6 @@ pub enum Place {
     Change(u64),
 }
 
-impl Place {
-    pub fn is_in_tables(&self) -> bool {
-        matches!(self, Place::Audited(_) | Place::Change(_))
-    }
-}
-
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Line {
     /// Oldest first, each with its place in the log.
@@ -61,6 +55,8 @@ pub struct Line {
     applied: Option<LogId>,
     /// The last command that was applied, if that is known.
     last_command: Option<LogId>,
+    /// The serial of its next answer.
+    answers_end: Serial,
     last: Option<LogId>,
     /// The log has no command after this, except for marks.
     last_logged: Option<LogId>,
@@ -107,8 +103,20 @@ impl View {
             last_command.or(applied).map(|it| Place::Applied(it.index)),
             last_logged.map(Place::Logged),
         ];
-        let (awaits, samples) = (None, self.samples(places.into_iter().flatten()));
-        Ok(Line { marks, from, settled, applied, last_command, last, last_logged, awaits, samples })
+        let places = places.into_iter().flatten().chain(self.last_in_tables()?);
+        let (awaits, samples) = (None, self.samples(places));
+        Ok(Line {
+            marks,
+            from,
+            settled,
+            applied,
+            last_command,
+            answers_end: self.head.serials.end,
+            last,
+            last_logged,
+            awaits,
+            samples,
+        })
     }
 
     pub fn last_in_tables(&self) -> Result<[Place; 2], Fault> {
@@ -224,7 +232,9 @@ impl Line {
         let written_twice = self.marks.last().is_some_and(|(at, mark)| {
             other.marks.iter().any(|(place, theirs)| place == at && theirs != mark)
         });
-        applied_in_its_place || passed_over || written_twice
+        let lacks_an_answer =
+            other.applied.index() >= self.applied.index() && other.answers_end < self.answers_end;
+        applied_in_its_place || passed_over || written_twice || lacks_an_answer
     }
 
     fn applied_marks(&self) -> impl Iterator<Item = &(LogId, Mark)> {

@@ -301,7 +301,9 @@ impl Store {
     fn truncate_after(&self, last: Option<LogId>) -> Result<(), Fault> {
         let end = self.tail().last.next_index();
         if last.next_index() < end {
-            self.delete_entries(last.next_index()..end).commit()?;
+            let mut batch = self.delete_entries(last.next_index()..end);
+            self.keep_dropped(&mut batch, &self.entries(last.next_index()..end, usize::MAX)?);
+            batch.commit()?;
             let mut tail = self.tail();
             tail.last = last.max(tail.purged);
             (tail.written, tail.synced) = (tail.last, tail.synced.min(tail.last));

@@ -4,6 +4,7 @@
 
 mod answers;
 mod copy;
+mod dropped;
 mod fault;
 mod journal;
 mod keys;
@@ -39,6 +40,7 @@ use tokio::sync::watch;
 
 pub use answers::{Found, Lookup};
 pub use copy::{CopyReceiver, Piece, Pieces};
+pub use dropped::Held;
 pub use fault::Fault;
 pub use journal::{OldLog, Remains};
 pub use later::{Later, LaterChange};

@@ -488,7 +488,6 @@ async fn two_holders_of_a_damaged_store_make_each_change_once() {
 
 /// One knows the change by its entry in the log, and the other only by its rows.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it is in the audit log twice")]
 async fn so_do_two_whose_damage_differs() {
     let later = Change::new().put("tokens", "ann", "revoked").append(AUDIT, "only a row");
     let cluster = cluster_with_later_changes([later], with_judge).await;

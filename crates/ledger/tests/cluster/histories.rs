@@ -118,41 +118,6 @@ async fn a_newer_disk_that_turns_up_during_the_first_survey_is_not_passed_over()
     cluster.assert_all_hold(0..2).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a saved answer is said not to exist")]
-async fn a_querier_that_is_resumed_from_a_snapshot_of_its_memory_hides_no_answer() {
-    let mut cluster = Cluster::new(5).await;
-    cluster.save(1, 0..1).await;
-    cluster.assert_all_hold(0..1).await;
-    cluster.stop(&[1]).await;
-    cluster.keep_disk(1);
-    cluster.start(&[1]).await;
-    cluster.ready().await;
-    cluster.cuts.separate(&[1, 2, 3], &[4, 5]);
-    cluster.save(1, 1..2).await;
-    cluster.stop(&[1, 2, 3]).await;
-    cluster.put_back_kept_disk(1);
-    cluster.cuts.heal();
-    cluster.start_with(&[1], |config| Config { is_resumed: true, ..config }).await;
-    let read = cluster.at(4).answer("id-1", long_deadline()).await;
-    assert!(!matches!(read, Ok(None)), "a saved answer is said not to exist");
-}
-
-/// The three that are left see just what they see above, where they would have to wait.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_querier_that_was_only_paused_makes_a_majority() {
-    let mut cluster = Cluster::new(5).await;
-    cluster.save(1, 0..1).await;
-    cluster.assert_all_hold(0..1).await;
-    cluster.stop(&[1]).await;
-    cluster.cuts.separate(&[1, 2, 3], &[4, 5]);
-    cluster.stop(&[2, 3]).await;
-    cluster.cuts.heal();
-    cluster.start_with(&[1], |config| Config { is_resumed: true, ..config }).await;
-    assert_eq!(cluster.at(4).answer("id-1", long_deadline()).await.unwrap(), None);
-    cluster.save(4, 1..2).await;
-}
-
 /// The store of another ledger, with these answers.
 async fn store_with(numbers: impl IntoIterator<Item = u64>) -> (Cluster, PathBuf) {
     let mut cluster = Cluster::new(3).await;

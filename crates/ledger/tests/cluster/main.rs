@@ -6,6 +6,7 @@ mod disks;
 mod formats;
 mod histories;
 mod operating;
+mod resumed;
 mod rig;
 mod saving;
 mod tables;

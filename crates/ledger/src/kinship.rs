@@ -1,0 +1,84 @@
+//! Keeps two running queriers apart if their histories have parted.
+//!
+//! A survey does that at each start. But while one querier was cut off, the others may have gone on
+//! without what it has, if one of them was resumed from a snapshot of its memory. Raft would then mix
+//! the two histories. So after a long silence, lines are compared before Raft sends anything.
+
+use std::collections::BTreeMap;
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use crate::node::Node;
+use crate::peers::{Reply, Request};
+use crate::{NodeId, Unavailable};
+
+/// Longer than the two seconds that may pass between two rounds of asking for the peers' statuses.
+const LONG_SILENCE: Duration = Duration::from_secs(3);
+const COMPARE_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Relation {
+    /// With no long silence since the comparison.
+    Kin {
+        heard: Instant,
+    },
+    Parted,
+}
+
+#[derive(Default)]
+pub struct Kinship(Mutex<BTreeMap<NodeId, Relation>>);
+
+impl Kinship {
+    /// Notes a reply, unless it ends a long silence.
+    pub fn hear(&self, peer: NodeId) {
+        if self.is_kin(peer) {
+            self.relations().insert(peer, Relation::Kin { heard: Instant::now() });
+        }
+    }
+
+    /// A querier whose history had parted from this one's when they last compared.
+    pub fn parted(&self) -> Option<NodeId> {
+        self.relations().iter().find(|(_, it)| **it == Relation::Parted).map(|(peer, _)| *peer)
+    }
+
+    fn is_kin(&self, peer: NodeId) -> bool {
+        let relation = self.relations().get(&peer).copied();
+        matches!(relation, Some(Relation::Kin { heard }) if heard.elapsed() < LONG_SILENCE)
+    }
+
+    fn relations(&self) -> MutexGuard<'_, BTreeMap<NodeId, Relation>> {
+        self.0.lock().expect("no panic under this lock")
+    }
+}
+
+/// Compares lines with the peer, unless it has been in touch since they last agreed.
+pub async fn check(node: &Node, peer: NodeId) -> Result<(), Unavailable> {
+    if node.kinship.is_kin(peer) {
+        return Ok(());
+    }
+    let mut own = node.line(Vec::new()).await?;
+    let reply = node.peers.call(peer, &Request::Line(own.places()), COMPARE_TIMEOUT).await;
+    let theirs = match reply.map_err(Unavailable::new)? {
+        Reply::Line(line) => line,
+        other => return Err(Unavailable::new(other.unwanted())),
+    };
+    let places = theirs.places();
+    own.add(node.store()?.run(|store| Ok(store.view()?.samples(places))).await?);
+    if !own.has_parted_from(&theirs) {
+        node.kinship.relations().insert(peer, Relation::Kin { heard: Instant::now() });
+        return Ok(());
+    }
+    let reason = different_histories(node.config.id, peer);
+    if node.kinship.relations().insert(peer, Relation::Parted) != Some(Relation::Parted) {
+        tracing::error!("{reason}");
+    }
+    Err(reason)
+}
+
+pub fn different_histories(one: NodeId, other: NodeId) -> Unavailable {
+    Unavailable::new(format!(
+        "the disks of queriers {one} and {other} hold different histories: one is from before a restore or a \
+         rollback, or from another fleet; where the history is not wanted, empty the data_dir, or \
+         rename its `ledger` directory to `kept-1` to keep the answers"
+    ))
+}

@@ -1,0 +1,157 @@
+//! A querier that is resumed from a snapshot of its memory, and so votes as if it had forgotten nothing.
+
+use std::fs;
+use std::time::Duration;
+
+use tallyproof_ledger::*;
+
+use crate::rig::*;
+
+/// Queriers 1 to 3 save answer 1 while 4 and 5 are cut off. Then 1 is stopped, and its disk put back
+/// to a moment before that.
+async fn saved_and_forgotten() -> Cluster {
+    let mut cluster = Cluster::new(5).await;
+    cluster.save(1, 0..1).await;
+    cluster.assert_all_hold(0..1).await;
+    cluster.stop(&[1]).await;
+    cluster.keep_disk(1);
+    cluster.start(&[1]).await;
+    cluster.ready().await;
+    cluster.cuts.separate(&[1, 2, 3], &[4, 5]);
+    cluster.save(1, 1..2).await;
+    for id in [2, 3] {
+        cluster.at(id).sync(long_deadline()).await.unwrap();
+    }
+    cluster.stop(&[1]).await;
+    cluster.put_back_kept_disk(1);
+    cluster
+}
+
+async fn resume(cluster: &mut Cluster) {
+    cluster.start_with(&[1], |config| Config { is_resumed: true, ..config }).await;
+}
+
+/// Asks until it gets the answer, which is never said not to exist.
+async fn await_answer(ledger: &Ledger, number: u64) {
+    let (Record { summary, answer, evidence, .. }, deadline) = (record(number), long_deadline());
+    let read = loop {
+        match ledger.answer(&summary.id, deadline).await {
+            Err(_) if std::time::Instant::now() < deadline => {
+                tokio::time::sleep(Duration::from_millis(20)).await
+            }
+            read => break read.unwrap(),
+        }
+    };
+    assert_eq!(read, Some(answer), "a saved answer is said not to exist");
+    assert_eq!(ledger.evidence(&summary.id, deadline).await.unwrap(), Some(evidence));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_querier_that_is_resumed_from_a_snapshot_of_its_memory_hides_no_answer() {
+    let mut cluster = saved_and_forgotten().await;
+    cluster.stop(&[2, 3]).await;
+    cluster.cuts.heal();
+    resume(&mut cluster).await;
+    let read = cluster.at(4).answer("id-1", long_deadline()).await;
+    assert!(!matches!(read, Ok(None)), "a saved answer is said not to exist");
+
+    // One that holds it starts again, and stays out. Its key has another answer by now.
+    let other = Record { key: record(1).key, ..record(4) };
+    assert_eq!(cluster.at(4).save(other, long_deadline()).await.unwrap(), Saved::New);
+    cluster.start(&[2]).await;
+    await_reason(cluster.at(2), "different histories").await;
+    await_answer(cluster.at(5), 1).await;
+    cluster.stop(&[2]).await;
+    cluster.wipe(&[2, 3]);
+    cluster.start(&[2, 3]).await;
+    cluster.ready().await;
+    for ledger in cluster.running().values() {
+        await_answer(ledger, 1).await;
+        await_answer(ledger, 4).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn those_that_were_only_cut_off_meanwhile_stay_out_and_give_their_answer() {
+    let mut cluster = saved_and_forgotten().await;
+    cluster.cuts.heal();
+    cluster.cuts.separate(&[1, 4, 5], &[2, 3]);
+    resume(&mut cluster).await;
+    cluster.save(4, 2..30).await;
+    assert!(cluster.at(4).answer("id-1", briefly()).await.is_err());
+    // No machine is resumed faster.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    cluster.cuts.heal();
+    await_answer(cluster.at(4), 1).await;
+    for id in [2, 3] {
+        await_reason(cluster.at(id), "different histories").await;
+    }
+    cluster.save(5, 30..31).await;
+
+    cluster.stop(&[2, 3]).await;
+    let kept = cluster.data_dir(2).join("kept-1");
+    fs::rename(cluster.data_dir(2).join("ledger"), &kept).unwrap();
+    cluster.wipe(&[3]);
+    cluster.start(&[2, 3]).await;
+    await_reading(&kept).await;
+    cluster.assert_all_hold(0..31).await;
+}
+
+/// The three that are left see just what they see above.
+#[tokio::test(flavor = "multi_thread")]
+async fn three_of_five_save_and_look_keys_up_and_it_takes_four_to_deny_an_id() {
+    let mut cluster = Cluster::new(5).await;
+    cluster.save(1, 0..1).await;
+    cluster.assert_all_hold(0..1).await;
+    cluster.stop(&[1]).await;
+    cluster.cuts.separate(&[1, 2, 3], &[4, 5]);
+    cluster.stop(&[2, 3]).await;
+    cluster.cuts.heal();
+    resume(&mut cluster).await;
+    assert!(cluster.at(4).by_key("key-1", long_deadline()).await.unwrap().is_none());
+    let doubt = cluster.at(4).answer("id-1", long_deadline()).await.unwrap_err();
+    assert!(doubt.reason.contains("it takes 4"), "{doubt}");
+    cluster.save(4, 1..2).await;
+    await_answer(cluster.at(5), 1).await;
+    cluster.start(&[2]).await;
+    cluster.ready().await;
+    assert_eq!(cluster.at(4).answer("id-2", long_deadline()).await.unwrap(), None);
+}
+
+/// To its follower, a leader that was cut off before it committed looks like one that forgot.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_answer_that_a_leader_overwrote_is_found_by_its_id_and_in_no_other_way() {
+    // With more, the log is replaced by a copy.
+    for later in [2, 60] {
+        let cluster = Cluster::new(5).await;
+        cluster.save(1, 0..1).await;
+        let leader = cluster.leader().await;
+        let others = cluster.all_but(&[leader]);
+        cluster.cuts.separate(&[leader, others[0]], &others[1..]);
+        assert!(cluster.at(leader).save(record(later), briefly()).await.is_err());
+        cluster.save(others[1], 1..later).await;
+        cluster.cuts.heal();
+        cluster.assert_all_hold(0..later).await;
+        let key = record(later).key.unwrap();
+        assert!(cluster.at(1).by_key(&key, long_deadline()).await.unwrap().is_none());
+        await_answer(cluster.at(others[1]), later).await;
+        cluster.assert_all_hold(0..later + 1).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_that_is_behind_brings_back_nothing_that_has_expired() {
+    let mut cluster = Cluster::new(5).await;
+    cluster.save(1, 0..3).await;
+    cluster.assert_all_hold(0..3).await;
+    cluster.stop(&[5]).await;
+    cluster.operator().set_retention(Some(Duration::from_secs(3600))).await.unwrap();
+    eventually("all expire", || (cluster.at(1).status().answers == 0).then_some(())).await;
+    cluster.operator().set_retention(None).await.unwrap();
+    // It needs three peers to start, and so stays as it is.
+    cluster.stop(&[4]).await;
+    cluster.cuts.separate(&[5], &[2, 3]);
+    cluster.start(&[5]).await;
+    assert_eq!(cluster.at(1).answer("id-2", long_deadline()).await.unwrap(), None);
+    assert_eq!(cluster.at(1).status().answers, 0);
+}
