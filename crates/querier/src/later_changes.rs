@@ -1,7 +1,7 @@
 //! What comes back from a damaged store after one of its changes was destroyed.
 //!
-//! Every removal does. The registry's versions do for as long as each follows the last. After a
-//! version that is lost, only their removals and settings are made again.
+//! Every removal does, and so do the registry's versions: a spare stands in for one that is lost. If
+//! its spare is lost too, only the removals and settings of the later versions are made again.
 
 use serde::de::DeserializeOwned;
 use tallyproof_api::token::{FIRST_NAME, Token};
@@ -11,17 +11,20 @@ use tallyproof_registry::{AgentId, Amendment, Edit, PublicKey, RelayId};
 use crate::access::sensitive::{MARKS, SEARCHABLE};
 use crate::fleet::bars::Barred;
 use crate::fleet::edits::{Pending, Queued};
+use crate::fleet::history;
 use crate::fleet::keys::{self, Salted};
 use crate::fleet::registry::Numbered;
 use crate::monitors::owners::NEWEST;
 use crate::monitors::stored::{CHECKS, DEFINITIONS, EVENTS, MATCHES, OUTBOX, STATES};
 use crate::tables::{
     self, AMENDMENTS, AUDIT, AuditEntry, BARS, HARDWARE, INDICATOR_DEFINITIONS, INDICATOR_VERSION,
-    INDICATORS, KEYS, OPERATOR, PENDING, QUARANTINE, QUESTIONS, REPEATED, SESSIONS, STORE_LIST,
-    TOKEN_NAMES, TOKEN_USES, TOKENS, VOUCHER_KEYS, WARRANTS,
+    INDICATORS, KEYS, OPERATOR, PENDING, QUARANTINE, QUESTIONS, REPEATED, SESSIONS, SNAPSHOTS,
+    STORE_LIST, TOKEN_NAMES, TOKEN_USES, TOKENS, VOUCHER_KEYS, WARRANTS,
 };
 
 const SETTINGS_CHANGE: &str = "settings.change";
+/// Well under the limit on one change.
+const MAX_RESTORED_BYTES: usize = 24 << 20;
 
 type NewRow = (&'static str, String, Vec<u8>);
 
@@ -34,6 +37,7 @@ pub fn judge(write: &LaterWrite) -> Replay {
         (SEARCHABLE, None) => Replay::Always,
         (KEYS, row) if read::<Salted>(row).is_some() => Replay::Always,
         (AMENDMENTS, row) => read(row).map_or(Replay::Never, |it| version(write, it)),
+        (SNAPSHOTS, Some(_)) if is_a_spare_to_come(write) => Replay::Always,
         (PENDING | KEYS, None) | (HARDWARE | TOKEN_USES, _) if is_of_a_version => Replay::Along,
         (PENDING, row) => read(row).and_then(pending_removal).unwrap_or(Replay::Never),
         (AUDIT, row) if !is_of_a_version => {
@@ -65,13 +69,37 @@ pub fn describe(write: &LaterWrite) -> Option<String> {
     (!is_made && action != "session.begin").then(|| format!("{at} {by} {action} {subject}"))
 }
 
+fn newest_version(write: &LaterWrite) -> Option<u32> {
+    read((write.look_up)(AMENDMENTS, None).as_deref()).map(|newest: Numbered| newest.version)
+}
+
+fn is_a_spare_to_come(write: &LaterWrite) -> bool {
+    let before = write.key.and_then(history::version_before_spare);
+    before.zip(newest_version(write)).is_some_and(|(before, newest)| before >= newest)
+}
+
+/// The rows of the versions between the ledger's newest and this one, from their spares.
+fn lost_before(write: &LaterWrite, amendment: &Amendment) -> Option<Vec<NewRow>> {
+    let has_salt = |it: &Amendment| {
+        let salt = |key| (write.look_up)(KEYS, Some(&keys::row_key(&key)));
+        it.newest_fleet_key().is_none_or(|key| salt(key).is_some())
+    };
+    let (mut version, mut rows, mut bytes) = (newest_version(write)?, Vec::new(), 0);
+    while !amendment.follows(version) {
+        let spare = (write.look_up)(SNAPSHOTS, Some(&history::spare_key(version)))?;
+        let json = history::unpack_spare(&spare)?;
+        bytes += json.len();
+        let fits = |it: &Amendment| it.follows(version) && it.version < amendment.version;
+        let lost = read(Some(&json)).filter(|it| fits(it) && has_salt(it))?;
+        rows.push((AMENDMENTS, history::key_after(version), json));
+        version = lost.version;
+    }
+    (has_salt(amendment) && bytes <= MAX_RESTORED_BYTES).then_some(rows)
+}
+
 fn version(write: &LaterWrite, amendment: Amendment) -> Replay {
-    let newest: Option<Numbered> = read((write.look_up)(AMENDMENTS, None).as_deref());
-    let has_salt = |key| (write.look_up)(KEYS, Some(&keys::row_key(&key))).is_some();
-    if newest.is_some_and(|it| amendment.follows(it.version))
-        && amendment.newest_fleet_key().is_none_or(has_salt)
-    {
-        return Replay::Always;
+    if let Some(lost) = lost_before(write, &amendment) {
+        return Replay::After(lost);
     }
     let mut rows = Vec::new();
     // It is applied after the same removal as it was asked for, which says by whom.

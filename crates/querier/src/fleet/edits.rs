@@ -255,10 +255,9 @@ impl Edits {
             true => self.relays_down(&loaded.registry).await?,
             false => Vec::new(),
         };
-        let change = run_blocking(move || shared.plan(&loaded, &rows, waiting, down)).await?;
+        let plan = run_blocking(move || shared.plan(&loaded, &rows, waiting, down)).await?;
         // After a conflict the rows are still there, or another querier has dealt with them.
-        self.ledger.change(change, ledger_deadline()).await?;
-        Ok(())
+        plan.commit(&self.ledger).await
     }
 
     /// The names of the relays that answer no ping now. Those that are known to be down are waited
@@ -323,7 +322,7 @@ impl Edits {
         rows: &[Row],
         queued: Vec<Queued>,
         down: Vec<String>,
-    ) -> Result<Change, Refusal> {
+    ) -> Result<history::Plan, Refusal> {
         let registry = &*loaded.registry;
         let mut change = history::expect_newest(&self.ledger, registry)?;
         let joining: HashSet<_> = queued.iter().filter_map(|it| joins(&it.pending.edit)).collect();
@@ -369,7 +368,7 @@ impl Edits {
             change = tables::also_audited(change, &by, &action, &subject);
         }
         if batch.edits.is_empty() {
-            return Ok(change);
+            return Ok(history::Plan::without_a_version(change));
         }
         for edit in &batch.edits {
             if let Edit::Rotate(step) = edit {
@@ -380,7 +379,7 @@ impl Edits {
         let unfit = registry.serving().filter(|(_, relay)| unfit.contains(&relay.name));
         let unfit: BTreeSet<RelayId> = unfit.map(|(id, _)| id).collect();
         let amendment = registry.amendment_from(least_version(&self.ledger), &unfit, &batch.edits);
-        Ok(history::append(spending.add_to(change), registry, &amendment))
+        history::Plan::appending(&self.ledger, spending.add_to(change), registry, &amendment)
     }
 }
 

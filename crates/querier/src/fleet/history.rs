@@ -3,18 +3,27 @@
 //! The leader writes a new snapshot, and deletes what that replaces, whenever the amendments have
 //! become many or large. So the space that they take, and the time to start, depend on the size of
 //! the registry and not on the length of its history.
+//!
+//! Each version builds on the one before, so none may rest on a single change. Every amendment has
+//! a *spare*, which an earlier change wrote, and the snapshot before the last is kept with the spares
+//! that follow it. They are read only after a change was destroyed.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use miniz_oxide::deflate::compress_to_vec_zlib;
+use miniz_oxide::inflate::decompress_to_vec_zlib;
 use serde::{Deserialize, Serialize};
-use tallyproof_ledger::{Change, KeptRows, Ledger, Revision, Row, Scan};
+use tallyproof_ledger::{Change, Changed, KeptRows, Ledger, Revision, Row, Scan};
 use tallyproof_registry::{Amendment, Bytes, Registry};
 
+use super::keys;
 use super::registry::Fleet;
 use crate::blocking::run_blocking;
+use crate::deadlines::ledger_deadline;
 use crate::refusal::Refusal;
-use crate::tables::{self, AMENDMENTS, SNAPSHOTS};
+use crate::tables::{self, AMENDMENTS, KEYS, SNAPSHOTS};
 
 /// A snapshot is due after this many amendments: 43 minutes' worth with 3,000 relays.
 const MAX_AMENDMENTS: usize = 256;
@@ -30,6 +39,8 @@ const AMENDMENTS_AT_ONCE: usize = 16;
 /// The key of the snapshot's head row. It is in the amendments table, so that watchers of that
 /// table see a new snapshot.
 const HEAD: &str = "0000000000";
+/// In the snapshots' table, followed by the amendment's key. A spare is that row, compressed.
+const SPARE: &str = "spare/";
 
 #[derive(Serialize, Deserialize)]
 struct Head {
@@ -62,23 +73,33 @@ pub fn replay(ledger: &Ledger, mut registry: Arc<Registry>) -> Result<Arc<Regist
 
 /// The newest version that the rows of a kept store lead to, from the fleet's `first`.
 pub fn of_kept(rows: &KeptRows, first: Registry) -> Option<Registry> {
-    let row = |key: &str| rows.get(&(AMENDMENTS.into(), key.into()));
-    let mut registry = first;
-    if let Some(head) = row(HEAD) {
-        let head: Head = serde_json::from_slice(head).ok()?;
-        let prefix = key(head.version);
-        let pieces =
-            rows.iter().filter(|((table, key), _)| table == SNAPSHOTS && key.starts_with(&prefix));
-        let bytes = Vec::from_iter(pieces.flat_map(|(_, piece)| piece.iter().copied()));
-        let snapshot =
-            Registry::from_bytes(&bytes).ok().filter(|_| blake3::hash(&bytes) == head.hash.0);
-        registry = snapshot.filter(|it| it.fleet_key == registry.fleet_key)?;
+    let row = |table: &str, key: &str| rows.get(&(table.into(), key.into())).map(|it| &it[..]);
+    let head = row(AMENDMENTS, HEAD).and_then(|head| serde_json::from_slice::<Head>(head).ok());
+    let mut snapshots = BTreeMap::<u32, Vec<u8>>::new();
+    for ((_, name), piece) in rows.iter().filter(|((table, _), _)| table == SNAPSHOTS) {
+        let Some(version) = version_of_piece(name) else { continue };
+        let bytes = snapshots.entry(version).or_default();
+        // Nothing is added after a piece that is missing.
+        if *name == piece_key(version, bytes.len() / PIECE_BYTES) {
+            bytes.extend_from_slice(piece);
+        }
     }
-    let next = |version| serde_json::from_slice::<Amendment>(row(&key(version + 1))?).ok();
+    let is_whole = |bytes: &&Vec<u8>| {
+        !bytes.len().is_multiple_of(PIECE_BYTES)
+            || head.as_ref().is_some_and(|head| blake3::hash(bytes) == head.hash.0)
+    };
+    let whole = snapshots.values().rev().filter(is_whole);
+    let mut bases = whole.filter_map(|bytes| Registry::from_bytes(bytes).ok());
+    let mut registry = bases.find(|it| it.fleet_key == first.fleet_key).unwrap_or(first);
+    let next = |version: u32| {
+        let spare = || unpack_spare(row(SNAPSHOTS, &spare_key(version))?);
+        let json = row(AMENDMENTS, &key_after(version)).map(Vec::from).or_else(spare)?;
+        serde_json::from_slice::<Amendment>(&json).ok()
+    };
     while let Some(amendment) = next(registry.version).filter(|it| it.applies_to(&registry)) {
         registry.amend(amendment);
     }
-    Some(registry)
+    Some(registry).filter(|it| head.is_none_or(|head| it.version >= head.version))
 }
 
 /// A change that can be made only while `registry` is the newest version.
@@ -90,12 +111,72 @@ pub fn expect_newest(ledger: &Ledger, registry: &Registry) -> Result<Change, Ref
         return Err(Refusal::unavailable("the registry has just changed"));
     }
     let change = expect_head(head.map(|(_, revision)| revision));
-    Ok(change.expect(AMENDMENTS, &key(registry.version + 1), None))
+    Ok(change.expect(AMENDMENTS, &key_after(registry.version), None))
 }
 
-/// An amendment's key is one more than the version that it applies to.
-pub fn append(change: Change, registry: &Registry, amendment: &Amendment) -> Change {
-    change.put(AMENDMENTS, &key(registry.version + 1), tables::encode(amendment))
+/// A change that may append an amendment, and the change that must first write its spare.
+pub struct Plan {
+    change: Change,
+    spare: Option<(String, Change)>,
+}
+
+impl Plan {
+    pub fn without_a_version(change: Change) -> Self {
+        Self { change, spare: None }
+    }
+
+    /// `change` must [`expect_newest`].
+    pub fn appending(
+        ledger: &Ledger,
+        change: Change,
+        registry: &Registry,
+        amendment: &Amendment,
+    ) -> Result<Self, Refusal> {
+        let (name, json) = (spare_key(registry.version), tables::encode(amendment));
+        let packed = compress_to_vec_zlib(&json, 1);
+        let mut spare = expect_newest(ledger, registry)?.put(SNAPSHOTS, &name, packed);
+        // No version with a new fleet key can be used without its salt, so that is written twice too.
+        if let Some(key) = amendment.newest_fleet_key()
+            && let Some(Row { key, value, revision }) = ledger.get(KEYS, &keys::row_key(&key))?
+        {
+            spare = spare.expect(KEYS, &key, Some(revision)).put(KEYS, &key, value);
+        }
+        let change = change.put(AMENDMENTS, &key_after(registry.version), json);
+        Ok(Self { change, spare: Some((name, spare)) })
+    }
+
+    /// Makes no version if something that it expects no longer holds.
+    pub async fn commit(self, ledger: &Ledger) -> Result<(), Refusal> {
+        let mut change = self.change;
+        if let Some((name, spare)) = self.spare {
+            let Changed::Done(revision) = ledger.change(spare, ledger_deadline()).await? else {
+                return Ok(());
+            };
+            change = change.expect(SNAPSHOTS, &name, Some(revision));
+        }
+        ledger.change(change, ledger_deadline()).await?;
+        Ok(())
+    }
+}
+
+/// The key of the amendment that applies to this version.
+pub fn key_after(version: u32) -> String {
+    key(version + 1)
+}
+
+/// The key of that amendment's spare.
+pub fn spare_key(version: u32) -> String {
+    format!("{SPARE}{}", key_after(version))
+}
+
+/// The version that the spare with this key applies to, or `None` if it is no spare.
+pub fn version_before_spare(key: &str) -> Option<u32> {
+    key.strip_prefix(SPARE)?.parse::<u32>().ok()?.checked_sub(1)
+}
+
+/// The amendment's row.
+pub fn unpack_spare(spare: &[u8]) -> Option<Vec<u8>> {
+    decompress_to_vec_zlib(spare).ok()
 }
 
 /// Changes that, applied in order, write `registry` as the ledger's first snapshot. They do nothing
@@ -168,10 +249,10 @@ async fn compact_if_due(ledger: &Ledger, fleet: &Fleet, mut tail: Tail) -> Resul
         }
         let (mut changes, last) = snapshot(&registry, tail.head);
         let last = tail.keys.iter().fold(last, |last, key| last.delete(AMENDMENTS, key));
-        // This also deletes the pieces of any snapshot that was begun and never finished.
-        let pieces = shared.scan(SNAPSHOTS, Scan::default())?;
-        let older = pieces.iter().filter(|piece| piece.key < key(version));
-        changes.push(older.fold(last, |last, piece| last.delete(SNAPSHOTS, &piece.key)));
+        let previous = head(&shared)?.map(|(head, _)| head.version);
+        let rows = shared.scan(SNAPSHOTS, Scan::default())?;
+        let unused = rows.iter().filter(|row| is_unused(&row.key, previous, version));
+        changes.push(unused.fold(last, |last, row| last.delete(SNAPSHOTS, &row.key)));
         Ok((Tail::default(), changes))
     };
     let (tail, changes) = run_blocking(plan).await?;
@@ -184,13 +265,29 @@ async fn compact_if_due(ledger: &Ledger, fleet: &Fleet, mut tail: Tail) -> Resul
     Ok(tail)
 }
 
+/// Whether this row of the snapshots' table can go once the snapshot `new` follows `previous`. So can
+/// the pieces of one that was begun and never finished.
+fn is_unused(key: &str, previous: Option<u32>, new: u32) -> bool {
+    match version_of_piece(key) {
+        Some(version) => version < new && Some(version) != previous,
+        None => version_before_spare(key) < previous,
+    }
+}
+
+fn piece_key(version: u32, number: usize) -> String {
+    format!("{}/{number:06}", key(version))
+}
+
+fn version_of_piece(key: &str) -> Option<u32> {
+    key.split_once('/')?.0.parse().ok()
+}
+
 /// Returns the changes that write the pieces, and the change that then makes them the snapshot. A
 /// version always encodes to the same bytes, so two queriers that write it at once do no harm.
 fn snapshot(registry: &Registry, replaces: Option<Revision>) -> (Vec<Change>, Change) {
     let (version, bytes) = (registry.version, registry.to_bytes());
     let pieces = bytes.chunks(PIECE_BYTES).enumerate().map(|(number, piece)| {
-        let key = format!("{}/{number:06}", key(version));
-        expect_head(replaces).put(SNAPSHOTS, &key, piece.to_vec())
+        expect_head(replaces).put(SNAPSHOTS, &piece_key(version, number), piece.to_vec())
     });
     let head = Head { version, bytes: bytes.len(), hash: Bytes(blake3::hash(&bytes).into()) };
     (pieces.collect(), expect_head(replaces).put(AMENDMENTS, HEAD, tables::encode(&head)))
@@ -228,4 +325,66 @@ fn key(version: u32) -> String {
 
 fn mismatch() -> Refusal {
     Refusal::unavailable("`registry_file` does not belong with this ledger")
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyproof_registry::{AgentId, Edit, PublicKey, SecretKey, Settings};
+
+    use super::*;
+
+    /// Eleven versions, with a snapshot of several pieces at every third.
+    fn kept_rows() -> (Registry, Registry, KeptRows) {
+        let first = Registry::new(SecretKey::from_seed([1; 32]).public(), Settings::default());
+        let (mut registry, mut rows, mut previous) = (first.clone(), KeptRows::new(), None);
+        for round in 1..=11u32 {
+            let enrol = |number: u32| Edit::AddAgent {
+                host: format!("{round}-{number:0>200}"),
+                store: format!("s{}", (round + number % 3) * 7),
+                region: "west".into(),
+                key: PublicKey(Bytes(blake3::hash(&(round << 16 | number).to_be_bytes()).into())),
+            };
+            let edits =
+                Vec::from_iter((0..600).map(enrol).chain([Edit::RemoveAgent(AgentId(round))]));
+            let (amendment, before) = (registry.amendment(&edits), registry.version);
+            let json = tables::encode(&amendment);
+            rows.insert(
+                (SNAPSHOTS.into(), spare_key(before)),
+                compress_to_vec_zlib(&json, 1).into(),
+            );
+            rows.insert((AMENDMENTS.into(), key_after(before)), json.into());
+            registry.amend(amendment);
+            if round % 3 == 0 {
+                let (version, bytes) = (registry.version, registry.to_bytes());
+                rows.retain(|(table, key), _| {
+                    table == SNAPSHOTS && !is_unused(key, previous, version)
+                });
+                for (number, piece) in bytes.chunks(PIECE_BYTES).enumerate() {
+                    rows.insert(
+                        (SNAPSHOTS.into(), piece_key(version, number)),
+                        piece.to_vec().into(),
+                    );
+                }
+                let head =
+                    Head { version, bytes: bytes.len(), hash: Bytes(blake3::hash(&bytes).into()) };
+                rows.insert((AMENDMENTS.into(), HEAD.into()), tables::encode(&head).into());
+                previous = Some(version);
+            }
+        }
+        (first, registry, rows)
+    }
+
+    #[test]
+    fn the_newest_registry_outlasts_the_loss_of_any_one_row() {
+        let (first, newest, rows) = kept_rows();
+        let kept = |is: fn(&str) -> Option<u32>| rows.keys().filter_map(move |(_, key)| is(key));
+        assert_eq!(kept(version_before_spare).count(), 5);
+        assert_eq!(kept(version_of_piece).min(), Some(first.version + 6));
+        assert!(kept(version_of_piece).count() >= 5);
+        for lost in rows.keys() {
+            let mut rest = rows.clone();
+            rest.remove(lost);
+            assert!(of_kept(&rest, first.clone()).as_ref() == Some(&newest), "without {lost:?}");
+        }
+    }
 }

@@ -36,21 +36,9 @@ fn revocations_that_follow_a_destroyed_change_stay_in_force() {
     eventually("the first has it", || {
         later.get_at(0, "/v1/relays").is_ok_and(|reply| reply.status == 200)
     });
-    ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::TERM));
-
-    fs::remove_dir_all(config(&rig, "q2").data_dir).unwrap();
-    let dir = config(&rig, "q1").data_dir;
-    let mut journal = fs::read(dir.join("ledger/0.jnl")).unwrap();
-    let places = journal.windows(9).enumerate().filter(|it| it.1 == b"destroyed").map(|it| it.0);
-    Vec::from_iter(places).into_iter().for_each(|at| journal[at] ^= 1);
-    fs::write(dir.join("ledger/0.jnl"), journal).unwrap();
-    QUERIERS.iter().for_each(|querier| rig.launch(querier));
-    eventually("it asks for an operator", || {
-        let reply = rig.client.get_at(0, "/readyz");
-        reply.is_ok_and(|reply| String::from_utf8_lossy(&reply.body).contains("kept-1"))
-    });
-    fs::rename(dir.join("damaged"), dir.join("kept-1")).unwrap();
-    eventually("it has been read", || dir.join("kept-1/answers-are-saved").exists());
+    // With its spare, the version would not be lost.
+    let kept = destroy(&mut rig, &["destroyed", "spare/"]);
+    eventually("it has been read", || kept.join("answers-are-saved").exists());
     rig.await_ready(0);
 
     assert_eq!(revoked.get_at(0, "/v1/relays").unwrap().status, 401);
@@ -68,14 +56,14 @@ fn spoil(store: &Path, text: &str) {
 }
 
 /// Once the first two queriers alone have made some changes, this takes all their copies of those
-/// that hold `text`. Returns the kept store as soon as the loss has been accepted.
-fn destroy(rig: &mut Rig, text: &str) -> PathBuf {
+/// that hold one of `texts`. Returns the kept store as soon as the loss has been accepted.
+fn destroy(rig: &mut Rig, texts: &[&str]) -> PathBuf {
     // A listing brings its querier up to date.
     rig.client.get_at(0, "/v1/tokens").unwrap();
     ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::TERM));
     fs::remove_dir_all(config(rig, "q2").data_dir).unwrap();
     let dir = config(rig, "q1").data_dir;
-    spoil(&dir.join("ledger"), text);
+    texts.iter().for_each(|text| spoil(&dir.join("ledger"), text));
     QUERIERS.iter().for_each(|querier| rig.launch(querier));
     eventually("it asks for an operator", || {
         let reply = rig.client.get_at(0, "/readyz");
@@ -110,7 +98,8 @@ fn after_a_lost_version_keys_are_revoked_whatever_their_names_before_anyone_is_a
     enrol(&rig, "h1", "namesake");
     rig.run(&["host", "revoke", "renamed", "h1"]);
     rig.run(&["token", "revoke", "second"]);
-    let kept = destroy(&mut rig, "destroyed");
+    // With its spare, the version would not be lost.
+    let kept = destroy(&mut rig, &["destroyed", "spare/"]);
 
     eventually("a querier admits someone", || {
         let reply = admin.get_at(0, "/v1/tokens").unwrap();
@@ -145,7 +134,7 @@ fn a_fact_stays_closed_if_a_destroyed_change_may_have_closed_it() {
     // It relies on its maker's token, so it comes back only in part.
     let mut mark = rig.command(&["sensitive", "mark", "searched"]);
     assert!(mark.env("TALLYPROOF_TOKEN", maker.trim()).output().unwrap().status.success());
-    destroy(&mut rig, "destroyed (");
+    destroy(&mut rig, &["destroyed ("]);
     rig.await_ready(0);
     let analyst = rig.client_for("analyst", &["--role", "analyst"]);
     let ask = |fact| analyst.post("/v1/queries", &json!({ "where": format!("{fact} == 1") }));
@@ -161,7 +150,7 @@ fn versions_come_back_after(first: fn(&Rig)) -> bool {
     enrol(&rig, "later", "later");
     rig.run(&["keys", "rotate", "--no-wait"]);
     eventually("a key is staged", || rig.get("/v1/audit").to_string().contains("keys.rotate"));
-    let kept = destroy(&mut rig, "destroyed");
+    let kept = destroy(&mut rig, &["destroyed"]);
     rig.await_ready(0);
     let left = fs::read_to_string(kept.join("changes-to-make-by-hand")).unwrap();
     let audit = rig.get("/v1/audit").to_string();
@@ -178,10 +167,29 @@ fn versions_of_the_registry_outlast_the_destruction_of_another_change() {
 }
 
 #[test]
-#[should_panic(expected = "they are left to the operator")]
 fn versions_of_the_registry_outlast_the_destruction_of_an_earlier_one() {
     let are_back = versions_come_back_after(|rig| enrol(rig, "destroyed", "destroyed"));
     assert!(are_back, "they are left to the operator");
+}
+
+/// The later versions name the store that the destroyed one began, and the host that it numbered.
+#[test]
+fn moves_and_revocations_outlast_the_destruction_of_the_version_that_they_build_on() {
+    let mut rig = Rig::start(3, 1, 1);
+    rig.client.get_at(2, "/v1/tokens").unwrap();
+    rig.stop("q3", Signal::TERM);
+    rig.run(&["enrol", "agent", "--host", "first", "--store", "new", "--dir", "first"]);
+    rig.run(&["enrol", "agent", "--host", "second", "--store", "new", "--dir", "second"]);
+    rig.run(&["enrol", "agent", "--move", "--dir", "h0", "--host", "renamed", "--store", "new"]);
+    rig.run(&["host", "revoke", "second"]);
+    let was = rig.client.get_at(0, "/v1/fleet").unwrap().body;
+    let key = rig.get("/v1/hosts/first")["key"].as_str().unwrap().to_owned();
+    destroy(&mut rig, &[&key]);
+    rig.await_ready(0);
+    eventually("the registry is as it was", || {
+        rig.client.get_at(0, "/v1/fleet").is_ok_and(|reply| reply.body == was)
+    });
+    assert_eq!(["first", "second", "renamed"].map(|it| is_enrolled(&rig, it)), [true, false, true]);
 }
 
 #[test]
@@ -192,7 +200,7 @@ fn a_token_outlasts_the_destruction_of_the_token_that_made_it() {
     let maker = rig.run(&["token", "create", "maker", "--role", "admin"]);
     let mut create = rig.command(&["token", "create", "made", "--role", "reader"]);
     assert!(create.env("TALLYPROOF_TOKEN", maker.trim()).output().unwrap().status.success());
-    let kept = destroy(&mut rig, "maker (");
+    let kept = destroy(&mut rig, &["maker ("]);
     rig.await_ready(0);
     let left = fs::read_to_string(kept.join("changes-to-make-by-hand")).unwrap();
     let is_back = rig.get("/v1/tokens").to_string().contains("made");
@@ -282,7 +290,6 @@ fn a_kept_answer_needs_no_version_from_its_store_that_the_ledger_has_too() {
 }
 
 #[test]
-#[should_panic(expected = "its evidence is rejected")]
 fn an_answer_outlasts_the_destruction_of_its_registry() {
     let mut rig = Rig::start(3, 1, 1);
     restore::ledger(&rig, "backup");
