@@ -15,6 +15,7 @@ Nothing said which release had written a store, so an earlier one would drop wha
 **Format 1 knows no number, so it cannot refuse a later store.** It does stop if it cannot read its file `machine`. That file has a new name, and a directory has the old one. An undecodable head was the other way to stop it, but it would then have set a good store aside as damaged.
 
 **Messages are MessagePack with names.** It needs no change to `openraft`'s types, as protobuf would, and carries evidence as plain bytes, as JSON would not. Stored values stay in `postcard`.
+One trap: `Some(None)` arrives as `None`. One field was such a pair, and every test of whole clusters passed with it wrong. It is now an enum.
 
 ## Fixtures
 

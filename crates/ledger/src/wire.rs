@@ -3,6 +3,8 @@
 //! So a message can grow while queriers are upgraded one at a time. Give a new field
 //! `#[serde(default)]`, and an earlier release skips it. It refuses a new kind of request, so the
 //! caller must be able to do without. What cannot be done that way needs a new [`crate::FORMAT`].
+//!
+//! `Some(None)` and `Some(())` arrive as `None`, so a message needs an enum in their place.
 
 use std::io;
 
@@ -50,6 +52,12 @@ mod tests {
         #[serde(default)]
         stores: Vec<String>,
         hosts: u128,
+    }
+
+    #[test]
+    fn a_querier_that_awaits_nothing_is_still_seen_to_run() {
+        let sent = encode(&crate::store::Line::default().running(None), Vec::new());
+        assert!(decode::<crate::store::Line>(&sent).unwrap().is_running());
     }
 
     #[test]

@@ -44,6 +44,14 @@ pub enum Place {
     Change(u64),
 }
 
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+enum Stage {
+    #[default]
+    Surveying,
+    /// With the log position that it must reach before it has recovered.
+    Running { awaits: Option<LogId> },
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Line {
     /// Oldest first, each with its place in the log.
@@ -60,8 +68,7 @@ pub struct Line {
     last: Option<LogId>,
     /// The log has no command after this, except for marks.
     last_logged: Option<LogId>,
-    /// If its survey has ended, the log position that it must reach before it has recovered.
-    awaits: Option<Option<LogId>>,
+    stage: Stage,
     /// What it holds in its own last places, and in those that it was asked about.
     samples: Vec<(Place, String)>,
 }
@@ -104,7 +111,7 @@ impl View {
             last_logged.map(Place::Logged),
         ];
         let places = places.into_iter().flatten().chain(self.last_in_tables()?);
-        let (awaits, samples) = (None, self.samples(places));
+        let (stage, samples) = (Stage::Surveying, self.samples(places));
         Ok(Line {
             marks,
             from,
@@ -114,7 +121,7 @@ impl View {
             answers_end: self.head.serials.end,
             last,
             last_logged,
-            awaits,
+            stage,
             samples,
         })
     }
@@ -182,11 +189,11 @@ fn mark_in(entry: &Entry) -> Option<Mark> {
 
 impl Line {
     pub fn running(self, log_watermark: Option<LogId>) -> Line {
-        Line { awaits: Some(log_watermark), ..self }
+        Line { stage: Stage::Running { awaits: log_watermark }, ..self }
     }
 
     pub fn is_running(&self) -> bool {
-        self.awaits.is_some()
+        matches!(self.stage, Stage::Running { .. })
     }
 
     pub fn places(&self) -> Vec<Place> {
@@ -201,7 +208,7 @@ impl Line {
     pub fn does_without(&self, other: &Line) -> bool {
         let command = other.last_command;
         let is_short = self.last_logged < command || self.last_logged.index() < command.index();
-        (is_short && self.awaits.is_some_and(|awaits| awaits < command))
+        (is_short && matches!(self.stage, Stage::Running { awaits } if awaits < command))
             && self.marks.iter().all(|(at, _)| Some(*at) != command)
     }
 
