@@ -10,6 +10,16 @@ pub fn plural(count: u64, noun: &str) -> String {
     format!("{} {noun}{}", number(count), if count == 1 { "" } else { "s" })
 }
 
+/// A count in a table, where there is no room for "at least".
+pub fn floor_or_count(count: Option<u64>, is_whole: bool) -> String {
+    count.map_or("?".into(), |count| number(count) + if is_whole { "" } else { "+" })
+}
+
+/// `words` must begin with an ASCII character.
+pub fn upper_first(words: &str) -> String {
+    words[..1].to_uppercase() + &words[1..]
+}
+
 /// For figures scaled up from a few hundred hosts, whose last digits mean nothing.
 pub fn roughly(value: u64) -> String {
     let unit = 10_u64.pow(value.max(1).ilog10().saturating_sub(2));

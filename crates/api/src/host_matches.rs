@@ -38,4 +38,7 @@ pub struct MatchedAnswer {
     pub asked_by: String,
     pub status: Status,
     pub count: Option<u64>,
+    /// The count for a table, with a `+` if more may match.
+    #[serde(default)]
+    pub figure: String,
 }

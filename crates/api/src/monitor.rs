@@ -80,13 +80,20 @@ pub struct Monitor {
     #[serde(default)]
     pub overdue: bool,
     pub last_check: Option<Check>,
+    /// The last check in words, for a person to read.
+    #[serde(default)]
+    pub headline: Option<String>,
+    /// Its count for a table, with a `+` if more may match.
+    #[serde(default)]
+    pub figure: Option<String>,
     /// Up to 100 hosts that matched before, and are now unheard, switched off or fail the question.
     /// Each counts as a match until it says no, or is revoked.
     pub unconfirmed_hosts: Vec<String>,
     /// How many such hosts there are in all.
     #[serde(default)]
     pub unconfirmed_count: u64,
-    /// The last answer's warnings, such as that the question failed on many hosts.
+    /// The last answer's warnings, such as that the question failed on many hosts. The reply to a
+    /// PUT has those of `/v1/check`, which also names any fact that is not known.
     pub warnings: Vec<String>,
     /// How many events the webhook has yet to accept.
     pub pending_calls: usize,

@@ -6,6 +6,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+/// A shorter word in a search, such as `22`, would begin many IDs by chance.
+const SHORTEST_ID: usize = 4;
+
 /// An answer's place in the order of saving: 0, 1, 2 and so on, the same on every querier.
 pub type Serial = u64;
 
@@ -49,8 +52,12 @@ pub struct Keyed {
 
 #[derive(Clone, Debug, Default)]
 pub struct HistoryFilter {
-    /// Part of the expression, ignoring case, or the whole ID.
+    /// Words. Each is part of the expression, ignoring case, or the start of the ID, or one of `periods`.
     pub text: Option<String>,
+    /// The words that also stand for when the question was asked, in Unix milliseconds.
+    pub periods: Vec<(String, Range<u64>)>,
+    /// The most answers on one page that have the same expression.
+    pub per_question: Option<usize>,
     /// Exactly this expression.
     pub expression: Option<String>,
     pub asker: Option<String>,
@@ -84,10 +91,16 @@ impl HistoryFilter {
         is(&self.expression, &summary.expression)
             && is(&self.asker, &summary.asker)
             && is(&self.status, &summary.status)
-            && self.text.as_ref().is_none_or(|text| {
-                *text == summary.id
-                    || summary.expression.to_lowercase().contains(&text.to_lowercase())
-            })
+            && self.text.as_ref().is_none_or(|text| self.has_words(summary, &text.to_lowercase()))
+    }
+
+    fn has_words(&self, summary: &Summary, words: &str) -> bool {
+        let expression = summary.expression.to_lowercase();
+        words.split_whitespace().all(|word| {
+            expression.contains(word)
+                || (word.len() >= SHORTEST_ID && summary.id.starts_with(word))
+                || self.periods.iter().any(|it| it.0 == word && it.1.contains(&summary.asked_at_ms))
+        })
     }
 }
 

@@ -11,6 +11,8 @@ const PROBE_EVERY_MS = 1000;
  * twice.
  */
 const PROBE_WITHIN_MS = 3000;
+/** A browser lets a page write to the clipboard only for a few seconds after a click. */
+const LINK_PROBE_WITHIN_MS = 1000;
 const SESSION_PREFIX = "tps_";
 
 /** An error from the API. `code` is the HTTP status, or 0 if no querier replied. */
@@ -27,8 +29,11 @@ export const session = Object.assign(new EventTarget(), {
   /** Why the last user was signed out, if it was not simply by choice. */
   problem: null,
   registered: 0,
-  /** The queriers' origins, in the order in which they are tried. */
-  queriers: [location.origin],
+  /**
+   * The queriers' origins, in the order in which they are tried. They are kept for the next visit,
+   * when this one may be down.
+   */
+  queriers: [...new Set([location.origin, ...JSON.parse(localStorage.queriers ?? "[]")])],
   /** Origins as the fleet's config gives them, in its order. */
   configured: [],
   /** The paths whose last reply may be out of date, and which this page may still be showing. */
@@ -36,6 +41,10 @@ export const session = Object.assign(new EventTarget(), {
 });
 
 let token = sessionStorage.token ?? localStorage.token;
+
+/** Carries each token that is signed out to this browser's other tabs. */
+const signOuts = new BroadcastChannel("sign-outs");
+signOuts.onmessage = ({ data }) => data === token && forget();
 
 export async function signIn(secret, remember) {
   if (!/^[!-~]+$/.test(secret)) throw new Refusal(401, { reason: "that is not a token" });
@@ -50,12 +59,15 @@ export async function resume() {
   if (!token) return;
   const [user, status] = await Promise.all([get("/v1/whoami"), get("/v1/status")]);
   const configured = status.queriers.map((url) => new URL(url).origin);
-  const queriers = [...new Set([...session.queriers, ...configured])];
+  const isWanted = (origin) => origin === location.origin || configured.includes(origin);
+  const queriers = [...new Set([...session.queriers.filter(isWanted), ...configured])];
+  localStorage.queriers = JSON.stringify(configured);
   change({ user, registered: status.registered, queriers, configured });
 }
 
 /** Ends a session at every querier. A token stays valid, and is only removed from this browser. */
 export async function signOut() {
+  signOuts.postMessage(token);
   try {
     if (token?.startsWith(SESSION_PREFIX)) await trigger("/v1/sign-out");
     forget();
@@ -70,6 +82,7 @@ function forget(problem = null) {
   for (const store of [sessionStorage, localStorage]) {
     if (store.token === token) store.removeItem("token");
   }
+  if (!localStorage.token) localStorage.removeItem("queriers");
   token = null;
   if (session.user) change({ user: null, problem });
 }
@@ -94,6 +107,14 @@ export async function readiness(origin, withinMs = PROBE_WITHIN_MS) {
   } catch {
     return "unreachable";
   }
+}
+
+/** The address of a page of the console, at a querier that is up. */
+export async function liveLink(page) {
+  for (const origin of session.queriers) {
+    if ((await readiness(origin, LINK_PROBE_WITHIN_MS)) === "ready") return `${origin}/${page}`;
+  }
+  return `${session.queriers[0]}/${page}`;
 }
 
 /** One request to one querier. Gives null if there is no reply. */

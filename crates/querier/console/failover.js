@@ -3,6 +3,7 @@
 
 import { exchange, prefer, readiness, refuse, session } from "./api.js";
 import { sleep } from "./dom.js";
+import sentences from "./sentences.js";
 
 const GIVE_UP_AFTER_MS = 4900;
 /**
@@ -94,5 +95,5 @@ function worth(reply) {
   const { saved, status, reason } = JSON.parse(reply.text);
   if (saved) return FINAL;
   if (status === "verified") return UNSAVED_BUT_VERIFIED;
-  return reason?.endsWith("cannot rule a match out") ? UNSAVED_BUT_HEARD : UNSAVED;
+  return reason === sentences.cannot_rule_out ? UNSAVED_BUT_HEARD : UNSAVED;
 }

@@ -17,6 +17,7 @@ import { signInPage } from "./pages/sign-in.js";
 import { watchPage } from "./pages/watch.js";
 import sentences from "./sentences.js";
 import { finishSignOn } from "./sign-on.js";
+import { forgetWatch, resumeWatch, watcher } from "./watcher.js";
 
 const PAGES = new Map([
   ["ask", { title: "Ask", render: askPage }],
@@ -59,6 +60,8 @@ function showSession() {
   fill(
     document.querySelector("#session"),
     detour && h("span.badge.warn", { role: "status" }, `Switched to ${new URL(queriers[0]).host}`),
+    watcher.running &&
+      h("a.badge", { href: link("watch", { where: watcher.running }) }, "A watch is running"),
     user && h("span.quiet", `${plural(registered, "host")} · ${user.name.replace(/^person:/, "")}`),
     button(".plain", `Theme: ${document.documentElement.dataset.theme}`, nextTheme),
     user && button(".plain", "Sign out", signOut),
@@ -81,9 +84,24 @@ function focusOnSlash(event) {
   main.querySelector("textarea, input")?.focus();
 }
 
+/** See worker.js. A browser refuses it unless it trusts the querier's certificate. */
+async function keepACopy() {
+  const rules = { createScriptURL: () => "/console/worker.js" };
+  const url = globalThis.trustedTypes?.createPolicy("worker-url", rules) ?? rules;
+  await navigator.serviceWorker.register(url.createScriptURL(""), { scope: "/" });
+}
+
+keepACopy().catch(() => {});
 document.documentElement.dataset.theme = localStorage.theme ?? THEMES[0];
 const problem = await (finishSignOn() ?? resume()).catch((error) => error);
+if (session.user) resumeWatch();
+let watched = watcher.running;
+watcher.addEventListener("change", () => {
+  if (watcher.running !== watched) showSession();
+  watched = watcher.running;
+});
 session.addEventListener("change", () => {
+  if (!session.user) forgetWatch();
   showSession();
   showFreshness();
   if (session.user !== shownTo) showPage(session.problem);

@@ -218,6 +218,11 @@ impl Answer {
             .map(|[_, most]| most)
     }
 
+    /// Whether some hosts match, and `group_by` failed on all of them.
+    pub fn has_no_group_value(&self) -> bool {
+        matches!(self.groups.as_deref(), Some([only]) if only.failed)
+    }
+
     pub fn is_out_of_touch(&self) -> bool {
         self.warnings.iter().any(|it| it == OUT_OF_TOUCH)
     }

@@ -36,5 +36,5 @@ pub use receipt::{Ciphertext, QueryMask, Receipt, ReceiptKey, Token, Verdicts};
 pub use report::{Proof, Report};
 pub use seal::{Opening, Seal};
 pub use sketch::Sketch;
-pub use tally::{Alarm, Failure, NO_HOST_IN_SCOPE, Sample, Tally};
+pub use tally::{Alarm, Failure, NO_HOST_IN_SCOPE, STANDARD_ERRORS, Sample, Tally};
 pub use witness::{Checked, Verdict, Witness};

@@ -3,7 +3,7 @@
 use crate::{Coverage, Sketch, Tolerance};
 
 /// A little over the usual 1.96 for a 95% interval, because the counts involved are small.
-pub(crate) const STANDARD_ERRORS: f64 = 2.1;
+pub const STANDARD_ERRORS: f64 = 2.1;
 
 /// The share of the matches that may be withheld or probably hidden.
 const TOLERATED_LOSS: f64 = 0.1;

@@ -3,15 +3,26 @@
 use tallyproof_sketch::{Answer, Status};
 
 use super::reading::lists_only_some;
-use crate::figures::plural;
+use crate::figures::{floor_or_count, number, plural};
 
 pub fn are_groups_estimated(answer: &Answer) -> bool {
     answer.groups_exact != Some(true) && lists_only_some(answer)
 }
 
+/// One group's count in a table.
+pub fn group_figure(answer: &Answer, count: u64, [_, most]: [u64; 2]) -> String {
+    match are_groups_estimated(answer) {
+        true => format!("~{}", number(count)),
+        false => floor_or_count(Some(count), most == count),
+    }
+}
+
 /// How to read the groups, if there are any.
 pub fn about_groups(answer: &Answer) -> Option<String> {
-    let groups = answer.groups.as_deref().filter(|groups| !groups.is_empty())?;
+    let groups = answer.groups.as_deref()?;
+    if groups.is_empty() && answer.unheard_groups.is_empty() {
+        return None;
+    }
     let mut remarks = vec![match are_groups_estimated(answer) {
         true => format!(
             "Estimated from a random {} of the matches, so a rare value may be missing.",
@@ -22,7 +33,11 @@ pub fn about_groups(answer: &Answer) -> Option<String> {
     if answer.status != Status::Verified {
         remarks.push("Any of these may be low.".into());
     } else if groups.iter().any(|it| it.interval[0] < it.interval[1]) {
-        remarks.push("Each range is 95% sure, and allows for hosts that were not heard.".into());
+        let sure = if are_groups_estimated(answer) { "is 95% sure, and " } else { "" };
+        remarks.push(format!("Each range {sure}allows for the hosts that gave no verdict."));
+    }
+    if !answer.unheard_groups.is_empty() {
+        remarks.push("Where the count is 0, some hosts gave no verdict, and may match.".into());
     }
     if let Some(others) = answer.other_groups {
         let more = plural(others.values as u64, "more value");

@@ -26,7 +26,14 @@ pub fn host_state(state: HostState) -> &'static str {
     }
 }
 
-/// What one host said to a question that names it first, as in `host == "NAME" && (...)`.
+/// `question` must compile by itself. Otherwise it could close the bracket, and reach other hosts.
+pub fn of_one_host(host: &str, question: &str) -> String {
+    // A comment on the last line would swallow the bracket.
+    let end = if question.lines().last().is_some_and(|it| it.contains("//")) { "\n" } else { "" };
+    format!("host == {} && ({question}{end})", serde_json::json!(host))
+}
+
+/// What one host said to a question from [`of_one_host`].
 pub fn verdict(answer: &Answer) -> Option<&'static str> {
     let (host, rest) = answer.expression.strip_prefix("host == \"")?.split_once('"')?;
     rest.starts_with(" && (").then_some(match (answer.count, answer.interval) {
@@ -40,6 +47,9 @@ pub fn verdict(answer: &Answer) -> Option<&'static str> {
         }
         _ if answer.failed_count > 0 => "The question failed on it, so it may match",
         (Some(0), Some([0, 0])) if answer.status == Status::Verified => "No, it does not match",
+        _ if answer.in_scope.is_some_and(|it| it.switched_off > 0) => {
+            "It is switched off, so it may match"
+        }
         _ => "Its answer is not known, so it may match",
     })
 }

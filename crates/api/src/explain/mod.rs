@@ -3,19 +3,25 @@
 
 mod groups;
 mod host;
+mod lists;
+mod monitor;
 mod reading;
 mod sentences;
+mod trend;
 
 use clap::ValueEnum;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
-use tallyproof_sketch::{Answer, Offence};
+use tallyproof_sketch::{Answer, CANNOT_RULE_OUT, Offence};
 use utoipa::ToSchema;
 
 pub use self::groups::*;
 pub use self::host::*;
+pub use self::lists::*;
+pub use self::monitor::*;
 pub use self::reading::*;
 pub use self::sentences::*;
+pub use self::trend::*;
 use crate::hosts::HostState;
 
 /// An answer in words, for a person to read. It is not saved, and its wording may change.
@@ -23,6 +29,16 @@ use crate::hosts::HostState;
 pub struct Explanation {
     #[schema(example = "4,081 hosts match")]
     headline: String,
+    /// The count for a table, with a `+` if more may match.
+    #[schema(example = "4,081+")]
+    figure: String,
+    /// How many hosts may match, and how many are likely to.
+    ranges: Vec<String>,
+    /// The most hosts that can match. Null if the answer's interval assumes chance.
+    at_most: Option<u64>,
+    /// Where the count lies if chance chose the hosts that were not heard. Null if the saved figure
+    /// cannot be relied on even for that.
+    likely: Option<[u64; 2]>,
     /// What the count leaves out.
     account: String,
     advice: &'static str,
@@ -31,6 +47,18 @@ pub struct Explanation {
     /// How to read the groups, if there are any.
     #[serde(skip_serializing_if = "Option::is_none")]
     about_groups: Option<String>,
+    /// The `figure` of each of `groups`, then of `unheard_groups`, then of `other_groups`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    group_figures: Vec<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    hosts_to_check: Vec<HostsToCheck>,
+    /// What each of `named_relays` is charged with.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    charges: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    facts_age: Option<String>,
+    /// For `/v1/trend`. Null if there is no count.
+    level: Option<Level>,
     /// What the one host said, if the question is `host == "NAME" && (...)`.
     #[serde(skip_serializing_if = "Option::is_none")]
     verdict: Option<&'static str>,
@@ -52,8 +80,22 @@ pub struct Explanation {
 
 impl Explanation {
     pub fn of(answer: &Answer) -> Self {
+        let groups = answer.groups.iter().flatten().chain(&answer.unheard_groups);
+        let groups = (groups.map(|it| (it.count, it.interval)))
+            .chain(answer.other_groups.map(|it| (it.count, it.interval)));
         Self {
             headline: headline(answer),
+            figure: figure(answer),
+            ranges: ranges(answer),
+            at_most: sure_interval(answer).map(|[_, most]| most),
+            likely: likely_interval(answer),
+            group_figures: groups
+                .map(|(count, range)| group_figure(answer, count, range))
+                .collect(),
+            hosts_to_check: hosts_to_check(answer),
+            charges: answer.named_relays.iter().map(charge).collect(),
+            facts_age: facts_age(answer),
+            level: Level::of(answer),
             account: account(answer),
             advice: advice(answer),
             basis: basis(answer),
@@ -81,10 +123,8 @@ pub fn fixed_sentences() -> Value {
         "no_matches": NO_MATCHES,
         "no_answer": NO_ANSWER,
         "out_of_date": OUT_OF_DATE,
-        "withheld_hosts": WITHHELD_HOSTS,
-        "silent_hosts": SILENT_HOSTS,
-        "switched_off_hosts": SWITCHED_OFF_HOSTS,
-        "unheard_hosts": UNHEARD_HOSTS,
+        "cannot_rule_out": CANNOT_RULE_OUT,
+        "unproven_relays": UNPROVEN_RELAYS,
         "unheard_stores": UNHEARD_STORES,
         "offences": {
             "forged_witness": offence(Offence::ForgedWitness),
@@ -95,7 +135,7 @@ pub fn fixed_sentences() -> Value {
 
 #[cfg(test)]
 mod tests {
-    use tallyproof_sketch::{CANNOT_RULE_OUT, NO_HOST_IN_SCOPE, OUT_OF_TOUCH, Status};
+    use tallyproof_sketch::{NO_HOST_IN_SCOPE, OUT_OF_TOUCH, Status};
 
     use super::*;
 
@@ -147,6 +187,32 @@ mod tests {
         assert!(!headline(&answer).contains("no match"), "a host that it knows of may match too");
         assert!(account(&answer).starts_with("There may be hosts"));
         assert!(verdict(&answer).unwrap().ends_with("it may match"));
+    }
+
+    fn saved_answer(name: &str) -> Answer {
+        let path = format!("{}/../sketch/tests/{name}.answer.json", env!("CARGO_MANIFEST_DIR"));
+        serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
+    }
+
+    /// The question failed on 18 of its hosts, and two were switched off.
+    #[test]
+    fn an_answer_of_version_3_is_not_worded_as_if_those_hosts_said_no() {
+        let answer = saved_answer("round-4/failing");
+        assert_eq!((&*headline(&answer), &*figure(&answer)), ("At least 5 hosts match", "5+"));
+        assert_eq!((split(&answer).not_matched, split(&answer).failed), (35, 18));
+        assert!(basis(&answer).unwrap().contains("53 that do not, or failed"));
+        assert_eq!(ranges(&answer), ["Interval: 5 to 25."]);
+        assert_eq!(headline(&saved_answer("round-4/off")), NO_MATCH_HEARD);
+    }
+
+    #[test]
+    fn a_list_that_is_cut_short_is_not_given_as_the_total() {
+        let totals = [Some(543), None].map(|silent_hosts_count| {
+            let silent_hosts = vec!["a".into(); 100];
+            let answer = Answer { silent_hosts, silent_hosts_count, ..Answer::default() };
+            hosts_to_check(&answer).remove(0).total
+        });
+        assert_eq!(totals, ["543", "100 or more"]);
     }
 
     /// A querier that missed this warning on an earlier leader's answer would save that answer.

@@ -93,6 +93,12 @@ pub fn leaves_out_no_host(answer: &Answer) -> bool {
     is_one_number && (sure_interval(answer).is_some() || failed + unheard + switched_off == 0)
 }
 
+/// The stores that were not heard, unless the question's labels rule out every host of theirs.
+pub fn unheard_stores_that_matter(answer: &Answer) -> u64 {
+    let are_ruled_out = answer.in_scope.is_some_and(|hosts| hosts.silent() == 0);
+    if are_ruled_out { 0 } else { answer.unheard_stores.len() as u64 }
+}
+
 /// How many hosts one of an answer's lists stands for, since it names only so many.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Total {
@@ -112,6 +118,11 @@ impl Total {
             of(&answer.silent_hosts, answer.silent_hosts_count),
             of(&answer.switched_off_hosts, answer.switched_off_hosts_count),
         ]
+    }
+
+    pub fn least(self) -> u64 {
+        let (Self::Exactly(hosts) | Self::AtLeast(hosts)) = self;
+        hosts
     }
 }
 
@@ -152,9 +163,8 @@ pub fn is_whole(answer: &Answer) -> bool {
 
 pub fn tone(answer: &Answer) -> Tone {
     match answer.status {
-        Status::Verified if !fails_too_often(answer) && answer.unheard_stores.is_empty() => {
-            Tone::Good
-        }
+        Status::Verified if fails_too_often(answer) || answer.has_no_group_value() => Tone::Warn,
+        Status::Verified if unheard_stores_that_matter(answer) == 0 => Tone::Good,
         Status::Refused => Tone::Bad,
         _ => Tone::Warn,
     }

@@ -6,9 +6,9 @@ use tallyproof_sketch::{
 
 use super::reading::{
     NEARLY_ALL, Split, Total, fails_too_often, has_full_lists, has_receipts, is_sample, is_whole,
-    split,
+    split, unheard_stores_that_matter,
 };
-use crate::figures::{number, percent, plural, roughly};
+use crate::figures::{floor_or_count, number, percent, plural, roughly, upper_first};
 
 /// A share of the fleet below this is shown as a number of hosts instead of a percentage.
 const NOTABLE_SHARE: f64 = 0.01;
@@ -17,17 +17,10 @@ const NOTABLE_SHARE: f64 = 0.01;
 const USUAL_SILENCE: f64 = 0.1;
 
 pub const NO_ANSWER: &str = "No answer from the fleet";
+pub(super) const NO_MATCH_HEARD: &str = "No match among the hosts that could answer";
+pub const UNPROVEN_RELAYS: &str = "A dead relay or a firewall can look the same.";
 pub const OUT_OF_DATE: &str = "This may be out of date, since no querier could confirm it. Too \
     few may be in touch with each other, or their leader may have just changed.";
-
-/// What to do about each of an answer's lists.
-pub const WITHHELD_HOSTS: &str = "Their receipts say that they match, and their witnesses never \
-    arrived. Treat them as matches. If it happens again, run `tallyproof store move STORE`.";
-pub const SILENT_HOSTS: &str = "Relays may be hiding them. Look at these hosts directly.";
-pub const SWITCHED_OFF_HOSTS: &str =
-    "Malware can stop an agent too. Check that they are really off.";
-pub const UNHEARD_HOSTS: &str = "The likeliest matches come first.";
-pub const UNHEARD_STORES: &str = "Any of their hosts may match.";
 
 /// The question with its options, as they would be given to `ask`.
 pub fn question(answer: &Answer) -> String {
@@ -76,11 +69,7 @@ pub fn headline(answer: &Answer) -> String {
         }
         0 => "no match among the rest".into(),
         _ if is_sample(answer) => format!("about {} hosts match", number(count)),
-        _ => {
-            let bound = if is_whole(answer) { "" } else { "at least " };
-            let verb = if count == 1 { "matches" } else { "match" };
-            format!("{bound}{} {verb}", plural(count, "host"))
-        }
+        _ => hosts_match(count, is_whole(answer)),
     };
     match answer.status {
         Status::Suspect if is_much_withheld(answer) => withholding(answer),
@@ -100,17 +89,46 @@ pub fn headline(answer: &Answer) -> String {
         }
         Status::Incomplete if count == 0 => "Time ran out before any match was proven".into(),
         Status::Incomplete => format!("Time ran out; so far, {matches}"),
-        _ if count > 0 => matches[..1].to_uppercase() + &matches[1..] + &lacking_stores(answer),
-        _ if !answer.unheard_stores.is_empty() => {
+        _ if count > 0 => upper_first(&matches) + &lacking_stores(answer),
+        _ if unheard_stores_that_matter(answer) > 0 => {
             format!("No match was found{}", lacking_stores(answer))
         }
-        _ if gaps(answer).is_empty() => "No host matches".into(),
-        _ => "No match among the hosts that could answer".into(),
+        _ if is_whole(answer) && gaps(answer).is_empty() => "No host matches".into(),
+        _ => NO_MATCH_HEARD.into(),
     }
 }
 
+pub(super) fn hosts_match(count: u64, is_whole: bool) -> String {
+    let bound = if is_whole { "" } else { "at least " };
+    let verb = if count == 1 { "matches" } else { "match" };
+    format!("{bound}{} {verb}", plural(count, "host"))
+}
+
+/// The count in a table, where there is no room for words.
+pub fn figure(answer: &Answer) -> String {
+    match answer.count {
+        Some(count) if is_sample(answer) => format!("~{}", number(count)),
+        count => floor_or_count(count, is_whole(answer)),
+    }
+}
+
+/// How old the facts behind the answer can be, unless it read only labels.
+pub fn facts_age(answer: &Answer) -> Option<String> {
+    let age = match answer.facts_age_s.filter(|&age_s| age_s > 0)? {
+        age_s @ ..120 => format!("{age_s} s"),
+        age_s => format!("{} min", age_s.div_ceil(60)),
+    };
+    Some(format!("at most {age} old"))
+}
+
+/// About a name in a question that no host is known to have.
+pub fn unknown_fact(name: &str, nearest: Option<&str>) -> String {
+    let guess = nearest.map(|name| format!(" Did you mean `{name}`?")).unwrap_or_default();
+    format!("No fact named `{name}` is known.{guess}")
+}
+
 fn lacking_stores(answer: &Answer) -> String {
-    match answer.unheard_stores.len() as u64 {
+    match unheard_stores_that_matter(answer) {
         0 => String::new(),
         1 => ", but 1 whole store was not heard".into(),
         stores => format!(", but {} whole stores were not heard", number(stores)),
@@ -124,13 +142,20 @@ pub fn account(answer: &Answer) -> String {
         _ if answer.is_out_of_touch() || answer.reason.as_deref() == Some(REGISTRY_INCOMPLETE) => {
             "There may be hosts that this querier does not know of.".into()
         }
-        _ if answer.not_asked > 0 => "Every host that could match was heard.".into(),
+        _ if answer.not_asked > 0 || !all_gaps(answer).is_empty() => {
+            "Every host that could match was heard.".into()
+        }
         _ if has_receipts(answer) => "Every registered host was heard.".into(),
         _ => "No host was seen to be missing, but only a sample was checked.".into(),
     }
 }
 
+/// Hosts that gave no verdict are no gap if the answer has ruled out all of them by their labels.
 fn gaps(answer: &Answer) -> Vec<String> {
+    if answer.certain == Some(true) { Vec::new() } else { all_gaps(answer) }
+}
+
+fn all_gaps(answer: &Answer) -> Vec<String> {
     let Split { failed, unheard, switched_off, .. } = split(answer);
     let hosts = |hosts| match has_receipts(answer) {
         true => plural(hosts, "host"),

@@ -26,6 +26,13 @@ fn the_commands_tell_no_match_from_no_answer() {
     says(&["ask", "evne"], 4, &["failed on nearly every host", "Did you mean `even`?"]);
     says(&["ask", "store == 's1' && evne"], 4, &["INCOMPLETE  The question failed on", "`even`?"]);
     says(&["ask", "n < 3", "--by", "evne"], 0, &["(failed)", "Did you mean `even`?"]);
+    says(&["ask", "n < 3", "--certain"], 0, &["VERIFIED  3 hosts match"]);
+    let fails_on_one = "n < 3 || (n == 50 && evne)";
+    says(&["ask", fails_on_one], 0, &["VERIFIED  At least 3 hosts match", "Interval: 3 to 4."]);
+    says(&["ask", fails_on_one, "--certain"], 7, &[]);
+    says(&["watch", fails_on_one, "--times", "1"], 0, &[" 3+ "]);
+    assert_eq!(says(&["history", "evne 50", "--latest"], 0, &[" 3+ "]).lines().count(), 2);
+    says(&["ask", "--host", "h1", "false) || (true"], 5, &["\n  false) || (true\n       ^\n"]);
     says(&["ask", "n = 1"], 5, &["refused:", "\n  n = 1\n    ^\n"]);
     says(&["ask", "--named", "absent"], 5, &["no question is named"]);
     says(&["watch", "n = 1"], 5, &["^"]);

@@ -73,11 +73,16 @@ impl View {
         let limit = if filter.limit == 0 { 50 } else { filter.limit.min(1000) };
         let oldest = self.head.serials.start;
         let mut next = filter.before.unwrap_or(Serial::MAX).clamp(oldest, self.head.serials.end);
-        let mut items = Vec::new();
+        let mut items: Vec<Keyed> = Vec::new();
         for serial in (oldest..next).rev().take(MAX_SCANNED) {
             next = serial;
             let summary = self.label(serial)?.summary;
-            if !summary.is_lost() && filter.admits(&summary) {
+            let is_same = |later: &&Keyed| later.summary.expression == summary.expression;
+            let has_room = |most| items.iter().filter(is_same).count() < most;
+            if !summary.is_lost()
+                && filter.admits(&summary)
+                && filter.per_question.is_none_or(has_room)
+            {
                 items.push(Keyed { summary, answer: self.answer(serial)? });
                 if items.len() == limit {
                     break;

@@ -30,7 +30,7 @@ export function askPage({ where, by, answer: id }, left) {
     if (awaited !== request) return;
     [awaited, submit.ariaBusy] = [null, "false"];
     if (refusal?.line) box.markMistake(refusal);
-    fill(result, refusal ? refusalView(refusal) : answerView(answer, box.set));
+    fill(result, refusal ? refusalView(refusal) : answerView(answer, box.set, regroup));
     then(answer);
   }
 
@@ -43,6 +43,11 @@ export function askPage({ where, by, answer: id }, left) {
       const address = link("ask", answer?.saved ? { answer: answer.id } : { where, by });
       if (!left.aborted) history.pushState(null, "", address);
     });
+  }
+
+  function regroup(by) {
+    byInput.value = by;
+    byInput.focus();
   }
 
   function showQuestion({ where, group_by = "" }) {

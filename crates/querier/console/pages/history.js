@@ -8,6 +8,8 @@ import { questionsView } from "../parts/questions.js";
 import { count, switchedOffShare } from "../explain.js";
 
 const PAGE_SIZE = 25;
+/** A watch saves thousands of answers to one question, which would bury all the others. */
+const PER_QUESTION = 3;
 const STATUSES = ["", "verified", "suspect", "incomplete"];
 const COLUMNS = [
   ["th", "Asked"],
@@ -21,15 +23,32 @@ const COLUMNS = [
   ["th", "The fleet"],
 ];
 
-export function historyPage({ text = "", asked_by = "", status = "" }) {
+/** `where` lists every answer to one question. */
+export function historyPage({ text = "", asked_by = "", status = "", where = "" }, left) {
   const rows = h("tbody");
   const footer = h("p.quiet", { role: "status" }, "Searching…");
+  const listed = new Map();
+
+  /** Each page of the API has its own share of every question, so the count is kept here. */
+  function rowIfRoom(answer) {
+    const position = (listed.get(answer.where) ?? 0) + 1;
+    listed.set(answer.where, position);
+    if (where || position < PER_QUESTION) return [row(answer)];
+    const all = link("history", { where: answer.where, text, asked_by, status });
+    return position === PER_QUESTION ? [row(answer, all)] : [];
+  }
 
   async function load(before) {
-    const query = new URLSearchParams({ text, asked_by, status, limit: PAGE_SIZE, explain: true });
+    const query = new URLSearchParams({ text, asked_by, status, where, limit: PAGE_SIZE });
+    query.set("explain", true);
+    query.set("utc_offset_min", -new Date().getTimezoneOffset());
+    if (!where) query.set("per_question", PER_QUESTION);
     if (before != null) query.set("before", before);
     const { answers, next } = await get(`/v1/queries?${query}`);
-    rows.append(...answers.map(row));
+    const added = answers.flatMap(rowIfRoom);
+    rows.append(...added);
+    // A querier searches only so many answers at a time.
+    if (next != null && added.length === 0 && !left.aborted) return load(next);
     if (next != null)
       fill(
         footer,
@@ -45,8 +64,14 @@ export function historyPage({ text = "", asked_by = "", status = "" }) {
     search,
     h(
       "label.wide",
-      "Part of a question, or an ID",
-      h("input", { name: "text", type: "search", value: text, autofocus: true }),
+      "Words of a question, the start of an ID, or a day",
+      h("input", {
+        name: "text",
+        type: "search",
+        value: text,
+        autofocus: true,
+        placeholder: "patch 7.2 2027-01-31",
+      }),
     ),
     h(
       "label",
@@ -58,7 +83,7 @@ export function historyPage({ text = "", asked_by = "", status = "" }) {
   );
   const saved = h(
     "section.card.saved",
-    h("h2", "Saved answers"),
+    h("h2", "Saved answers", where && [" to ", h("code", where)]),
     filters,
     table(COLUMNS, rows),
     footer,
@@ -72,7 +97,8 @@ function search(fields) {
   dispatchEvent(new PopStateEvent("popstate"));
 }
 
-function row(answer) {
+/** `all` is a link to the earlier answers that are left out. */
+function row(answer, all) {
   const share = (value) => h(`td.figure.${value ? "notable" : "quiet"}`, percent(value));
   return h(
     "tr",
@@ -82,6 +108,7 @@ function row(answer) {
       "td.wide",
       h("a", { href: link("ask", { answer: answer.id }) }, h("code", answer.where)),
       optionBadges(answer),
+      all && h("div.small", h("a", { href: all }, "All answers to this question")),
     ),
     h("td", statusBadge(answer)),
     h("td.figure", h("strong", count(answer))),

@@ -3,9 +3,9 @@
 import { get, mayAsk } from "../api.js";
 import { button, fill, form, h, keepFresh, link, table } from "../dom.js";
 import { ask } from "../failover.js";
-import { moment, number, sentence } from "../format.js";
-import { tone } from "../explain.js";
-import { refusalView, statusBadge, warningsView } from "../parts/answer.js";
+import { moment, sentence } from "../format.js";
+import { failsTooOften, tone } from "../explain.js";
+import { likelyMistakes, refusalView, statusBadge, warningsView } from "../parts/answer.js";
 import { findingsView } from "../parts/findings.js";
 import { pairs, TONES } from "../parts/fleet-detail.js";
 import { label } from "../parts/groups.js";
@@ -104,11 +104,7 @@ function matchesView(path) {
     h(
       "tr",
       h("td.wide", h("a", { href: link("ask", { answer: answer.id }) }, h("code", answer.where))),
-      h(
-        "td.figure",
-        answer.status !== "verified" && [statusBadge(answer), " "],
-        answer.count != null && number(answer.count),
-      ),
+      h("td.figure", answer.status !== "verified" && [statusBadge(answer), " "], answer.figure),
       h("td.quiet", moment(answer.asked_at)),
       h("td.quiet", answer.asked_by),
     );
@@ -138,10 +134,8 @@ function askView(name) {
 
   async function submit({ where, by }) {
     fill(result, h("p.card.waiting", "Asking the host…"));
-    // A comment would swallow the bracket.
-    const end = where.includes("//") ? "\n" : "";
-    const alone = `host == ${JSON.stringify(name)} && (${where.trim() || "true"}${end})`;
-    const asked = (latest = ask(alone, { group_by: by.trim() || null }));
+    const options = { host: name, group_by: by.trim() || null };
+    const asked = (latest = ask(where.trim() ? where : "true", options));
     const view = await asked.then(verdictView, refusalView);
     if (asked === latest) fill(result, view);
   }
@@ -163,5 +157,7 @@ function verdictView(answer) {
     h("div.row", statusBadge(answer), h("h2", answer.explanation.verdict), answer.saved && whole),
     answer.groups?.map((group) => h("p", label(group))),
     warningsView(answer),
+    failsTooOften(answer) && likelyMistakes(answer.where),
+    answer.groups?.some((group) => group.failed) && likelyMistakes(answer.group_by),
   );
 }

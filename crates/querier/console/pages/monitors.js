@@ -1,7 +1,7 @@
 // Questions that the queriers keep asking, whether or not anybody is looking.
 
 import { get, mayAsk, remove, session, trigger } from "../api.js";
-import { button, fill, h, link, sleep, table } from "../dom.js";
+import { button, fill, h, link, sleep, table, withCode } from "../dom.js";
 import { clock, moment, number, plural, sentence } from "../format.js";
 import { statusBadge } from "../parts/answer.js";
 import { chart } from "../parts/chart.js";
@@ -72,7 +72,7 @@ function listView({ monitors }) {
       "tr",
       h("th.monitor-name", { scope: "row" }, h("a", { href: pageOf(monitor) }, monitor.name)),
       h("td", h("div.row", stateBadges(monitor))),
-      h("td.figure", h("strong", count(monitor.last_check))),
+      h("td.figure", h("strong", monitor.figure)),
       h("td.figure.quiet", { "data-label": "Fires above" }, number(monitor.above)),
       h("td.wide", h("code", monitor.where)),
       h("td.quiet", { "data-label": "Every" }, period(monitor.every_s)),
@@ -138,7 +138,7 @@ function detailView(monitor, { checks, events }, actions) {
         h("code", where),
         last_check && h("span.quiet.end", `Checked ${moment(last_check.at)}`),
       ),
-      h("h2.headline", last_check ? headline(last_check) : "Waiting for the first check"),
+      h("h2.headline", monitor.headline ?? "Waiting for the first check"),
       h(
         "p.advice",
         firing_since && h("strong", `Firing since ${moment(firing_since)}. `),
@@ -147,7 +147,7 @@ function detailView(monitor, { checks, events }, actions) {
         webhook ? `It calls ${host(webhook)}. ` : "It has no webhook. ",
         firing_since && last_check?.count <= above && stillFiring(last_check, above),
       ),
-      monitor.warnings.map((warning) => h("p.notable", sentence(warning))),
+      monitor.warnings.map((warning) => h("p.notable", withCode(sentence(warning)))),
       monitor.unconfirmed_hosts.length > 0 &&
         h(
           "p.notable",
@@ -158,7 +158,10 @@ function detailView(monitor, { checks, events }, actions) {
       last_check?.reason && h("p.notable", sentence(last_check.reason)),
       webhook_error && h("p.problem", `${sentence(webhook_error)} ${waiting}`),
       points.length > 0 && [
-        chart(points, { threshold: above, describe: headline }),
+        chart(points, {
+          threshold: above,
+          describe: ({ count }) => (count == null ? "no count" : number(count)),
+        }),
         h(
           "ul.key",
           key("matched", "verified"),
@@ -221,7 +224,7 @@ function deliveryView(delivery) {
   return delivery.error ? h("span.problem", `${plural(delivery.attempts, "failure")}`) : "Waiting";
 }
 
-function stateBadges({ firing_since, health, overdue, last_check }) {
+function stateBadges({ firing_since, health, overdue, last_check, warnings }) {
   const badges = [
     firing_since && h("span.badge.bad", "Firing"),
     HEALTH[health] && h("span.badge.warn", overdue ? "Not being checked" : HEALTH[health]),
@@ -229,22 +232,17 @@ function stateBadges({ firing_since, health, overdue, last_check }) {
   if (badges.length > 0) return badges;
   if (!last_check) return h("span.badge", "Not checked yet");
   if (last_check.status !== "verified") return statusBadge(last_check);
-  return last_check.reason ? h("span.badge.warn", HEALTH.suspect) : h("span.badge.good", "OK");
+  if (last_check.reason) return h("span.badge.warn", HEALTH.suspect);
+  return warnings.length > 0 ? h("span.badge.warn", "Has a warning") : h("span.badge.good", "OK");
 }
 
-function tone({ firing_since, health, last_check }) {
+function tone({ firing_since, health, last_check, warnings }) {
   if (firing_since) return "bad";
-  return health === "verified" && last_check && !last_check.reason ? "good" : "warn";
-}
-
-function headline({ count, status }) {
-  if (count == null) return "No answer from the fleet";
-  const matching = `${plural(count, "host")} ${count === 1 ? "matches" : "match"}`;
-  return status === "verified" ? matching : `At least ${matching}`;
+  const isWell = health === "verified" && last_check && !last_check.reason;
+  return isWell && warnings.length === 0 ? "good" : "warn";
 }
 
 const isToday = (time) => new Date(time).toDateString() === new Date().toDateString();
 const when = (time) => (isToday(time) ? clock(time) : moment(time));
-const count = (check) => (check ? (check.count == null ? "?" : number(check.count)) : "");
 const host = (webhook) => (webhook ? new URL(webhook).host : "None");
 const pageOf = ({ name }) => link("monitors", { name });

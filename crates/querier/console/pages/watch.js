@@ -1,15 +1,14 @@
 // Asks a question on a timer. Every point is a saved answer, so earlier watches of the question are
 // shown too.
 
-import { get, mayAsk } from "../api.js";
-import { button, fill, h, link, sleep, table } from "../dom.js";
-import { ask } from "../failover.js";
+import { mayAsk } from "../api.js";
+import { button, fill, h, link, table } from "../dom.js";
 import { clock, moment, number, percent, sentence } from "../format.js";
 import { accountView, statusBadge, warningsView } from "../parts/answer.js";
 import { chart } from "../parts/chart.js";
 import { editor } from "../parts/editor.js";
 import * as explain from "../explain.js";
-import sentences from "../sentences.js";
+import { earlierSeries, setPeriod, startWatch, stopWatch, watcher } from "../watcher.js";
 
 const PERIODS_S = [
   [2, "2 seconds"],
@@ -17,11 +16,6 @@ const PERIODS_S = [
   [60, "minute"],
   [300, "5 minutes"],
 ];
-const USUAL_PERIOD_S = 10;
-const MAX_POINTS = 500;
-const EARLIER_POINTS = 60;
-/** Answers older than this would squeeze the new ones into a corner. */
-const EARLIER_MS = 3600_000;
 const ROWS_SHOWN = 12;
 const COLUMNS = [
   ["th", "Asked"],
@@ -34,73 +28,54 @@ const COLUMNS = [
   ["th.wide", "Remarks"],
 ];
 
-export function watchPage({ where }, left) {
+export function watchPage({ where = watcher.running ?? undefined }, left) {
   const option = ([value, label]) =>
-    h("option", { value, selected: value === USUAL_PERIOD_S }, `every ${label}`);
-  const period = h("select", { "aria-label": "How often" }, PERIODS_S.map(option));
+    h("option", { value, selected: value === watcher.periodS }, `every ${label}`);
+  const period = h(
+    "select",
+    { "aria-label": "How often", onchange: () => setPeriod(Number(period.value)) },
+    PERIODS_S.map(option),
+  );
   const start = h("button.primary", { disabled: !mayAsk() }, "Start");
   const stop = button("", "Stop", () => {
-    run.abort();
-    showRunning(false);
+    stopWatch();
     start.focus();
   });
   const box = editor({ where, controls: [period, start, stop], onSubmit: watch });
   const result = h("div.stack");
-  let run = new AbortController();
+  /** The answers that are already saved, which may be newer than this tab's own. */
+  let saved = null;
 
-  function showRunning(running) {
-    [start.hidden, stop.hidden] = [running, !running];
+  function show() {
+    const isRunning = where != null && watcher.running === where;
+    [start.hidden, stop.hidden] = [isRunning, !isRunning];
+    const known = [watcher.series, saved].filter((it) => it && it.where === where);
+    const age = ({ points }) => Date.now() - new Date(points.at(-1)?.asked_at ?? 0);
+    const [series] = isRunning ? known : known.sort((a, b) => age(a) - age(b));
+    fill(result, series?.points.length > 0 && watchView(series, isRunning));
   }
 
-  /** Stops any earlier run, and shows the answers that are already saved. */
-  async function begin(where) {
-    run.abort();
-    run = new AbortController();
-    const ended = AbortSignal.any([run.signal, left]);
-    const points = await earlierAnswers(where);
-    if (!ended.aborted) fill(result, points.length > 0 && watchView(where, points));
-    return { points, ended };
-  }
-
-  async function watch(where) {
+  async function watch(question) {
+    where = question;
     history.replaceState(null, "", link("watch", { where }));
-    showRunning(true);
-    const { points, ended } = await begin(where);
-    while (!ended.aborted) {
-      const asked = Date.now();
-      const point = await ask(where).catch((refusal) => gap(asked, refusal));
-      if (ended.aborted) return;
-      if (point.refusal?.line) {
-        box.markMistake(point.refusal);
-        return showRunning(false);
-      }
-      if (points.push(point) > MAX_POINTS) points.shift();
-      fill(result, watchView(where, points));
-      await sleep(asked + period.value * 1000 - Date.now(), ended);
-    }
+    const mistake = await startWatch(where);
+    if (mistake) box.markMistake(mistake);
   }
 
-  showRunning(false);
-  if (where) begin(where);
+  watcher.addEventListener("change", show, { signal: left });
+  show();
+  if (where && where !== watcher.running) {
+    earlierSeries(where).then((series) => {
+      saved = series;
+      show();
+    });
+  }
   return [h("h1.unseen", "Watch"), box.element, result, box.help];
 }
 
-async function earlierAnswers(where) {
-  const search = new URLSearchParams({ where, limit: EARLIER_POINTS, explain: true });
-  const { answers } = await get(`/v1/queries?${search}`).catch(() => ({ answers: [] }));
-  return answers
-    .filter((answer) => Date.now() - new Date(answer.asked_at) < EARLIER_MS)
-    .sort((a, b) => new Date(a.asked_at) - new Date(b.asked_at));
-}
-
-/** A point for a time at which there was no answer. It is drawn as a gap, and not as zero. */
-function gap(asked, refusal) {
-  const [explanation, reason] = [{ headline: sentences.no_answer }, refusal.message];
-  return { asked_at: asked, status: "refused", count: null, reason, refusal, explanation };
-}
-
-function watchView(where, points) {
+function watchView({ where, points, trend }, isRunning) {
   const latest = points.at(-1);
+  const stopped = `This watch is not running. Its last answer is from ${moment(latest.asked_at)}.`;
   const key = (kind, label) => h("li", h(`span.swatch.${kind}`), label);
   return [
     h(
@@ -111,9 +86,10 @@ function watchView(where, points) {
         h("code", where),
         h("span.quiet.end", moment(latest.asked_at)),
       ),
+      !isRunning && h("p.notable.stopped", { role: "status" }, stopped),
       h("h2.headline", explain.headline(latest)),
       latest.id && accountView(latest),
-      h("p.advice", trendInWords(explain.trend(points))),
+      h("p.advice", trendInWords(trend)),
       warningsView(latest),
       chart(points),
       h(
@@ -153,7 +129,7 @@ function row(point) {
     h("td", statusBadge(point)),
     h("td.figure", h("strong", explain.count(point))),
     h("td.figure.quiet", explain.likelyInterval(point)?.map(number).join(" to ")),
-    h("td.figure.quiet", point.likely_interval && number(point.interval[1])),
+    h("td.figure.quiet", point.explanation.at_most != null && number(point.explanation.at_most)),
     h(
       `td.figure.${point.silent_share ? "notable" : "quiet"}`,
       point.id && percent(point.silent_share),

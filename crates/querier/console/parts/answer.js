@@ -1,20 +1,20 @@
 // Shows one answer. It leads with what is known, and never presents an unheard host as a "no".
 
-import { file, get, mayAsk, post, session } from "../api.js";
+import { file, liveLink, mayAsk, post, session } from "../api.js";
 import { button, download, fill, h, link, withCode } from "../dom.js";
-import { csv, moment, number, percent, plural, roughly, sentence } from "../format.js";
+import { moment, number, percent, plural, roughly, sentence } from "../format.js";
 import * as explain from "../explain.js";
 import sentences from "../sentences.js";
 import { fixButton, slip } from "./editor.js";
 import { groupsView } from "./groups.js";
-import { hostLink, hostsView, nameList, placesOf } from "./hosts.js";
-import { exportHosts, listsView } from "./lists.js";
+import { hostLink, hostsView, nameList } from "./hosts.js";
+import { exportHosts, exportMatches, listsView } from "./lists.js";
 import { namingForm } from "./questions.js";
 
 const NAMES_SHOWN = 12;
 
-/** `reword` puts another expression in the box. */
-export function answerView(answer, reword) {
+/** `reword` puts another expression in the box, and `regroup` in the one for groups. */
+export function answerView(answer, reword, regroup) {
   const advice = [answer.reason && withCode(`${sentence(answer.reason)} `), explain.advice(answer)];
   return [
     h(
@@ -29,7 +29,9 @@ export function answerView(answer, reword) {
       accountView(answer),
       h("p.advice", advice, answer.status === "suspect" && whoIsSilent()),
       warningsView(answer, reword),
-      explain.failsTooOften(answer) && likelyMistakes(answer, reword),
+      explain.failsTooOften(answer) && likelyMistakes(answer.where, reword),
+      answer.groups?.some((group) => group.failed) && likelyMistakes(answer.group_by, regroup),
+      answer.scanned?.map((sentence) => h("p.quiet.small", withCode(sentence))),
       breakdown(answer),
       h("p.asked", h("span.quiet", "Asked "), h("code", answer.where), optionBadges(answer)),
       actions(answer),
@@ -91,7 +93,7 @@ export function bar(answer) {
 }
 
 function breakdown(answer) {
-  const { matched, notMatched, failed, unheard, switchedOff } = explain.split(answer);
+  const { matched, notMatched, failed, unheard, switchedOff, dormant } = explain.split(answer);
   const hasReceipts = explain.hasReceipts(answer);
   const share = (hosts) => `${percent(hosts / Math.max(1, answer.registered))} of the fleet`;
   const estimate = (hosts) => (hosts ? `≈ ${roughly(hosts)}` : "None seen");
@@ -112,6 +114,7 @@ function breakdown(answer) {
     tile("failed", "Failed", failed),
     tile("unheard", "Unheard", unheard, [share(unheard), ...kinds]),
     hasReceipts && tile("switchedOff", "Switched off", switchedOff),
+    dormant > 0 && tile("dormant", "Dormant", dormant),
   ];
   const group = (title, tiles) => h("section", h("h3", title), h("dl", tiles));
   return [
@@ -124,22 +127,13 @@ function breakdown(answer) {
   ];
 }
 
-/** Chance does not explain who is missing from a suspect answer, so it is given no range. */
 function certainty(answer) {
-  const { status, count, interval, matching_receipts: receipts } = answer;
+  const { status, count, interval, matching_receipts: receipts, explanation } = answer;
   if (count == null || !interval) return "no count";
-  const range = ([low, high]) => (low < high ? `${number(low)} to ${number(high)}` : number(low));
-  const likely = explain.likelyInterval(answer);
-  const ranges = [
-    answer.likely_interval && range(interval),
-    (!answer.likely_interval || likely[1] < interval[1]) &&
-      `${range(likely)} if hosts went unheard by chance`,
-  ];
   const remarks = [
     receipts != null && receipts !== count && "by their receipts",
-    ...(status === "suspect"
-      ? [answer.silent_share + explain.switchedOffShare(answer) > 0 && "and any of the missing"]
-      : ranges.filter(() => interval[0] < interval[1])),
+    status === "suspect" && interval[0] < interval[1] && "and any of the missing",
+    ...explanation.ranges,
   ].filter(Boolean);
   if (remarks.length) return remarks.map((remark) => h("div", remark));
   if (explain.isWhole(answer)) return "an exact count";
@@ -154,11 +148,10 @@ function savedBadge({ saved }) {
   ];
 }
 
-function provenance({ asked_at, answered_at, asked_by, witnesses, registered, facts_age_s }) {
+function provenance({ asked_at, answered_at, asked_by, witnesses, registered, explanation }) {
   const seconds = (new Date(answered_at) - new Date(asked_at)) / 1000;
   const effort = `${plural(registered, "host")} in ${seconds.toFixed(2)} s`;
-  const age = facts_age_s < 120 ? `${facts_age_s} s` : `${Math.ceil(facts_age_s / 60)} min`;
-  const facts = facts_age_s && `facts at most ${age} old`;
+  const facts = explanation.facts_age && `facts ${explanation.facts_age}`;
   return [effort, facts, `${number(witnesses)} witnesses`, asked_by, moment(asked_at)]
     .filter(Boolean)
     .join(" · ");
@@ -168,23 +161,29 @@ function whoIsSilent() {
   return [" ", h("a", { href: link("outages") }, "See who is out of reach"), "."];
 }
 
-function likelyMistakes(answer, reword) {
+export function likelyMistakes(where, reword) {
   const list = h("div.likely-mistakes");
   const show = ({ unknown }) =>
     fill(
       list,
-      unknown.map((name) => h("p", slip(name, answer.where, reword))),
+      unknown.map((name) => h("p", slip(name, where, reword))),
     );
-  post("/v1/check", { where: answer.where }).then(show, () => list.remove());
+  post("/v1/check", { where }).then(show, () => list.remove());
   return list;
 }
 
 function actions(answer) {
   const { id, saved, where } = answer;
-  const save = (name, path) => async () => download(name, await file(path));
+  const [evidence, registry] = [`evidence-${id}.json`, `fleet-${id}.json`];
+  const howToCheck = h("p.quiet.small.how-to-check", { role: "status" });
+  const save = (name, path) => async () => {
+    download(name, await file(path));
+    const command = h("code", `tallyproof verify ${evidence} --fleet ${registry}`);
+    fill(howToCheck, "With both the evidence and the registry, run ", command);
+  };
   const permanent = link("ask", { answer: id });
   const copyLink = async (element) => {
-    await navigator.clipboard.writeText(new URL(permanent, location).href);
+    await navigator.clipboard.writeText(await liveLink(permanent));
     fill(element, "Copied");
   };
   return h(
@@ -193,13 +192,11 @@ function actions(answer) {
       h("a.button", { href: permanent }, "Permanent link"),
       button("", "Copy link", copyLink),
     ],
-    button("", "Download CSV", () =>
-      hasLists(answer) && explain.listsOnlySome(answer)
-        ? exportHosts(id, "csv")
-        : downloadCsv(answer),
-    ),
-    saved &&
-      button("", "Download evidence", save(`evidence-${id}.json`, `/v1/queries/${id}/evidence`)),
+    button("", "Download CSV", () => exportMatches(answer)),
+    saved && [
+      button("", "Download evidence", save(evidence, `/v1/queries/${id}/evidence`)),
+      button("", "Download registry", save(registry, `/v1/fleet?answer=${id}`)),
+    ],
     h("a.button.end", { href: link("watch", { where }) }, "Watch"),
     mayAsk() &&
       button("", "Name this question", (element) => {
@@ -207,88 +204,54 @@ function actions(answer) {
         element.replaceWith(naming);
         naming.elements.name.focus();
       }),
+    howToCheck,
   );
-}
-
-/**
- * Each row carries the answer's status and the kind of list, because the file is often read without
- * this page.
- */
-async function downloadCsv(answer) {
-  const about = [
-    explain.listsOnlySome(answer)
-      ? "sample"
-      : answer.exact
-        ? "every match heard"
-        : "proven matches",
-    answer.status,
-    answer.where,
-    answer.asked_at,
-    answer.id,
-  ];
-  const rows = (await placesOf(answer.hosts)).map(({ host, store, region }) => [
-    host,
-    store,
-    region,
-    ...about,
-  ]);
-  const titles = ["host", "store", "region", "list", "status", "where", "asked_at", "answer"];
-  download(`hosts-${answer.id}.csv`, new Blob([csv([titles, ...rows])], { type: "text/csv" }));
 }
 
 /** Each list of what the count leaves out, with what to do about it. */
 function trouble(answer) {
-  const { withheld_hosts = [], silent_hosts = [], switched_off_hosts = [] } = answer;
+  const { hosts_to_check: lists = [], charges = [] } = answer.explanation;
   const relay = ({ relay }) => h("a", { href: link("fleet", { relay }) }, relay);
   const store = (store) => h("a", { href: link("fleet", { store }) }, store);
-  const charges = Map.groupBy(
-    answer.named_relays.toSorted((a, b) => b.proven - a.proven),
-    ({ offence, proven }) =>
-      proven
-        ? `Proven: ${explain.OFFENCES[offence] ?? offence}. Choose one to see the proof.`
-        : offence === "forged_witness"
-          ? "Unproven: sent a forged witness. This answer holds no proof of that."
-          : `Unproven: ${explain.OFFENCES[offence] ?? offence}. A firewall can look the same.`,
-  );
-  const sections = [
-    names("Withheld hosts", sentences.withheld_hosts, withheld_hosts.map(hostLink), {
-      tone: "bad",
-    }),
-    names("Earlier matches now unheard", sentences.silent_hosts, silent_hosts.map(hostLink)),
+  const allUnheard = () => exportHosts(answer.id, "csv", { state: "unheard" });
+  const hosts = ({ title, kind, total, hosts, advice }) =>
+    names(title, advice, hosts.map(hostLink), {
+      total,
+      tone: kind === "withheld" ? "bad" : "warn",
+      action:
+        kind === "unheard" &&
+        answer.saved &&
+        h("div.row.actions", button("", "Download all unheard hosts", allUnheard)),
+    });
+  const charged = answer.named_relays.map((named, n) => ({ ...named, charge: charges[n] }));
+  const relays = ([charge, named]) =>
     names(
-      "Earlier matches switched off",
-      sentences.switched_off_hosts,
-      switched_off_hosts.map(hostLink),
-    ),
+      "Named relays",
+      `Each ${charge}. ${named[0].proven ? "Choose one to see the proof." : sentences.unproven_relays}`,
+      named.map(relay),
+      { tone: named[0].proven ? "bad" : "warn" },
+    );
+  const sections = [
+    ...lists.filter(({ kind }) => kind !== "unheard").map(hosts),
     names(
       "Unheard stores",
       `${sentences.unheard_stores} The Outages page says which are down and which are cut off.`,
       answer.unheard_stores.map(store),
     ),
-    ...[...charges].map(([charge, relays]) =>
-      names("Named relays", charge, relays.map(relay), { tone: relays[0].proven ? "bad" : "warn" }),
-    ),
-    unheardHosts(answer),
+    ...[
+      ...Map.groupBy(
+        charged.toSorted((a, b) => b.proven - a.proven),
+        ({ charge }) => charge,
+      ),
+    ].map(relays),
+    ...lists.filter(({ kind }) => kind === "unheard").map(hosts),
   ];
   return sections.some(Boolean) && h("div.trouble", sections);
 }
 
-function unheardHosts({ id, saved, unheard_count: total, unheard_hosts: hosts = [] }) {
-  const downloadAll = async () => {
-    const { hosts } = await get(`/v1/queries/${id}/hosts?state=unheard`);
-    const rows = [["host", "state", "answer"], ...hosts.map((host) => [host, "unheard", id])];
-    download(`unheard-${id}.csv`, new Blob([csv(rows)], { type: "text/csv" }));
-  };
-  const some = total > hosts.length ? `These are ${hosts.length} of them. ` : "";
-  return names("Unheard hosts", some + sentences.unheard_hosts, hosts.map(hostLink), {
-    total,
-    action: saved && h("div.row.actions", button("", "Download all unheard hosts", downloadAll)),
-  });
-}
-
-function names(title, remark, items, { tone = "warn", total = items.length, action } = {}) {
+function names(title, remark, items, { tone = "warn", total = number(items.length), action } = {}) {
   if (items.length === 0) return false;
-  const heading = h("h2", title, h(`span.badge.${tone}`, number(total)));
+  const heading = h("h2", title, h(`span.badge.${tone}`, total));
   const list = nameList(items, NAMES_SHOWN);
   return h("section.card", heading, h("p.quiet", withCode(remark)), list, action);
 }

@@ -35,12 +35,12 @@ function draw(points, width, { describe = headline, threshold }) {
   const x = (point) => LEFT + 12 + ((time(point) - start) / span) * (right - LEFT - 24);
 
   // A suspect interval can reach the size of the fleet, so it is cut off and does not set the scale.
-  // Nor do the hosts on which the question failed.
+  // Nor do whole stores that are closed or dark, or the hosts on which the question failed.
   const isVerified = (point) => point.status === "verified";
-  const top = (point) => likelyInterval(point)[1];
+  const top = (point) => (likelyInterval(point) ?? point.interval)[1];
   const highest = Math.max(
     threshold || 1,
-    ...points.map((p) => (isVerified(p) ? top(p) - (p.failed_count ?? 0) : (p.count ?? 0))),
+    ...points.map((p) => (isVerified(p) ? Math.min(top(p), 2 * p.count + 1) : (p.count ?? 0))),
   );
   const step = roundStep(highest / 5);
   const steps = Math.floor(highest / step) + 1;

@@ -17,7 +17,7 @@ const EXAMPLES = [
   ["Older than a release", 'version(patch) < "7.2"', "patch"],
   ["Any signature at all", "size(signatures) > 0", "signatures"],
   ["Nearly out of disk", "disk_free_pct < 10", "disk_free_pct"],
-  ["An old package", 'version(packages["openssl"]) < "3.0.14"', "packages"],
+  ["An old package", '"openssl" in packages && packages.openssl < "3.0.14"', "packages"],
   ["A running process", 'processes.exists(p, p.name == "nc")', "processes"],
   ["An open port", "23 in ports", "ports"],
   ["By label", 'region == "west" && host.contains("-pos-")'],
@@ -25,12 +25,26 @@ const EXAMPLES = [
 ];
 
 /** Returns the form, the `help` that goes with it, and ways to change what it shows. */
-export function editor({ where = "", controls, options, onSubmit }) {
+export function editor({ where, controls, options, onSubmit }) {
+  const usage = mayAsk()
+    ? "Enter asks. Shift+Enter starts a new line."
+    : "Your token can read answers, but not ask.";
+  const box = expressionBox({ where, controls, usage, autofocus: true });
+  const submit = () => mayAsk() && onSubmit(box.input.value);
+  const element = form(".editor", submit, box.element, options);
+  const help = h("div.help");
+  const complain = (error) => fill(help, h("p.problem", sentence(error.message)));
+  fillHelp(help, box.set, box.insert).catch(complain);
+  return { ...box, element, help };
+}
+
+/** A field for a question, which marks what is wrong with it as it is typed. */
+export function expressionBox({ where = "", controls, usage, autofocus }) {
   const input = h("textarea", {
     id: "where",
     rows: 1,
     required: true,
-    autofocus: true,
+    autofocus,
     spellcheck: "false",
     autocapitalize: "off",
     placeholder: "An expression that is true or false on each host",
@@ -41,14 +55,11 @@ export function editor({ where = "", controls, options, onSubmit }) {
   // A textarea cannot underline, so the marks are on a copy of its text that lies behind it.
   const backdrop = h("div.backdrop", { "aria-hidden": "true" });
   const note = h("p.note", { id: "where-note", role: "status" });
-  const help = h("div.help");
-  const element = form(
-    ".editor",
-    () => mayAsk() && onSubmit(input.value),
+  const element = h(
+    "div.expression",
     h("label", { for: "where" }, "How many hosts match"),
     h("div.row", h("div.field", backdrop, input), controls),
     note,
-    options,
   );
   let timer;
 
@@ -64,8 +75,7 @@ export function editor({ where = "", controls, options, onSubmit }) {
   }
 
   function changed() {
-    const usage = "Enter asks. Shift+Enter starts a new line.";
-    mark("", mayAsk() ? usage : "Your token can read answers, but not ask.");
+    mark("", usage);
     clearTimeout(timer);
     if (input.value.trim()) timer = setTimeout(check, CHECK_AFTER_MS, input.value);
   }
@@ -103,24 +113,21 @@ export function editor({ where = "", controls, options, onSubmit }) {
 
   input.value = where;
   changed();
-  fillHelp(help, set, insert).catch((error) => fill(help, h("p.problem", sentence(error.message))));
-  return { element, help, set, markMistake };
+  return { element, input, set, insert, markMistake };
 }
 
 /** For a textarea, in which Shift+Enter still starts a new line. */
-export function submitOnEnter(event) {
+function submitOnEnter(event) {
   if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
   event.preventDefault();
   event.target.form.requestSubmit();
 }
 
-/** Says that a name is not known, and offers the nearest that is. */
-export function slip({ name, nearest }, expression, set) {
+/** Says that a name is not known. With `set`, the nearest that is known is a click away. */
+export function slip({ name, nearest, warning }, expression, set) {
   const fix = () => set(expression.replace(nameIn(name), nearest));
-  return [
-    ["No fact named ", h("code", name), " is known. "],
-    nearest && ["Did you mean ", button(".chip", nearest, fix), "?"],
-  ];
+  const isOffer = (part) => set && part instanceof Element && part.textContent === nearest;
+  return withCode(warning).map((part) => (isOffer(part) ? button(".chip", nearest, fix) : part));
 }
 
 /** Puts the expression that was probably meant in the box. */

@@ -7,7 +7,10 @@ import { listsOnlySome } from "../explain.js";
 const GROUPS_SHOWN = 12;
 
 export function groupsView(answer) {
-  const { groups = [], other_groups: others, group_by, status } = answer;
+  const { other_groups: others, group_by, status } = answer;
+  const groups = [...(answer.groups ?? []), ...(answer.unheard_groups ?? [])];
+  const figures = answer.explanation.group_figures;
+  const figure = (group) => (group === others ? figures.at(-1) : figures[groups.indexOf(group)]);
   if (groups.length === 0) return false;
   const estimated = !answer.groups_exact && listsOnlySome(answer);
   // Show the interval only for a verified answer, since otherwise its upper end is unreliable.
@@ -31,7 +34,7 @@ export function groupsView(answer) {
       "div",
       h("dt", name),
       h("dd.track", { "aria-hidden": "true" }, drawn),
-      h("dd.figure", `${estimated ? "≈ " : ""}${number(group.count)}`),
+      h("dd.figure", figure(group)),
       h("dd.range", hasRange(group) && group.interval.map(number).join(" to ")),
     );
   const chart = h("dl.groups");
@@ -55,7 +58,7 @@ export function groupsView(answer) {
     h(
       "div.row.actions",
       h("h2", "By", h("code", group_by), h("span.badge", estimated ? "estimated" : "counted")),
-      button(".end", "Download groups", () => downloadGroups(answer, estimated)),
+      button(".end", "Download groups", () => downloadGroups({ ...answer, groups }, estimated)),
     ),
     chart,
     more > 0 && button(".plain", plural(more, "more value"), showAll),

@@ -3,21 +3,31 @@
 
 import { file, get } from "../api.js";
 import { button, download, fill, h } from "../dom.js";
-import { number, sentence } from "../format.js";
-import { basis, split } from "../explain.js";
-import { hostLink } from "./hosts.js";
+import { csv, number, sentence } from "../format.js";
+import { basis, listsOnlySome, split } from "../explain.js";
+import { hostLink, placesOf } from "./hosts.js";
 
 const NAMES_SHOWN = 60;
 const FETCHED_AT_ONCE = 20_000;
 
-/** Downloads the hosts in one state, or in all. */
-export async function exportHosts(id, format, state) {
-  const query = new URLSearchParams({ format, ...(state && { state }) });
-  download(`${state ?? "hosts"}-${id}.${format}`, await file(`/v1/queries/${id}/export?${query}`));
+/** Downloads the hosts in one `state`. With `host`, only those whose names have that in them. */
+export async function exportHosts(id, format, { state, host = "" }) {
+  const query = new URLSearchParams({ format, state, host });
+  download(`${state}-${id}.${format}`, await file(`/v1/queries/${id}/export?${query}`));
+}
+
+/** An answer that was not saved has only the matches that signed, which get the same columns. */
+export async function exportMatches(answer) {
+  const { id, saved, hosts } = answer;
+  if (saved) return exportHosts(id, "csv", { state: "matched" });
+  const about = ["matched", true, listsOnlySome(answer), id];
+  const rows = (await placesOf(hosts)).map((it) => [it.host, it.store, it.region, ...about]);
+  const titles = ["host", "store", "region", "state", "signed", "sampled", "answer"];
+  download(`matched-${id}.csv`, new Blob([csv([titles, ...rows])], { type: "text/csv" }));
 }
 
 export function listsView(answer) {
-  const { matched, failed, unheard, switchedOff } = split(answer);
+  const { matched, failed, unheard, switchedOff, dormant } = split(answer);
   const states = [
     ["matched", "Matched", matched],
     ["failed", "Failed", failed],
@@ -25,6 +35,7 @@ export function listsView(answer) {
     answer.away > 0 && ["away", "Unheard and away", answer.away],
     answer.cut_off > 0 && ["cut_off", "Unheard and cut off", answer.cut_off],
     ["switched_off", "Switched off", switchedOff],
+    dormant > 0 && ["dormant", "Dormant", dormant],
   ].filter(Boolean);
   const option = ([value, title, hosts]) => h("option", { value }, `${title} (${number(hosts)})`);
   const state = h("select", { "aria-label": "Which hosts", onchange: show }, states.map(option));
@@ -60,7 +71,9 @@ export function listsView(answer) {
   else fill(note, load());
 
   const save = (title, format) =>
-    button("", title, () => exportHosts(answer.id, format, state.value));
+    button("", title, () =>
+      exportHosts(answer.id, format, { state: state.value, host: filter.value }),
+    );
   return h(
     "section.card.lists",
     h("h2", "Every host"),

@@ -3,7 +3,7 @@
 import { get, mayAsk, put, session } from "../api.js";
 import { fill, form, h, link, withCode } from "../dom.js";
 import { plural, sentence } from "../format.js";
-import { submitOnEnter } from "./editor.js";
+import { expressionBox } from "./editor.js";
 
 const PERIODS_S = [10, 60, 300, 900, 3600, 86_400];
 const UNITS = [
@@ -29,14 +29,8 @@ export function monitorForm(monitor) {
   const keptHeaders = (monitor.header_names ?? []).map((name) => `${name}: ••••••`).join("\n");
   const [isNew, isAdmin] = [!name, session.user.role === "admin"];
   const failure = h("p.problem", { role: "alert" });
-  const question = h("textarea", {
-    rows: where.split("\n").length,
-    required: true,
-    spellcheck: "false",
-    autocapitalize: "off",
-    onkeydown: submitOnEnter,
-  });
-  question.value = where;
+  const box = expressionBox({ where });
+  const question = box.input;
   // A textarea rewrites line endings, and a question that differs by a byte loses its counts.
   const untouched = question.value;
 
@@ -54,6 +48,7 @@ export function monitorForm(monitor) {
       if (secret && !webhook) element.replaceWith(secretView(name, secret));
       else location.hash = link("monitors", { name });
     } catch (error) {
+      if (error.line) box.markMistake(error);
       fill(failure, withCode(sentence(error.message)));
     }
   }
@@ -76,7 +71,7 @@ export function monitorForm(monitor) {
       autofocus: true,
       placeholder: "till-skimmer",
     }),
-    h("label.code", "How many hosts match", question),
+    box.element,
     h(
       "div.row",
       h(

@@ -1,5 +1,7 @@
 //! Serves the web console, whose files are in `console/` and are compiled in as they are.
 
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use axum::Router;
@@ -7,26 +9,43 @@ use axum::http::{HeaderName, HeaderValue, Method, header};
 use axum::routing::get;
 use bytes::Bytes;
 use include_dir::{Dir, include_dir};
+use serde_json::json;
 use tallyproof_api::{OUT_OF_DATE_HEADER, explain};
 use tower_http::cors::CorsLayer;
 
 use crate::config::Peer;
 
 static FILES: Dir = include_dir!("$CARGO_MANIFEST_DIR/console");
+const WORKER: &str = "worker.js";
 
 pub fn routes<S: Clone + Send + Sync + 'static>(peers: &[Peer]) -> Router<S> {
     let policy = content_security_policy(peers);
     let sentences = format!("export default {};\n", explain::fixed_sentences());
-    let files = files_in(&FILES).into_iter().chain([("sentences.js", sentences.into())]);
-    files.fold(Router::new(), |router, (name, content)| {
-        let path = if name == "index.html" { "/".into() } else { format!("/console/{name}") };
+    let mut files = BTreeMap::from_iter(files_in(&FILES));
+    files.insert("sentences.js", sentences.into());
+    files.insert(WORKER, worker(&files, &policy));
+    files.into_iter().fold(Router::new(), |router, (name, content)| {
         let headers = [
             (header::CONTENT_TYPE, HeaderValue::from_static(media_type(name))),
             (header::CONTENT_SECURITY_POLICY, policy.clone()),
             (header::REFERRER_POLICY, HeaderValue::from_static("no-referrer")),
+            (HeaderName::from_static("service-worker-allowed"), HeaderValue::from_static("/")),
         ];
-        router.route(&path, get(async move || (headers, content)))
+        router.route(&path_of(name), get(async move || (headers, content)))
     })
+}
+
+fn path_of(name: &str) -> String {
+    if name == "index.html" { "/".into() } else { format!("/console/{name}") }
+}
+
+/// The service worker, after the list of files that it keeps. Its copies have the policy too.
+fn worker(files: &BTreeMap<&str, Bytes>, policy: &HeaderValue) -> Bytes {
+    let mut hasher = DefaultHasher::new();
+    (files, policy).hash(&mut hasher);
+    let paths = Vec::from_iter(files.keys().filter(|&&it| it != WORKER).map(|it| path_of(it)));
+    let build = json!({ "id": hasher.finish().to_string(), "paths": paths });
+    [format!("const BUILD = {build};\n").as_bytes(), &files[WORKER]].concat().into()
 }
 
 /// Lets a console whose own querier has died carry on through this one.
@@ -46,13 +65,14 @@ fn files_in(dir: &'static Dir) -> Vec<(&'static str, Bytes)> {
     own.chain(dir.dirs().flat_map(files_in)).collect()
 }
 
-/// With no trusted types allowed, the browser refuses to turn any string into markup or code.
+/// The one policy of trusted types gives only the service worker's URL, so the browser refuses to
+/// turn any string into markup or code.
 fn content_security_policy(peers: &[Peer]) -> HeaderValue {
     let queriers = origins(peers).collect::<Vec<_>>().join(" ");
     let policy = format!(
         "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
          connect-src 'self' {queriers}; base-uri 'none'; form-action 'none'; \
-         frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+         frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types worker-url"
     );
     HeaderValue::from_str(&policy).expect("origins hold only plain characters")
 }

@@ -88,6 +88,7 @@ pub async fn set(
                 change = change.delete(MATCHES, name);
             }
             (state.last_check, change) = (None, clear(ledger, change, CHECKS, name)?);
+            state.warnings.clear();
         } else if !is_moved {
             return Ok(change);
         }

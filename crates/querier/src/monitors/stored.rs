@@ -2,6 +2,7 @@
 
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
+use tallyproof_api::explain;
 use tallyproof_api::monitor::{
     Check, DeliveryState, Event, EventType, Health, Monitor, NewMonitor,
 };
@@ -213,6 +214,8 @@ impl Stored {
             warnings: overdue.then(|| OVERDUE.into()).into_iter().chain(state.warnings).collect(),
             unconfirmed_count: state.unconfirmed_count.max(state.unconfirmed_hosts.len() as u64),
             unconfirmed_hosts: state.unconfirmed_hosts,
+            headline: state.last_check.as_ref().map(explain::check_headline),
+            figure: state.last_check.as_ref().map(explain::check_figure),
             last_check: state.last_check,
             pending_calls: pending.len(),
             webhook_error: oldest.and_then(|event| event.delivery?.error),

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use jiff::Timestamp;
+use tallyproof_api::explain;
 use tallyproof_api::host_matches::{HostMatches, MatchedAnswer, MatchedMonitor};
 use tallyproof_ledger::{HistoryFilter, Keyed, Ledger};
 use tallyproof_registry::{AgentId, Registry};
@@ -62,6 +63,7 @@ impl Named {
                         asked_by: summary.asker,
                         status: answer.status,
                         count: answer.count,
+                        figure: explain::figure(&answer),
                     };
                     found.push((at, matched));
                 }

@@ -9,6 +9,9 @@ use crate::{
     groups::{Breakdown, Draw},
 };
 
+const NO_GROUP_VALUE: &str =
+    "What the matches are grouped by failed on all of them. Check its facts' names and types.";
+
 impl Statement {
     pub(super) fn answer(&self, registry: &Registry, members: &[AgentId]) -> Answer {
         let Coverage { fleet, scope, matched, failed, failed_in_scope, not_asked, .. } =
@@ -84,6 +87,9 @@ impl Statement {
             warnings: sample.warnings(),
             ..Answer::default()
         };
+        if self.version >= Version::V4 && answer.has_no_group_value() {
+            answer.warnings.push(NO_GROUP_VALUE.into());
+        }
         answer.allow_for_unregistered(unregistered.into());
         if registry_incomplete {
             answer.allow_for_every_host();

@@ -6,8 +6,9 @@ use clap::Args;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tallyproof_api::client::{Client, Reply};
+use tallyproof_api::explain;
 use tallyproof_daemon::cli::Connection;
-use tallyproof_question::QuestionError;
+use tallyproof_question::{Question, QuestionError};
 use tallyproof_sketch::{Answer, AskOptions, Status};
 
 use super::display;
@@ -16,6 +17,7 @@ use super::terminal::{RED, harmless, paint, print_json, with_progress};
 use crate::arguments::escaped;
 
 pub const REFUSED: u8 = 5;
+const ONLY_A_FLOOR: u8 = 7;
 
 /// Ask the fleet a question
 ///
@@ -49,6 +51,10 @@ pub struct Ask {
     /// List every host, store and relay that the answer names
     #[arg(long)]
     all: bool,
+    /// Exit with 7, and not 0, if more hosts may match than were counted, as when any that could
+    /// match is unheard or switched off, or the question failed on it
+    #[arg(long)]
+    certain: bool,
     /// Print the answer as the API gave it
     #[arg(long)]
     json: bool,
@@ -103,7 +109,10 @@ impl Ask {
             Some(_) => eprintln!("error: nothing was exported, since the answer was not saved"),
             None => {}
         }
-        Ok(ExitCode::from(exit_code(&answer)))
+        Ok(ExitCode::from(match exit_code(&answer) {
+            0 if self.certain && !explain::is_whole(&answer) => ONLY_A_FLOOR,
+            code => code,
+        }))
     }
 }
 
@@ -118,7 +127,10 @@ impl Wording {
     ) -> (String, Reply) {
         let mut ask = || loop {
             let wording = self.look_up(client)?;
-            let expression = host.map_or(wording.clone(), |host| of_one_host(host, &wording));
+            if let Some(Err(mistake)) = host.map(|_| Question::compile(&wording)) {
+                return Ok((wording, refusal_of_mistake(&mistake)));
+            }
+            let expression = host.map_or(wording.clone(), |it| explain::of_one_host(it, &wording));
             if self.named.is_some() {
                 eprintln!("Asking it as it was last known: {}", harmless(&wording));
             }
@@ -163,12 +175,6 @@ impl Wording {
     }
 }
 
-fn of_one_host(host: &str, question: &str) -> String {
-    // A comment on the last line would swallow the bracket.
-    let end = if question.lines().last().is_some_and(|it| it.contains("//")) { "\n" } else { "" };
-    format!("host == {} && ({question}{end})", json!(host))
-}
-
 fn check_enrolled(client: &Client, host: &str) -> Result<()> {
     let known: Value = client.get(&format!("/v1/hosts/{}", escaped(host)))?.success()?.json()?;
     ensure!(known["until"].is_null(), "the host has left the fleet");
@@ -187,6 +193,12 @@ pub fn refuse(error: &Error, as_json: bool) -> Result<ExitCode> {
 fn refusal(error: &Error) -> Reply {
     let refusal = json!({ "status": "refused", "reason": format!("{error:#}") });
     Reply { status: 503, body: refusal.to_string().into(), is_out_of_date: false }
+}
+
+fn refusal_of_mistake(mistake: &QuestionError) -> Reply {
+    let (reason, QuestionError { line, column, .. }) = (mistake.to_string(), mistake);
+    let refusal = json!({ "status": "refused", "reason": reason, "line": line, "column": column });
+    Reply { status: 400, body: refusal.to_string().into(), is_out_of_date: false }
 }
 
 /// Explains a refusal on stderr, with a caret under any mistake.

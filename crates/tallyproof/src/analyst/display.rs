@@ -6,7 +6,7 @@ use anstyle::Style;
 use serde::Deserialize;
 use serde_json::json;
 use tallyproof_api::client::Client;
-use tallyproof_api::explain::{self, Split, Tone};
+use tallyproof_api::explain::{self, HostsToCheck, ListKind, Split, Tone};
 use tallyproof_api::figures::{number, percent, roughly};
 use tallyproof_sketch::{Answer, HostState};
 
@@ -18,8 +18,12 @@ use super::terminal::{
 const NAMES_SHOWN: usize = 10;
 const BAR_CELLS: u64 = 60;
 
-const UNPROVEN_RELAYS: &str = "Unproven: a dead relay or a firewall can look the same. \
-    `tallyproof store list` shows which unheard stores use them.";
+#[derive(Clone, Copy, PartialEq)]
+enum UnheardHosts {
+    OnlyInTheAnswer,
+    CanBeFetched,
+    AlreadyListed,
+}
 
 /// Prints a whole answer. With a client, it also looks up the hosts' stores and regions, and any
 /// misspelt fact names.
@@ -39,8 +43,11 @@ pub fn answer(answer: &Answer, client: Option<&Client>, in_full: bool) -> io::Re
     if client.is_some() && has_more_matches(answer) {
         print([paint(DIM, format!("  {}", how_to_list(answer)))])?;
     }
-    print(missing(answer, limit))?;
-    print(unheard(answer, client.is_some() && answer.saved, limit))?;
+    let unheard = match client.is_some() && answer.saved {
+        true => UnheardHosts::CanBeFetched,
+        false => UnheardHosts::OnlyInTheAnswer,
+    };
+    print(missing(answer, unheard, limit))?;
     print(relays(answer, limit))
 }
 
@@ -55,7 +62,7 @@ fn saved_lists(answer: &Answer, client: &Client) -> io::Result<()> {
         let lines = list.hosts.iter().map(|host| format!("  {}", harmless(host))).collect();
         print(section(title, lines, list.hosts.len(), usize::MAX))?;
     }
-    print(missing(answer, usize::MAX))?;
+    print(missing(answer, UnheardHosts::AlreadyListed, usize::MAX))?;
     print(relays(answer, usize::MAX))
 }
 
@@ -107,16 +114,6 @@ pub fn tone(answer: &Answer) -> Style {
     }
 }
 
-/// The count in a table, where there is no room for words.
-pub fn count(answer: &Answer) -> String {
-    match answer.count {
-        Some(count) if explain::is_whole(answer) => number(count),
-        Some(count) if explain::is_sample(answer) => format!("~{}", number(count)),
-        Some(count) => format!("{}+", number(count)),
-        None => "?".into(),
-    }
-}
-
 /// Not wrapped, so that a fix can be copied whole.
 pub fn warnings(texts: &[String]) -> Vec<String> {
     let line = |text: &String| format!("{} {}", paint(YELLOW.bold(), "warning:"), harmless(text));
@@ -125,9 +122,9 @@ pub fn warnings(texts: &[String]) -> Vec<String> {
 
 /// Lists unknown fact names, if the question or its `group_by` failed on too many hosts.
 pub fn likely_mistakes(client: &Client, answer: &Answer) -> Vec<String> {
-    let has_no_value = matches!(answer.groups.as_deref(), Some([only]) if only.failed);
     let question = explain::fails_too_often(answer).then_some(&answer.expression);
-    let failed = question.into_iter().chain(answer.group_by.iter().filter(|_| has_no_value));
+    let failed =
+        question.into_iter().chain(answer.group_by.iter().filter(|_| answer.has_no_group_value()));
     failed.flat_map(|expression| unknown_facts(client, expression)).collect()
 }
 
@@ -145,8 +142,7 @@ pub fn unknown_facts(client: &Client, expression: &str) -> Vec<String> {
     let reply = client.post("/v1/check", &json!({ "where": expression }));
     let checked = reply.and_then(|reply| reply.json::<Checked>());
     let line = |Unknown { name, nearest }| {
-        let guess = nearest.map(|name| format!(" Did you mean `{name}`?")).unwrap_or_default();
-        paint(YELLOW, harmless(&format!("No fact named `{name}` is known.{guess}")))
+        paint(YELLOW, harmless(&explain::unknown_fact(&name, nearest.as_deref())))
     };
     checked.into_iter().flat_map(|checked| checked.unknown).map(line).collect()
 }
@@ -165,14 +161,12 @@ fn summary(answer: &Answer) -> Vec<String> {
     }
     text += explain::advice(answer);
     lines.extend(wrap("", text.split(' ')));
-    lines.extend(answer.facts_age_s.filter(|&age_s| age_s > 0).map(facts_age));
     lines
-}
-
-fn facts_age(age_s: u32) -> String {
-    let age =
-        if age_s < 120 { format!("{age_s} s") } else { format!("{} min", age_s.div_ceil(60)) };
-    paint(DIM, format!("The facts were at most {age} old."))
+        .extend(explain::facts_age(answer).map(|age| paint(DIM, format!("The facts were {age}."))));
+    for sentence in answer.scanned.iter().map(|it| harmless(it)) {
+        lines.extend(wrap("", sentence.split(' ')).into_iter().map(|line| paint(DIM, line)));
+    }
+    lines
 }
 
 /// Each part has its own character, so that the bar reads without colour too.
@@ -196,7 +190,7 @@ fn bar(answer: &Answer) -> Vec<String> {
         bar += &paint(style, mark.repeat(cells.min(BAR_CELLS) as usize));
         let figure = match hosts {
             _ if has_receipts => number(hosts),
-            _ if label == "matched" => count(answer),
+            _ if label == "matched" => explain::figure(answer),
             0 => "none seen".into(),
             _ => format!("~{}", roughly(hosts)),
         };
@@ -248,42 +242,24 @@ fn hosts(answer: &Answer, client: Option<&Client>, limit: usize) -> Vec<String> 
 }
 
 /// Each list of what the count leaves out, with what to do about it.
-fn missing(answer: &Answer, limit: usize) -> Vec<String> {
-    let lists = [
-        ("Withheld hosts", &answer.withheld_hosts, explain::WITHHELD_HOSTS),
-        ("Earlier matches that are now unheard", &answer.silent_hosts, explain::SILENT_HOSTS),
-        (
-            "Earlier matches that have switched off",
-            &answer.switched_off_hosts,
-            explain::SWITCHED_OFF_HOSTS,
-        ),
-        ("Unheard stores", &answer.unheard_stores, &about_unheard_stores()),
-    ];
-    let list =
-        |(title, all, step): (&str, &Vec<String>, &str)| with_step(names(title, all, limit), step);
-    lists.into_iter().flat_map(list).collect()
-}
-
-fn unheard(answer: &Answer, can_fetch: bool, limit: usize) -> Vec<String> {
-    let shown: Vec<_> = answer.unheard_hosts.iter().take(limit).map(|it| harmless(it)).collect();
-    if shown.is_empty() {
-        return Vec::new();
+fn missing(answer: &Answer, unheard: UnheardHosts, limit: usize) -> Vec<String> {
+    let mut lines = Vec::new();
+    for HostsToCheck { title, kind, total, hosts, advice } in explain::hosts_to_check(answer) {
+        let is_unheard = kind == ListKind::Unheard;
+        if is_unheard && unheard == UnheardHosts::AlreadyListed {
+            continue;
+        }
+        let mut list = with_step(names(title, &hosts, limit), &advice);
+        list[1] = paint(BOLD, format!("{title} ({total})"));
+        lines.extend(list);
+        let has_more = answer.unheard_count > hosts.len().min(limit) as u64;
+        if is_unheard && has_more && unheard == UnheardHosts::CanBeFetched {
+            let command = format!("tallyproof answer show {} --hosts unheard", answer.id);
+            lines.push(paint(DIM, format!("  For all: {command}")));
+        }
     }
-    let total = answer.unheard_count;
-    let mut lines = vec![String::new(), paint(BOLD, format!("Unheard hosts ({})", number(total)))];
-    lines.extend(wrap("  ", shown.iter().map(String::as_str)));
-    let more = total.saturating_sub(shown.len() as u64);
-    if more > 0 {
-        let more = format!("  and {} more. {}", number(more), explain::UNHEARD_HOSTS);
-        lines.push(paint(DIM, more));
-    }
-    if more > 0 && can_fetch {
-        lines.push(paint(
-            DIM,
-            format!("  For all: tallyproof answer show {} --hosts unheard", answer.id),
-        ));
-    }
-    lines
+    let stores = names("Unheard stores", &answer.unheard_stores, limit);
+    [lines, with_step(stores, &about_unheard_stores())].concat()
 }
 
 /// Appends advice on what to do next to a section, unless the section is empty.
@@ -308,7 +284,10 @@ fn relays(answer: &Answer, limit: usize) -> Vec<String> {
     });
     let step = match relays.iter().all(|named| named.proven) {
         true => "They are quarantined. `tallyproof relay list --proof RELAY` prints the proof.",
-        false => UNPROVEN_RELAYS,
+        false => &format!(
+            "{} `tallyproof store list` shows which unheard stores use them.",
+            explain::UNPROVEN_RELAYS
+        ),
     };
     with_step(section("Named relays", lines.collect(), relays.len(), limit), step)
 }

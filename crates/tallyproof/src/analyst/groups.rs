@@ -11,12 +11,10 @@ const BAR_CELLS: u64 = 24;
 const GROUPS_SHOWN: usize = 20;
 
 pub fn chart(answer: &Answer, in_full: bool) -> Vec<String> {
-    let (Some(group_by), Some(groups @ [largest, ..])) =
-        (&answer.group_by, answer.groups.as_deref())
-    else {
+    let groups = Vec::from_iter(answer.groups.iter().flatten().chain(&answer.unheard_groups));
+    let (Some(group_by), Some(largest)) = (&answer.group_by, groups.first()) else {
         return Vec::new();
     };
-    let mark = if explain::are_groups_estimated(answer) { "~" } else { "" };
     let row = |label: String, count: u64, [low, high]: [u64; 2]| {
         let cells = (count * BAR_CELLS).div_ceil(largest.count.max(1)).min(BAR_CELLS);
         // Show the interval only for a verified answer, since otherwise its upper end is
@@ -28,7 +26,7 @@ pub fn chart(answer: &Answer, in_full: bool) -> Vec<String> {
         [
             (PLAIN, format!("  {label}")),
             (BLUE, "█".repeat(cells as usize)),
-            (BOLD, format!("{:>8}", format!("{mark}{}", number(count)))),
+            (BOLD, format!("{:>8}", explain::group_figure(answer, count, [low, high]))),
             (DIM, range),
         ]
     };

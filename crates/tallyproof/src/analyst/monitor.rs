@@ -9,6 +9,7 @@ use clap::{Args, Subcommand};
 use jiff::Timestamp;
 use serde_json::{Value, json};
 use tallyproof_api::client::Client;
+use tallyproof_api::explain;
 use tallyproof_api::figures::number;
 use tallyproof_api::monitor::{
     self, Check, Delivery, DeliveryState, Format, Health, MonitorHistory, Monitors, NewMonitor,
@@ -110,14 +111,13 @@ impl Monitor {
                     owner,
                 };
                 let reply = client.put(&path(&name), &new)?.success()?;
-                // Warn of unknown fact names now, since nobody will be watching when the first
-                // check fails.
-                let likely_mistakes = display::unknown_facts(&client, &new.expression);
-                likely_mistakes.iter().for_each(|line| anstream::eprintln!("{line}"));
+                let monitor: monitor::Monitor = reply.json()?;
+                // Nobody will be watching when the first check goes wrong.
+                let warnings = display::warnings(&monitor.warnings);
+                warnings.iter().for_each(|line| anstream::eprintln!("{line}"));
                 if self.json {
                     return Ok(print_json(&reply.body)?);
                 }
-                let monitor: monitor::Monitor = reply.json()?;
                 println!("{name} is {}.", rule(&monitor));
                 extra_headers(&monitor).iter().for_each(|line| println!("{line}"));
                 if let Some(secret) = monitor.secret {
@@ -186,7 +186,7 @@ fn list(Monitors { monitors }: Monitors) -> Result<()> {
         rows.push([
             (BOLD, monitor.name.clone()),
             state(&monitor),
-            (BOLD, check.map(count).unwrap_or_default()),
+            (BOLD, check.map(explain::check_figure).unwrap_or_default()),
             (PLAIN, number(monitor.above.into())),
             (PLAIN, period(monitor.every_s)),
             (DIM, check.map(|check| time(check.at)).unwrap_or_default()),
@@ -234,7 +234,7 @@ fn show(client: &Client, name: &str, limit: usize, json: bool) -> Result<()> {
         [
             (DIM, time(check.at)),
             (style, format!("{:?}", check.status).to_lowercase()),
-            (BOLD, count(check)),
+            (BOLD, explain::check_figure(check)),
             (DIM, check.answer_id.clone().unwrap_or_default()),
         ]
     }));
@@ -258,6 +258,7 @@ fn state(monitor: &monitor::Monitor) -> (Style, String) {
         (false, Health::Suspect) => (YELLOW, "suspect"),
         (false, Health::Stopped) => (YELLOW, "no answers"),
         (false, Health::Verified) if monitor.last_check.is_none() => (DIM, "not checked yet"),
+        (false, Health::Verified) if !monitor.warnings.is_empty() => (YELLOW, "has a warning"),
         (false, Health::Verified) => (GREEN, "ok"),
     };
     (style, words.into())
@@ -280,10 +281,6 @@ fn rule(monitor: &monitor::Monitor) -> String {
 
 fn period(every_s: u32) -> String {
     humantime::format_duration(std::time::Duration::from_secs(every_s.into())).to_string()
-}
-
-fn count(check: &Check) -> String {
-    check.count.map_or("?".into(), number)
 }
 
 fn time(at: Timestamp) -> String {

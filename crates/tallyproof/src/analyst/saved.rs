@@ -1,9 +1,11 @@
 //! Reading what was saved: the verbs of `answer`.
 
+use std::collections::HashSet;
 use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, ValueEnum};
+use jiff::{Timestamp, tz::TimeZone};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tallyproof_api::client::Client;
@@ -26,8 +28,12 @@ use crate::arguments::escaped;
   tallyproof answer list
   tallyproof answer list CVE-2026 --by ann --status suspect")]
 pub struct History {
-    /// Text to find in the expression, ignoring case
+    /// Words to find in the expression, ignoring case, or the start of an ID, or a day such
+    /// as 2027-01-31
     text: Option<String>,
+    /// List only the latest answer to each question
+    #[arg(long)]
+    latest: bool,
     /// Only questions asked with the token of this name
     #[arg(long, value_name = "NAME")]
     by: Option<String>,
@@ -134,7 +140,7 @@ impl History {
                 (PLAIN, local_time(&answer.asked_at, "%F %R")),
                 (PLAIN, answer.asked_by.clone().unwrap_or_default()),
                 (display::tone(&answer), explain::status(&answer).into()),
-                (BOLD, format!("{:>7}", display::count(&answer))),
+                (BOLD, format!("{:>7}", explain::figure(&answer))),
                 (PLAIN, format!("{:>7}", percent(answer.silent_share))),
                 (PLAIN, format!("{:>6}", percent(explain::switched_off_share(&answer)))),
                 (PLAIN, format!("{:>6}", percent(answer.error_share))),
@@ -151,14 +157,27 @@ impl History {
             next: Option<u64>,
         }
 
+        #[derive(Deserialize)]
+        struct Asked {
+            #[serde(rename = "where")]
+            expression: String,
+        }
+
+        let mut questions = HashSet::new();
         let [text, by, status] = [&self.text, &self.by, &self.status]
             .map(|filter| escaped(filter.as_deref().unwrap_or_default()));
         let search = format!("/v1/queries?text={text}&asked_by={by}&status={status}");
+        let offset_min = TimeZone::system().to_offset(Timestamp::now()).seconds() / 60;
+        let search = format!("{search}&utc_offset_min={offset_min}");
+        let search = if self.latest { search + "&per_question=1" } else { search };
         let (mut found, mut next) = (Vec::new(), Some(u64::MAX));
         while let Some(before) = next.filter(|_| found.len() < self.limit) {
             let path = format!("{search}&before={before}&limit={}", self.limit - found.len());
             let page: Page = client.get(&path)?.success()?.json()?;
-            found.extend(page.answers);
+            for answer in page.answers {
+                let Asked { expression } = serde_json::from_str(answer.get())?;
+                found.extend((questions.insert(expression) || !self.latest).then_some(answer));
+            }
             next = page.next;
         }
         Ok(found)

@@ -93,7 +93,7 @@ test("groups are a bar chart, in which an estimate never looks like a count", as
 
   await page.getByLabel("Group by").fill("n % 2");
   await ask("true");
-  assert.match((await shown(".figure")).join(), /^≈ \d+,≈ \d+$/);
+  assert.match((await shown(".figure")).join(), /^~\d+,~\d+$/);
   assert.match((await shown(".range")).join(), /^\d+ to \d+,\d+ to \d+$/);
   await see(".breakdown", RegExp(`Estimated from a random ${FULL_SAMPLE}`));
 
@@ -106,8 +106,8 @@ test("an answer says what rests on the querier, and finds and exports any host",
   await ask("n >= 100 || missing");
   await page.getByRole("link", { name: "group by region" }).click();
   await page.locator(".answer").waitFor({ state: "detached" });
-  assert.equal(await ask("n >= 100 || missing"), "1,100 hosts match");
-  assert.deepEqual(await page.locator(".groups .figure").allTextContents(), ["552", "548"]);
+  assert.equal(await ask("n >= 100 || missing"), "At least 1,100 hosts match");
+  assert.deepEqual(await page.locator(".groups .figure").allTextContents(), ["552+", "548+"]);
   await see(
     ".lists",
     RegExp(`Of the 1,100 matches, ${FULL_SAMPLE} signed.*querier's word.*first 60 of 1,100`),
@@ -120,7 +120,8 @@ test("an answer says what rests on the querier, and finds and exports any host",
     readFileSync(await download(label), "utf8")
       .trimEnd()
       .split("\n");
-  assert.equal((await lines("Download CSV")).length, 1 + 1200);
+  assert.equal((await lines("Download CSV")).length, 1 + 1100);
+  await page.getByLabel("Find a host").fill("");
   await page.getByLabel("Which hosts").selectOption("failed");
   const failed = (await lines("JSON lines")).map((line) => JSON.parse(line).host);
   assert.deepEqual(
@@ -165,7 +166,7 @@ test("an answer that the first release saved shows its figures as estimates", as
   await page.route(`**/v1/queries/${usual.id}?*`, (route) => route.fulfill({ json }));
   await page.goto(`${lab.queriers[0].url}/#/ask?answer=${usual.id}`);
   assert.equal(await account(), "Not in the count: about 2,000 hosts unheard.");
-  assert.deepEqual(await figures(), ["0", "≈ 398,000", "None seen", "≈ 2,000"]);
+  assert.deepEqual(await figures(), ["0+", "≈ 398,000", "None seen", "≈ 2,000"]);
 });
 
 test("a version that is compared as text gets a warning, and a fix that is a click away", async () => {
@@ -197,8 +198,8 @@ test("a script tag in a host name or an expression is only ever text", async () 
   const shown = await page.locator(".regions li").allTextContents();
   assert.deepEqual(shown.sort(), [...HOSTILE.slice(0, 3), "a\\u{202e}b"].sort());
   const csv = readFileSync(await download("Download CSV"), "utf8");
-  assert.match(csv, /^"'=1\+1","s2","west","every match heard","verified",/m);
-  assert.match(csv, /^"""><img src=x onerror=alert\(2\)>","s1"/m);
+  assert.match(csv, /^'=1\+1,s2,west,matched,true,false,/m);
+  assert.match(csv, /^"""><img src=x onerror=alert\(2\)>",s1,/m);
   await go("History");
   await see(".saved td", expression);
   assert.equal(await page.locator("main img, main script").count(), 0);
@@ -267,17 +268,15 @@ test("a watch shows growth while its answers are suspect", async () => {
   await page.getByLabel("How often").selectOption("2");
   await page.locator("#where").fill("n in [5, 6, 7]");
   await press("Start");
-  await see(".headline", /^No answer from .*; 3 hosts match$/);
+  await see(".headline", /^No answer from .*; at least 3 hosts match$/);
   const stricken = HOSTS.slice(200, 260);
   await lab.setFacts(stricken.map((host) => ({ ...host, facts: { ...host.facts, n: 5 } })));
   // Read the advice together with its headline, since the watch goes on.
-  const grown = page.locator(".headline", { hasText: /^No answer from .*; 43 hosts match$/ });
+  const grown = page.locator(".headline", {
+    hasText: /^No answer from .*; at least 43 hosts match$/,
+  });
   const advice = await page.locator(".answer", { has: grown }).locator(".advice").textContent();
-  // A count that is not exact, as when a witness was late, must be shown as "3+".
-  const { stdout } = await lab.tallyproof("history", "n in [5, 6, 7]", "--json", "-n", "200");
-  const saved = JSON.parse(`[${stdout.trim().split("\n")}]`);
-  const first = saved.findLast(({ count }) => count != null).exact ? "3" : "3\\+";
-  assert.match(advice, RegExp(`^Growing.*from ${first} at .* to 43 at`));
+  assert.match(advice, /^Growing.*from 3\+ at .* to 43\+ at/);
   await press("Stop");
   await lab.setFacts(stricken);
   await heal();
@@ -422,7 +421,7 @@ test("a forger is named, its proof is a click away, and an admin can lift its qu
   await lab.fault("corrupt", "forge", forger);
   await until(async () => {
     assert.equal(await ask('patch == "7.2"'), "12 hosts match");
-    return (await page.getByText("Proven: signed a forged witness").count()) > 0;
+    return (await page.getByText("signed a forged witness (proven)").count()) > 0;
   });
   await page.getByRole("link", { name: forger }).click();
   await see(".detail pre", /"signature": "[0-9a-f]{128}"/);
@@ -458,7 +457,7 @@ test("when relays drop, the answer is suspect and leads with the silence", async
   assert.match(stdout, /Not in the count: [\d,]+ hosts unheard \(\d+ whole stores/);
   assert.match(stdout, /For all: tallyproof answer show \w+ --hosts unheard/);
   const all = readFileSync(await download("Download all unheard hosts"), "utf8");
-  assert.equal(all.match(/"unheard"/g).length, Number((await figures())[3].replace(",", "")));
+  assert.equal(all.match(/,unheard,/g).length, Number((await figures())[3].replace(",", "")));
   await page.getByRole("link", { name: "See who is out of reach" }).click();
   await see(".outages td", cutOff[0].name);
   await go("Fleet");
@@ -483,8 +482,8 @@ test("hosts that are switched off or unplugged are counted apart, and earlier ma
   await until(async () => (await ask(question)) && (await figures())[4] === "301");
   assert.equal(await account(), line);
   assert.deepEqual(await figures(), ["98", "799", "0", "2", "301"]);
-  await see(".trouble .card", /Earlier matches switched off.*till-1000/);
-  await see(".trouble .card", /Earlier matches now unheard.*till-1001/);
+  await see(".trouble .card", /Earlier matches that have switched off.*till-1000/);
+  await see(".trouble .card", /Earlier matches that are now unheard.*till-1001/);
   await see(".trouble .card", /Unheard hosts2.*till-1001till-1150/);
   const { stdout } = await lab.tallyproof("show", page.url().slice(-32));
   assert.ok(stdout.replaceAll("\n", " ").includes(line), stdout);

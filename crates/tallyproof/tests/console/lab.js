@@ -62,14 +62,14 @@ export async function startLab(hosts, ...options) {
   };
 }
 
-export function startBrowser() {
+export function startBrowser(...flags) {
   const places = process.env.PATH.split(delimiter);
   const found = BROWSERS.flatMap((name) => places.map((place) => join(place, name))).find(
     existsSync,
   );
   const executablePath = process.env.CHROMIUM ?? found;
   if (!executablePath) throw new Error("install Chromium, or set CHROMIUM to its path");
-  return chromium.launch({ executablePath, args: ["--no-proxy-server"] });
+  return chromium.launch({ executablePath, args: ["--no-proxy-server", ...flags] });
 }
 
 /**
@@ -89,6 +89,17 @@ export async function openPage(t, browser) {
     await context.close();
     if (mishaps.length > 0) throw new Error(mishaps.join("\n"));
   });
+  return page;
+}
+
+/** Opens a page of the console at the first querier, as the admin. */
+export async function signedIn(t, browser, lab, path) {
+  const page = await openPage(t, browser);
+  await page.goto(`${lab.queriers[0].url}/#/${path}`);
+  await page.getByLabel("Token").fill(lab.token);
+  await page.getByLabel("Stay signed in").check();
+  await page.getByLabel("Token").press("Enter");
+  await page.getByRole("button", { name: "Sign out" }).waitFor();
   return page;
 }
 

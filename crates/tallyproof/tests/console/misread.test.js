@@ -39,6 +39,7 @@ test("a watch shows no upper bound from an interval that assumed chance", async 
   await page.getByLabel("How many hosts match").waitFor();
   const { usual, first_release } = JSON.parse(readFileSync(CASES));
   const answer = { ...usual, ...first_release, asked_at: new Date(), count: 9, interval: [9, 777] };
+  answer.explanation = { ...answer.explanation, figure: "9+", likely: [9, 777] };
   await page.route("**/v1/queries?*", (route) => route.fulfill({ json: { answers: [answer] } }));
   await page.goto(`${lab.queriers[0].url}/#/watch?where=x`);
   const figures = page.locator("tbody tr").first().locator(".figure");

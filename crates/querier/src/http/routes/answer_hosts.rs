@@ -40,6 +40,8 @@ pub struct WhichExport {
     /// Export only the hosts in this state. Without it, all of the answer's hosts.
     #[param(inline)]
     state: Option<HostState>,
+    /// Export only the hosts whose names have this in them, ignoring case.
+    host: Option<String>,
 }
 
 #[derive(Clone, Copy, Deserialize, ToSchema)]
@@ -95,18 +97,21 @@ pub async fn export(
     State(fleet): State<Arc<Fleet>>,
     _: Reader,
     Path(id): Path,
-    Query(WhichExport { format, state }): Query<WhichExport>,
+    Query(WhichExport { format, state, host }): Query<WhichExport>,
 ) -> Result<Response, Refusal> {
     let (lists, registry) = read(&ledger, &fleet, &id, state).await?;
+    let part = host.unwrap_or_default().to_lowercase();
     let (media_type, heading) = match format {
         Format::Csv => ("text/csv; charset=utf-8", Some(Ok(COLUMNS.into()))),
         Format::Jsonl => ("application/jsonl", None),
     };
     let chunks = lists.into_iter().flat_map(move |list| {
-        let (registry, id) = (Arc::clone(&registry), id.clone());
+        let (registry, id, part) = (Arc::clone(&registry), id.clone(), part.clone());
         (0..list.agents.len().div_ceil(ROWS_PER_CHUNK)).map(move |chunk| {
             let agents = list.agents.iter().skip(chunk * ROWS_PER_CHUNK).take(ROWS_PER_CHUNK);
-            format.write(agents.map(|&agent| Row::new(agent, &list, &registry, &id)))
+            let rows = agents.map(|&agent| Row::new(agent, &list, &registry, &id));
+            format
+                .write(rows.filter(|it| part.is_empty() || it.host.to_lowercase().contains(&part)))
         })
     });
     let body = Body::from_stream(futures_util::stream::iter(heading.into_iter().chain(chunks)));

@@ -29,6 +29,7 @@ mod sign_on;
 mod signed;
 mod stores;
 mod streams;
+mod trend;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -92,6 +93,7 @@ fn documented() -> OpenApiRouter<AppState> {
         .routes(routes!(queries::ask, queries::history))
         .routes(routes!(queries::answer))
         .routes(routes!(queries::evidence))
+        .routes(routes!(trend::trend))
         .routes(routes!(answer_hosts::list))
         .routes(routes!(answer_hosts::export))
         .routes(routes!(question_help::facts))

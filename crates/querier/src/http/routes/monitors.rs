@@ -12,6 +12,7 @@ use tallyproof_ledger::Ledger;
 use utoipa::IntoParams;
 
 use super::extract::{Admin, Analyst, Body, Path, Query, Reader, bearer, check_name};
+use super::question_help::FactNames;
 use crate::access::tokens::TokenStore;
 use crate::monitors;
 use crate::monitors::stored::KEPT_CHECKS;
@@ -43,18 +44,20 @@ pub async fn list(
     responses((status = 200, description = "The monitor and its last check.", body = Monitor)))]
 pub async fn show(
     State(ledger): State<Ledger>,
+    State(names): State<FactNames>,
     Reader(token): Reader,
     Path(name): Path,
 ) -> Result<Json<Monitor>, Refusal> {
     check_name(NAME, &name)?;
-    monitors::show(&ledger, token.role, &name).await.map(Json)
+    let monitor = monitors::show(&ledger, token.role, &name).await?;
+    Ok(Json(with_doubts(monitor, &names).await))
 }
 
 /// Create or replace a monitor
 ///
 /// The queriers ask its question now, and then every `every_s` seconds. Needs the analyst role, or
 /// the admin role if it is another's, or has or had a webhook. An analyst may have 20 monitors, and
-/// then gets 409. docs/monitors.md describes the calls.
+/// then gets 409. The reply's `warnings` say what is probably wrong with the question. docs/monitors.md describes the calls.
 #[utoipa::path(put, path = "/v1/monitors/{name}", tag = "monitors", operation_id = "set_monitor",
     params(("name" = String, Path)), request_body = NewMonitor,
     responses((status = 200, description = "The monitor, with its webhook secret.",
@@ -62,12 +65,25 @@ pub async fn show(
 pub async fn set(
     State(ledger): State<Ledger>,
     State(tokens): State<Arc<TokenStore>>,
+    State(names): State<FactNames>,
     Analyst(token): Analyst,
     Path(name): Path,
     Body(new): Body<NewMonitor>,
 ) -> Result<Json<Monitor>, Refusal> {
     check_name(NAME, &name)?;
-    monitors::set(&ledger, &tokens, &token, &name, new).await.map(Json)
+    let monitor = monitors::set(&ledger, &tokens, &token, &name, new).await?;
+    Ok(Json(with_doubts(monitor, &names).await))
+}
+
+/// Adds what is probably wrong with the monitor's question, until a check has gone well. That
+/// shows that its facts exist, and brings the other warnings.
+async fn with_doubts(mut monitor: Monitor, names: &FactNames) -> Monitor {
+    if monitor.last_check.as_ref().is_none_or(|check| check.reason.is_some()) {
+        let mut doubts = names.doubts_about(&monitor.expression).await;
+        doubts.retain(|doubt| !monitor.warnings.contains(doubt));
+        monitor.warnings.extend(doubts);
+    }
+    monitor
 }
 
 /// Delete a monitor

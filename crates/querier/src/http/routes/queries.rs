@@ -1,5 +1,6 @@
 //! Asking, and reading what was saved.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,9 +9,10 @@ use axum::http::HeaderMap;
 use axum::response::Response;
 use axum::{Extension, Json};
 use bytes::Bytes;
+use jiff::{civil::Date, tz::Offset};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use tallyproof_api::explain::Explanation;
+use tallyproof_api::explain::{self, Explanation};
 use tallyproof_api::token::Token;
 use tallyproof_ledger::{HistoryFilter, Keyed, Ledger};
 use tallyproof_protocol::Prompt;
@@ -37,6 +39,8 @@ pub struct Ask {
     #[serde(rename = "where")]
     #[schema(example = r#"patch == "7.2""#)]
     expression: String,
+    /// Ask this host alone. The answer's `where` is then `host == "NAME" && (...)`.
+    host: Option<String>,
     /// Changes nothing: every answer has the exact count, and saves its lists of hosts.
     #[serde(default, rename = "census")]
     _census: bool,
@@ -55,8 +59,14 @@ pub struct Ask {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Search {
-    /// Text to find in the expression, ignoring case, or a whole answer ID.
+    /// Words that must all be in the expression, ignoring case. A word may also be the start of the
+    /// answer's ID, of four digits or more, or the day on which it was asked, such as 2027-01-31.
     text: Option<String>,
+    /// How many minutes the days in `text` are ahead of UTC.
+    #[serde(default)]
+    utc_offset_min: i16,
+    /// The most answers to any one expression on this page, so that a watch cannot fill it.
+    per_question: Option<usize>,
     /// Only answers to exactly this expression.
     #[serde(rename = "where")]
     expression: Option<String>,
@@ -109,8 +119,12 @@ pub async fn ask(
     Analyst(token): Analyst,
     headers: HeaderMap,
     Query(explain): Query<Explain>,
-    Body(ask): Body<Ask>,
+    Body(mut ask): Body<Ask>,
 ) -> Result<Response, Refusal> {
+    if let Some(host) = &ask.host {
+        Question::compile(&ask.expression)?;
+        ask.expression = explain::of_one_host(host, &ask.expression);
+    }
     let group_by = ask.group_by.map(|it| it.trim().to_owned());
     // The pipeline refuses an expression that does not compile, and says what is wrong with it.
     let valid = group_by.as_deref().filter(|it| Question::compile(it).is_ok());
@@ -165,7 +179,7 @@ pub async fn answer(
 ///
 /// `tallyproof verify` checks it against `/v1/fleet`. It needs the same rights as the answer.
 #[utoipa::path(get, path = "/v1/queries/{id}/evidence", tag = "queries", params(("id" = String, Path)),
-    responses((status = 200, description = "The evidence, as docs/protocol.md describes it.", body = Object)))]
+    responses((status = 200, description = "The evidence, as docs/evidence.md describes it.", body = Object)))]
 pub async fn evidence(
     State(ledger): State<Ledger>,
     Reader(token): Reader,
@@ -186,7 +200,9 @@ pub async fn history(
 ) -> Result<Json<History>, Refusal> {
     let given = |text: Option<String>| text.filter(|text| !text.is_empty());
     let filter = HistoryFilter {
+        periods: days_in(search.text.as_deref().unwrap_or_default(), search.utc_offset_min),
         text: given(search.text),
+        per_question: search.per_question,
         expression: given(search.expression),
         asker: given(search.asked_by),
         status: given(search.status),
@@ -202,6 +218,17 @@ pub async fn history(
     };
     let answers = run_blocking(move || page.items.iter().map(listed).collect::<Result<_, _>>());
     Ok(Json(History { answers: answers.await?, next: page.next }))
+}
+
+/// The words of `text` that are dates, each with the Unix milliseconds of its day.
+fn days_in(text: &str, utc_offset_min: i16) -> Vec<(String, Range<u64>)> {
+    const DAY_MS: u64 = 24 * 3600 * 1000;
+    let day = |word: &str| {
+        let midnight = Offset::UTC.to_timestamp(word.parse::<Date>().ok()?.into()).ok()?;
+        let start = midnight.as_millisecond() - i64::from(utc_offset_min) * 60_000;
+        u64::try_from(start).ok().map(|start| (word.to_lowercase(), start..start + DAY_MS))
+    };
+    text.split_whitespace().filter_map(day).collect()
 }
 
 impl Explain {

@@ -1,14 +1,15 @@
 //! Help with writing a question: which facts there are, and whether an expression would run.
 //!
-//! How many recent answers are searched for fact names. Agents never tell a querier which facts
-//! they have, so it knows only those in its config and those in questions that worked.
+//! Agents never tell a querier which facts they have, so it knows only those in its config and
+//! those in questions that worked.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{FromRef, State};
 use serde::{Deserialize, Serialize};
+use tallyproof_api::explain;
 use tallyproof_ledger::{HistoryFilter, Ledger};
 use tallyproof_question::{Host, Lint, Question, lint, nearest};
 use tallyproof_sketch::Answer;
@@ -17,9 +18,11 @@ use utoipa::ToSchema;
 use super::extract::{Body, Reader};
 use crate::blocking::run_blocking;
 use crate::config::QuerierConfig;
+use crate::http::state::AppState;
 use crate::indicators::{self, Indicators};
 use crate::refusal::Refusal;
 
+/// How many recent answers are searched for fact names.
 const ANSWERS_LEARNED_FROM: usize = 100;
 
 #[derive(Serialize, ToSchema)]
@@ -56,19 +59,53 @@ pub struct Unknown {
     name: String,
     /// The closest known name, in case this one is misspelt.
     nearest: Option<String>,
+    /// That, in words.
+    warning: String,
+}
+
+/// What tells which facts the hosts have.
+pub struct FactNames {
+    ledger: Ledger,
+    config: Arc<QuerierConfig>,
+    indicators: Indicators,
+}
+
+impl FromRef<AppState> for FactNames {
+    fn from_ref(state: &AppState) -> Self {
+        Self {
+            ledger: FromRef::from_ref(state),
+            config: FromRef::from_ref(state),
+            indicators: FromRef::from_ref(state),
+        }
+    }
+}
+
+impl FactNames {
+    async fn unknown_in(&self, question: &Question) -> Vec<Unknown> {
+        let known = known(self).await;
+        let unknown = question.names().iter().filter(|name| !known.contains_key(*name));
+        let describe = |name: &String| {
+            let nearest = nearest(name, known.keys().map(String::as_str));
+            let warning = explain::unknown_fact(name, nearest);
+            Unknown { name: name.clone(), nearest: nearest.map(Into::into), warning }
+        };
+        unknown.map(describe).collect()
+    }
+
+    /// What `/v1/check` says of a valid expression, in sentences.
+    pub async fn doubts_about(&self, expression: &str) -> Vec<String> {
+        let Ok(question) = Question::compile(expression) else { return Vec::new() };
+        let unknown = self.unknown_in(&question).await.into_iter().map(|it| it.warning);
+        unknown.chain(lint(expression).warnings).collect()
+    }
 }
 
 /// List the facts and labels that hosts are known to have
 #[utoipa::path(get, path = "/v1/facts", tag = "questions",
     responses((status = 200, description = "Facts from the config and recent answers.",
         body = Facts)))]
-pub async fn facts(
-    State(ledger): State<Ledger>,
-    State(config): State<Arc<QuerierConfig>>,
-    State(indicators): State<Indicators>,
-    _: Reader,
-) -> Json<Facts> {
-    let facts = known(&ledger, &config, &indicators).await.into_iter();
+pub async fn facts(State(names): State<FactNames>, _: Reader) -> Json<Facts> {
+    let facts = known(&names).await.into_iter();
     Json(Facts { facts: facts.map(|(name, description)| Fact { name, description }).collect() })
 }
 
@@ -79,28 +116,18 @@ pub async fn facts(
 #[utoipa::path(post, path = "/v1/check", tag = "questions", request_body = Draft,
     responses((status = 200, description = "The expression is valid.", body = Checked)))]
 pub async fn check(
-    State(ledger): State<Ledger>,
-    State(config): State<Arc<QuerierConfig>>,
-    State(indicators): State<Indicators>,
+    State(names): State<FactNames>,
     _: Reader,
     Body(draft): Body<Draft>,
 ) -> Result<Json<Checked>, Refusal> {
     let question = Question::compile(&draft.expression)?;
-    indicators::check(&ledger, &question).await?;
-    let known = known(&ledger, &config, &indicators).await;
-    let unknown = question.names().iter().filter(|name| !known.contains_key(*name)).map(|name| {
-        let nearest = nearest(name, known.keys().map(String::as_str)).map(Into::into);
-        Unknown { name: name.clone(), nearest }
-    });
+    indicators::check(&names.ledger, &question).await?;
+    let unknown = names.unknown_in(&question).await;
     let Lint { warnings, fixed } = lint(&draft.expression);
-    Ok(Json(Checked { unknown: unknown.collect(), warnings, fixed }))
+    Ok(Json(Checked { unknown, warnings, fixed }))
 }
 
-async fn known(
-    ledger: &Ledger,
-    config: &QuerierConfig,
-    indicators: &Indicators,
-) -> BTreeMap<String, String> {
+async fn known(FactNames { ledger, config, indicators }: &FactNames) -> BTreeMap<String, String> {
     let learned = learned(ledger).await.into_iter();
     let mut known: BTreeMap<_, _> =
         learned.map(|name| (name, "it worked in a recent question".into())).collect();
