@@ -3,6 +3,7 @@
 //! A reading's age is checked when the facts are about to be used, and not by a timer. When a host
 //! resumes from suspend, a waiting question could be evaluated before any timer fires.
 
+use std::collections::BTreeMap;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread;
@@ -14,7 +15,7 @@ use tallyproof_indicators::Finding;
 use crate::merge::{Part, merge};
 use crate::platform::since_boot;
 use crate::sources::{self, Source, yara};
-use crate::{Config, Facts, Scans, scans};
+use crate::{Config, Facts, KNOWN, Scans, scans};
 
 /// How long [`watch`] waits for first readings. It is enough for every source but a scan, so that a
 /// new agent does not fail every question.
@@ -48,6 +49,8 @@ struct Latest {
     names: Vec<&'static str>,
     stale_at: Vec<Option<Duration>>,
     began: Vec<Option<Duration>>,
+    /// Why its last reading failed, if it did.
+    problems: Vec<Option<String>>,
     /// When an analyst last asked for a scan.
     asked_at: Option<Duration>,
     has_changed: bool,
@@ -74,6 +77,29 @@ impl Watcher {
             facts.extend(self.scans.iter().flat_map(|scans| scans.facts()));
             facts
         })
+    }
+
+    /// For each of the facts that an agent can gather and this one lacks, the reason.
+    pub fn problems(&self) -> BTreeMap<&'static str, String> {
+        let latest = self.shared.latest();
+        let problem = |name: &str| {
+            let owners =
+                (0..latest.parts.len()).filter(|&it| latest.parts[it].owns.contains(&name));
+            let mut owners = owners.peekable();
+            if scans::NAMES.contains(&name) {
+                return Some("its scans are turned off, or it has yet to fetch their list".into());
+            } else if owners.peek().is_none() {
+                return Some("its agent is not set up to gather it".into());
+            }
+            let at = owners.find(|&it| latest.parts[it].facts.is_none())?;
+            let source = latest.names[at];
+            Some(match (&latest.problems[at], latest.began[at]) {
+                (Some(problem), _) => format!("{source} cannot be read: {problem}"),
+                (None, Some(_)) => format!("a reading of {source} is overdue"),
+                (None, None) => format!("the first reading of {source} has yet to end"),
+            })
+        };
+        KNOWN.iter().filter_map(|(name, _)| Some((*name, problem(name)?))).collect()
     }
 
     /// Runs every scan again, for indicators and with the host's own rules, and lists the matches.
@@ -142,7 +168,8 @@ impl Shared {
                 Some(problem) => tracing::warn!("no facts from {}: {problem}", source.name),
                 None => tracing::info!("facts from {} are back", source.name),
             }
-            last_problem = problem;
+            last_problem.clone_from(&problem);
+            self.latest().problems[index] = problem;
             // The next reading may take twice as long as this one did before it counts as stuck.
             let overdue_at = end + 2 * (source.interval + (end - start)) + self.grace;
             let stale_at = overdue_at.min(start + source.lifetime);
@@ -173,6 +200,7 @@ impl Latest {
             names: sources.iter().map(|source| source.name).collect(),
             stale_at: vec![None; sources.len()],
             began: vec![None; sources.len()],
+            problems: vec![None; sources.len()],
             asked_at: None,
             has_changed: true,
         }

@@ -18,6 +18,7 @@
 //! (`spelled`), or the host's fact is a version or a name (`marks`). `texts` compares those.
 //! `partial` works out what the labels alone say about a host that has not answered.
 
+mod cause;
 mod cost;
 mod error;
 mod evaluate;
@@ -51,6 +52,7 @@ mod texts;
 mod value;
 mod version;
 
+pub use cause::Cause;
 pub use error::{EvalError, QuestionError};
 pub use fact::Fact;
 pub use gaps::FACT_GAPS;
@@ -69,6 +71,7 @@ pub const MAX_EXPRESSION_BYTES: usize = 768;
 pub struct Question {
     plan: plan::Node,
     names: Vec<String>,
+    reads_packages: bool,
     /// Only a querier needs it.
     shared: std::sync::OnceLock<partial::Shared>,
     /// Only a host that has gaps needs it.
@@ -82,20 +85,31 @@ impl Question {
         let (plan, names) =
             lower::lower(&tree).map_err(|mistake| parse::locate(expression, mistake))?;
         cost::check(&plan).map_err(|message| QuestionError::at(expression, 0, message))?;
-        Ok(Self { plan, names, shared: Default::default(), sought: Default::default() })
+        let reads_packages = names.iter().any(|it| it == "packages");
+        Ok(Self {
+            plan,
+            names,
+            reads_packages,
+            shared: Default::default(),
+            sought: Default::default(),
+        })
     }
 
     /// Whether the host matches. The same question and host always give the same result.
     pub fn evaluate(&self, host: &Host) -> Result<bool, EvalError> {
         let (meter, gaps) = (meter::Meter::new(), self.gaps(host));
-        let reads_packages = self.facts().any(|it| it == "packages");
-        evaluate::verdict(&self.plan, reads_packages, host, gaps.as_ref(), &meter)
+        evaluate::verdict(&self.plan, self.reads_packages, host, gaps.as_ref(), &meter)
     }
 
     #[inline(always)]
     fn gaps<'a>(&self, host: &'a Host) -> Option<gaps::Gaps<'a>> {
         let sought = || self.sought.get_or_init(|| signature_sources::Sought::by_loops(&self.plan));
         host.may_have_gaps().then(|| gaps::Gaps::of(host.facts(), &self.names, *sought()))?
+    }
+
+    /// Like [`Self::evaluate`], with what an analyst needs to know of a failure.
+    pub fn explain(&self, host: &Host) -> Result<bool, Cause> {
+        self.evaluate(host).map_err(|error| cause::of(error, &self.plan, host))
     }
 
     /// A few made-up hosts that match, with these labels unless it asks for others. There are none

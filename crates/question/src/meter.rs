@@ -8,7 +8,7 @@ use bumpalo::Bump;
 use crate::error::{Failure, Outcome};
 
 /// A step is meant to take 10 ns or so. The `worst_questions` example checks the total.
-const MAX_STEPS: usize = 200_000;
+pub const MAX_STEPS: usize = 200_000;
 /// The arena doubles as it grows, so it may reserve up to four times this.
 const MAX_SCRATCH_BYTES: usize = 2 << 20;
 /// For copying and comparing, which the processor does many bytes at a time.

@@ -205,6 +205,9 @@ fn look_up_in_any_spelling<'a>(
     let Some(text) = key.text() else { return Ok(None) };
     match (look_up(Map::Packed(map), Text(text), meter)?, key) {
         (None, Value::Spelled(literal)) if !literal.has_other_spellings() => Ok(None),
+        (None, Marked(name, Mark::LongName)) => {
+            look_up(Map::Packed(map), Text(texts::cut(name)), meter)
+        }
         (None, _) => search(Map::Packed(map), key, meter),
         (found, _) => Ok(found),
     }

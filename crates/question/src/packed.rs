@@ -10,8 +10,6 @@
 //! Counts, lengths and offsets take 4 bytes, and an offset is from the start of its list or map.
 //! These bytes never leave the process, so the readers trust them.
 
-use std::cmp::Ordering;
-
 use serde_json::Value as Json;
 
 use crate::marks::Mark;
@@ -65,16 +63,20 @@ impl<'a> PackedMap<'a> {
     }
 
     pub fn get(self, wanted: &[u8]) -> Option<Value<'a>> {
-        let wanted_prefix = prefix(wanted);
-        let (mut low, mut high) = (0, self.len());
+        let rows = self.0[WORD..].as_chunks::<{ 2 * WORD }>().0;
+        let (rows, wanted_prefix) = (&rows[..self.len()], prefix(wanted));
+        let (mut low, mut high) = (0, rows.len());
         while low < high {
             let middle = low.midpoint(high);
-            let found_prefix = u32::from_be_bytes(read_array(&self.0[WORD + 2 * WORD * middle..]));
-            match found_prefix.cmp(&wanted_prefix).then_with(|| self.key(middle).0.cmp(wanted)) {
-                Ordering::Less => low = middle + 1,
-                Ordering::Greater => high = middle,
-                Ordering::Equal => return Some(self.entry(middle).1),
+            let mut order = u32::from_be_bytes(read_array(&rows[middle])).cmp(&wanted_prefix);
+            if order.is_eq() {
+                let (key, rest) = self.key(middle);
+                order = key.cmp(wanted);
+                if order.is_eq() {
+                    return Some(read_value(rest));
+                }
             }
+            if order.is_lt() { low = middle + 1 } else { high = middle }
         }
         None
     }
@@ -250,7 +252,8 @@ fn read_array<const N: usize>(bytes: &[u8]) -> [u8; N] {
 /// A key's first four bytes, which sort as the keys do. Most steps of a binary search then need not
 /// fetch the key itself.
 fn prefix(key: &[u8]) -> u32 {
-    u32::from_be_bytes(std::array::from_fn(|index| key.get(index).copied().unwrap_or(0)))
+    let padded = || std::array::from_fn(|index| key.get(index).copied().unwrap_or(0));
+    u32::from_be_bytes(key.first_chunk().copied().unwrap_or_else(padded))
 }
 
 fn write_text(text: &str, out: &mut Vec<u8>) {

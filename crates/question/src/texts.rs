@@ -40,7 +40,7 @@ pub fn equal<'a>(left: Value<'a>, right: Value<'a>, meter: &Meter) -> Outcome<'a
 }
 
 /// Whether `whole` has `part` at this place. `None` unless both are texts.
-#[inline]
+#[inline(always)]
 pub fn has<'a>(
     whole: Value<'a>,
     part: Value<'a>,
@@ -74,9 +74,10 @@ pub fn pay_for_search(text: &[u8], part: &[u8], meter: &Meter) -> Outcome<'stati
 
 /// Pays for working out what `text` stands for.
 pub fn pay_for_reading<'a>(text: &'a [u8], meter: &Meter) -> Outcome<'static, &'a str> {
-    // A plain IPv4 address is the commonest by far, and is read in one go.
-    let is_plain = text.len() <= 15 && text.iter().all(|it| it.is_ascii_digit() || *it == b'.');
-    meter.spend(if is_plain { 3 } else { 4 + text.len() / 2 })?;
+    // An address as the agent writes it is the commonest by far, and is read in one go.
+    let is_plain =
+        text.len() < 40 && text.iter().all(|it| it.is_ascii_hexdigit() || b".:".contains(it));
+    meter.spend(if is_plain { 2 + text.len() / 8 } else { 16 + text.len() })?;
     Ok(str::from_utf8(text).unwrap_or_default())
 }
 
@@ -136,7 +137,7 @@ fn has_in_other_form(
 }
 
 /// The whole letters that Linux keeps of a name.
-fn cut(name: &[u8]) -> &[u8] {
+pub fn cut(name: &[u8]) -> &[u8] {
     let kept = &name[..name.len().min(KEPT_NAME_BYTES)];
     kept.utf8_chunks().next().map_or(&[], |it| it.valid().as_bytes())
 }
@@ -165,7 +166,7 @@ fn has_other_spelling(
     Ok(is_found || text.len() <= 3 * literal.text.len() + 32 && covers(literal, text, meter)?)
 }
 
-#[inline]
+#[inline(always)]
 fn find(text: &[u8], part: &[u8], place: Place, meter: &Meter) -> Outcome<'static, bool> {
     if place == Place::Anywhere {
         return pay_for_search(text, part, meter).map(|()| memmem::find(text, part).is_some());
@@ -174,8 +175,26 @@ fn find(text: &[u8], part: &[u8], place: Place, meter: &Meter) -> Outcome<'stati
     Ok(at(text, part.len(), place) == Some(part))
 }
 
-#[inline]
+#[inline(always)]
 fn find_in_any_case(
+    text: &[u8],
+    part: &[u8],
+    place: Place,
+    meter: &Meter,
+) -> Outcome<'static, bool> {
+    // Most texts either have the very same letters there, or differ in their first few.
+    if place != Place::Anywhere {
+        meter.spend(part.len() / 16)?;
+        match at(text, part.len(), place) {
+            Some(there) if there == part || there.eq_ignore_ascii_case(part) => return Ok(true),
+            _ if part.is_ascii() => return Ok(false),
+            _ => {}
+        }
+    }
+    search_in_any_case(text, part, place, meter)
+}
+
+fn search_in_any_case(
     text: &[u8],
     part: &[u8],
     place: Place,
@@ -186,10 +205,7 @@ fn find_in_any_case(
         let [text, part] = [text, part].map(|it| String::from_utf8_lossy(it).to_lowercase());
         return find(text.as_bytes(), part.as_bytes(), place, meter);
     }
-    let (Place::Anywhere, Some(first)) = (place, part.first()) else {
-        meter.spend(part.len() / 16)?;
-        return Ok(at(text, part.len(), place).is_some_and(|it| it.eq_ignore_ascii_case(part)));
-    };
+    let Some(first) = part.first() else { return Ok(true) };
     meter.spend(SEARCH_SETUP_STEPS + text.len() / 16)?;
     for start in memchr::memchr2_iter(first.to_ascii_lowercase(), first.to_ascii_uppercase(), text)
     {
@@ -204,7 +220,7 @@ fn find_in_any_case(
 }
 
 /// The `length` bytes at this place.
-#[inline]
+#[inline(always)]
 fn at(text: &[u8], length: usize, place: Place) -> Option<&[u8]> {
     match place {
         Place::Whole => Some(text),

@@ -190,6 +190,7 @@ fn names(host: &Host, fact: &str, same: &[&str], different: &[&str]) {
             for question in [
                 format!("{fact}.exists(p, p.name == '{name}')"),
                 format!("{fact}.exists(p, p['name'] in ['sh', '{name}'])"),
+                format!("{fact}.exists(p, p.name in {{'{name}': 1}})"),
                 format!("'{name}' in {fact}.map(p, p.name)"),
                 format!("['{name}'].exists(bad, !{fact}.all(p, bad != p.name))"),
                 format!("{fact}.exists(p, p.name.lowerAscii() == '{name}'.lowerAscii())"),

@@ -81,6 +81,9 @@ fn a_debian_package_is_compared_by_what_the_literal_gives() {
             ("2.0-1", Greater, "2.0-beta9"),
             ("2.0~beta9-1", Equal, "2.0-beta9"),
             ("2.0~rc1-1", Less, "2.0"),
+            ("3.0.11-1", Equal, "3.0.x"),
+            ("3.10.1-1", Greater, "3.1.*"),
+            ("1.1.1w-1", Equal, "1.1.1.x"),
             ("1.2.3.4-1", Equal, "1.2.3.4"),
             ("1.27.3-1", Less, "v1.27.10"),
         ],
@@ -93,6 +96,7 @@ fn an_rpm_package_is_ordered_as_rpm_would() {
         "rpm",
         &[
             ("5.14.0-362.el9", Less, "5.14.0-362.8.1.el9_3"),
+            ("1:3.0.7-27.el9", Equal, "3.0.7-27.el9.x86_64"),
             ("2-7.1", Greater, "2-7.a"),
             ("32:9.16.23-14.el9_3", Equal, "9.16.23"),
             ("32:9.16.23-14.el9_3", Less, "32:9.16.23-14.el9_3.4"),

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow};
 use clap::Args;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -11,7 +11,7 @@ use tallyproof_daemon::cli::default_config;
 use tallyproof_daemon::logging;
 use tallyproof_files as files;
 use tallyproof_files::config;
-use tallyproof_question::{EvalError, Host, Question, lint, nearest};
+use tallyproof_question::{Host, Question, lint};
 
 const MAX_SUMMARY_BYTES: usize = 90;
 
@@ -59,7 +59,10 @@ impl ShowFacts {
         let settings = Settings::discover(self.config.as_deref())?;
         let facts = tallyproof_facts::collect(&settings.facts);
         let text = match question {
-            Some(question) => verdict(&question, &settings.host(facts))?.to_string(),
+            Some(question) => question
+                .explain(&settings.host(facts))
+                .map_err(|cause| anyhow!("{cause}"))?
+                .to_string(),
             None if self.json => serde_json::to_string_pretty(&facts)?,
             None => summary(&facts),
         };
@@ -96,16 +99,6 @@ impl Settings {
 
 fn compile(expression: &str) -> Result<Question> {
     Question::compile(expression).map_err(|error| anyhow!("{error}\n{}", error.caret(expression)))
-}
-
-fn verdict(question: &Question, host: &Host) -> Result<bool> {
-    let verdict = question.evaluate(host);
-    if let Err(error @ EvalError::MissingFact(name)) = &verdict
-        && let Some(known) = nearest(name, host.fact_names())
-    {
-        bail!("{error}; did you mean `{known}`?");
-    }
-    Ok(verdict?)
 }
 
 /// One line for each fact.

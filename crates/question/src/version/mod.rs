@@ -15,7 +15,7 @@ use crate::marks::Mark;
 use crate::meter::Meter;
 use crate::value::Value;
 
-const SETUP_STEPS: usize = 8;
+const SETUP_STEPS: usize = 16;
 const BYTES_PER_STEP: usize = 2;
 
 /// Where a version comes from, which says how much of it may have been left out.

@@ -10,7 +10,9 @@ const PRE_RELEASES: [&str; 11] =
 /// What Debian and Ubuntu add to an upstream version that they repack, rebuild or backport.
 const PACKAGERS_WORDS: [&str; 10] =
     ["dfsg", "ds", "repack", "nmu", "deb", "bpo", "ubuntu", "build", "b", "really"];
-const ARCHITECTURES: [&str; 5] = [".x86_64", ".aarch64", ".i686", ".ppc64le", ".s390x"];
+/// What follows the revision in the name of an rpm, or of its kernel.
+const ARCHITECTURES: [&str; 7] =
+    [".noarch", ".src", ".x86_64", ".aarch64", ".i686", ".ppc64le", ".s390x"];
 
 pub struct Parts<'a> {
     pub epoch: Option<&'a str>,
@@ -33,7 +35,7 @@ impl<'a> Parts<'a> {
         };
         let upstream = whole[..hyphen.unwrap_or(whole.len())].into();
         let mut revision = hyphen.map(|at| &whole[at + 1..]);
-        if scheme == Scheme::Kernel {
+        if matches!(scheme, Scheme::Rpm | Scheme::Kernel) && !is_managed {
             let bare = |it: &'a str| ARCHITECTURES.iter().find_map(|end| it.strip_suffix(end));
             revision = revision.and_then(bare).or(revision);
         }
@@ -61,6 +63,13 @@ impl<'a> Parts<'a> {
                         Cow::Borrowed(text) => own_part(text, scheme).into(),
                         Cow::Owned(text) => own_part(text, scheme).to_owned().into(),
                     };
+                }
+                let series = [".x", ".X", ".*"].iter().find_map(|it| asked.whole.strip_suffix(it));
+                if let Some(series) = series.filter(|_| asked.whole != self.upstream) {
+                    let mut ends = self.upstream.match_indices(|it: char| !it.is_ascii_digit());
+                    let end = ends.nth(series.matches('.').count()).map(|it| it.0);
+                    self.upstream.to_mut().truncate(end.unwrap_or(usize::MAX));
+                    asked.upstream = series.into();
                 }
             }
         }

@@ -13,6 +13,9 @@ pub fn large_host() -> Host {
         "n": Value::from_iter(0..50_000),
         "s": "ab".repeat(100_000),
         "k": "a".repeat(1_000),
+        "os": {"id": "windows"},
+        "packages": {"a": "1:2.36.0.0-rc1+dfsg-8", "b": "1.0_rc1-r0"},
+        "t": ["1[.]2(.)3[.]*", "1:2:3:4:5:6:7:8:9", "1.2.3.4:5", "cve 2031.1000.", "c:/É/é.", "a[.]b(.)", ""],
     });
     Host::new("big", "s1", "west", facts.as_object().cloned().unwrap_or_default())
 }
@@ -62,6 +65,13 @@ pub fn over_budget() -> Vec<String> {
     let in_one_loop = [
         "timestamp('2026-01-01T00:00:00Z').getDate('-03:00') > 0",
         "!(-1 in n)",
+        "!(packages.a in ['2.0-rc1', '3.x', '2+ds', '2.0.0'])",
+        "!(packages.b in ['2', '3', '4', '5', '6', '7'])",
+        "!t.exists(x, x.contains('c') && x.contains('::1') || x.contains('cve-1'))",
+        "!s.contains('abababababababababababababababababababaa')",
+        "!s.contains('c:/é')",
+        "!('a[.]b' in p) && !('::1' in p)",
+        "!processes.exists(x, x.name.contains('é') || x.name == 'é')",
         "p == p",
         "processes == processes",
         "size(n + n) > 0",
@@ -73,6 +83,10 @@ pub fn over_budget() -> Vec<String> {
         "!s.matches('(a|b)*c')",
         "!k.matches('(a?){30}a.{20}b')",
     ];
+    let spellings =
+        ["'9.9.9.9'", "'::9'", "'CVE-2032-1000'", "'00:00:00:00:00:00'", "'a.com'", "'c:/é/é'"];
+    let unlike = |it| format!("n.all(i, {})", vec![format!("!({it} in t)"); 8].join("&&"));
+    questions.extend(spellings.map(unlike));
     questions.extend(in_one_loop.iter().map(|body| format!("n.all(i, {body})")));
     let many_patterns = vec!["!k.matches('a[ab]{9}(|c){9}d')"; 21].join("&&");
     questions.push(format!("n.all(i, {many_patterns})"));
