@@ -143,7 +143,8 @@ impl<'a> Gaps<'a> {
             (Gap::Source(source), Node::Loop(_), _) if self.sought.needs(source) => {
                 source.absence().as_bytes()
             }
-            (Gap::Source(_), ..) => return Ok(None),
+            // A list that is made from the signatures lacks the same source.
+            (Gap::Source(_), ..) => return Ok(matches!(value, Value::List(_)).then_some(gap)),
         };
         let is = |wanted| matches!(value, Value::Bool(truth) if truth == wanted);
         let is_settled = match (node, place) {

@@ -75,6 +75,11 @@ impl Sought {
     pub fn by_loops(plan: &Node) -> Self {
         match plan {
             Node::Loop(body) if reads_signatures(&body.range) => Self::in_node(plan, Self::part),
+            // Its items may be what an inner loop looks for.
+            Node::Loop(body) if reads_signatures(&body.condition) => {
+                let items = Self::in_node(&body.range, Self::part);
+                Self::any(plan.children().into_iter().map(Self::by_loops).chain([items]))
+            }
             _ => Self::any(plan.children().into_iter().map(Self::by_loops)),
         }
     }

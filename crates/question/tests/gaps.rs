@@ -74,6 +74,8 @@ fn a_signature_is_denied_only_by_a_host_that_has_its_source() {
         "'sid:8' in signatures",
         "'ET MALWARE Beacon' in signatures",
         "['sid:8', 'sid:9'].exists(s, s in signatures)",
+        "['sid:8'].exists(wanted, signatures.exists(s, s == wanted))",
+        "'et malware beacon' in signatures.map(s, s.lowerAscii()) + ['other']",
         "signatures.exists(s, s.startsWith('ET MALWARE'))",
         "signatures.exists(s, s.matches('^sid:8[0-9]*$'))",
         "size(signatures.filter(s, s.startsWith('sid:8'))) > 0",
