@@ -15,7 +15,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
-use serde_json::{Map, Value};
+use serde_json::Map;
 
 use self::line::Line;
 use self::table::{Known, LOST_LINE, Table};
@@ -99,7 +99,7 @@ impl Tables {
             Vec::from_iter(self.has_too_many.then(|| ("osquery".into(), TOO_MANY)));
         for name in names {
             let Known { rows, gap } = self.by_name[name].known();
-            tables.insert(name.clone(), Value::from_iter(rows));
+            tables.insert(name.clone(), rows.into_iter().map(|it| it.columns).collect());
             incomplete.extend(gap.map(|why| (format!("osquery.{name}"), why)));
         }
         facts([("osquery", tables.into())]).into_iter().chain(gaps(incomplete)).collect()

@@ -1,6 +1,7 @@
 //! One query's rows, as its runs leave them.
 
 use std::collections::{HashSet, VecDeque};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use serde_json::Value;
 
@@ -28,9 +29,22 @@ pub struct Table {
 
 #[derive(Clone, Default)]
 pub struct Known {
-    pub rows: VecDeque<Value>,
+    pub rows: VecDeque<Row>,
     /// Why there may be more.
     pub gap: Option<&'static str>,
+}
+
+/// The hash comes first, so that a search among thousands compares little else.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Row {
+    hash: u64,
+    pub columns: Value,
+}
+
+impl From<Value> for Row {
+    fn from(columns: Value) -> Self {
+        Self { hash: BuildHasherDefault::<DefaultHasher>::new().hash_one(&columns), columns }
+    }
 }
 
 /// A run with counter 0, in an epoch that has had others. Its rows are in the table's `known`.
@@ -91,18 +105,18 @@ impl Table {
         if let Some(restart) = self.restart.take_if(|_| !removed.is_empty()) {
             self.known = restart.earlier.followed_by(&self.known);
         }
-        for row in removed {
+        for row in removed.into_iter().map(Row::from) {
             match self.known.rows.iter().position(|it| *it == row) {
                 Some(at) => _ = self.known.rows.remove(at),
                 None => _ = self.known.gap.get_or_insert(LACKS_RUNS),
             }
         }
-        self.known.add(added);
+        self.known.add(added.into_iter().map(Row::from));
     }
 }
 
 impl Known {
-    fn add(&mut self, rows: impl IntoIterator<Item = Value>) {
+    fn add(&mut self, rows: impl IntoIterator<Item = Row>) {
         self.rows.extend(rows);
         if self.rows.len() > MAX_ROWS {
             self.rows.drain(..self.rows.len() - MAX_ROWS);
@@ -123,7 +137,7 @@ impl Restart {
     /// Of any other, just its own rows are known.
     fn outcome(&self, run: &Known) -> Known {
         let earlier = &self.earlier;
-        let rows = HashSet::<&Value>::from_iter(&run.rows);
+        let rows = HashSet::<&Row>::from_iter(&run.rows);
         let repeated = earlier.rows.iter().filter(|it| rows.contains(it)).count();
         let is_whole = run.rows.is_empty()
             || 2 * repeated > earlier.rows.len()
