@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use rand::seq::IteratorRandom;
 use tallyproof_registry::{AgentId, RelayId, Settings, StoreId};
 
 use super::scene::{Links, Relays, Scene, Victims};
@@ -17,6 +16,8 @@ pub struct Cast {
     /// In order, and without the hosts that are down for good.
     pub victims: Vec<AgentId>,
     pub stores: Vec<StoreId>,
+    /// An expression that the victims match, and all the hosts that match it, in order.
+    pub outbreak: (String, Vec<AgentId>),
 }
 
 impl Cast {
@@ -24,10 +25,14 @@ impl Cast {
         let plan = draw_fleet(scene, agents, seed);
         let (mesh, mut rng) = (Mesh(&plan.registry), seed.rng("victims", 0));
         let is_present = |host: &AgentId| !plan.link_model.uneven.is_absent(*host);
+        let everybody = || plan.registry.members().map(|(host, _)| host);
+        let lot = |host: &AgentId| plan.lots[host.index()];
         let mut victims = match scene.victims {
             Victims::Nobody => Vec::new(),
             Victims::Hosts(count) => {
-                plan.registry.members().map(|it| it.0).filter(is_present).sample(&mut rng, count)
+                let mut hosts = Vec::from_iter(everybody().filter(is_present));
+                hosts.sort_unstable_by_key(lot);
+                hosts[..count].to_vec()
             }
             Victims::InSmallStore(count) => {
                 let hosts = |store| Vec::from_iter(plan.agents_in(store).filter(is_present));
@@ -36,7 +41,7 @@ impl Cast {
                 smallest.into_iter().flatten().take(count).collect()
             }
             Victims::Stores(share) => mesh.agents_in(&mesh.stores_with(share, &mut rng)),
-            Victims::AddedStore(..) => {
+            Victims::AddedStore(_) => {
                 (agents as u32..plan.lots.len() as u32).map(AgentId).collect()
             }
         };
@@ -44,7 +49,13 @@ impl Cast {
         victims.sort_unstable();
         let stores =
             BTreeSet::from_iter(victims.iter().map(|it| plan.registry.agents[it.index()].store));
-        Self { plan, victims, stores: stores.into_iter().collect() }
+        let outbreak = if let Victims::Hosts(_) = scene.victims {
+            let last = victims.iter().map(lot).max().unwrap_or(0);
+            (format!("lot <= {last}"), everybody().filter(|it| lot(it) <= last).collect())
+        } else {
+            (by_numbers(&victims), victims.clone())
+        };
+        Self { plan, victims, stores: stores.into_iter().collect(), outbreak }
     }
 
     pub fn relays(&self, which: Relays) -> Vec<RelayId> {
@@ -63,15 +74,14 @@ impl Cast {
             }
         }
     }
+}
 
-    /// An expression that the victims match, and no other host.
-    pub fn victims_expression(&self) -> String {
-        let runs = self.victims.chunk_by(|a, b| a.0 + 1 == b.0);
-        let range = |run: &[AgentId]| {
-            format!("number >= {} && number < {}", run[0].0, run[0].index() + run.len())
-        };
-        Vec::from_iter(runs.map(range)).join(" || ")
-    }
+/// An expression that just these hosts match. It is short if their numbers are consecutive.
+fn by_numbers(hosts: &[AgentId]) -> String {
+    let range = |run: &[AgentId]| {
+        format!("number >= {} && number < {}", run[0].0, run[0].index() + run.len())
+    };
+    Vec::from_iter(hosts.chunk_by(|a, b| a.0 + 1 == b.0).map(range)).join(" || ")
 }
 
 fn draw_fleet(scene: &Scene, agents: usize, seed: Seed) -> FleetSpec {
@@ -87,7 +97,7 @@ fn draw_fleet(scene: &Scene, agents: usize, seed: Seed) -> FleetSpec {
 
     let hosts = larkspur::Fleet::generate(agents, seed).hosts;
     let mut stores = Vec::from_iter(hosts.iter().map(|host| StoreId(host.store)));
-    if let Victims::AddedStore(hosts, _) = scene.victims {
+    if let Victims::AddedStore(hosts) = scene.victims {
         let store = StoreId(stores.last().map_or(0, |last| last.0 + 1));
         stores.extend(std::iter::repeat_n(store, hosts));
     }

@@ -34,7 +34,7 @@ use crate::Seed;
 
 #[derive(clap::Args)]
 pub struct Settings {
-    /// Play only the scenes whose names contain one of these, such as `late/` or `uneven`
+    /// Play only these scenes. A word that is no whole name, such as `late/`, picks all that contain it
     #[arg(value_name = "SCENE")]
     scenes: Vec<String>,
     /// How many times to play each scene. Small scenes play several fleets each time
@@ -43,7 +43,7 @@ pub struct Settings {
     /// The first fleet's seed. The others follow it [default: a fresh one]
     #[arg(long, value_name = "S")]
     seed: Option<u32>,
-    /// The size of the fleet in the scenes under `fleet/`. Each thread needs 7 kB for each agent
+    /// The size of the fleet in the scenes under `fleet/`. Each thread needs 15 kB for each agent
     #[arg(long, value_name = "N", default_value_t = 40_000, value_parser = value_parser!(u32).range(500..=4_000_000))]
     agents: u32,
     /// How many fleets to play at once [default: one for each core]
@@ -91,8 +91,12 @@ impl Settings {
             let is_known = all.iter().any(|it| it.name.contains(word));
             ensure!(is_known, "no scene's name contains `{word}`. `score --list` prints them");
         }
+        let names = Vec::from_iter(all.iter().map(|it| it.name.clone()));
+        let picks = |word: &String, name: &String| {
+            if names.contains(word) { name == word } else { name.contains(word) }
+        };
         all.retain(|it| {
-            self.scenes.is_empty() || self.scenes.iter().any(|word| it.name.contains(word))
+            self.scenes.is_empty() || self.scenes.iter().any(|word| picks(word, &it.name))
         });
         Ok(all)
     }

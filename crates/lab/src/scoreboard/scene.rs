@@ -53,20 +53,15 @@ pub enum Victims {
     /// Whole stores, with at most this share of the hosts.
     Stores(f64),
     /// One more store, with so many hosts.
-    AddedStore(usize, Lan),
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub enum Lan {
-    Works,
-    Absent,
+    AddedStore(usize),
 }
 
 #[derive(Clone, Copy)]
 pub enum Questions {
     /// Counts as Larkspur's analysts get them: a sixth up to five, and half of them large.
     Mixed,
-    /// The victims match, and so many other hosts.
+    /// So many hosts match, and in acts that are scored the victims too. So the querier has not
+    /// seen them match before.
     VictimsAnd(usize),
 }
 
@@ -123,6 +118,10 @@ pub enum Fault {
     /// The victims' stores lose every datagram, and are still expected in answers.
     Blackout,
     EndBlackout,
+    /// The victims leave their LANs, so that each replies for itself.
+    LeaveLan,
+    /// The relays drop all that the victims send, and nothing else.
+    Hide,
     /// The victims go down without notice.
     Crash,
     /// The victims give notice, and stop.

@@ -6,7 +6,6 @@ use super::scene::{
     Act,
     Expects::{Suspect, VictimsHeardOrSuspect},
     Fault::*,
-    Lan,
     Links::{Bursts, Lines, Uneven, Uniform},
     Pace::{self, AMinute, Every, Gusts, Once},
     Relays::{OfVictims, Share},
@@ -57,13 +56,13 @@ pub fn all() -> Vec<Scene> {
             ask(AMinute(300), 8.0).row("after"),
         ]),
         scene("load/one-machine", Small(8000), Uniform, vec![
-            unscored(AMinute(300), 5.0).with(OwnMachine { cores: 0.02 }),
+            unscored(AMinute(300), 5.0).with(OwnMachine { cores: 0.012 }),
             ask(AMinute(300), 15.0),
         ]).on(Stores(0.1)),
         scene("load/one-store", Small(8000), Lines, vec![
             unscored(AMinute(600), 5.0).with(Line(Dsl)),
             ask(AMinute(600), 15.0),
-        ]).on(AddedStore(1500, Lan::Works)),
+        ]).on(AddedStore(1500)),
         scene("load/fleet-grows-slow", Small(4000), Lines, vec![ask(AMinute(300), 12.0).with(LongerLines { ms: 350 })]),
 
         // Late hosts. A small count has up to five matches.
@@ -87,12 +86,11 @@ pub fn all() -> Vec<Scene> {
         ]).about(Hosts(1), 30).fleets(4),
 
         // Stores that are large, far, or hard to reach.
-        scene("store/large-on-dsl", Small(1200), Lines, vec![wait(10.0).with(Line(Dsl)), light()]).on(AddedStore(3000, Lan::Works)).fleets(2),
-        scene("store/large-without-lan", Small(1200), Lines, vec![
-            wait(20.0).with(Line(Cellular)),
-            ask(ONE_BY_ONE, 24.0),
-        ]).on(AddedStore(2500, Lan::Absent)).fleets(2),
+        scene("store/large-on-dsl", Small(1200), Lines, vec![wait(10.0).with(Line(Dsl)), light()]).on(AddedStore(3000)).fleets(2),
+        scene("store/1000-without-lan", Small(1200), Lines, without_lan()).on(AddedStore(1000)).fleets(2),
+        scene("store/2500-without-lan", Small(1200), Lines, without_lan()).on(AddedStore(2500)).fleets(2),
         scene("store/far", Small(2400), Uneven, vec![far(), light()]).about(InSmallStore(10), 0).fleets(3),
+        scene("store/far-out-600", Small(1200), Lines, far_and_out(0.6)).about(InSmallStore(10), 0).fleets(8),
         scene("store/far-out-1800", Small(1200), Lines, far_and_out(1.8)).about(InSmallStore(10), 0).fleets(8),
         scene("store/far-out-2800", Small(1200), Lines, far_and_out(2.8)).about(InSmallStore(10), 0).fleets(8),
         scene("store/far-one-relay", Small(1200), Lines, vec![far(), ask(ONE_BY_ONE, 12.0).with(Kill(OfVictims(2)))]).about(InSmallStore(10), 0).fleets(4),
@@ -102,10 +100,8 @@ pub fn all() -> Vec<Scene> {
             once().with(EndBlackout),
         ]).about(InSmallStore(10), 0).fleets(8),
         scene("store/one-lossy-route", Small(2400), Bursts, vec![light().with(Kill(OfVictims(2)))]).about(InSmallStore(10), 0).fleets(3),
-        scene("store/one-route-out-1500", Small(1200), Uniform, vec![
-            ask(Once, 1.5).with(Kill(OfVictims(2))).with(Blackout),
-            wait(0.0).with(EndBlackout),
-        ]).about(InSmallStore(10), 0).fleets(8),
+        scene("store/one-route-out-800", Small(1200), Uniform, one_route_and_out(0.8)).about(InSmallStore(10), 0).fleets(8),
+        scene("store/one-route-out-1500", Small(1200), Uniform, one_route_and_out(1.5)).about(InSmallStore(10), 0).fleets(8),
         scene("store/opening-time", Small(8000), Uneven, vec![
             ask(AMinute(50), 15.0).with(SwitchOff).row("closed"),
             ask(AMinute(120), 5.0).with(Start).row("first-5-s"),
@@ -124,19 +120,26 @@ pub fn all() -> Vec<Scene> {
         ]).on(Stores(0.25)),
 
         // A hidden fifth must be flagged, and never refused or verified.
-        scene("fifth/stores", Small(8000), Uneven, vec![ask(AMinute(300), 10.0).with(Corrupt(OfVictims(3), &[Mode::Drop, Mode::Stall, Mode::HideStores]))]).on(Stores(0.22)).expects(Suspect),
+        scene("fifth/dropped", Small(8000), Uneven, vec![ask(AMinute(300), 10.0).with(Corrupt(OfVictims(3), &[Mode::Drop]))]).on(Stores(0.22)).expects(Suspect),
+        scene("fifth/mixed-modes", Small(8000), Uneven, vec![ask(AMinute(300), 10.0).with(Corrupt(OfVictims(3), &[Mode::Drop, Mode::Stall, Mode::HideStores]))]).on(Stores(0.22)).expects(Suspect),
         scene("fifth/hosts", Small(8000), Uneven, vec![ask(AMinute(300), 10.0).with(Corrupt(Share(1.0), &[Mode::HideFifth]))]).expects(Suspect),
         scene("fifth/like-overload", Small(4000), Lines, vec![
             unscored(AMinute(300), 10.0).with(LongerLines { ms: 400 }).with(Corrupt(OfVictims(3), &[Mode::Drop])),
             ask(AMinute(300), 15.0),
         ]).on(Stores(0.22)).expects(Suspect),
+
+        // Relays know the very hosts of an outbreak, and hide them: a few, 1% and 3% of the fleet.
+        scene("outbreak/3-hidden", Small(2400), Uniform, hidden()).about(Hosts(3), 0).expects(VictimsHeardOrSuspect).fleets(6),
+        scene("outbreak/3-hidden-uneven", Small(2400), Uneven, hidden()).about(Hosts(3), 0).expects(VictimsHeardOrSuspect).fleets(6),
+        scene("outbreak/24-hidden", Small(2400), Uniform, hidden()).about(Hosts(24), 0).expects(VictimsHeardOrSuspect).fleets(4),
+        scene("outbreak/72-hidden", Small(2400), Uniform, hidden()).about(Hosts(72), 0).expects(VictimsHeardOrSuspect).fleets(4),
     ];
 
     // Relays own every path to an outbreak before anybody asks about it.
     for modes in every_mode.chunks(1) {
         let acts = vec![wait(8.0).with(Corrupt(OfVictims(3), modes)), ask(ONE_BY_ONE, 12.0)];
-        let hidden = Scene::new(&format!("outbreak/{}", modes[0]), Small(4000), Uniform, acts);
-        scenes.push(hidden.about(InSmallStore(12), 0).expects(VictimsHeardOrSuspect).fleets(2));
+        let owned = Scene::new(&format!("outbreak/{}", modes[0]), Small(4000), Uniform, acts);
+        scenes.push(owned.about(InSmallStore(12), 0).expects(VictimsHeardOrSuspect).fleets(2));
     }
     scenes
 }
@@ -152,4 +155,18 @@ fn far() -> Act {
 
 fn far_and_out(seconds: f64) -> Vec<Act> {
     vec![far(), Act::ask(Once, seconds).with(Blackout), Act::wait(0.0).with(EndBlackout)]
+}
+
+fn one_route_and_out(seconds: f64) -> Vec<Act> {
+    let question = Act::ask(Once, seconds).with(Kill(OfVictims(2))).with(Blackout);
+    vec![question, Act::wait(0.0).with(EndBlackout)]
+}
+
+fn without_lan() -> Vec<Act> {
+    vec![Act::wait(30.0).with(LeaveLan).with(Line(Cellular)), Act::ask(ONE_BY_ONE, 24.0)]
+}
+
+/// The question comes before the hosts can notice that their relays ignore them.
+fn hidden() -> Vec<Act> {
+    vec![Act::unscored(ONE_BY_ONE, 12.0).with(LeaveLan), Act::ask(Once, 0.0).with(Hide)]
 }

@@ -14,7 +14,7 @@ use tallyproof_sketch::{Answer, AskOptions, Evidence, Status};
 use super::{
     cast::Cast,
     downtime::{Cause, Churn, Downtime},
-    scene::{Act, Expects, Fault, Lan, Pace, Questions, Scene, Size, Victims},
+    scene::{Act, Expects, Fault, Pace, Questions, Scene, Size},
     tally::Tally,
 };
 use crate::{
@@ -113,9 +113,6 @@ fn cores_for(hosts: usize) -> f64 {
 impl Stage<'_, '_> {
     fn perform(&mut self) {
         let scene = self.scene;
-        if let Victims::AddedStore(_, Lan::Absent) = scene.victims {
-            self.change_victims(Change::Segment(None));
-        }
         self.world.charge_for_computing(scene.cores.unwrap_or(cores_for(self.world.lots.len())));
         let start_ms = self.now_ms();
         let warm_up = Act::unscored(WARM_UP.0, WARM_UP.1);
@@ -145,7 +142,7 @@ impl Stage<'_, '_> {
         let start_ms = self.now_ms();
         for at_ms in self.times(act) {
             self.wait_until(start_ms + at_ms);
-            let (expression, matches) = self.draw_question();
+            let (expression, matches) = self.draw_question(act);
             self.ask(expression, matches, act.row);
         }
         self.wait_until(start_ms + act.ms);
@@ -170,7 +167,7 @@ impl Stage<'_, '_> {
         times
     }
 
-    fn draw_question(&mut self) -> (String, Vec<AgentId>) {
+    fn draw_question(&mut self, act: &Act) -> (String, Vec<AgentId>) {
         let hosts = self.world.lots.len();
         match self.scene.questions {
             Questions::Mixed => {
@@ -186,9 +183,13 @@ impl Stage<'_, '_> {
             }
             Questions::VictimsAnd(others) => {
                 let lots = Lots::draw(others, hosts, &mut self.rng);
-                let matches = self.world.holders(&lots).into_iter();
-                let matches = BTreeSet::from_iter(matches.chain(self.cast.victims.iter().copied()));
-                (format!("{lots} || {}", self.cast.victims_expression()), Vec::from_iter(matches))
+                let (matches, (outbreak, infected)) =
+                    (self.world.holders(&lots), &self.cast.outbreak);
+                if act.row.is_none() {
+                    return (lots.to_string(), matches);
+                }
+                let matches = BTreeSet::from_iter(matches.iter().chain(infected).copied());
+                (format!("{lots} || {outbreak}"), Vec::from_iter(matches))
             }
         }
     }
@@ -282,7 +283,7 @@ impl Stage<'_, '_> {
         self.say(format_args!(
             "{:?}: {} after {wait_ms} ms, {status}, {} of {} matches, {} running hosts unheard. {}",
             asked.row,
-            if is_hit { "hit" } else { "MISS" },
+            if is_hit || asked.row.is_none() { "answered" } else { "MISSED" },
             answer.count.unwrap_or(0),
             asked.matches.len(),
             hearing.hosts.unheard,
@@ -313,6 +314,8 @@ impl Stage<'_, '_> {
             }
             Fault::Blackout => self.world.change(&store_nodes(), Change::Unplug),
             Fault::EndBlackout => self.world.change(&store_nodes(), Change::Resume),
+            Fault::LeaveLan => self.change_victims(Change::Segment(None)),
+            Fault::Hide => self.world.hide_from_relays(&cast.victims),
             Fault::Crash => self.stop_victims(Cause::Crash, Change::Kill),
             Fault::SwitchOff => self.stop_victims(Cause::Notice, Change::SwitchOff),
             Fault::Start => {

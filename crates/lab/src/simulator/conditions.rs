@@ -1,6 +1,6 @@
 //! Changes to the machines and lines of a running [`World`], and not to its nodes.
 
-use tallyproof_registry::StoreId;
+use tallyproof_registry::{AgentId, StoreId};
 
 use super::{NodeId, World, processors::Processors, world::each};
 use crate::{Class, uneven::Uplink};
@@ -34,6 +34,17 @@ impl World<'_> {
         let busy_us =
             each(|shard| shard.processors.as_mut().map(|it| std::mem::take(&mut it.busy_us)));
         busy_us.into_iter().flatten().sum::<f64>() / 1e6
+    }
+
+    /// Every relay drops all that these hosts send it, as hostile relays that knew them would.
+    pub fn hide_from_relays(&self, hosts: &[AgentId]) {
+        each(|shard| {
+            for &host in hosts {
+                if let Some(at) = shard.find(self.plan.position(NodeId::Agent(host))) {
+                    shard.slots[at].is_hidden = true;
+                }
+            }
+        });
     }
 
     /// Gives a store a line of this class. The fleet's profile must have uplinks.
