@@ -74,7 +74,7 @@ count references to shared rows. It was not built.
 `examples/python` was brought to version 3 by someone who had not read the Rust. Its tests forge evidence, sign it with a lab's fleet key, and require both verifiers to agree. The page needed these repairs:
 
 - It promised too much under the cutoffs. With up to 512 matches, a querier can drop a match and its witness if its rank is above `complement_cutoff`, and both verifiers accept that.
-  No sample can close this, since only a host's own signature shows that it does not match. Signatures from all would be 26 MB an answer, and a querier could still list the host as unheard. So the page and `verify` now say [what is proved](../docs/protocol.md#what-that-proves).
+  No sample can close this, since only a host's own signature shows that it does not match. Signatures from all would be 26 MB an answer, and a querier could still list the host as unheard. So the page and `verify` now say [what is proved](../docs/evidence.md#what-that-proves).
 - It did not say that `not_awaited` has no limit. Evidence of 238 matches, with every witness moved there, was `verified` with an `estimate` of 0. It is now [`incomplete`](attack-on-flows.md).
 - The registry's signature cannot be checked from the page, and it did not say what `--fleet-key` is worth without that.
 - With nobody heard, `complement` is null, `interval` is not, and `error_share` is 0. The page gave a number for the first, and divided by zero for the last.

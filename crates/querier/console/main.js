@@ -95,6 +95,7 @@ keepACopy().catch(() => {});
 document.documentElement.dataset.theme = localStorage.theme ?? THEMES[0];
 const problem = await (finishSignOn() ?? resume()).catch((error) => error);
 if (session.user) resumeWatch();
+else forgetWatch();
 let watched = watcher.running;
 watcher.addEventListener("change", () => {
   if (watcher.running !== watched) showSession();

@@ -1,14 +1,12 @@
 // A service worker, which keeps a copy of the console's files. So a reload works while the querier
 // that served them is down, and the page carries on through the others. It never touches the API.
 //
-// The querier puts `BUILD` before this file. So the worker changes whenever any file does, and its
+// The querier sets `build` before this file. So the worker changes whenever any file does, and its
 // copy is always of one build.
 
-/* global BUILD */
-/** @type {{ id: string, paths: string[] }} */
-const { id, paths } = BUILD;
-/** @type {ServiceWorkerGlobalScope} */
+/** @type {ServiceWorkerGlobalScope & { build: { id: string, paths: string[] } }} */
 const worker = /** @type {any} */ (self);
+const { id, paths } = worker.build;
 const REPLY_WITHIN_MS = 3000;
 
 /** The pages that were loaded from the copy, and need not wait for the querier for each file. */

@@ -1,4 +1,4 @@
-//! Checks evidence twice: as `tallyproof verify` does, and from `docs/protocol.md` alone, so that
+//! Checks evidence twice: as `tallyproof verify` does, and from `docs/evidence.md` alone, so that
 //! a mistake which the querier and `verify` share does not pass.
 
 use std::collections::HashSet;

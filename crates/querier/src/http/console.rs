@@ -45,7 +45,7 @@ fn worker(files: &BTreeMap<&str, Bytes>, policy: &HeaderValue) -> Bytes {
     (files, policy).hash(&mut hasher);
     let paths = Vec::from_iter(files.keys().filter(|&&it| it != WORKER).map(|it| path_of(it)));
     let build = json!({ "id": hasher.finish().to_string(), "paths": paths });
-    [format!("const BUILD = {build};\n").as_bytes(), &files[WORKER]].concat().into()
+    [format!("self.build = {build};\n").as_bytes(), &files[WORKER]].concat().into()
 }
 
 /// Lets a console whose own querier has died carry on through this one.

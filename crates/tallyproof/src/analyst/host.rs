@@ -10,7 +10,6 @@ use serde::Deserialize;
 use serde_json::{Map, Value, json};
 use tallyproof_api::client::Client;
 use tallyproof_api::explain;
-use tallyproof_api::figures::number;
 use tallyproof_api::findings::{Findings, HostScan, Progress};
 use tallyproof_api::host_matches::HostMatches;
 use tallyproof_api::hosts::{HostState, ListedHost};
@@ -192,7 +191,7 @@ fn matched(HostMatches { monitors, answers, searched_from, next }: HostMatches) 
         [(BOLD, format!("monitor {}", it.name)), (state.0, state.1.into()), (PLAIN, it.expression)]
     });
     let answers = answers.into_iter().map(|it| {
-        let count = format!("1 of {}", it.count.map(number).unwrap_or_default());
+        let count = format!("1 of {}", it.figure);
         [
             (DIM, time(it.asked_at)),
             (DIM, it.id),

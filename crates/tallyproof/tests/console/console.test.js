@@ -518,8 +518,12 @@ test("a dead or frozen querier is worked around, and with none left there is no 
     const { "idempotency-key": key } = reply.request().headers();
     if (key) replies.push(reply.status());
   });
-  assert.equal(await ask('patch == "7.2"'), "12 hosts match");
+  // A querier that is out of touch rules no host out.
+  assert.equal(await ask('patch == "7.2"'), "At least 12 hosts match");
   assert.deepEqual(await badges(), ["Verified", "Not saved"]);
+  const matches = readFileSync(await download("Download CSV"), "utf8");
+  assert.match(matches, /^"host","store","region","state","signed","sampled","answer"\r\n/);
+  assert.equal(matches.match(/"matched"/g).length, 12);
   assert.equal(await page.getByText("Permanent link").count(), 0);
   assert.deepEqual(new Set(replies), new Set([503]));
 

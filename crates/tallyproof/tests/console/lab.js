@@ -2,7 +2,7 @@
 
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { existsSync, mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { delimiter, join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -62,14 +62,28 @@ export async function startLab(hosts, ...options) {
   };
 }
 
-export function startBrowser(...flags) {
+export function startBrowser(env = {}) {
   const places = process.env.PATH.split(delimiter);
   const found = BROWSERS.flatMap((name) => places.map((place) => join(place, name))).find(
     existsSync,
   );
   const executablePath = process.env.CHROMIUM ?? found;
   if (!executablePath) throw new Error("install Chromium, or set CHROMIUM to its path");
-  return chromium.launch({ executablePath, args: ["--no-proxy-server", ...flags] });
+  return chromium.launch({
+    executablePath,
+    args: ["--no-proxy-server"],
+    env: { ...process.env, ...env },
+  });
+}
+
+/** A browser that has the fleet's CA in its own store, and checks certificates, as an analyst's does. */
+export async function startTrustingBrowser(lab) {
+  const store = join(lab.dir, ".pki/nssdb");
+  mkdirSync(store, { recursive: true });
+  const certutil = (...words) => run("certutil", ["-d", `sql:${store}`, ...words]);
+  await certutil("-N", "--empty-password");
+  await certutil("-A", "-n", "fleet", "-t", "C,,", "-i", lab.ca_cert);
+  return Object.assign(await startBrowser({ HOME: lab.dir }), { checksCertificates: true });
 }
 
 /**
@@ -77,7 +91,7 @@ export function startBrowser(...flags) {
  * test.
  */
 export async function openPage(t, browser) {
-  const context = await browser.newContext({ ignoreHTTPSErrors: true });
+  const context = await browser.newContext({ ignoreHTTPSErrors: !browser.checksCertificates });
   context.setDefaultTimeout(120_000);
   const [page, mishaps] = [await context.newPage(), []];
   page.on("pageerror", (error) => mishaps.push(error.message));

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import { photograph, signedIn, startBrowser, startLab } from "./lab.js";
+import { photograph, signedIn, startLab, startTrustingBrowser } from "./lab.js";
 
 const HOSTS = Array.from({ length: 60 }, (_, n) => ({
   host: `till-${n}`,
@@ -14,12 +14,14 @@ const HOSTS = Array.from({ length: 60 }, (_, n) => ({
 let lab, browser;
 
 before(async () => {
-  // A browser runs a service worker only if it trusts the certificate, as an analyst's does.
-  const started = [startLab(HOSTS), startBrowser("--ignore-certificate-errors")];
-  [lab, browser] = await Promise.all(started);
+  lab = await startLab(HOSTS);
+  browser = await startTrustingBrowser(lab);
 });
 
-after(() => Promise.all([browser?.close(), lab?.stop()]));
+after(async () => {
+  await browser?.close();
+  await lab?.stop();
+});
 
 test("signing out in one tab signs out the others", async (t) => {
   const first = await signedIn(t, browser, lab, "ask");
@@ -51,6 +53,9 @@ test("a link that is copied, and a reload, both work after the page's querier ha
   await shown.waitFor();
   await page.locator("#session", { hasText: "Switched to" }).waitFor();
   await photograph(page, "reloaded");
+  await page.locator("#where").fill("n < 8");
+  await page.keyboard.press("Enter");
+  await page.locator(".headline", { hasText: "8 hosts match" }).waitFor();
 
   await page.goto(copied);
   await page.getByLabel("Token").fill(lab.token);
