@@ -29,7 +29,7 @@ CLONE_IS_FOUND_S = 3
 MONITOR_NOTICES_S = 10
 FULL_DISK_IS_NOTICED_S = 5
 FREED_DISK_REJOINS_S = 10
-RESTORE_IS_FOLLOWED_S = 30  # By a host that enrolled since the backup: one period of its check-ins.
+RESTORE_IS_FOLLOWED_S = 30  # By the registry, for the hosts that enrolled or were revoked since the backup.
 
 
 def promise(number, title, may_fail=0.0):
@@ -141,7 +141,7 @@ class Audit:
                 enrolled.setdefault(run["words"][2], run["t1"])
         for run in self.commands("host", "revoke"):
             doubted.setdefault(run["words"][2], run["t"])
-            if run["code"] == 0 and not self.world.restore_that_undoes(run["t1"]):  # Or it is repeated.
+            if run["code"] == 0:
                 revoked.setdefault(run["words"][2], run["t1"])
         return enrolled, doubted, revoked
 
@@ -1465,9 +1465,11 @@ def secrets_are_kept(a):
             )
 
 
-def is_still_to_follow(a, enrolled_at, t):
-    restore = a.world.restore_that_undoes(enrolled_at)
-    return restore and restore["t"] < t < restore["t1"] + RESTORE_IS_FOLLOWED_S
+def is_still_to_follow(a, changed_at, answer):
+    """Only an answer that says that its restore is unfinished may lack a change that the backup lacks."""
+    restore = a.world.restore_that_undoes(changed_at)
+    is_soon = restore and restore["t"] < answer.t < restore["t1"] + RESTORE_IS_FOLLOWED_S
+    return is_soon and answer.evidence["coverage"].get("registry_incomplete")
 
 
 @promise("D51", f"a revoked host is in no later answer, and an enrolled one in all from {ENROLLED_WITHIN_S} s on")
@@ -1484,8 +1486,12 @@ def membership_is_current(a):
                 and answer.period.b < doubted.get(host, inf)
                 and host not in answer.states
             }
-            wrong -= {host for host in wrong if is_still_to_follow(a, enrolled[host], answer.t)}
-            wrong |= {host for host, at in revoked.items() if at < answer.t and host in answer.states}
+            wrong -= {host for host in wrong if is_still_to_follow(a, enrolled[host], answer)}
+            wrong |= {
+                host
+                for host, at in revoked.items()
+                if at < answer.t and host in answer.states and not is_still_to_follow(a, at, answer)
+            }
             yield unless(
                 not wrong,
                 answer.t,

@@ -866,8 +866,8 @@ def the_leader_is_replaced_and_its_old_machine_runs_on(s):
 
 @among(OPERATOR_SCENES)
 def every_disk_is_lost_and_a_backup_is_restored(s):
-    """As docs/operations.md says. Since the backup one host has enrolled and one was revoked. Later a lost disk
-    turns up."""
+    """As docs/operations.md says. Since the backup one host has enrolled and one was revoked, which nobody repeats.
+    Later a lost disk turns up."""
     fleet, clients, backup = s.fleet, s.clients, s.fleet.dir / f"backup-{next(s.clients.numbers)}"
     leaver, newcomer = (fleet.add_host(s.rng.choice(list(fleet.stores)), s.rng) for _ in range(2))
     fleet.enrolled(fleet.enrol_host(leaver))
@@ -892,7 +892,6 @@ def every_disk_is_lost_and_a_backup_is_restored(s):
             cursor = restore(s, backup, backup_at)
         finally:
             clients.start_followers()
-        wait_until(lambda: fleet.cli("host", "revoke", leaver.name, purpose="must_work").status == 0, 20, 2)
     late, *rest = s.peers()
     for querier in rest:
         querier.renew_old_disk()

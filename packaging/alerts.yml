@@ -46,11 +46,18 @@ groups:
 
       # Answers are suspect once the away and the unheard together pass a tenth of the fleet.
       - alert: TallyproofManyHostsAway
-        expr: min(tallyproof_away_hosts / tallyproof_registered_hosts) > 0.07
+        expr: min(tallyproof_away_hosts / (tallyproof_registered_hosts - tallyproof_dormant_hosts)) > 0.07
         for: 1h
         labels: {severity: ticket}
         annotations:
-          summary: Repair the hosts that are away, or remove them with `tallyproof host expire`.
+          summary: Repair the hosts that are away, or make them dormant with `tallyproof host expire`.
+
+      - alert: TallyproofRestoreUnfinished
+        expr: max(tallyproof_restore_unfinished) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: No answer is verified until the restore is finished. Run `tallyproof restore status`.
 
       # The window must be longer than the check-in period.
       - alert: TallyproofNoCheckIns

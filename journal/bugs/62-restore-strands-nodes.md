@@ -22,4 +22,6 @@ A host that is turned away with a certificate by a retired key, or with good war
 
 **Checked.** Vouchers were tried with a spent token, one for another store or role, a revoked key, another host's name and new labels, and none got in: see `a_voucher_does_no_more_than_its_token_could_and_takes_no_hosts_name`. By reading, a name that was revoked between the check and the write could still get in. The write now depends on the check, and `a_revocation_that_comes_just_after_a_voucher_is_checked_keeps_its_host_out` in `crates/querier/src/http/routes/enrol.rs` plays that race, for a name and for a token. The first reproduction was run with a new host too, and that came back. A thief of any retired key can keep the warning up for as long as he invents names, and with 1,000 keep real hosts off the list. He changes no count or status. Warrants had two holes, both mended. A token that was made and revoked after the backup, and so was on no list, enrolled any new host with a certificate of its own making. And a forgotten secret outlived its successor if a fast clock had dated it later, so the order of the ledger now decides. Somebody else read both mends, ran their tests, and found no fault. A warrant holds only a public key of the admin's token. Agents of two earlier releases enrol and answer beside them.
 
-**Still open.** A host that enrolled after the backup, and is off while you restore it and then rotate the keys, must enrol again if its token is no longer valid. So it must if that token is newer than the backup, and was made in a session or by an admin token that is no longer valid, or if the fleet key is newer than the backup too. Answers name it in a warning once it calls. If it enrolled after a rotation that the backup lacks, and its token cannot vouch for it, only the queriers' logs do.
+**Later.** [Relays keep what a backup lacks](../keepsakes.md), so the restored registry has these hosts' keys, and needs no voucher.
+
+**Still open.** If the keepsakes are lost too, a host that enrolled after the backup and sleeps through a rotation needs a valid token to vouch for it, or `tallyproof host readmit`. Once it calls, it is inside every interval. If it enrolled after a rotation that the backup lacks, and its token cannot vouch for it, only the queriers' logs name it.

@@ -128,7 +128,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 |  | [A host denies a package whose rpm record is damaged](new-rpm-skips-a-damaged-record.md) | fixed | yes |
 |  | [The guide's steps for replacing keys fail](new-steps-for-replacing-keys.md) | fixed | yes |
 |  | [A querier that is told to stop drops the requests that it has yet to read](new-stopping-querier-drops-requests.md) | fixed | yes |
-|  | [Stores that are kept from saying that they have opened look closed](new-stores-kept-closed.md) | open | no |
+|  | [Stores that are kept from saying that they have opened look closed](new-stores-kept-closed.md) | partly fixed | no |
 |  | [A host that has just come back, or its witness, gets a single chance](new-ten-thousand-fresh-seeds.md) | partly fixed | yes |
 |  | [The last hosts of a large or far store are given up while they are in reach](new-the-last-hosts-of-large-and-far-stores.md) | partly fixed | yes |
 |  | [The lead moves for nothing when one outage closely follows another](new-the-lead-moves-between-two-outages.md) | open | no |

@@ -1,17 +1,15 @@
 # Stores that are kept from saying that they have opened look closed
 
-**State:** open
+**State:** partly fixed
 
 **How it showed.** A relay that floods uplinks from before opening time kept up to 88% of a fleet switched off, and the answers were `verified`. That breaks promise 4. The threat model has long had the attack.
 
 **Cause.** A host's notice stands until the host is heard or calls a querier, or its lease ends. The flood stops both.
 
-**Fix.** None for the status. Since [bug 9](09-interval-rules-out-unheard-hosts.md) the interval allows for every such host, and they are listed as switched off.
+**Fix.** A notice lapses when its store should be open: see [opening hours](../opening-hours.md). We had held that no fix was possible, since a store that stays closed sends nothing either. But the queriers have a clock.
 
-**Why no fix is possible.** A store that stays closed sends nothing either. To flag the one, the queriers must flag the other, and so every answer at night. A shorter `off_lease_s` or a lower ceiling on absent hosts makes that trade.
+**Test.** `stores_that_are_kept_from_saying_that_they_have_opened_are_flagged` in `crates/protocol/tests/fleet/hiding.rs`, and `opening.rs` in `crates/presence/tests/` and `crates/tallyproof/tests/fleet/`.
 
-**Test.** Expected to fail: `stores_that_are_kept_from_saying_that_they_have_opened_are_flagged` in `crates/protocol/tests/fleet/hiding.rs`.
+**Cost.** A holiday that nobody set makes answers suspect.
 
-**Cost.** None.
-
-**Still open.** A relay that floods stores' uplinks from before they open keeps their hosts listed as switched off, for up to four days, and answers are `verified` without them. The interval holds them. No fix is possible, since a store that stays closed sends nothing either.
+**Still open.** The attack works for 90 minutes each morning, and all day in a store's first week unless the list of stores gives its hours. The interval holds the hosts.

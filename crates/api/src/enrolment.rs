@@ -116,6 +116,8 @@ pub struct RelayViewUpdate {
     /// Seconds until the relay should ask again, in case it misses the announcement of a new
     /// version.
     pub again_in_s: u32,
+    /// Whether it is one of the relays that hold a [`Keepsake`](crate::restore::Keepsake).
+    pub is_keeper: bool,
 }
 
 /// An enrolled node. Its bearer token only names it, and is no secret.

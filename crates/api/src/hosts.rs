@@ -40,7 +40,11 @@ pub enum HostState {
     /// The host has been neither heard nor checked in for two periods, is outside its store, or is
     /// in a store whose outage was confirmed
     Away,
-    /// The host was revoked, or expired
+    /// An admin expired the host. Its next check-in or receipt brings it back
+    Dormant,
+    /// Release 0.2.0 or before expired the host, and ended its key. An admin can readmit or revoke it
+    Expired,
+    /// The host was revoked
     Revoked,
 }
 
@@ -53,7 +57,7 @@ pub struct HostPresence {
     /// Its latest check-in. Those of a host that is on are forgotten after two periods.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub checked_in_at: Option<Timestamp>,
-    /// When the host was first missed, if it is unheard, cut off or away.
+    /// When the host was first missed, if it is unheard, cut off, away or dormant.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub silent_since: Option<Timestamp>,
     /// When the host's notice expires, if it is switched off.

@@ -20,7 +20,7 @@ pub struct KeyStatus {
     #[schema(value_type = Option<String>)]
     pub staged_key: Option<PublicKey>,
     pub progress: Option<Progress>,
-    /// Hosts that were revoked or expired, and may hold the question secret that is in force.
+    /// Hosts that were revoked, and may hold the question secret that is in force.
     pub revoked_with_secret: usize,
     /// Up to 1,000 hosts that a restore forgot, and that ask to come back under a retired key.
     #[serde(default)]

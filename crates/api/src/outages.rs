@@ -65,7 +65,8 @@ impl OutageState {
             }
             Self::Silent => {
                 "Nothing gets through. Find out whether it has power and an uplink. If it is \
-                 down, confirm the outage. If it is not, a relay may be flooding the uplink."
+                 down, confirm the outage. If it has stayed closed, set a holiday. Otherwise a \
+                 relay may be flooding the uplink."
             }
             Self::PartlyCutOff => {
                 "Some hosts are running and not heard. Check their firewalls, and whether they \

@@ -2,13 +2,18 @@
 //!
 //! Every agent checks in over HTTPS once a period, where no relay is. A hidden host goes on doing
 //! so, and a dead one does not. [`CheckIns`] holds the latest check-ins, and [`Silences`] sets them
-//! against what the sweeps heard. Times are Unix seconds.
+//! against what the sweeps heard. [`Hours`] says when a store's notices of switching off lapse.
+//! Times are Unix seconds.
 
 mod blame;
 mod check_ins;
+mod opening;
 mod period;
 mod silences;
+mod timetable;
 
 pub use check_ins::{Batch, CheckIns, Kind};
+pub use opening::{Hours, Look, Overdue, REMEMBERED_SLOTS, SLOT_S};
 pub use period::{Period, Routine};
 pub use silences::{Silence, Silences, State};
+pub use timetable::Timetable;

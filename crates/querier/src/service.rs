@@ -34,13 +34,15 @@ use crate::fleet::edits::Edits;
 use crate::fleet::enroller::Enroller;
 use crate::fleet::keys::KeyFiles;
 use crate::fleet::leases::Leases;
+use crate::fleet::opening::Opening;
+use crate::fleet::outsiders::Outsiders;
 use crate::fleet::presence::Presence;
 use crate::fleet::registry::Fleet;
-use crate::fleet::restore::Renewal;
+use crate::fleet::restore::{keepsake::Keepsakes, recovery::Recovery, renewal::Renewal};
 use crate::fleet::rollout::Rollout;
 use crate::fleet::rotation::Rotator;
 use crate::fleet::store_list::StoreLists;
-use crate::fleet::{history, quarantine, relay_addresses, strangers, turned_away};
+use crate::fleet::{history, quarantine, relay_addresses, strangers};
 use crate::http::connections::Connections;
 use crate::http::routes;
 use crate::http::server::Server;
@@ -119,15 +121,16 @@ async fn serve<L: Link>(
     let fleet = Arc::new(Fleet::new(ledger.clone(), keys, registry, config.registry_file.clone()));
     let core = Core { config, ledger, fleet, overlay, metrics: Arc::new(Metrics::new()) };
 
-    tokio::spawn(crate::fleet::restore::record(core.ledger()));
+    let recovery = Arc::new(Recovery { ledger: core.ledger(), fleet: core.fleet() });
+    tokio::spawn(recovery.clone().run());
     let (edits, rotator) = core.start_registry();
     let rollout = Arc::new(Rollout::new(core.ledger(), core.fleet(), core.overlay()));
-    let (leases, presence) = core.start_presence(rollout.clone(), topology, findings);
+    let opening = core.start_presence(rollout.clone(), topology, findings);
+    let (leases, presence) = (opening.leases.clone(), opening.presence.clone());
     let clones =
         Clones::new(core.ledger(), core.fleet(), core.overlay(), leases.clone(), core.name());
     let clones = Arc::new(clones);
-    let (warning, turned_away) = tokio::sync::watch::channel(None);
-    tokio::spawn(turned_away::follow(core.ledger(), core.fleet(), warning));
+    let outsiders = Outsiders::start(core.ledger(), core.fleet(), presence.expired.clone());
     let standing = Arc::new(Standing {
         ledger: core.ledger(),
         fleet: core.fleet(),
@@ -136,11 +139,11 @@ async fn serve<L: Link>(
         leases: leases.clone(),
         presence: presence.clone(),
         clones: clones.clone(),
-        turned_away,
+        outsiders: outsiders.clone(),
         reign: Default::default(),
     });
     tokio::spawn(crate::asking::roll_call::after_outages(standing.clone()));
-    let store_lists = Arc::new(StoreLists::new(core.ledger(), core.fleet()));
+    let store_lists = opening.store_lists.clone();
     let enroller = Arc::new(Enroller {
         ledger: core.ledger(),
         fleet: core.fleet(),
@@ -173,6 +176,10 @@ async fn serve<L: Link>(
         connections: connections.clone(),
         tokens: TokenStore::new(ledger.clone(), config.first_token_hash.clone()).into(),
         renewal: Renewal::new(fleet.clone(), edits.clone()).into(),
+        keepsakes: Keepsakes::start(ledger.clone(), fleet.clone()),
+        recovery,
+        opening,
+        outsiders,
         challenges: Arc::default(),
         downloads: Arc::default(),
         sign_on: sign_on.into(),
@@ -232,7 +239,7 @@ impl Core {
         rollout: Arc<Rollout>,
         first: Arc<Topology>,
         findings: Findings,
-    ) -> (Arc<Leases>, Arc<Presence>) {
+    ) -> Arc<Opening> {
         let (leases, notices) = Leases::new(self.ledger(), self.fleet(), self.config.off_lease_s);
         let (leases, networks) = (Arc::new(leases), self.config.store_networks.clone());
         let presence = Arc::new(Presence::new(
@@ -243,12 +250,22 @@ impl Core {
             self.metrics.clone(),
             networks,
         ));
+        let opening = Arc::new(Opening {
+            ledger: self.ledger(),
+            fleet: self.fleet(),
+            leases: leases.clone(),
+            presence: presence.clone(),
+            store_lists: StoreLists::new(self.ledger(), self.fleet()).into(),
+        });
         let catch_up = {
-            let (leases, presence) = (leases.clone(), presence.clone());
+            let (leases, presence, opening) = (leases.clone(), presence.clone(), opening.clone());
             let (ledger, overlay) = (self.ledger(), self.overlay());
             async move {
                 leases.catch_up().await;
                 presence.catch_up().await;
+                if let Err(refusal) = opening.review().await {
+                    tracing::warn!(refusal.reason, "cannot read the stores' hours");
+                }
                 if let Err(refusal) = earlier_matches::restore(&ledger, &overlay).await {
                     tracing::warn!(refusal.reason, "cannot read the earlier matches");
                 }
@@ -265,7 +282,8 @@ impl Core {
         tokio::spawn(quarantine::record(self.ledger(), self.fleet(), self.name(), findings.proofs));
         tokio::spawn(quarantine::enforce(self.ledger(), self.overlay()));
         tokio::spawn(strangers::judge(self.ledger(), self.fleet(), self.overlay()));
-        (leases, presence)
+        tokio::spawn(opening.clone().follow());
+        opening
     }
 
     fn start_asking(

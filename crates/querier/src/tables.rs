@@ -22,9 +22,17 @@ pub const VOUCHER_KEYS: &str = "voucher-keys";
 pub const WARRANTS: &str = "warrants";
 /// By the host's key. See [`crate::fleet::turned_away`].
 pub const TURNED_AWAY: &str = "turned-away";
+/// The hosts that an admin has expired, by their key. See [`crate::fleet::presence::dormant`].
+pub const DORMANT: &str = "dormant";
+/// One row, with what the audit log says of earlier expiries. See [`crate::fleet::expired`].
+pub const EXPIRED: &str = "expired";
 /// By the token's name. See [`crate::fleet::token_uses`].
 pub const TOKEN_USES: &str = "token-uses";
-/// One packed row, with the imported stores and their subnets.
+/// How each store looked, packed, by the quarter of an hour. See [`crate::fleet::opening`].
+pub const OPEN_STORES: &str = "open-stores";
+/// By the holiday's name.
+pub const HOLIDAYS: &str = "holidays";
+/// One packed row with the imported stores and their subnets, and one with their hours.
 pub const STORE_LIST: &str = "store-list";
 /// From a machine's fingerprint to its key, and back. See [`crate::fleet::hardware`].
 pub const HARDWARE: &str = "hardware";
@@ -58,6 +66,8 @@ pub const CHECK_INS: &str = "check-in-batches";
 pub const SILENCES: &str = "silences";
 /// What is remembered of each recent question's matches, packed, by the hash of its text.
 pub const EARLIER_MATCHES: &str = "earlier-matches";
+/// The same for the questions that a full memory has pushed out, by the day of that and the hash.
+pub const PUSHED_OUT: &str = "pushed-out-matches";
 /// Batches of notices of switching off and on, in the order of writing. These rows are postcard.
 pub const NOTICES: &str = "notices";
 /// One row, with the time until which notices from before the last outage are set aside.
@@ -74,6 +84,10 @@ pub const INDICATOR_DEFINITIONS: &str = "indicator-definitions";
 pub const INDICATOR_VERSION: &str = "indicator-version";
 /// An empty row for each restore of the whole ledger, by the ID of the history that it began.
 pub const RESTORES: &str = "restores";
+/// One row, while a restored ledger may lack hosts and revocations. See [`crate::fleet::restore`].
+pub const RESTORE_MARK: &str = "restore-mark";
+/// The sealed keepsakes that relays have returned meanwhile, by the relay's ID.
+pub const KEEPSAKES: &str = "keepsakes";
 pub const AUDIT: &str = tallyproof_ledger::AUDIT;
 
 /// Whoever uses a querier's key and no token. No token's name has a colon.
@@ -148,4 +162,25 @@ fn unreadable(row: &Row, error: impl std::fmt::Display) -> Refusal {
 /// To the second, which is all that a person reading a log wants.
 pub fn now() -> Timestamp {
     Timestamp::now().round(jiff::Unit::Second).expect("the present is far from the end of time")
+}
+
+#[cfg(test)]
+pub mod tests {
+    use std::net::TcpListener;
+
+    use tallyproof_ledger::{Config, PeerTls};
+
+    use super::*;
+
+    /// A ledger with no peers, once it has made this change.
+    pub async fn lone_ledger(directory: &std::path::Path, first: Change) -> Ledger {
+        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let (peers, tls) = ([(1, address.to_string())], PeerTls::from_secrets(&[1; 32], &[]));
+        let ledger = Ledger::open(Config::new(1, directory.into(), address, peers.into(), tls));
+        let ledger = ledger.await.unwrap();
+        while ledger.change(first.clone(), ledger_deadline()).await.is_err() {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+        ledger
+    }
 }

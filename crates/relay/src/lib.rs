@@ -2,6 +2,7 @@
 
 mod config;
 mod enrol;
+mod keepsake;
 mod relay_view;
 mod service;
 mod window;

@@ -18,6 +18,7 @@ use tallyproof_protocol::Relay;
 use tallyproof_registry::{RelayView, SecretKey};
 
 use crate::config::RelayConfig;
+use crate::keepsake::Keeper;
 
 /// Spreads out the requests of relays that all start, or all hear of a new version, at once.
 const SPREAD: Duration = Duration::from_secs(1);
@@ -38,6 +39,7 @@ pub struct RelayViewUpdater {
     fetcher: BackgroundFetch<Fetched>,
     /// `None` for a relay that was enrolled by the first release.
     readmission: Option<Readmission<RelayApplication>>,
+    keeper: Keeper,
     path: PathBuf,
     saver: Saver,
     saved_version: u32,
@@ -73,6 +75,7 @@ impl RelayViewUpdater {
         Self {
             fetcher: BackgroundFetch::new(caller, waker, SPREAD),
             readmission: readmission.ok().and_then(|json| serde_json::from_slice(&json).ok()),
+            keeper: Keeper::new(&config.data_dir),
             path: path(config),
             saver,
             saved_version: view.version,
@@ -106,6 +109,9 @@ impl RelayViewUpdater {
         let Some(fetched) = self.fetcher.poll(request) else { return };
         if fetched.as_ref().err().is_none_or(|error| error.is::<ShutOut>()) {
             relay.set_removed(fetched.is_err());
+            if fetched.is_err() {
+                self.keeper.discard();
+            }
         }
         match fetched.and_then(|fetched| self.apply(relay, fetched)) {
             Ok((_, again)) if relay.wanted_version().is_none() => self.fetcher.rest(again),
@@ -137,8 +143,12 @@ impl RelayViewUpdater {
         let (view, again) = match fetched {
             Fetched::Readmitted(reply) => (Some(reply.json::<RelayIdentity>()?.view), SPREAD),
             Fetched::Got(reply) => {
-                let RelayViewUpdate { signed_delta, again_in_s } =
+                let RelayViewUpdate { signed_delta, again_in_s, is_keeper } =
                     postcard::from_bytes(&reply.body)?;
+                match is_keeper {
+                    true => self.keeper.keep(&self.fetcher.caller),
+                    false => self.keeper.pause(),
+                }
                 let view = signed_delta.map(|delta| relay.view().updated(&delta)).transpose()?;
                 (view, Duration::from_secs(again_in_s.into()))
             }

@@ -7,7 +7,10 @@ use clap::Command;
 /// Every command that is not hidden, under who uses it.
 pub const GROUPS: [(&str, &[&str]); 5] = [
     ("For analysts", &["ask", "watch", "answer", "verify", "monitor", "indicator", "follow"]),
-    ("For operators", &["init", "host", "store", "relay", "querier", "settings", "keys", "ledger"]),
+    (
+        "For operators",
+        &["init", "host", "store", "relay", "querier", "settings", "keys", "ledger", "restore"],
+    ),
     ("For those who grant access", &["token", "session", "sensitive", "audit"]),
     ("On the fleet's machines", &["enrol", "agent", "facts"]),
     ("For packagers and programmers", &["openapi", "completions", "man-pages"]),

@@ -122,9 +122,8 @@ fn print(status: &KeyStatus) {
     }
     if !status.turned_away.is_empty() {
         println!(
-            "A restore forgot these hosts, and they ask to come back under a retired or unknown key: \
-             {}. They are not counted. Run `tallyproof-agent enrol` on each that is yours, and \
-             revoke the rest.",
+            "These hosts ask to come back, and the registry lacks them: {}. They are not asked. Run \
+             `tallyproof host readmit` for each that is yours, and revoke the rest.",
             status.turned_away.join(", ")
         );
     }

@@ -6,12 +6,14 @@ mod arguments;
 mod clones;
 mod follow;
 mod help;
+mod holidays;
 mod host_list;
 mod keys;
 mod ledger;
 mod manual;
 mod members;
 mod outages;
+mod restore;
 mod rollout;
 mod sensitive;
 mod services;
@@ -40,6 +42,7 @@ enum Command {
     Follow(follow::Follow),
     Facts(ShowFacts),
     Ledger(ledger::Ledger),
+    Restore(restore::Restore),
     Init(setup::Init),
     Enrol(setup::Enrol),
     Host(members::Host),
@@ -81,6 +84,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Analyst(command) => return command.run(),
         Command::Follow(follow) => follow.run()?,
         Command::Ledger(ledger) => ledger.run()?,
+        Command::Restore(restore) => restore.run()?,
         Command::Init(init) => init.run()?,
         Command::Certify(certify) => certify.run()?,
         Command::Enrol(enrol) => enrol.run()?,

@@ -48,12 +48,26 @@ enum HostAction {
         #[arg(required = true)]
         hosts: Vec<String>,
     },
-    /// Remove the hosts that have stopped checking in, and print their names
+    /// Let hosts back in that are turned away, or that release 0.2.0 or before expired
+    ///
+    /// Each gets the fleet's secrets when it calls, so revoke any that may be stolen instead.
+    Readmit {
+        /// Each host's name, or its key
+        #[arg(required_unless_present = "all_expired")]
+        hosts: Vec<String>,
+        /// Every host that `host list --state expired` lists, 10,000 at a time
+        #[arg(long, conflicts_with = "hosts")]
+        all_expired: bool,
+    },
+    /// Make the hosts that have stopped checking in dormant, and print their names
+    ///
+    /// A dormant host keeps its key, and is back at its next check-in. Until then it is inside every
+    /// interval, and makes no answer suspect. Revoke a host that is gone for good.
     Expire {
         /// How long a host must have gone without checking in, such as 30d
         #[arg(long, value_parser = seconds, value_name = "TIME")]
         unseen_for: u32,
-        /// Print the hosts' names without removing them
+        /// Print the hosts' names without expiring them
         #[arg(long)]
         dry_run: bool,
     },
@@ -90,7 +104,7 @@ pub struct Lift {
 
 #[derive(Deserialize)]
 struct Names {
-    #[serde(alias = "lifted")]
+    #[serde(alias = "lifted", alias = "hosts")]
     names: Vec<String>,
 }
 
@@ -108,7 +122,7 @@ impl Expired {
             (hosts, 0, false) => format!("{hosts} expired"),
             (hosts, more, true) => format!("{hosts} would expire, and {more} more in later runs"),
             (hosts, more, false) => {
-                format!("{hosts} expired, and {more} more are due: run this again in a minute")
+                format!("{hosts} expired, and {more} more are due: run this again")
             }
         }
     }
@@ -138,6 +152,12 @@ impl Host {
                 for (at, host) in hosts.iter().enumerate() {
                     report(client.until_done(|_| revoke(at))?, &format!("revoked {host}"))?;
                 }
+            }
+            HostAction::Readmit { hosts, all_expired } => {
+                let body = json!({ "hosts": hosts, "all_expired": all_expired });
+                let Names { names } = client.post("/v1/readmissions", &body)?.success()?.json()?;
+                names.iter().for_each(|host| println!("{}", host.escape_debug()));
+                eprintln!("{} will be in the next version of the registry", names.len());
             }
             HostAction::Expire { unseen_for, dry_run } => {
                 let expiry = json!({ "unseen_for_s": unseen_for, "dry_run": dry_run });

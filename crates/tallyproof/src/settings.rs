@@ -10,7 +10,7 @@ use tallyproof_api::client::Client;
 use tallyproof_daemon::cli::Connection;
 
 use crate::arguments::escaped;
-use crate::{analyst, outages, rollout};
+use crate::{analyst, holidays, outages, rollout};
 
 /// Show the fleet's settings as JSON, after changing any that are given
 #[derive(Args)]
@@ -34,7 +34,7 @@ pub struct Settings {
     connection: Connection,
 }
 
-/// Import and list stores, list outages, move a store, or turn its LAN off or on
+/// Import and list stores, list outages, set holidays, move a store, or turn its LAN off or on
 #[derive(Args)]
 #[command(after_help = "Examples:
   tallyproof store import stores.csv
@@ -71,6 +71,7 @@ enum StoreAction {
         #[arg(long)]
         region: Option<String>,
     },
+    Holiday(holidays::HolidayCommand),
     /// Give a store other relays. Its agents follow by themselves
     Move {
         store: String,
@@ -125,6 +126,7 @@ impl Store {
             StoreAction::Import(import) => import.run(&client)?,
             StoreAction::Export => rollout::export(&client)?,
             StoreAction::Outages { json } => outages::list(&client, json)?,
+            StoreAction::Holiday(holiday) => holiday.run(&client)?,
             StoreAction::ConfirmOutage { stores, region } => {
                 outages::confirm(&client, stores, region)?
             }

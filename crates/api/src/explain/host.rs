@@ -22,6 +22,10 @@ pub fn host_state(state: HostState) -> &'static str {
             "It is running, but its answers do not arrive: suspect a firewall, or its relays."
         }
         HostState::Away => "It has long been silent, or its store is down, so it is taken for off.",
+        HostState::Dormant => "It was expired, and is back at its next check-in. It may match.",
+        HostState::Expired => {
+            "It was expired and lost its key, so it is asked nothing. It may match: readmit or revoke it."
+        }
         HostState::Revoked => "It has left the fleet, and is asked nothing.",
     }
 }

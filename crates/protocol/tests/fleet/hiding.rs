@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use tallyproof_presence::{Hours, Look, SLOT_S};
 use tallyproof_protocol::wire::{FromAgent, Kind, Request};
+use tallyproof_registry::AgentId;
 use tallyproof_sketch::Status;
 
 use crate::{
@@ -133,15 +135,21 @@ fn hidden_matches_give_the_querier_the_same_bytes_as_dead_hosts_that_do_not_matc
     assert!(!hidden.is_empty() && hidden == dead);
 }
 
-/// A third of the stores gave notice last night. Nothing that they send has got through since.
+/// A third of the stores gave notice last night. Nothing that they send has got through since, and
+/// it is now an hour at which they were open last week.
 #[test]
-#[should_panic(expected = "a verified count is too low")]
 fn stores_that_are_kept_from_saying_that_they_have_opened_are_flagged() {
     let mut world = World::with_stores(600, 12, 12, 3, 4);
-    world.switch_off((0..600).filter(|n| n % 12 < 4));
+    let mut noticed = Vec::from_iter((0..600).filter(|n| n % 12 < 4).map(AgentId));
+    let (now, week) = (2_000_000, 7 * 24 * 3600 / SLOT_S);
+    let looks = (now - week - 8..=now - week).map(|slot| (slot, vec![Look::Open; 12])).collect();
+    Hours { looks, ..Hours::default() }
+        .overdue(now, &[50; 12])
+        .lapse(&mut noticed, &world.registry);
+    world.switch_off(noticed.iter().map(|it| it.0));
     world.unplug(|n| n % 12 < 4);
     let answer = world.ask("n % 12 < 4");
-    assert_eq!((answer.switched_off, answer.interval), (200, Some([0, 200])));
+    assert_eq!((answer.unheard_count, answer.interval), (200, Some([0, 200])));
     assert_right_or_flagged(&answer, 200);
 }
 
@@ -185,9 +193,9 @@ fn a_querier_that_restores_the_saved_matches_notices_that_they_are_hidden() {
     let mut world = fleet(15);
     assert_exactly(&world.ask("n < 40"), 40);
     let (saved, nothing) = (world.querier.earlier_matches().clone(), Default::default());
-    assert!(saved.changes_since(&saved).is_empty());
-    let rows = saved.changes_since(&nothing).into_values().flatten();
-    let rows = Vec::from_iter(rows.map(|it| postcard::to_stdvec(it).unwrap()));
+    assert!(saved.changes_since(&saved).iter().all(Vec::is_empty));
+    let [rows, _] = saved.changes_since(&nothing);
+    let rows = Vec::from_iter(rows.iter().map(|it| postcard::to_stdvec(it).unwrap()));
 
     world.restart_querier(9);
     world

@@ -62,6 +62,27 @@ fn dead_hosts_make_an_answer_suspect_only_until_they_are_known_to_be_away() {
 }
 
 #[test]
+fn dormant_hosts_count_against_no_tolerance_and_are_inside_the_interval_until_they_are_heard() {
+    let mut world = World::new(3000, 12, 3, 6);
+    let is_dormant = |n: usize| n < 1500 || n.is_multiple_of(10);
+    world.unplug(move |n| n > 0 && is_dormant(n));
+    world.querier.set_dormant(agents((0..3000).filter(|&n| is_dormant(n as usize))));
+    world.warm_up();
+    let answer = world.ask("n < 1600");
+    assert_eq!((answer.status, answer.interval), (Status::Verified, Some([91, 91 + 1649])));
+    assert_eq!((answer.dormant, answer.away, answer.registered), (1649, 0, 3000));
+    assert!(answer.unheard_stores.is_empty() && answer.unheard_hosts.is_empty(), "{answer:?}");
+    assert_eq!(listed(&world, HostState::Dormant).len(), 1649);
+    assert_eq!(world.ask("host == 'h1501' && n < 0").interval, Some([0, 0]));
+    let answer = world.ask("host == 'h7' && n == 7");
+    assert_eq!((answer.status, answer.interval), (Status::Incomplete, Some([0, 1])));
+
+    // They are no cover for hosts that are hidden.
+    world.unplug(|n| n % 25 == 1);
+    assert_eq!(world.ask("n < 0").status, Status::Suspect);
+}
+
+#[test]
 fn matches_that_go_away_together_are_suspect_however_many_others_are_away() {
     let mut world = World::new(3000, 12, 3, 5);
     assert_exactly(&world.ask("n < 20"), 20);

@@ -110,10 +110,22 @@ fn thousands_of_other_questions_do_not_make_a_querier_or_the_next_forget_who_mat
     assert_exactly(&world.ask("n == 77"), 1);
     assert_suspect(&mut world, &["n > 4000", "n == 5000"]);
 
-    let rows = saved.changes_since(&nothing).into_values().flatten().cloned();
+    let [rows, _] = saved.changes_since(&nothing);
     world.restart_querier(9);
-    world.querier.restore_matches(rows.collect());
+    world.querier.restore_matches(rows.into_iter().cloned().collect());
     assert_suspect(&mut world, &["n > 4000", "n == 5000"]);
+}
+
+#[test]
+fn an_outbreak_that_was_pushed_out_is_suspect_again_once_it_is_recalled_within_the_day() {
+    for (hours, status) in [(23, Status::Suspect), (25, Status::Verified)] {
+        let mut world = hiding(12, 6, 0);
+        let (saved, nothing) = (world.querier.earlier_matches().clone(), Default::default());
+        let [rows, _] = saved.changes_since(&nothing);
+        world.restart_querier(9);
+        world.querier.recall_matches(hours * 3600 * 1000, rows[0].clone());
+        assert_eq!(world.ask("n == 5000").status, status);
+    }
 }
 
 #[test]
@@ -163,10 +175,10 @@ fn matches_that_are_learned_while_the_saved_ones_are_merged_are_kept() {
     assert_exactly(&world.ask("n in [50, 51]"), 2);
     world.querier.take_merged_matches(&before, merged);
     let nothing = Default::default();
-    let kept = world.querier.earlier_matches().changes_since(&nothing);
+    let [kept, _] = world.querier.earlier_matches().changes_since(&nothing);
     assert!(
         ["n == 5000", "n in [50, 51]", "n in [100, 101, -0]"]
             .iter()
-            .all(|it| kept.contains_key(it))
+            .all(|it| kept.iter().any(|asked| asked.expression() == *it))
     );
 }

@@ -12,6 +12,7 @@ use tokio::sync::Semaphore;
 
 use crate::deadlines::ledger_deadline;
 use crate::fleet::bars::{self, Barred};
+use crate::fleet::restore::mark;
 use crate::refusal::Refusal;
 use crate::tables::{self, SESSIONS, TOKEN_NAMES, TOKENS, VOUCHER_KEYS, WARRANTS};
 
@@ -23,6 +24,9 @@ const SECOND_LOOK: Duration = Duration::from_millis(1000);
 const LEAST_OWN_OVERLAP_S: u32 = 300;
 /// How many admins' tokens, each made by the next, can lie between a voucher and a backup.
 const MAX_WARRANTS: usize = 8;
+/// How long the relays that keep a keepsake take to learn that a secret has ended. The admin is told
+/// only after that, so that a restore cannot undo what was reported as done.
+const PASSED_ON: Duration = Duration::from_millis(300);
 const RACED: &str = "this token has just been changed by someone else: try again";
 
 pub struct TokenStore {
@@ -56,6 +60,8 @@ impl TokenStore {
     pub async fn authenticate(&self, secret: &str) -> Result<Token, Refusal> {
         let (table, hash) = row_of(secret);
         let look = || self.look_up(table, &hash);
+        let is_first_admin = || Ok(look()?.is_some_and(|(token, _)| token.name == FIRST_NAME));
+        mark::admit(&self.ledger, is_first_admin)?;
         let mut found = look()?;
         if found.is_none() && token::is_well_formed(secret) {
             // If the token cannot be checked, reply 503 and not 401, so that the client tries another
@@ -251,7 +257,7 @@ impl TokenStore {
             old.expires_at = Some(ends(old));
         });
         let (change, secret) = self.issue(change, admins, &token)?;
-        tables::commit(&self.ledger, change, RACED).await?;
+        self.commit_ending(change).await?;
         Ok(Rotated { secret, token, old_expires_at })
     }
 
@@ -269,7 +275,13 @@ impl TokenStore {
         let change = edited(tables::audited(by, "token.revoke", name), secrets, |token| {
             token.revoked_at = Some(tables::now());
         });
-        tables::commit(&self.ledger, change, RACED).await
+        self.commit_ending(change).await
+    }
+
+    async fn commit_ending(&self, change: Change) -> Result<(), Refusal> {
+        tables::commit(&self.ledger, change, RACED).await?;
+        tokio::time::sleep(PASSED_ON).await;
+        Ok(())
     }
 
     pub fn exists(&self, name: &str) -> Result<bool, Refusal> {

@@ -13,12 +13,12 @@ use tallyproof_presence::State;
 use tallyproof_protocol::Collected;
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{Answer, CANNOT_RULE_OUT, OUT_OF_TOUCH, Status};
-use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
 use crate::deadlines::ledger_deadline;
 use crate::fleet::clones::Clones;
 use crate::fleet::leases::Leases;
+use crate::fleet::outsiders::Outsiders;
 use crate::fleet::presence::Presence;
 use crate::fleet::registry::Fleet;
 use crate::fleet::rollout::Rollout;
@@ -45,8 +45,7 @@ pub struct Standing {
     pub leases: Arc<Leases>,
     pub presence: Arc<Presence>,
     pub clones: Arc<Clones>,
-    /// A warning, while there are hosts that the registry lacks.
-    pub turned_away: watch::Receiver<Option<String>>,
+    pub outsiders: Arc<Outsiders>,
     pub reign: Mutex<Reign>,
 }
 

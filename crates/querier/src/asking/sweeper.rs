@@ -19,6 +19,7 @@ use tallyproof_sketch::{Answer, Evidence, Status};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep_until, timeout_at};
 
+use super::earlier_matches::recall;
 use super::handover::{Handover, PING_EVERY, beats};
 use super::spelling;
 use super::standing::{Standing, rule_nothing_out};
@@ -476,6 +477,8 @@ impl Sweeper {
                 .tell(move |querier, _, _| querier.learn_matches(unix_ms(), &statement))
                 .await;
         }
+        let recalled = recall(&self.ledger, &self.overlay, &prompt.expression).await;
+        let outsiders = self.standing.outsiders.known().await?;
         let (mut collected, known, asked) = loop {
             let led = self.standing.prepare(Instant::now() + within / 4).await;
             let (asker, asked) = (Asker { held, name: asker.clone(), goes_first }, Instant::now());
@@ -489,14 +492,15 @@ impl Sweeper {
         };
         let (doubts, was_interrupted) = (self.clones.doubts(asked), collected.was_interrupted);
         let registry = self.fleet.registry();
-        let turned_away = self.standing.turned_away.borrow().clone();
+        let outsiders = self.standing.outsiders.with_news(outsiders);
         let conclude = move || {
             let warnings = [
                 known.apply(&mut collected),
                 doubts.apply(&mut collected),
                 collected.warn_of_returns(),
                 collected.warn_of_impostors(),
-                turned_away,
+                outsiders.apply(&mut collected, &prompt.expression),
+                recalled.warning(&collected),
             ];
             let (mut answer, evidence) = collected.conclude();
             answer.warnings.extend(warnings.into_iter().flatten());

@@ -58,9 +58,12 @@ impl Enroller {
         }
         request.takes_over = known.agents.last().copied().filter(|id| {
             let holder = &known.registry.agents[id.index()];
-            (limits.reimage == Reimage::AnyHardware || earlier_key == Some(holder.key))
+            let is_reimaged = (limits.reimage == Reimage::AnyHardware
+                || earlier_key == Some(holder.key))
+                && known.registry.stores[holder.store.index()].name == request.store;
+            // Expiring a host frees its name.
+            (is_reimaged || self.presence.dormant().get(*id).is_some())
                 && (holder.until.is_none() && holder.key != request.key)
-                && known.registry.stores[holder.store.index()].name == request.store
         });
 
         let newest = fleet.newest();
@@ -151,7 +154,9 @@ impl Enroller {
         let entry = &registry.agents[holder.index()];
         let state = Snapshot::take(self.presence.clone(), last_sweep).await?.state(holder, entry);
         let has_clones = self.clones.list().iter().any(|(id, _)| *id == holder);
-        if matches!(state, HostState::SwitchedOff | HostState::Away) && !has_clones {
+        let is_gone =
+            [HostState::SwitchedOff, HostState::Away, HostState::Dormant].contains(&state);
+        if is_gone && !has_clones {
             return Ok(());
         }
         Err(Refusal::conflict(format!(

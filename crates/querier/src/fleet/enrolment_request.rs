@@ -18,7 +18,8 @@ pub struct EnrolmentRequest {
     /// `None` means the store's region.
     pub region: Option<String>,
     pub key: PublicKey,
-    /// The agent, with another key, whose name this host may take.
+    /// The agent, with another key, whose name this host may take. Or its own ended entry, if an
+    /// admin lets it back in.
     pub takes_over: Option<AgentId>,
 }
 
@@ -49,7 +50,7 @@ impl EnrolmentRequest {
         let store_id = registry.store_named(store);
 
         let own = fleet.latest_with_key(registry, key);
-        if own.is_some_and(|id| entry(id).until.is_some()) {
+        if own.is_some_and(|id| entry(id).until.is_some() && own != *takes_over) {
             return Err(Refusal::conflict(REVOKED));
         }
         let holder =

@@ -1,84 +1,94 @@
-//! Hosts that a restore has forgotten, and that cannot be taken back.
+//! Machines that have asked to come back, and cannot be taken back without an admin.
 //!
-//! A retired key signed their certificates, or a forgotten token vouches for them. So each is either
-//! a host that is not being counted, or a thief. Only an admin can tell, so answers name them until
-//! each is enrolled or revoked.
+//! A restore forgot them, and a retired key signed their certificates or a forgotten token vouches
+//! for them. Or they are [`Expired`]. So each is either a host that is not being counted, or a
+//! thief. Each is listed until it is enrolled or revoked, however long ago it called.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tallyproof_ledger::{Change, Ledger};
-use tallyproof_registry::PublicKey;
-use tokio::sync::watch;
+use tallyproof_registry::{AgentId, PublicKey, Registry};
 
 use super::bars::Barred;
+use super::expired::Expired;
 use super::registry::Fleet;
-use crate::blocking::{run_blocking, run_queued};
+use crate::blocking::run_queued;
 use crate::deadlines::ledger_deadline;
 use crate::refusal::Refusal;
 use crate::tables::{self, TURNED_AWAY};
 
 /// A thief can make any number. The next are listed as these are dealt with.
 const MAX_ROWS: usize = 1000;
-const RENEW_AFTER: SignedDuration = SignedDuration::from_hours(1);
-/// A host that is off for longer is listed again when it starts.
-const LISTED_FOR: SignedDuration = SignedDuration::from_hours(7 * 24);
-const LOOK_EVERY: Duration = Duration::from_secs(1);
-const NAMED_IN_A_WARNING: usize = 5;
 
-#[derive(Serialize, Deserialize)]
-struct Applicant {
-    host: String,
-    key: PublicKey,
-    asked_at: Timestamp,
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Applicant {
+    pub host: String,
+    /// Empty in rows of release 0.2.0.
+    #[serde(default)]
+    pub store: String,
+    #[serde(default)]
+    pub region: String,
+    pub key: PublicKey,
+    /// Whether the registry has never had its key. [`missing`] works that out.
+    #[serde(skip)]
+    pub is_forgotten: bool,
 }
 
 impl Applicant {
-    /// If its name is enrolled with another key, answers list that host.
-    fn is_missing(&self, ledger: &Ledger, fleet: &Fleet) -> Result<bool, Refusal> {
-        let registry = fleet.registry();
-        let holder = fleet.agents_named(&registry, &self.host).pop();
-        Ok(self.age() < LISTED_FOR
-            && holder.is_none_or(|id| registry.agents[id.index()].until.is_some())
-            && fleet.latest_with_key(&registry, &self.key).is_none()
-            && !Barred::Host(&self.host).refuses(ledger, 0)?
-            && !Barred::Key(self.key).refuses(ledger, 0)?)
+    pub fn new(host: String, store: String, region: String, key: PublicKey) -> Self {
+        Self { host, store, region, key, is_forgotten: false }
     }
 
-    fn age(&self) -> SignedDuration {
-        Timestamp::now().duration_since(self.asked_at).abs()
+    pub fn of(registry: &Registry, agent: AgentId) -> Self {
+        let entry = registry.agents[agent.index()].clone();
+        let store = registry.stores[entry.store.index()].name.clone();
+        Self::new(entry.host, store, entry.region, entry.key)
+    }
+
+    pub fn note(&self, change: Change) -> Change {
+        change.put(TURNED_AWAY, &self.key.0.to_string(), tables::encode(self))
+    }
+
+    /// `None` once it is enrolled or revoked.
+    fn if_missing(
+        self,
+        ledger: &Ledger,
+        fleet: &Fleet,
+        expired: &Expired,
+    ) -> Result<Option<Self>, Refusal> {
+        let entry = fleet.latest_with_key(&fleet.registry(), &self.key);
+        let is_missing = entry.is_none_or(|id| expired.contains(id))
+            && !Barred::Host(&self.host).refuses(ledger, 0)?
+            && !Barred::Key(self.key).refuses(ledger, 0)?;
+        Ok(is_missing.then_some(Self { is_forgotten: entry.is_none(), ..self }))
     }
 }
 
 pub async fn record(
     ledger: &Ledger,
     fleet: &Arc<Fleet>,
-    host: String,
-    key: PublicKey,
+    expired: &Arc<Expired>,
+    applicant: Applicant,
 ) -> Result<(), Refusal> {
-    let (shared, fleet) = (ledger.clone(), fleet.clone());
+    let (shared, fleet, expired) = (ledger.clone(), fleet.clone(), expired.clone());
     let plan = move || {
-        let (ledger, row_key) = (&shared, key.0.to_string());
-        let known: Option<Applicant> = tables::get(ledger, TURNED_AWAY, &row_key)?;
-        let applicant = Applicant { host, key, asked_at: tables::now() };
-        if known.is_some_and(|it| it.age() < RENEW_AFTER)
-            || !applicant.is_missing(ledger, &fleet)?
-        {
+        let (ledger, key) = (&shared, applicant.key);
+        let known: Option<Applicant> = tables::get(ledger, TURNED_AWAY, &key.0.to_string())?;
+        let is_new = known.is_none_or(|it| it.store.is_empty() && !applicant.store.is_empty());
+        let Some(applicant) = applicant.if_missing(ledger, &fleet, &expired)?.filter(|_| is_new)
+        else {
             return Ok(None);
-        }
+        };
         let (mut change, mut others) = (Change::new(), 0);
-        for other in
-            tables::all::<Applicant>(ledger, TURNED_AWAY)?.iter().filter(|it| it.key != key)
-        {
-            match other.is_missing(ledger, &fleet)? {
-                true => others += 1,
-                false => change = change.delete(TURNED_AWAY, &other.key.0.to_string()),
+        for other in tables::all::<Applicant>(ledger, TURNED_AWAY)? {
+            let row_key = other.key.0.to_string();
+            match other.if_missing(ledger, &fleet, &expired)? {
+                Some(other) => others += usize::from(other.key != key),
+                None => change = change.delete(TURNED_AWAY, &row_key),
             }
         }
-        let change = change.put(TURNED_AWAY, &row_key, tables::encode(&applicant));
-        Ok::<_, Refusal>((others < MAX_ROWS).then_some(change))
+        Ok::<_, Refusal>((others < MAX_ROWS).then(|| applicant.note(change)))
     };
     if let Some(change) = run_queued(plan).await? {
         ledger.change(change, ledger_deadline()).await?;
@@ -86,38 +96,11 @@ pub async fn record(
     Ok(())
 }
 
-/// Their names, in order.
-pub fn list(ledger: &Ledger, fleet: &Fleet) -> Result<Vec<String>, Refusal> {
-    let mut hosts = Vec::new();
-    for applicant in tables::all::<Applicant>(ledger, TURNED_AWAY)? {
-        if applicant.is_missing(ledger, fleet)? {
-            hosts.push(applicant.host);
-        }
-    }
-    hosts.sort();
-    hosts.dedup();
-    Ok(hosts)
-}
-
-/// Keeps the warning for answers current, so that none waits for the disk.
-pub async fn follow(ledger: Ledger, fleet: Arc<Fleet>, warning: watch::Sender<Option<String>>) {
-    fleet.settled().await;
-    loop {
-        let (ledger, fleet) = (ledger.clone(), fleet.clone());
-        if let Ok(hosts) = run_blocking(move || list(&ledger, &fleet)).await {
-            warning.send_replace((!hosts.is_empty()).then(|| warn_of(&hosts)));
-        }
-        tokio::time::sleep(LOOK_EVERY).await;
-    }
-}
-
-fn warn_of(hosts: &[String]) -> String {
-    let mut names = hosts[..hosts.len().min(NAMED_IN_A_WARNING)].join(", ");
-    if hosts.len() > NAMED_IN_A_WARNING {
-        names += &format!(" and {} more", hosts.len() - NAMED_IN_A_WARNING);
-    }
-    format!(
-        "Hosts that a restore forgot have been turned away: {names}. They are not asked, and may \
-         match. `tallyproof keys` says what to do."
-    )
+pub fn missing(
+    ledger: &Ledger,
+    fleet: &Fleet,
+    expired: &Expired,
+) -> Result<Vec<Applicant>, Refusal> {
+    let all = tables::all::<Applicant>(ledger, TURNED_AWAY)?.into_iter();
+    all.filter_map(|it| it.if_missing(ledger, fleet, expired).transpose()).collect()
 }

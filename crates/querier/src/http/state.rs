@@ -19,9 +19,11 @@ use crate::fleet::clones::Clones;
 use crate::fleet::edits::Edits;
 use crate::fleet::enroller::Enroller;
 use crate::fleet::leases::Leases;
+use crate::fleet::opening::Opening;
+use crate::fleet::outsiders::Outsiders;
 use crate::fleet::presence::Presence;
 use crate::fleet::registry::Fleet;
-use crate::fleet::restore::Renewal;
+use crate::fleet::restore::{keepsake::Keepsakes, recovery::Recovery, renewal::Renewal};
 use crate::fleet::rotation::Rotator;
 use crate::fleet::store_list::StoreLists;
 use crate::indicators::Indicators;
@@ -44,6 +46,10 @@ pub struct AppState {
     pub store_lists: Arc<StoreLists>,
     pub builds: Arc<Builds>,
     pub renewal: Arc<Renewal>,
+    pub keepsakes: Arc<Keepsakes>,
+    pub recovery: Arc<Recovery>,
+    pub opening: Arc<Opening>,
+    pub outsiders: Arc<Outsiders>,
     pub rotator: Arc<Rotator>,
     pub leases: Arc<Leases>,
     pub presence: Arc<Presence>,

@@ -2,7 +2,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use tallyproof_querier::config::QuerierConfig;
 
-use crate::rig::{Rig, eventually};
+use crate::rig::{QUESTION, Rig, eventually};
 
 fn host(rig: &Rig, name: &str) -> Value {
     rig.get(&format!("/v1/hosts/{name}"))
@@ -33,6 +33,40 @@ fn a_killed_agent_is_away_and_expires_and_agents_that_lose_their_relay_never_do(
     assert_eq!(expire().trim(), "h0");
     let outages = rig.get("/v1/outages");
     assert_eq!([&outages["cut_off"], &outages["away"]], [5, 1], "{outages}");
+}
+
+#[test]
+fn an_expired_host_is_dormant_inside_the_interval_and_comes_back_with_its_key() {
+    let mut rig = Rig::start(3, 1, 0);
+    rig.run(&["settings", "--check-in-s", "10"]);
+    rig.add(&["h0".into(), "h2".into(), "h4".into(), "h6".into(), "h8".into()]);
+    rig.await_hosts(0, 5);
+    ["h0", "h2"].iter().for_each(|name| _ = rig.stop(name, Signal::KILL));
+    ["h0", "h2"].iter().for_each(|name| await_state(&rig, name, "away"));
+    assert_eq!(rig.ask(QUESTION).1["status"], "suspect");
+    eventually("both have expired", || {
+        rig.run(&["host", "expire", "--unseen-for", "30s"]);
+        rig.run(&["host", "list", "--state", "dormant"]).matches("dormant").count() >= 2
+    });
+    let await_answer = |rig: &Rig, interval: [u32; 2], dormant: u32| {
+        eventually(&format!("an answer is verified with {interval:?}"), || {
+            let (code, answer) = rig.ask(QUESTION);
+            assert!(answer["interval"][1].as_u64().is_none_or(|it| it >= 1), "{answer}");
+            (code, &answer["interval"]) == (0, &json!(interval))
+                && answer["dormant"].as_u64().unwrap_or(0) == u64::from(dormant)
+        })
+    };
+    await_answer(&rig, [0, 2], 2);
+    assert_eq!(rig.ask("host == 'h4' && patch == '7.2'").1["interval"], json!([0, 0]));
+
+    // It sleeps through a rotation, and the name of the other goes to a new machine.
+    rig.run(&["keys", "rotate"]);
+    rig.launch("h0");
+    await_answer(&rig, [1, 2], 1);
+    rig.run(&["enrol", "agent", "--host", "h2", "--store", "s1", "--dir", "successor"]);
+    eventually("no host is dormant", || !rig.run(&["host", "list"]).contains("dormant"));
+    rig.stop("h0", Signal::KILL);
+    await_state(&rig, "h0", "unheard");
 }
 
 /// Frozen agents look just like agents behind a flooded uplink.

@@ -72,6 +72,10 @@ fn assert_opens_whole(release: &str, source: Source) {
         rig.launch(querier);
     }
     (0..QUERIERS.len()).for_each(|querier| rig.await_ready(querier));
+    if let Source::Backup = source {
+        // The relays of these releases kept nothing for the queriers.
+        rig.run(&["restore", "confirm"]);
+    }
 
     assert_answers_are_the_same(&rig);
     assert_lists_hold_all_that_they_held(&rig);
@@ -92,6 +96,25 @@ fn assert_opens_whole(release: &str, source: Source) {
     let mut enrol =
         rig.command(&["enrol", "agent", "--host", "h2", "--store", "s0", "--dir", "h2"]);
     assert!(enrol.env("TALLYPROOF_TOKEN", enrolling.trim()).output().unwrap().status.success());
+    assert_the_expired_host_is_inside_the_interval(&rig, source);
+}
+
+/// It may have been stolen, so only an admin can let it back in.
+fn assert_the_expired_host_is_inside_the_interval(rig: &Rig, source: Source) {
+    let allowed_for = |host: &str| {
+        let answer = rig.ask(&format!("host == '{host}' && patch == '7.2'")).1;
+        ["unregistered", "dormant"].map(|it| answer[it].as_u64().unwrap_or(0))
+    };
+    assert_eq!(rig.get("/v1/hosts/expired")["state"], "expired");
+    assert_eq!(["expired", "revoked", "h0"].map(allowed_for), [[1, 0], [0, 0], [0, 0]]);
+    assert_eq!(rig.ask("host == 'expired'").1["interval"], json!([0, 1]));
+    assert!(rig.refusal(&["host", "readmit", "revoked"]).contains("neither expired nor"));
+    let (command, then) = match source {
+        Source::Disks => (["host", "readmit", "--all-expired"], [0, 1]),
+        Source::Backup => (["host", "revoke", "expired"], [0, 0]),
+    };
+    rig.run(&command);
+    eventually("the admin's word holds", || allowed_for("expired") == then);
 }
 
 /// The archive's registry fixes its addresses, so only one test at a time can run it.

@@ -1,4 +1,5 @@
 use std::fs;
+use std::path::PathBuf;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -11,21 +12,51 @@ use tallyproof_registry::{AgentId, SecretKey};
 
 use crate::rig::{Rig, eventually};
 
-const QUERIERS: [&str; 3] = ["q1", "q2", "q3"];
+pub const QUERIERS: [&str; 3] = ["q1", "q2", "q3"];
 
 pub fn ledger(rig: &Rig, action: &str) {
     rig.run(&["ledger", action, "backup", "--config", "fleet/q1/querier.toml"]);
 }
 
 /// Every querier loses its disk, and the first is given the backup.
-pub fn restore(rig: &mut Rig) {
+pub fn restart_from_backup(rig: &mut Rig) {
     for querier in QUERIERS {
         rig.stop(querier, Signal::KILL);
     }
     fs::remove_dir_all(rig.path("data")).unwrap();
     ledger(rig, "restore");
     QUERIERS.iter().for_each(|querier| rig.launch(querier));
+    let is_up = |at| rig.client.get_at(at, "/healthz").is_ok();
+    eventually("the queriers are up", || (0..QUERIERS.len()).all(is_up));
+}
+
+/// The same where the relays have kept nothing, so that the ledger has only what the backup does.
+pub fn restore(rig: &mut Rig) {
+    let _lost = lose_keepsakes(rig);
+    restart_from_backup(rig);
     (0..QUERIERS.len()).for_each(|querier| rig.await_ready(querier));
+    rig.run(&["restore", "confirm"]);
+}
+
+/// Until this is dropped, each relay has a directory in the place of its keepsake.
+pub struct LostKeepsakes(Vec<PathBuf>);
+
+pub fn lose_keepsakes(rig: &Rig) -> LostKeepsakes {
+    let nodes = fs::read_dir(rig.path("")).unwrap().map(|it| it.unwrap().path());
+    let relays = nodes.filter(|it| it.join("relay.toml").exists());
+    let paths = Vec::from_iter(relays.map(|it| it.join("data/keepsake.json")));
+    for path in &paths {
+        while fs::create_dir_all(path).is_err() {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    LostKeepsakes(paths)
+}
+
+impl Drop for LostKeepsakes {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|path| fs::remove_dir(path).unwrap());
+    }
 }
 
 fn credentials(rig: &Rig, host: &str) -> Value {
@@ -226,7 +257,7 @@ fn a_host_that_moved_since_the_backup_outlasts_a_rotation_that_it_sleeps_through
 }
 
 /// Restarts the queriers with clocks that [`set_clock`] can move.
-fn fake_clocks(rig: &mut Rig) {
+pub fn fake_clocks(rig: &mut Rig) {
     let library = [&format!("/usr/lib/{}-linux-gnu", std::env::consts::ARCH), "/usr/lib64"]
         .map(|place| format!("{place}/faketime/libfaketimeMT.so.1"))
         .into_iter()
@@ -243,7 +274,7 @@ fn fake_clocks(rig: &mut Rig) {
     }
 }
 
-fn set_clock(rig: &Rig, querier: &str, offset: &str) {
+pub fn set_clock(rig: &Rig, querier: &str, offset: &str) {
     fs::write(rig.path("offset"), offset).unwrap();
     fs::rename(rig.path("offset"), rig.path(&format!("{querier}.clock"))).unwrap();
 }
@@ -399,7 +430,7 @@ fn enrol_with(rig: &Rig, host: &str, token: &str) {
     assert!(enrol.env("TALLYPROOF_TOKEN", token).output().unwrap().status.success());
 }
 
-fn ask_back_in(rig: &Rig, host: &str, change: impl FnOnce(&mut AgentApplication)) -> Reply {
+pub fn ask_back_in(rig: &Rig, host: &str, change: impl FnOnce(&mut AgentApplication)) -> Reply {
     let key = rig.key(&format!("{host}/agent.key"));
     let mut back = rig.identity(&format!("{host}/credentials.json")).readmission(&key).unwrap();
     change(&mut back.application);
@@ -486,20 +517,18 @@ fn a_token_that_a_restore_forgot_lets_in_no_host_that_the_fleet_never_certified(
     eventually("it is named", || rig.get("/v1/keys")["turned_away"] == json!(["thief"]));
 }
 
-/// A thief of the old fleet key who has found the expired token could send the very same request.
 #[test]
-#[should_panic(expected = "has been retired")]
 fn a_host_that_enrolled_since_the_backup_outlasts_a_rotation_after_its_token_has_ended() {
-    let mut rig = Rig::start(3, 1, 0);
+    let mut rig = Rig::start(3, 1, 1);
     let token = rig.run(&["token", "create", "brief", "--role", "agent"]);
     ledger(&rig, "backup");
-    enrol_with(&rig, "h0", &token);
-    restore(&mut rig);
+    enrol_with(&rig, "late", &token);
+    crate::recovery::await_keepsakes(&rig, &["r0"]);
+    restart_from_backup(&mut rig);
+    crate::recovery::await_whole(&rig);
     rig.run(&["token", "rotate", "brief"]);
     rig.run(&["keys", "rotate"]);
-    let reply = ask_back_in(&rig, "h0", |_| {});
-    drop(rig);
-    reply.success().unwrap();
+    ask_back_in(&rig, "late", |_| {}).success().unwrap();
 }
 
 #[test]

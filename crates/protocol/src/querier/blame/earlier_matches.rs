@@ -25,7 +25,7 @@ const MAX_MATCHES: usize = 8192;
 /// Enough for the decoys of a question's last few queries.
 const MAX_DECOYS: usize = 256;
 
-const REMEMBERED_MS: u64 = 24 * 3600 * 1000;
+pub(super) const REMEMBERED_MS: u64 = 24 * 3600 * 1000;
 
 /// How far a question's date may be from the agreed time, which is told every few seconds.
 const CLOCK_SLACK_MS: u64 = 60_000;
@@ -233,7 +233,7 @@ impl EarlierMatches {
         known.and_then(|at| self.recent.remove(at)).or_else(|| self.older.take(expression))
     }
 
-    fn find(&self, expression: &str) -> Option<&Arc<Asked>> {
+    pub(super) fn find(&self, expression: &str) -> Option<&Arc<Asked>> {
         let recent = self.recent.iter().rfind(|asked| asked.expression == expression);
         recent.or_else(|| self.older.find(expression))
     }
@@ -334,6 +334,11 @@ impl Asked {
     /// Whether `matches` has all that its latest query counted, and is no mere sample.
     pub(super) fn is_rare(&self) -> bool {
         self.matched as usize <= Sketch::MATCHES
+    }
+
+    /// Whether the matches that one query reveals are enough of them to matter.
+    pub(super) fn could_be_hidden(&self) -> bool {
+        self.matched as usize <= MAX_MATCHES
     }
 
     /// About how much memory it takes.

@@ -2,7 +2,8 @@
 //! other questions does not make the querier forget who testified.
 //!
 //! Each host has room for a share of one question. A question whose matches have enough room
-//! between them keeps it for the day, whatever is asked later. The others compete for shared room.
+//! between them keeps it for the day, whatever is asked later. The others compete for shared room,
+//! and when one loses, that is noted.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -23,6 +24,8 @@ pub struct OlderMatches {
     buckets: Arc<BTreeMap<u8, Arc<Bucket>>>,
     /// A bit for each host whose room is taken.
     taken: Arc<Vec<u64>>,
+    /// When the latest of the outbreaks that lost their room was asked about.
+    pub pushed_out_ms: Option<u64>,
 }
 
 #[derive(Clone, Default)]
@@ -67,7 +70,7 @@ impl OlderMatches {
         let is_full = self.bytes() + kept.bytes() > MAX_BYTES;
         let bucket = self.bucket(hash(&kept.asked.expression));
         if is_full && bucket.questions.iter().any(|it| it.asked.matches == kept.asked.matches) {
-            return;
+            return self.note_loss(&kept.asked);
         }
         bucket.bytes += kept.bytes();
         bucket.questions.push(kept);
@@ -75,9 +78,15 @@ impl OlderMatches {
             let fullest = self.buckets.iter().max_by_key(|it| it.1.bytes);
             let Some((&hash, bucket)) = fullest else { return };
             let largest = bucket.questions.iter().rev().max_by_key(|it| it.bytes()).cloned();
-            self.retain(hash, |it| {
-                largest.as_ref().is_none_or(|kept| !Arc::ptr_eq(it, &kept.asked))
-            });
+            let Some(Kept { asked, .. }) = largest else { return };
+            self.retain(hash, |it| !Arc::ptr_eq(it, &asked));
+            self.note_loss(&asked);
+        }
+    }
+
+    fn note_loss(&mut self, asked: &Asked) {
+        if asked.could_be_hidden() {
+            self.pushed_out_ms = self.pushed_out_ms.max(Some(asked.unix_ms));
         }
     }
 
@@ -187,13 +196,15 @@ mod tests {
 
     /// Its hosts have each matched another rare question that day, and the shared room is flooded.
     #[test]
-    #[should_panic(expected = "the outbreak is forgotten")]
-    fn any_number_of_outbreaks_on_the_same_hosts_are_remembered() {
+    fn an_outbreak_that_loses_its_room_is_noted() {
         let mut older = OlderMatches::default();
         let others = |n: u32| asked(format!("n == {n}"), n % 20_000..n % 20_000 + 2 + n / 20_000);
         (0..20_000).for_each(|n| older.insert(others(n)));
-        older.insert(asked("infected".into(), 0..12));
+        let mut outbreak = asked("infected".into(), 0..12);
+        Arc::make_mut(&mut outbreak).unix_ms = 7;
+        older.insert(outbreak);
+        assert_eq!(older.pushed_out_ms, None);
         (20_000..150_000).for_each(|n| older.insert(others(n)));
-        assert!(older.find("infected").is_some(), "the outbreak is forgotten");
+        assert!(older.find("infected").is_some() || older.pushed_out_ms == Some(7));
     }
 }

@@ -2,6 +2,7 @@
 
 mod clones;
 mod impostors;
+mod outsiders;
 mod returns;
 mod stale;
 
@@ -40,6 +41,9 @@ pub struct Collected {
     earlier: EarlierMatches,
     /// How many hosts in scope have clones, and did not say that they match.
     distrusted: u32,
+    /// How many machines that the registry lacks could match, and whether there may be more.
+    unregistered: u32,
+    is_registry_incomplete: bool,
     /// The parts whose receipts the query did not wait for. Their hosts that are outside its scope,
     /// and were not heard, count as not asked. Those in its scope are unheard all the same.
     pub(super) parts_not_awaited: Vec<usize>,
@@ -112,6 +116,8 @@ impl Collected {
             receipts,
             earlier,
             distrusted: 0,
+            unregistered: 0,
+            is_registry_incomplete: false,
             parts_not_awaited: Vec::new(),
             complete: false,
             was_interrupted: false,
@@ -262,7 +268,16 @@ impl Collected {
         // and a host that is recorded as off or away may be running again.
         let earlier = (silent.listed.len() + off.listed.len()) as u32;
         let possibly_missed = coverage.most_absent_matches(matched.into(), earlier) as u32;
-        Coverage { possibly_missed, in_unheard_stores: coverage.scope.absent() as u32, ..coverage }
+        let dormant = scope.iter().enumerate().map(|(part, &seats)| receipts.dormant(part) & seats);
+        Coverage {
+            possibly_missed,
+            in_unheard_stores: coverage.scope.absent() as u32,
+            dormant: sets.dormant.len() as u32,
+            dormant_in_scope: dormant.map(|it| it.len() as u32).sum(),
+            unregistered: self.unregistered,
+            registry_incomplete: self.is_registry_incomplete,
+            ..coverage
+        }
     }
 
     /// The unheard hosts to list in the answer. Earlier matches come first, then hosts of stores
@@ -280,7 +295,7 @@ impl Collected {
             let has_no_match = !with_matches.contains(&store);
             for (part, is_away) in parts.flat_map(|part| [(part, false), (part, true)]) {
                 let presence = if is_away { Presence::Away } else { Presence::Unheard };
-                let seats = receipts.seats(part, presence);
+                let seats = receipts.seats(part, presence) - receipts.dormant(part);
                 let order = (false, is_away, is_dark, !is_short, has_no_match);
                 groups.push((order, part, seats & scope[part]));
                 groups.push(((true, is_away, is_dark, true, true), part, seats - scope[part]));

@@ -21,6 +21,8 @@ pub struct Receipts {
     /// The hosts that were away, and those that were cut off, when the sweep began, indexed by part.
     away: Vec<Seats>,
     cut_off: Vec<Seats>,
+    /// Those of `away` that are dormant.
+    dormant: Vec<Seats>,
     /// The hosts that had lately come back from being away, indexed by part.
     returned: Vec<Seats>,
     /// The hosts that one query did not wait for, indexed by part. See [`Self::excuse`].
@@ -100,6 +102,8 @@ pub struct Absences {
     pub switched_off: Arc<Vec<AgentId>>,
     /// The hosts that have for long been neither heard nor checked in.
     pub away: Arc<Vec<AgentId>>,
+    /// Those of `away` that an admin has expired.
+    pub dormant: Arc<Vec<AgentId>>,
     /// The hosts that have checked in since they fell silent.
     pub cut_off: Arc<Vec<AgentId>>,
     /// When away hosts showed that they are running. This overrides `away`, which lags.
@@ -141,11 +145,15 @@ impl Receipts {
     pub fn new(topology: Arc<Topology>, absences: &Absences) -> Self {
         let nobody = vec![Seats::default(); topology.parts.len()];
         let returned = topology.seats_of(absences.returned.keys().copied());
-        let away = topology.seats_of(absences.away.iter().copied());
+        let [away, dormant] = [&absences.away, &absences.dormant].map(|agents| {
+            let seats = topology.seats_of(agents.iter().copied());
+            Vec::from_iter(seats.iter().zip(&returned).map(|(&seats, &back)| seats - back))
+        });
         Self {
             heard: nobody.clone(),
             noticed: topology.seats_of(absences.switched_off.iter().copied()),
-            away: away.iter().zip(&returned).map(|(&away, &back)| away - back).collect(),
+            away,
+            dormant,
             returned,
             cut_off: topology.seats_of(absences.cut_off.iter().copied()),
             excused: nobody,
@@ -185,6 +193,12 @@ impl Receipts {
             let kept = self.topology.seats_of(kept.iter().copied());
             held.iter_mut().zip(kept).for_each(|(held, kept)| *held = *held & kept);
         }
+        self.away.iter_mut().zip(&self.dormant).for_each(|(away, &dormant)| *away |= dormant);
+    }
+
+    /// A sweep treats these as [`Presence::Away`]. Every count leaves them out, as if they were no members.
+    pub fn dormant(&self, part: usize) -> Seats {
+        self.dormant[part] - self.heard[part] - self.noticed[part]
     }
 
     pub fn seats(&self, part: usize, presence: Presence) -> Seats {
@@ -203,9 +217,11 @@ impl Receipts {
             .flat_map(move |part| self.topology.agents(part, self.seats(part, presence)))
     }
 
-    /// `None` if the agent is not a member.
+    /// `None` if the agent is not a member, or is dormant.
     pub fn presence(&self, agent: AgentId) -> Option<Presence> {
-        let Place { part, seat } = self.topology.place(agent)?;
+        let place = self.topology.place(agent);
+        let Place { part, seat } =
+            place.filter(|it| !self.dormant(it.part as usize).contains(it.seat))?;
         let kinds = [
             (&self.heard, Presence::Heard),
             (&self.noticed, Presence::SwitchedOff),
@@ -251,10 +267,10 @@ impl Receipts {
             failed: set(&|part| self.said(part, query, Verdict::Error)),
             unheard: self.agents(Presence::Unheard).collect(),
             cut_off: set(&|part| self.seats(part, Presence::Unheard) & self.cut_off[part]),
-            away: self.agents(Presence::Away).collect(),
+            away: set(&|part| self.seats(part, Presence::Away) - self.dormant[part]),
             switched_off: self.agents(Presence::SwitchedOff).collect(),
             not_asked: self.agents(Presence::NotAsked).collect(),
-            dormant: Default::default(),
+            dormant: set(&|part| self.dormant(part)),
         }
     }
 
@@ -278,6 +294,7 @@ impl Receipts {
     }
 
     pub fn counts_of(&self, part: usize, seats: Seats) -> HostCounts {
+        let seats = seats - self.dormant(part);
         let [heard, unheard, away, switched_off] =
             [Presence::Heard, Presence::Unheard, Presence::Away, Presence::SwitchedOff]
                 .map(|presence| (self.seats(part, presence) & seats).len() as u32);
@@ -290,6 +307,9 @@ impl Receipts {
         self.topology.hosts.iter().for_each(|(it, _)| all[it.index()] = Some(Presence::Heard));
         for kind in [Presence::SwitchedOff, Presence::Away, Presence::NotAsked, Presence::Unheard] {
             self.agents(kind).for_each(|it| all[it.index()] = Some(kind));
+        }
+        for part in 0..self.heard.len() {
+            self.topology.agents(part, self.dormant(part)).for_each(|it| all[it.index()] = None);
         }
         Presences(all)
     }

@@ -1,5 +1,6 @@
 //! Which hosts are switched off. A host's notice that it is going off is a lease, which ends when it
-//! expires, when the host gives notice that it is on, or when a receipt is heard from it.
+//! expires, when the host gives notice that it is on, when a receipt is heard from it, or for as
+//! long as its store should be open and is not.
 
 mod log;
 mod table;
@@ -11,6 +12,7 @@ use std::time::{Duration, Instant};
 use jiff::Timestamp;
 use tallyproof_api::notice::Notice;
 use tallyproof_ledger::{Ledger, Revision, Scan};
+use tallyproof_presence::Overdue;
 use tallyproof_registry::AgentId;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -37,6 +39,7 @@ pub struct Leases {
     table: Mutex<Table>,
     reader: tokio::sync::Mutex<Reader>,
     switched_off: watch::Sender<Arc<Vec<AgentId>>>,
+    lapsed: watch::Sender<Arc<Vec<AgentId>>>,
     requests: mpsc::Sender<Request>,
 }
 
@@ -60,6 +63,7 @@ struct Reader {
     /// The log's revision and the registry's version.
     published: Option<(Revision, u32)>,
     next_expiry_s: i64,
+    overdue: Arc<Overdue>,
 }
 
 impl Leases {
@@ -70,14 +74,28 @@ impl Leases {
         off_lease_s: u32,
     ) -> (Self, mpsc::Receiver<Request>) {
         let (requests, inbox) = mpsc::channel(MAX_WAITING);
-        let (table, reader, switched_off) = Default::default();
-        (Self { ledger, fleet, off_lease_s, table, reader, switched_off, requests }, inbox)
+        let (table, reader, switched_off, lapsed) = Default::default();
+        (Self { ledger, fleet, off_lease_s, table, reader, switched_off, lapsed, requests }, inbox)
     }
 
     /// The registered hosts whose lease is in force, in order of ID. It is complete before this
     /// querier takes its first question.
     pub fn switched_off(&self) -> watch::Receiver<Arc<Vec<AgentId>>> {
         self.switched_off.subscribe()
+    }
+
+    /// The hosts that are left out of that list because their stores should be open, in order of ID.
+    pub fn lapsed(&self) -> Arc<Vec<AgentId>> {
+        self.lapsed.borrow().clone()
+    }
+
+    pub async fn set_overdue(self: &Arc<Self>, overdue: Overdue) -> Result<(), Refusal> {
+        let mut reader = self.reader.lock().await;
+        if *reader.overdue != overdue {
+            (reader.overdue, reader.published) = (overdue.into(), None);
+        }
+        drop(reader);
+        self.refresh().await
     }
 
     /// Those of [`Self::switched_off`] whose notice reached this querier after `since`.
@@ -178,7 +196,7 @@ impl Leases {
         if reader.published == sources && now_s < reader.next_expiry_s {
             return read;
         }
-        let shared = self.clone();
+        let (shared, overdue) = (self.clone(), reader.overdue.clone());
         let list = move || {
             let (mut agents, mut next_expiry_s) = (Vec::new(), i64::MAX);
             for lease in shared.table().in_force(now_s) {
@@ -187,9 +205,11 @@ impl Leases {
             }
             agents
                 .retain(|id| registry.agents.get(id.index()).is_some_and(|a| a.counts_in(version)));
-            (Arc::new(agents), next_expiry_s)
+            let lapsed = overdue.lapse(&mut agents, &registry);
+            (Arc::new(agents), lapsed, next_expiry_s)
         };
-        let (agents, next_expiry_s) = run_blocking(list).await;
+        let (agents, lapsed, next_expiry_s) = run_blocking(list).await;
+        self.lapsed.send_replace(lapsed.into());
         (reader.published, reader.next_expiry_s) = (sources, next_expiry_s);
         if *self.switched_off.borrow() != agents {
             self.switched_off.send_replace(agents);

@@ -45,7 +45,8 @@ impl Presence {
     /// Hosts that are cut off call all the time, and must not hold up every answer.
     pub fn is_a_return(&self, agent: AgentId, from: IpAddr) -> bool {
         !self.is_outside(from)
-            && self.silences().get(agent).is_some_and(|it| it.state != State::CutOff)
+            && (self.silences().get(agent).is_some_and(|it| it.state != State::CutOff)
+                || self.dormant().get(agent).is_some())
     }
 
     fn is_outside(&self, from: IpAddr) -> bool {

@@ -9,6 +9,7 @@ use tallyproof_presence::{Silences, State};
 use tallyproof_protocol::LastHeard;
 use tallyproof_registry::{AgentEntry, AgentId};
 
+use super::dormant::Dormant;
 use super::{Presence, lock};
 use crate::freshness;
 use crate::refusal::Refusal;
@@ -43,6 +44,9 @@ pub struct Snapshot {
     is_current: bool,
     now: Timestamp,
     silences: Arc<Silences>,
+    dormant: Arc<Dormant>,
+    expired: Arc<Vec<AgentId>>,
+    lapsed: Arc<Vec<AgentId>>,
 }
 
 impl Snapshot {
@@ -55,15 +59,30 @@ impl Snapshot {
         let (LastSweep { heard: swept, later_notices }, now) =
             (last_sweep.await?, Timestamp::now());
         let is_current = freshness::is_current();
-        Ok(Self { swept, later_notices, is_current, now, silences: presence.silences(), presence })
+        let (silences, dormant) = (presence.silences(), presence.dormant());
+        let (expired, lapsed) = (presence.expired.agents(), presence.leases.lapsed());
+        Ok(Self {
+            swept,
+            later_notices,
+            is_current,
+            now,
+            silences,
+            dormant,
+            expired,
+            lapsed,
+            presence,
+        })
     }
 
     pub fn state(&self, id: AgentId, agent: &AgentEntry) -> HostState {
         let notice = self.presence.leases.latest(id);
         if agent.until.is_some() {
-            return HostState::Revoked;
+            let is_expired = self.expired.binary_search(&id).is_ok();
+            return if is_expired { HostState::Expired } else { HostState::Revoked };
         }
-        if notice.is_some_and(|notice| notice.is_off_at(self.now.as_second())) {
+        if notice.is_some_and(|notice| notice.is_off_at(self.now.as_second()))
+            && self.lapsed.binary_search(&id).is_err()
+        {
             return HostState::SwitchedOff;
         }
         let is_on = match (self.swept(id, agent), &self.later_notices) {
@@ -73,6 +92,7 @@ impl Snapshot {
         };
         match self.silences.get(id).map(|it| it.state) {
             _ if is_on => HostState::On,
+            _ if self.dormant.get(id).is_some() => HostState::Dormant,
             Some(State::Away) => HostState::Away,
             Some(State::CutOff) => HostState::CutOff,
             Some(State::Unheard) | None => HostState::Unheard,
@@ -103,7 +123,10 @@ impl Snapshot {
             .max(notice.and_then(|notice| timestamp(notice.at_s)))
             .max(receipt_at.and_then(|at| timestamp(at.as_second())));
         let lease = notice.filter(|_| state == HostState::SwitchedOff);
-        let is_silent = matches!(state, HostState::Unheard | HostState::CutOff | HostState::Away);
+        let is_silent = matches!(
+            state,
+            HostState::Unheard | HostState::CutOff | HostState::Away | HostState::Dormant
+        );
         HostPresence {
             state,
             last_heard_at,
@@ -119,7 +142,8 @@ impl Snapshot {
     }
 
     fn silent_since(&self, id: AgentId) -> Option<Timestamp> {
-        timestamp(self.silences.get(id)?.missed_s.into())
+        let dormant = || self.dormant.get(id)?.missed_s;
+        timestamp(self.silences.get(id).map(|it| it.missed_s).or_else(dormant)?.into())
     }
 
     /// `None` for a host that no sweep has asked, or that a later sweep than this has missed. It is
@@ -141,17 +165,17 @@ impl Snapshot {
 impl Presence {
     /// The away hosts that have been neither heard nor checked in since `cutoff`. An unheard one may
     /// be running behind a flooded uplink. Hosts that are switched
-    /// off are not expected to do either, and are left out.
-    pub fn unseen_since(&self, cutoff: Timestamp) -> Vec<AgentId> {
+    /// off are not expected to do either, and are left out. Each comes with when it was first missed.
+    pub fn unseen_since(&self, cutoff: Timestamp) -> Vec<(AgentId, u32)> {
         let (silences, cutoff_s) = (self.silences(), cutoff.as_second());
-        let log = lock(&self.log);
+        let (dormant, log) = (self.dormant(), lock(&self.log));
         let unseen = silences.iter().filter(|&(agent, silence)| {
-            silence.state == State::Away
+            (silence.state == State::Away && dormant.get(agent).is_none())
                 && i64::from(log.check_ins.last_s(agent).unwrap_or(0).max(silence.last_seen_s()))
                     < cutoff_s
                 && self.leases.latest(agent).is_none_or(|notice| notice.at_s < cutoff_s)
         });
-        unseen.map(|(agent, _)| agent).collect()
+        unseen.map(|(agent, silence)| (agent, silence.missed_s)).collect()
     }
 }
 

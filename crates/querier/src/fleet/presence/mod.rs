@@ -4,11 +4,13 @@
 //! its sweeps, and saves the silent hosts' states in one row, by which every querier then judges.
 
 mod check_ins;
+pub mod dormant;
 pub mod hosts;
 mod log;
 mod outages;
 pub mod review;
 mod unlinked;
+mod waking;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -17,8 +19,10 @@ use tallyproof_ledger::{Ledger, Revision};
 use tallyproof_presence::{Batch, Period, Silences};
 use tokio::sync::watch;
 
+use self::dormant::Dormant;
 use self::log::Log;
 use self::unlinked::Unlinked;
+use super::expired::Expired;
 use super::leases::Leases;
 use super::registry::Fleet;
 use crate::metrics::Metrics;
@@ -34,6 +38,8 @@ pub struct Presence {
     unsaved: Mutex<Unsaved>,
     unlinked: Mutex<Unlinked>,
     log: Mutex<Log>,
+    dormant: Mutex<Arc<Dormant>>,
+    pub expired: Arc<Expired>,
     /// The saved states, and the revision of their row.
     saved: watch::Sender<(Arc<Silences>, Option<Revision>)>,
 }
@@ -64,6 +70,8 @@ impl Presence {
             unsaved: Default::default(),
             unlinked: Default::default(),
             log: Default::default(),
+            dormant: Default::default(),
+            expired: Default::default(),
             saved: Default::default(),
         }
     }

@@ -21,7 +21,8 @@ impl Presence {
         let off = self.leases.switched_off().borrow().clone();
         let mut stores = vec![HostCounts::default(); registry.stores.len()];
         let mut fleet = HostCounts::default();
-        for (agent, entry) in registry.members() {
+        let dormant = self.dormant();
+        for (agent, entry) in registry.members().filter(|it| dormant.get(it.0).is_none()) {
             let (is_off, silence) = (off.binary_search(&agent).is_ok(), silences.get(agent));
             for counts in [&mut stores[entry.store.index()], &mut fleet] {
                 match silence.map(|it| it.state) {
@@ -40,7 +41,7 @@ impl Presence {
     /// The gravest first. `unheard_stores` are those that the latest sweep did not hear.
     pub fn outages(&self, unheard_stores: &[String]) -> Vec<Outage> {
         let (fleet, silences) = (self.fleet.newest(), self.silences());
-        let registry = &fleet.registry;
+        let (registry, sizes) = (&fleet.registry, self.awake_in_each_store(&fleet));
         // By store and state, when each host was first missed.
         let mut silent = BTreeMap::<StoreId, [Vec<u32>; 3]>::new();
         for (agent, silence) in silences.iter() {
@@ -53,7 +54,7 @@ impl Presence {
             let [unheard, cut_off, away] = missed_s.each_ref().map(|it| it.len() as u32);
             let (state, of) = match unheard_stores.contains(&entry.name) {
                 true if cut_off > unheard => (OutageState::CutOff, State::CutOff),
-                true if unheard == 0 && 2 * away as usize > fleet.size_of(id) => {
+                true if unheard == 0 && 2 * away > sizes[id.index()] => {
                     (OutageState::Down, State::Away)
                 }
                 true => (OutageState::Silent, State::Unheard),
@@ -68,7 +69,7 @@ impl Presence {
                 region: fleet.region_of(id, None).map(Into::into),
                 state,
                 advice: state.advice().into(),
-                hosts: fleet.size_of(id),
+                hosts: sizes[id.index()] as usize,
                 unheard,
                 cut_off,
                 away,

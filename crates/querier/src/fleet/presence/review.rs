@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tallyproof_ledger::{Change, Changed, Revision};
 use tallyproof_presence::Silences;
-use tallyproof_protocol::LastHeard;
+use tallyproof_protocol::{LastHeard, Querier};
 use tallyproof_registry::{AgentId, StoreId};
 
 use super::log::now_s;
@@ -14,7 +14,7 @@ use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::freshness;
 use crate::refusal::Refusal;
-use crate::tables::{self, SILENCES};
+use crate::tables::{self, AMENDMENTS, DORMANT, SILENCES};
 
 const ROW: &str = "hosts";
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -29,11 +29,15 @@ pub fn write(change: Change, silences: &Silences) -> Change {
 impl Presence {
     /// Keeps the protocol on the saved states.
     pub async fn follow(self: Arc<Self>) {
-        let mut revisions = self.ledger.watch(SILENCES);
+        let [mut silences, mut dormant, mut versions] =
+            [SILENCES, DORMANT, AMENDMENTS].map(|table| self.ledger.watch(table));
         loop {
             self.catch_up().await;
-            if revisions.changed().await.is_err() {
-                return;
+            tokio::select! {
+                Ok(()) = silences.changed() => {}
+                Ok(()) = dormant.changed() => {}
+                Ok(()) = versions.changed() => drop(self.fleet.current().await),
+                else => return,
             }
         }
     }
@@ -59,11 +63,18 @@ impl Presence {
                 let silences = Arc::new(tables::unpack(&row)?);
                 shared.saved.send_replace((silences, Some(row.revision)));
             }
+            if let Some(dormant) = shared.dormant().reread(&shared.ledger, &shared.fleet)? {
+                *lock(&shared.dormant) = dormant.into();
+            }
             Ok::<_, Refusal>(())
         };
         run_blocking(read).await?;
-        let saved = self.saved.subscribe();
-        self.overlay.tell(move |querier, _, _| saved.borrow().0.tell(querier)).await;
+        let shared = self.clone();
+        let tell = move |querier: &mut Querier| {
+            shared.silences().tell(querier);
+            querier.set_dormant(shared.dormant().agents.clone());
+        };
+        self.overlay.tell(move |querier, _, _| tell(querier)).await;
         Ok(())
     }
 
@@ -99,8 +110,15 @@ impl Presence {
         let plan = move || {
             let (old, revision) = shared.saved.borrow().clone();
             let new = shared.reviewed(&old, &sweep);
-            let trim = lock(&shared.log).trim(shared.period());
-            if new == *old { trim } else { Some(replace(trim.unwrap_or_default(), revision, &new)) }
+            let mut change = lock(&shared.log).trim(shared.period());
+            for key in shared.woken(&shared.fleet.registry(), &sweep) {
+                change = Some(change.unwrap_or_default().delete(DORMANT, &key));
+            }
+            if new == *old {
+                change
+            } else {
+                Some(replace(change.unwrap_or_default(), revision, &new))
+            }
         };
         if let Some(change) = run_blocking(plan).await {
             self.ledger.change(change, ledger_deadline()).await?;
@@ -145,7 +163,10 @@ impl Presence {
     }
 
     fn reviewed(&self, old: &Silences, sweep: &LastHeard) -> Silences {
-        let (mut new, off) = (old.clone(), self.leases.switched_off().borrow().clone());
+        // Nothing is expected of a dormant host either, so it has no state.
+        let (mut new, mut off) = (old.clone(), self.leases.switched_off().borrow().to_vec());
+        off.extend(self.dormant().agents.iter());
+        off.sort_unstable();
         let check_ins = &lock(&self.log).check_ins;
         new.review(now_s(), &self.fleet.registry(), (sweep, &off), check_ins);
         new

@@ -7,6 +7,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use tallyproof_api::rollout::Imported;
 use tallyproof_api::token::Limits;
+use tallyproof_presence::Timetable;
 
 use crate::refusal::Refusal;
 
@@ -23,6 +24,21 @@ pub struct ListedStore {
     pub subnets: Vec<IpNet>,
     /// How many hosts to expect.
     pub hosts: Option<u32>,
+    /// The ledger has these in a row of their own.
+    #[serde(skip)]
+    pub hours: Option<ListedHours>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct ListedHours {
+    pub hours: String,
+    pub time_zone: String,
+}
+
+impl ListedHours {
+    pub fn timetable(&self) -> Result<Timetable, String> {
+        Timetable::parse(&self.hours, &self.time_zone)
+    }
 }
 
 /// What shows where a host is. Only `seen` is more than the host's own word.

@@ -1,14 +1,16 @@
-//! The imported list of stores and their subnets, which is one row in the ledger.
+//! The imported list of stores, their subnets and their opening hours.
 
 mod list;
 mod parse;
 mod sheet;
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use tallyproof_api::rollout::{Imported, StoreImport};
 use tallyproof_ledger::{Ledger, Revision};
 
+use self::list::ListedHours;
 pub use self::list::{Origin, StoreList};
 use super::registry::Fleet;
 use crate::blocking::run_blocking;
@@ -17,6 +19,7 @@ use crate::refusal::Refusal;
 use crate::tables::{self, STORE_LIST};
 
 const ROW: &str = "list";
+const HOURS_ROW: &str = "hours";
 
 pub struct StoreLists {
     ledger: Ledger,
@@ -36,7 +39,11 @@ impl StoreLists {
         let revision = *self.ledger.watch(STORE_LIST).borrow();
         if cached.0 != revision {
             let stores = self.ledger.get(STORE_LIST, ROW)?.as_ref().map(tables::unpack);
-            *cached = (revision, StoreList::new(stores.transpose()?.unwrap_or_default()).into());
+            let mut list = StoreList::new(stores.transpose()?.unwrap_or_default());
+            let mut hours: BTreeMap<String, ListedHours> =
+                tables::get(&self.ledger, STORE_LIST, HOURS_ROW)?.unwrap_or_default();
+            list.stores.iter_mut().for_each(|(name, store)| store.hours = hours.remove(name));
+            *cached = (revision, list.into());
         }
         Ok(cached.1.clone())
     }
@@ -64,6 +71,9 @@ impl StoreLists {
         if !dry_run {
             let change = tables::audited(by, "store.import", &imported.to_string());
             let change = change.put(STORE_LIST, ROW, tables::pack(&new.stores));
+            let hours = new.stores.iter().filter_map(|(name, it)| Some((name, it.hours.as_ref()?)));
+            let change =
+                change.put(STORE_LIST, HOURS_ROW, tables::encode(&BTreeMap::from_iter(hours)));
             tables::commit(&self.ledger, change, "try again").await?;
         }
         Ok(imported)

@@ -5,11 +5,11 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 
-use super::list::{ListedStore, StoreList};
+use super::list::{ListedHours, ListedStore, StoreList};
 use super::sheet::{self, Row};
 use crate::names::check_name;
 
-const COLUMNS: [&str; 4] = ["store", "subnets", "region", "hosts"];
+const COLUMNS: [&str; 6] = ["store", "subnets", "region", "hosts", "hours", "time_zone"];
 /// What spreadsheets call a row of sums, in lower case.
 const TOTALS: [&str; 10] = [
     "total", "totals", "subtotal", "sum", "totale", "totaal", "totalt", "summe", "gesamt", "somme",
@@ -32,7 +32,7 @@ pub fn parse(csv: &str) -> Result<StoreList, String> {
     let width = columns.iter().flatten().max().map_or(0, |last| last + 1);
     let mut stores = BTreeMap::new();
     for row @ Row { line, cells } in rows {
-        let [name, subnets, region, hosts] =
+        let [name, subnets, region, hosts, hours, time_zone] =
             columns.map(|at| at.and_then(|at| cells.get(at)).unwrap_or_default());
         if subnets.is_empty() && !hosts.is_empty() && is_total(name, region) {
             continue;
@@ -44,8 +44,9 @@ pub fn parse(csv: &str) -> Result<StoreList, String> {
                 cells.len()
             ));
         }
-        let store =
-            store(name, subnets, region, hosts).map_err(|it| format!("line {line}: {it}"))?;
+        let store = store(name, subnets, region, hosts)
+            .and_then(|store| Ok(ListedStore { hours: listed_hours(hours, time_zone)?, ..store }))
+            .map_err(|it| format!("line {line}: {it}"))?;
         if rows.last().is_some_and(|it| it.line == *line) && may_be_total(name, &store, &stores) {
             return Err(format!(
                 "line {line}: {name} looks like a total, and not a store: remove it, or move it up"
@@ -72,7 +73,7 @@ pub fn parse(csv: &str) -> Result<StoreList, String> {
 
 fn bad_heading(stray: Option<&str>) -> String {
     format!(
-        "the first line must name the columns: store and subnets, and if you wish region and hosts{}",
+        "the first line must name the columns: store and subnets, and if you wish region, hosts, hours and time_zone{}",
         stray.map(|it| format!(". Rename or remove \"{it:.40}\"")).unwrap_or_default()
     )
 }
@@ -106,7 +107,15 @@ fn store(name: &str, subnets: &str, region: &str, hosts: &str) -> Result<ListedS
             .map(subnet)
             .collect::<Result<_, _>>()?,
         hosts: hosts.map(count).transpose()?,
+        hours: None,
     })
+}
+
+/// Commas and semicolons mean no more than spaces, so that the list can be exported without quotes.
+fn listed_hours(hours: &str, time_zone: &str) -> Result<Option<ListedHours>, String> {
+    let hours = Vec::from_iter(hours.replace([',', ';'], " ").split_whitespace().map(String::from));
+    let listed = ListedHours { hours: hours.join(" "), time_zone: time_zone.into() };
+    (!hours.is_empty()).then(|| listed.timetable().map(|_| listed)).transpose()
 }
 
 fn subnet(text: &str) -> Result<IpNet, String> {
@@ -131,6 +140,16 @@ mod tests {
         let list = parse(csv).unwrap();
         assert_eq!((list.stores["a"].hosts, list.stores["a"].subnets.len()), (Some(12), 2));
         assert_eq!((list.stores["b"].hosts, list.stores["b"].subnets.len()), (None, 0));
+    }
+
+    #[test]
+    fn hours_need_a_time_zone_and_a_mistake_in_them_is_named() {
+        let parsed = |cells| parse(&format!("store,subnets,hours,time_zone\na,,{cells}\nb,,,UTC"));
+        let list = parsed("\"Mon-Fri 08:00-21:00; Sat, Sun 10:00-16:00\",Europe/Oslo").unwrap();
+        let hours = list.stores.values().map(|it| it.hours.as_ref().map(|it| &*it.hours));
+        assert_eq!(Vec::from_iter(hours), [Some("Mon-Fri 08:00-21:00 Sat Sun 10:00-16:00"), None]);
+        assert!(parsed("08:00-21:00,").err().unwrap().contains("line 2: \"\" is not a time zone"));
+        assert!(parsed("8am-9pm,UTC").err().unwrap().contains("line 2: cannot read \"8am-9pm\""));
     }
 
     #[test]

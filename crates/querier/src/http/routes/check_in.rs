@@ -24,7 +24,7 @@ use crate::fleet::leases::Leases;
 use crate::fleet::new_relays;
 use crate::fleet::presence::Presence;
 use crate::fleet::registry::Fleet;
-use crate::fleet::restore::Renewal;
+use crate::fleet::restore::{keepsake::keepers, renewal::Renewal};
 use crate::http::connections::Connection;
 use crate::http::downloads::Downloads;
 use crate::overlay::Overlay;
@@ -97,6 +97,7 @@ pub async fn relay_view(
     let usual_s =
         new_relays::try_out(&overlay, &edits, &newest.registry, relay).await.unwrap_or(usual_s);
     let again_in_s = if have > version { WHEN_AHEAD_S } else { usual_s };
+    let is_keeper = keepers(&newest.registry).any(|it| it == relay);
     let draw = move || {
         let old = newest
             .topology_indexes
@@ -107,7 +108,7 @@ pub async fn relay_view(
         delta.to_signed_bytes(&newest.secrets.in_force)
     };
     let signed_delta = if have < version { Some(run_queued(draw).await) } else { None };
-    let news = postcard::to_stdvec(&RelayViewUpdate { signed_delta, again_in_s });
+    let news = postcard::to_stdvec(&RelayViewUpdate { signed_delta, again_in_s, is_keeper });
     let format = [(header::CONTENT_TYPE, "application/octet-stream")];
     Ok((format, download.of(news.expect("news always encodes"))).into_response())
 }

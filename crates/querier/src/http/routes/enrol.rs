@@ -26,7 +26,9 @@ use crate::fleet::edits::{Edits, Pending};
 use crate::fleet::enroller::Enroller;
 use crate::fleet::enrolment_request::{EnrolmentRequest, REVOKED};
 use crate::fleet::registry::Fleet;
-use crate::fleet::{relay_addresses, turned_away};
+use crate::fleet::relay_addresses;
+use crate::fleet::restore::mark::Mark;
+use crate::fleet::turned_away::{self, Applicant};
 use crate::http::connections::Connection;
 use crate::http::downloads::Downloads;
 use crate::refusal::Refusal;
@@ -85,7 +87,15 @@ pub async fn readmit_agent(
     Body(application): Body<AgentApplication>,
 ) -> Result<Response, Refusal> {
     let key = applicant(&signed, application.key).await?;
-    let signer = match signer(&fleet, &certificate, &application.terms()).await {
+    let signer = signer(&fleet, &certificate, &application.terms()).await;
+    let (registry, expired) = (fleet.registry(), &enroller.presence.expired);
+    if let Some(id) = fleet.latest_with_key(&registry, &key).filter(|&id| expired.contains(id)) {
+        turned_away::record(&ledger, &fleet, expired, Applicant::of(&registry, id)).await?;
+        return Err(Refusal::conflict(
+            "this host was expired: an admin must `tallyproof host readmit` it",
+        ));
+    }
+    let signer = match signer {
         // A restore may have forgotten the key that signed it.
         Err(refusal) if refusal.is_temporary() || bars::last_restore(&ledger)?.is_none() => {
             return Err(refusal);
@@ -102,13 +112,25 @@ pub async fn readmit_agent(
     // If the key's current entry is at least as new as the certificate, keep the entry, so that a
     // stale certificate cannot undo a move.
     let was_signed = signer.is_ok();
+    let AgentApplication { host, store, region, .. } = application.clone();
+    let turn_away = async || {
+        let applicant = Applicant::new(host.clone(), store, region, key);
+        turned_away::record(&ledger, &fleet, expired, applicant).await
+    };
+    if own.is_none() && Mark::read(&ledger)?.is_some() {
+        if was_signed {
+            turn_away().await?;
+        }
+        return Err(Refusal::unavailable(
+            "the ledger was restored, and does not know yet whether this host was revoked",
+        ));
+    }
     let id = match (own, signer.and_then(|signer| check_accepted(&fleet, signer))) {
         (Some(id), _) if entry(id).since >= certificate.version => Some(id),
         // The certificate proves nothing, but the registry knows the key.
         (Some(id), Err(_)) => Some(id),
         (None, Err(refusal)) if bars::last_restore(&ledger)?.is_none() => return Err(refusal),
         (None, Err(refusal)) => {
-            let host = application.host.clone();
             let mut token = vouching(&ledger, &tokens, &application)?;
             // Anybody can sign with a key that the fleet never had.
             let mut is_credible = was_signed;
@@ -132,7 +154,7 @@ pub async fn readmit_agent(
             if let Some(refusal) = outcome.as_ref().err().filter(|it| !it.is_temporary()) {
                 tracing::warn!(host, refusal.reason, "a host asked in vain to come back");
                 if is_credible {
-                    turned_away::record(&ledger, &fleet, host, key).await?;
+                    turn_away().await?;
                 }
             }
             outcome?
@@ -149,7 +171,13 @@ pub async fn readmit_agent(
             enrolment_request
                 .region
                 .take_if(|_| store.and_then(|id| newest.region_of(id, None)).is_some());
-            edits.admit(&known, enrolment_request, edits.own_name.clone(), None).await?
+            let outcome =
+                edits.admit(&known, enrolment_request, edits.own_name.clone(), None).await;
+            // Its name may have gone to another key since the restore.
+            if outcome.as_ref().is_err_and(|it| !it.is_temporary()) {
+                turn_away().await?;
+            }
+            outcome?
         }
     };
     let Some(id) = id else { return Ok(pending()) };
@@ -383,32 +411,19 @@ async fn applicant(signed: &Signed, key: PublicKey) -> Result<PublicKey, Refusal
 
 #[cfg(test)]
 mod tests {
-    use std::net::TcpListener;
-
     use tallyproof_api::enrolment::{Voucher, Warrant};
-    use tallyproof_ledger::{Change, Changed, Config, PeerTls, with_conditions};
+    use tallyproof_ledger::{Change, Changed, with_conditions};
     use tallyproof_registry::SecretKey;
 
     use super::*;
     use crate::deadlines::ledger_deadline;
     use crate::tables::{self, PENDING, RESTORES};
 
-    async fn lone_ledger(directory: &std::path::Path) -> Ledger {
-        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-        let (peers, tls) = ([(1, address.to_string())], PeerTls::from_secrets(&[1; 32], &[]));
-        let ledger = Ledger::open(Config::new(1, directory.into(), address, peers.into(), tls));
-        let ledger = ledger.await.unwrap();
-        let restored = || Change::new().put(RESTORES, "1", tables::encode(&0));
-        while ledger.change(restored(), ledger_deadline()).await.is_err() {
-            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
-        }
-        ledger
-    }
-
     #[tokio::test(flavor = "multi_thread")]
     async fn a_revocation_that_comes_just_after_a_voucher_is_checked_keeps_its_host_out() {
         let directory = tempfile::tempdir().unwrap();
-        let ledger = lone_ledger(directory.path()).await;
+        let restored = Change::new().put(RESTORES, "1", tables::encode(&0));
+        let ledger = tables::tests::lone_ledger(directory.path(), restored).await;
         let tokens = TokenStore::new(ledger.clone(), tallyproof_api::token::hash("first"));
         tokens.learn_voucher_key("first").await.unwrap();
         let by = ("admin", "first");

@@ -10,6 +10,7 @@ use tallyproof_presence::State;
 use tallyproof_protocol::Querier;
 
 use crate::fleet::quarantine;
+use crate::fleet::restore::mark::Mark;
 use crate::http::state::AppState;
 use crate::metrics::{new_registry, register};
 use crate::monitors;
@@ -40,6 +41,8 @@ pub async fn render(app: &AppState) -> String {
     let fleet = app.fleet.registry();
     gauge("registry_version", "The newest registry here.", fleet.version.into());
     gauge("registered_hosts", "Hosts that count.", fleet.registered_in(fleet.version).into());
+    let is_unfinished = matches!(Mark::read(&app.ledger), Ok(Some(_)));
+    gauge("restore_unfinished", "1 while a restored ledger may lack hosts.", is_unfinished.into());
     let cloned = app.clones.list().chunk_by(|a, b| a.0 == b.0).count() as u64;
     gauge("cloned_hosts", "Hosts whose key is in use on another machine.", cloned);
     // Figures that may be old are left out, since an old 0 would say that nobody is missing.
@@ -49,6 +52,8 @@ pub async fn render(app: &AppState) -> String {
         gauge("switched_off_hosts", "Hosts whose notice of switching off is in force.", off);
         let hosts = |state| app.presence.silences().in_state(state).count() as u64;
         gauge("away_hosts", "Silent hosts that have stopped checking in.", hosts(State::Away));
+        let dormant = app.presence.dormant().agents.len() as u64;
+        gauge("dormant_hosts", "Hosts that were expired, and have not come back.", dormant);
         gauge("cut_off_hosts", "Silent hosts that still check in.", hosts(State::CutOff));
     }
     gauge("check_in_period_seconds", "The fleet's setting.", fleet.settings.check_in_s.into());

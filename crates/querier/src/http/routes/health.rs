@@ -7,6 +7,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
+use tallyproof_api::restore::Stage;
 use tallyproof_ledger::Ledger;
 use utoipa::{IntoParams, ToSchema};
 
@@ -14,6 +15,7 @@ use super::extract::{Query, Reader};
 use super::gauges;
 use crate::config::QuerierConfig;
 use crate::fleet::registry::Fleet;
+use crate::fleet::restore::mark::Mark;
 use crate::http::state::AppState;
 use crate::refusal::Refusal;
 
@@ -34,6 +36,8 @@ pub struct QuerierStatus {
     registry_version_in_force: Option<u32>,
     registered: u32,
     saved_answers: u64,
+    /// Whether the ledger was restored, and may still lack hosts and revocations. See `/v1/restore`.
+    restore_unfinished: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -66,6 +70,7 @@ pub async fn status(
         registry_version_in_force: fleet.in_force(),
         registered: registry.registered_in(registry.version),
         saved_answers: status.answers,
+        restore_unfinished: matches!(Mark::read(&ledger), Ok(Some(_))),
     })
 }
 
@@ -86,6 +91,9 @@ pub async fn readyz(
 ) -> Result<&'static str, Refusal> {
     match if saving == Some(false) { ledger.status() } else { ledger.saving_status() } {
         status if status.ready && fleet.in_force().is_some() => {
+            if Mark::read(&ledger)?.is_some_and(|(mark, _)| mark.stage != Stage::Unconfirmed) {
+                return Err(Refusal::not_ready(Some("it is finishing a restore".into())));
+            }
             fleet.check_repeated().map(|()| "ready\n")
         }
         status => Err(Refusal::not_ready(status.reason)),

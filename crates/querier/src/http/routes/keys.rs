@@ -16,9 +16,9 @@ use utoipa::ToSchema;
 use super::extract::{Admin, Body, Reader};
 use crate::blocking::run_queued;
 use crate::fleet::edits::{self, pending_key};
+use crate::fleet::outsiders::Outsiders;
 use crate::fleet::registry::Fleet;
 use crate::fleet::rotation::{Rotator, SUBJECT};
-use crate::fleet::turned_away;
 use crate::refusal::Refusal;
 use crate::tables::{self, PENDING};
 
@@ -37,6 +37,7 @@ pub async fn show(
     State(ledger): State<Ledger>,
     State(fleet): State<Arc<Fleet>>,
     State(rotator): State<Arc<Rotator>>,
+    State(outsiders): State<Arc<Outsiders>>,
     _: Reader,
 ) -> Result<Json<KeyStatus>, Refusal> {
     // Read the pending edit before the registry, so that a step being applied right now appears in
@@ -64,7 +65,7 @@ pub async fn show(
         staged_key,
         progress: rotator.progress(&registry)?.filter(|it| Some(it.fleet_key) == staged_key),
         revoked_with_secret: run_queued(move || revoked_with_secret(&shared)).await,
-        turned_away: run_queued(move || turned_away::list(&ledger, &fleet)).await?,
+        turned_away: outsiders.refresh().await?.turned_away(),
     }))
 }
 

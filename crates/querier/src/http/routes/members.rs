@@ -20,13 +20,15 @@ use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::fleet::bars::{self, Barred};
 use crate::fleet::builds::Builds;
-use crate::fleet::edits::{self, Edits, HOST_REMOVAL, Pending, Queued, RELAY_REMOVAL};
+use crate::fleet::edits::{Edits, HOST_REMOVAL, Pending, RELAY_REMOVAL};
 use crate::fleet::leases::Leases;
+use crate::fleet::outsiders::Outsiders;
 use crate::fleet::presence::Presence;
+use crate::fleet::presence::dormant::Dormancy;
 use crate::fleet::presence::hosts::Snapshot;
 use crate::fleet::registry::Fleet;
 use crate::refusal::Refusal;
-use crate::tables::{self, PENDING};
+use crate::tables;
 
 const MAX_EXPIRED_AT_ONCE: usize = 10_000;
 
@@ -52,7 +54,7 @@ pub struct Expiry {
     /// Seconds without a receipt or a check-in. It must be at least three times the fleet's check-in period.
     #[schema(maximum = 4294967295u32)]
     unseen_for_s: u32,
-    /// List the hosts without removing them.
+    /// List the hosts without expiring them.
     #[serde(default)]
     dry_run: bool,
 }
@@ -61,8 +63,24 @@ pub struct Expiry {
 pub struct Expired {
     /// At most 10,000 at a time.
     hosts: Vec<String>,
-    /// How many more are due. Repeat the request once these have left.
+    /// How many more are due. Repeat the request for those.
     more: usize,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Readmissions {
+    /// Each host's name, or its key.
+    #[serde(default)]
+    hosts: Vec<String>,
+    /// Every host whose state is `expired`.
+    #[serde(default)]
+    all_expired: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Readmitted {
+    hosts: Vec<String>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -123,7 +141,9 @@ pub async fn host(
     responses((status = 204, description = "New questions leave the host out."),
         (status = 200, description = "There is no such host. If a restore forgot it, it cannot come back.", body = Forgotten),
         (status = 202, description = "Not in force yet.", body = Object)))]
+#[expect(clippy::too_many_arguments, reason = "a handler names each part that it calls")]
 pub async fn revoke_host(
+    State(outsiders): State<Arc<Outsiders>>,
     State(ledger): State<Ledger>,
     State(fleet): State<Arc<Fleet>>,
     State(edits): State<Arc<Edits>>,
@@ -154,9 +174,14 @@ pub async fn revoke_host(
         return Err(still_enrolling(&host));
     }
     let barred = key.filter(|_| named.is_none()).map_or(Barred::Host(&host), Barred::Key);
-    let Some((_, agent)) = latest else {
+    let Some((id, agent)) = latest else {
         return bar(&ledger, &edits, barred, &admin.name, ("host", &host)).await;
     };
+    outsiders.refresh().await?;
+    if outsiders.expired.contains(id) {
+        Barred::Key(agent.key).impose(&ledger, &admin.name, 0).await?;
+        outsiders.refresh().await?;
+    }
     if !repeat && bars::last_restore(&ledger)?.is_some() {
         let is_new = barred.impose(&ledger, &admin.name, edits.present_version()).await?;
         if is_new {
@@ -191,7 +216,8 @@ async fn bar(
 
 /// Expire the hosts that have stopped checking in
 ///
-/// Needs the admin role. The hosts leave with the next registry version. Only hosts that are away
+/// Needs the admin role. The hosts become dormant: they keep their keys, stay inside every interval,
+/// count against no tolerance, and are back at their next check-in. Only hosts that are away
 /// expire, so those of a silent store stay until its outage is confirmed.
 #[utoipa::path(post, path = "/v1/expiries", tag = "enrolment", request_body = Expiry,
     responses((status = 200, description = "The hosts.", body = Expired)))]
@@ -212,21 +238,42 @@ pub async fn expire_hosts(
     leases.refresh().await?;
     presence.refresh().await?;
     let cutoff = Timestamp::now() - SignedDuration::from_secs(expiry.unseen_for_s.into());
-    let unseen = run_blocking(move || presence.unseen_since(cutoff)).await;
+    let shared = presence.clone();
+    let unseen = run_blocking(move || shared.unseen_since(cutoff)).await;
 
     let registry = fleet.current().await;
     let (mut change, mut hosts) = (Change::new(), Vec::new());
-    let members = unseen.into_iter().map(|id| (id, &registry.agents[id.index()]));
-    let mut members = members.filter(|(_, agent)| agent.until.is_none());
-    for (id, agent) in members.by_ref().take(MAX_EXPIRED_AT_ONCE) {
-        let row = tables::encode(&Queued::removal(id, agent, admin.name.clone(), "host.expire"));
-        change = change.put(PENDING, &edits::pending_key(HOST_REMOVAL, &agent.host), row);
+    let members = unseen.into_iter().map(|(id, missed_s)| (&registry.agents[id.index()], missed_s));
+    let mut members = members.filter(|(agent, _)| agent.until.is_none());
+    for (agent, missed_s) in members.by_ref().take(MAX_EXPIRED_AT_ONCE) {
+        change = tables::also_audited(change, &admin.name, "host.dormant", &agent.host);
+        change = Dormancy::begin(change, agent.key, Some(missed_s));
         hosts.push(agent.host.clone());
     }
     if !expiry.dry_run && !hosts.is_empty() {
         tables::commit(&ledger, change, "try again").await?;
+        presence.refresh().await?;
     }
     Ok(Json(Expired { hosts, more: members.count() }))
+}
+
+/// Let hosts back in with the keys that they have
+///
+/// Needs the admin role. It is for hosts that are turned away after a restore, and those that
+/// release 0.2.0 or before expired. They join with the next registry version, and are dormant until
+/// they call.
+#[utoipa::path(post, path = "/v1/readmissions", tag = "enrolment", request_body = Readmissions,
+    responses((status = 200, description = "The hosts, at most 10,000 at a time.", body = Readmitted)))]
+pub async fn readmit_hosts(
+    State(outsiders): State<Arc<Outsiders>>,
+    Admin(admin): Admin,
+    Body(Readmissions { hosts, all_expired }): Body<Readmissions>,
+) -> Result<Json<Readmitted>, Refusal> {
+    if hosts.is_empty() != all_expired {
+        return Err(Refusal::bad_request("give either `hosts` or `all_expired`"));
+    }
+    let hosts = outsiders.readmit(&admin.name, (!all_expired).then_some(&hosts)).await?;
+    Ok(Json(Readmitted { hosts }))
 }
 
 /// Remove a relay

@@ -9,6 +9,7 @@ mod extract;
 mod fleet;
 mod gauges;
 mod health;
+mod holidays;
 mod hosts;
 mod indicators;
 mod keys;
@@ -21,6 +22,7 @@ mod queries;
 mod question_help;
 mod questions;
 mod replies;
+mod restore;
 mod rollout;
 mod schemas;
 mod sensitive;
@@ -124,12 +126,15 @@ fn documented() -> OpenApiRouter<AppState> {
         .routes(routes!(one_host::scan_again))
         .routes(routes!(one_host::report).layer(DefaultBodyLimit::max(MAX_REPORT_BYTES)))
         .routes(routes!(members::expire_hosts))
+        .routes(routes!(members::readmit_hosts))
         .routes(routes!(members::move_querier))
         .routes(routes!(signed::challenge))
         .routes(routes!(check_in::relay_view))
         .routes(routes!(check_in::store_config))
         .routes(routes!(enrol::readmit_agent))
         .routes(routes!(enrol::readmit_relay))
+        .routes(routes!(restore::keepsake).layer(DefaultBodyLimit::max(restore::MAX_BODY_BYTES)))
+        .routes(routes!(restore::status, restore::confirm))
         .routes(routes!(fleet::stores))
         .routes(
             routes!(rollout::export, rollout::import)
@@ -137,6 +142,11 @@ fn documented() -> OpenApiRouter<AppState> {
         )
         .routes(routes!(rollout::show))
         .routes(routes!(outages::list, outages::confirm))
+        .routes(routes!(holidays::list))
+        .routes(
+            routes!(holidays::set, holidays::cancel)
+                .layer(DefaultBodyLimit::max(holidays::MAX_BODY_BYTES)),
+        )
         .routes(routes!(stores::spare_relays))
         .routes(routes!(stores::move_store))
         .routes(routes!(stores::use_lan))

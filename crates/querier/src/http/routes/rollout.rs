@@ -45,11 +45,18 @@ pub async fn export(
     _: Reader,
 ) -> Result<Response, Refusal> {
     // No cell can hold a character that needs quoting.
-    let mut csv = String::from("store,region,subnets,hosts\n");
-    for (name, store) in &store_lists.current()?.stores {
+    let list = store_lists.current()?;
+    let has_hours = list.stores.values().any(|it| it.hours.is_some());
+    let mut csv = String::from("store,region,subnets,hosts");
+    csv += if has_hours { ",hours,time_zone\n" } else { "\n" };
+    for (name, store) in &list.stores {
         let subnets = store.subnets.iter().map(ToString::to_string).collect::<Vec<_>>().join(" ");
         let hosts = store.hosts.map(|it| it.to_string()).unwrap_or_default();
-        csv += &format!("{name},{},{subnets},{hosts}\n", store.region.as_deref().unwrap_or(""));
+        csv += &format!("{name},{},{subnets},{hosts}", store.region.as_deref().unwrap_or(""));
+        csv += &match &store.hours {
+            Some(it) => format!(",{},{}\n", it.hours, it.time_zone),
+            None => if has_hours { ",,\n" } else { "\n" }.into(),
+        };
     }
     Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], csv).into_response())
 }

@@ -7,33 +7,23 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use tallyproof_ledger::Ledger;
+use tallyproof_ledger::Change;
 use tallyproof_registry::Edit;
 
-use super::edits::{Edits, Pending, pending_key};
-use super::registry::Fleet;
-use crate::deadlines::ledger_deadline;
+use crate::fleet::edits::{Edits, Pending, pending_key};
+use crate::fleet::registry::Fleet;
 use crate::refusal::Refusal;
-use crate::tables::{self, OPERATOR, PENDING, RESTORES};
+use crate::tables::{self, OPERATOR, PENDING};
 
 const RENEW: &str = "registry.renew";
+pub const SUBJECT: (&str, &str) = ("registry", "version");
 
-/// If the backup was restored on this querier, adds that to the audit log, once, and requests a
-/// version. The ledger's term may have gone back, and only a new version outranks the lost ones.
-pub async fn record(ledger: Ledger) {
-    loop {
-        ledger.ready().await;
-        let Some(key) = ledger.restored().map(|history| format!("{history:032x}")) else { return };
-        let (by, action, subject) = (OPERATOR.into(), RENEW.into(), "after a restore".into());
-        let renewal = tables::encode(&Pending { edit: Edit::Renew, by, action, subject });
-        let change = tables::audited(OPERATOR, "ledger.restore", "from a backup")
-            .expect(RESTORES, &key, None)
-            .put(RESTORES, &key, "")
-            .put(PENDING, &pending_key("registry", "version"), renewal);
-        if ledger.change(change, ledger_deadline()).await.is_ok() {
-            return;
-        }
-    }
+/// Adds a request for a version. The ledger's term may have gone back, and only a new version
+/// outranks the lost ones.
+pub fn request(change: Change) -> Change {
+    let (by, action, subject) = (OPERATOR.into(), RENEW.into(), "after a restore".into());
+    let renewal = tables::encode(&Pending { edit: Edit::Renew, by, action, subject });
+    change.put(PENDING, &pending_key(SUBJECT.0, SUBJECT.1), renewal)
 }
 
 pub struct Renewal {
@@ -55,7 +45,7 @@ impl Renewal {
             return Ok(());
         }
         // This querier may just be lagging. The look-up syncs it with the leader.
-        let known = self.edits.look_up("registry", "version").await?;
+        let known = self.edits.look_up(SUBJECT.0, SUBJECT.1).await?;
         if have > known.registry.version {
             let (by, action) = (self.edits.own_name.clone(), RENEW.into());
             let subject = format!("a node holds version {have}, which the ledger lacks");

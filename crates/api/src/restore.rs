@@ -1,0 +1,88 @@
+//! What a few relays keep for the queriers in case the ledger is restored, and how far a restored
+//! fleet has got.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+pub const KEEPSAKES: &str = "/v1/keepsakes";
+
+/// The fleet's tokens and its latest changes of members, signed and encrypted for the queriers alone.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Keepsake {
+    pub label: Label,
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub sealed: Vec<u8>,
+}
+
+/// Tells a querier whether a relay's keepsake is out of date. Nothing else rests on it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Label {
+    /// The registry's version.
+    pub version: u32,
+    /// The ledger's revision of the last change to a token.
+    pub revision: u64,
+    /// Differs with the key that sealed it.
+    pub sealer: u32,
+}
+
+/// A relay's call about its keepsake.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(tag = "call", rename_all = "snake_case")]
+pub enum KeeperCall {
+    /// Asks for anything newer.
+    Holding { label: Option<Label> },
+    /// Follows [`KeeperReply::Wanted`].
+    Returning { keepsake: Option<Keepsake> },
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(tag = "reply", rename_all = "snake_case")]
+pub enum KeeperReply {
+    Unchanged,
+    Keep {
+        keepsake: Keepsake,
+    },
+    /// The ledger was restored.
+    Wanted,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct RestoreStatus {
+    /// Null unless the ledger was restored, and may still lack what was done since the backup.
+    pub unfinished: Option<Unfinished>,
+    /// Machines that have called, and that the registry lacks.
+    pub turned_away: Vec<TurnedAway>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct TurnedAway {
+    pub host: String,
+    pub key: String,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Unfinished {
+    #[schema(value_type = String, format = DateTime)]
+    pub since: Timestamp,
+    pub stage: Stage,
+    /// How many relays should have a keepsake, and how many have returned one.
+    pub keepers: usize,
+    pub returned: usize,
+    /// Whether the tokens are known to be as they were. Until then only the first admin's works.
+    pub tokens_known: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// Waiting for the relays' keepsakes.
+    Listening,
+    /// Revoking again the hosts and relays that the newest keepsake lists as gone.
+    Removing,
+    /// Enrolling and moving again those that it lists as new.
+    Adding,
+    /// The keepsakes were too few, or did not reach back to the backup. An admin must confirm.
+    Unconfirmed,
+}

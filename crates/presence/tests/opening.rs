@@ -1,0 +1,187 @@
+//! A fleet of 400,000 through weeks of nights, weekends and changes of the clocks.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use jiff::{Timestamp, civil::Weekday, tz::TimeZone};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use tallyproof_presence::{Hours, Look, SLOT_S, Timetable};
+use tallyproof_registry::{AgentId, Bytes, PublicKey, Registry, Settings, StoreId};
+use tallyproof_sketch::HostCounts;
+
+/// Written as rules, so that the test needs no database of time zones.
+const ZONES: [&str; 5] = [
+    "PST8PDT,M3.2.0,M11.1.0",
+    "EST5EDT,M3.2.0,M11.1.0",
+    "GMT0BST,M3.5.0/1,M10.5.0",
+    "IST-5:30",
+    "AEST-10AEDT,M10.1.0,M4.1.0/3",
+];
+const DAY: u32 = 24 * 3600 / SLOT_S;
+const HOSTS: u32 = 200;
+
+struct Store {
+    zone: usize,
+    /// In local minutes.
+    hours: Range<i32>,
+    opens_on_sunday: bool,
+}
+
+struct Fleet {
+    stores: Vec<Store>,
+    hours: Hours,
+}
+
+fn slot(time: &str) -> u32 {
+    time.parse::<Timestamp>().unwrap().as_second() as u32 / SLOT_S
+}
+
+impl Fleet {
+    fn new(stores: usize) -> Self {
+        let mut rng = StdRng::seed_from_u64(1);
+        let store = |at: usize| Store {
+            zone: at % ZONES.len(),
+            hours: 30 * rng.random_range(12..21)..30 * rng.random_range(34..47),
+            opens_on_sunday: rng.random_bool(0.5),
+        };
+        Self { stores: (0..stores).map(store).collect(), hours: Hours::default() }
+    }
+
+    /// How many hosts of each store are off. Staff are up to 20 minutes early or late, the hosts take
+    /// 20 minutes to start, a tenth stay on all night, and each store is shut on one day in 200.
+    fn switched_off(&self, slot: u32) -> Vec<u32> {
+        let now = Timestamp::from_second((slot * SLOT_S).into()).unwrap();
+        let local = ZONES.map(|zone| TimeZone::posix(zone).unwrap().to_datetime(now));
+        let off = |(at, store): (usize, &Store)| {
+            let local = local[store.zone];
+            let chance = (at as u64 * 1000 + local.day_of_year() as u64)
+                .wrapping_mul(0x9e37_79b9_7f4a_7c15)
+                >> 40;
+            let is_shut = chance.is_multiple_of(200)
+                || (local.weekday() == Weekday::Sunday && !store.opens_on_sunday);
+            let minute = i32::from(local.hour()) * 60 + i32::from(local.minute());
+            let since_opening = minute - store.hours.start - ((chance / 200) % 41) as i32 + 20;
+            match is_shut || minute >= store.hours.end {
+                true => 180,
+                false => 180 - 9 * since_opening.clamp(0, 20) as u32,
+            }
+        };
+        self.stores.iter().enumerate().map(off).collect()
+    }
+
+    /// The queriers' view in one slot, of which they then take note.
+    fn live(&mut self, slot: u32, off: &[u32], sizes: &[u32]) -> HostCounts {
+        let looks =
+            sizes.iter().zip(off).map(|(&hosts, &off)| Look::of(hosts, off)).collect::<Vec<_>>();
+        let overdue = self.hours.overdue(slot, sizes);
+        let is_lapsed = |store: &&StoreId| looks[store.index()] == Look::Closed;
+        let unheard: u32 = overdue.0.keys().filter(is_lapsed).map(|it| off[it.index()]).sum();
+        self.hours.looks.insert(slot, looks);
+        let all_off: u32 = off.iter().sum();
+        let heard = HOSTS * off.len() as u32 - all_off;
+        HostCounts { heard, unheard, away: 0, switched_off: all_off - unheard }
+    }
+
+    fn learn(&mut self, slots: Range<u32>) {
+        for slot in slots {
+            let looks = self.switched_off(slot).into_iter().map(|off| Look::of(HOSTS, off));
+            self.hours.looks.insert(slot, looks.collect());
+        }
+    }
+
+    /// The slots in which answers are suspect, while the stores that `is_kept` say nothing new.
+    fn suspect(
+        &mut self,
+        slots: Range<u32>,
+        is_kept: impl Fn(usize) -> bool,
+        sizes: u32,
+    ) -> Vec<u32> {
+        let (sizes, mut suspect, mut most) = (vec![sizes; self.stores.len()], Vec::new(), 0.0);
+        for slot in slots {
+            let mut off = self.switched_off(slot);
+            off.iter_mut().enumerate().filter(|it| is_kept(it.0)).for_each(|it| *it.1 = 180);
+            let counts = self.live(slot, &off, &sizes);
+            most = counts.unheard_share().max(most);
+            suspect.extend(counts.exceeds(Settings::default().into()).then_some(slot));
+        }
+        println!("at most {:.2}% of the running hosts were unheard", 100.0 * most);
+        suspect
+    }
+}
+
+/// From its first day, through the spring and the autumn changes of every zone.
+#[test]
+fn an_honest_fleet_is_never_suspect_by_day_by_night_or_at_opening_time() {
+    for (from, until) in
+        [("2027-03-01T00:00Z", "2027-04-12T00:00Z"), ("2027-09-27T00:00Z", "2027-11-15T00:00Z")]
+    {
+        assert_eq!(Fleet::new(2000).suspect(slot(from)..slot(until), |_| false, HOSTS), [0; 0]);
+    }
+}
+
+#[test]
+fn stores_that_are_kept_closed_are_flagged_each_day_from_the_second_week_on() {
+    for weeks in [1, 3, 5] {
+        let (mut fleet, monday) = (Fleet::new(500), slot("2027-06-07T00:00Z"));
+        fleet.learn(monday - weeks * 7 * DAY..monday);
+        // The British stores, all of which have opened by 09:20 UTC, and none of which closes before 16:00.
+        let suspect = fleet.suspect(monday..monday + 4 * DAY, |store| store % 5 == 2, HOSTS);
+        for day in (0..4).map(|day| monday + day * DAY) {
+            assert!((day + 9 * 4..day + 16 * 4).all(|it| suspect.contains(&it)), "{weeks}");
+            assert!((day..day + 5 * 4).all(|it| !suspect.contains(&it)), "{weeks}");
+        }
+    }
+}
+
+#[test]
+fn a_holiday_is_suspect_only_if_nobody_set_it_and_does_not_disarm_the_next_week() {
+    for (sizes, is_suspect) in [(0, false), (HOSTS, true)] {
+        let (mut fleet, holiday) = (Fleet::new(500), slot("2027-06-07T00:00Z"));
+        fleet.learn(holiday - 28 * DAY..holiday);
+        assert_eq!(!fleet.suspect(holiday..holiday + DAY, |_| true, sizes).is_empty(), is_suspect);
+        let next = holiday + 7 * DAY;
+        fleet.learn(holiday + DAY..next);
+        assert!(
+            fleet.suspect(next..next + DAY, |store| store % 5 == 2, HOSTS).contains(&(next + 48))
+        );
+    }
+}
+
+#[test]
+fn a_store_may_close_early_and_its_new_hours_are_learned_in_two_weeks() {
+    let (mut fleet, monday) = (Fleet::new(500), slot("2027-06-07T00:00Z"));
+    let is_british = |store| store % 5 == 2;
+    fleet.learn(monday - 28 * DAY..monday + 12 * 4);
+    assert_eq!(fleet.suspect(monday + 12 * 4..monday + DAY, is_british, HOSTS), [0; 0]);
+
+    let shut_on_tuesday = |week: u32| {
+        let tuesday = monday + DAY + week * 7 * DAY;
+        let suspect = fleet.suspect(tuesday..tuesday + DAY, is_british, HOSTS);
+        fleet.learn(tuesday + DAY..tuesday + 7 * DAY);
+        !suspect.is_empty()
+    };
+    assert_eq!([0, 1, 2].map(shut_on_tuesday), [true, true, false]);
+}
+
+#[test]
+fn listed_hours_hold_from_the_first_day_and_lapse_only_the_notices_of_a_store_that_is_closed() {
+    let mut registry = Registry::new(PublicKey(Bytes([0; 32])), Settings::default());
+    for store in ["closed", "opening", "unlisted"] {
+        let store = registry.add_store(store.into());
+        (0..10)
+            .for_each(|_| _ = registry.add_agent("".into(), "".into(), store, registry.fleet_key));
+    }
+    let timetable = Timetable::parse("Mon-Sat 08:00-20:00", "UTC").unwrap();
+    let timetables = BTreeMap::from([0, 1].map(|store| (StoreId(store), timetable.clone())));
+    let lapsed = |time| {
+        let hours = Hours { looks: BTreeMap::new(), timetables: timetables.clone() };
+        let mut off = Vec::from_iter((0..9).chain(10..15).chain(20..30).map(AgentId));
+        let lapsed = hours.overdue(slot(time), &[10; 3]).lapse(&mut off, &registry);
+        assert_eq!(lapsed.len() + off.len(), 24);
+        lapsed
+    };
+    assert_eq!(lapsed("2027-06-07T09:30Z"), Vec::from_iter((0..9).map(AgentId)));
+    for time in ["2027-06-07T09:29Z", "2027-06-07T20:00Z", "2027-06-06T12:00Z"] {
+        assert_eq!(lapsed(time), [], "{time}");
+    }
+}

@@ -1,0 +1,218 @@
+//! The machines that were once in the fleet, that no admin revoked, and that the registry lacks.
+//! No sweep asks them, so every answer allows that they match.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyproof_ledger::{Change, Ledger};
+use tallyproof_protocol::Collected;
+use tallyproof_question::{Prospect, Question};
+use tallyproof_registry::{AgentId, Edit, Registry};
+use tokio::sync::watch;
+
+use super::edits::{Grant, Pending, Queued, pending_key};
+use super::expired::Expired;
+use super::presence::dormant::Dormancy;
+use super::registry::Fleet;
+use super::restore::mark::Mark;
+use super::turned_away::{self, Applicant};
+use crate::blocking::run_blocking;
+use crate::deadlines::ledger_deadline;
+use crate::refusal::Refusal;
+use crate::tables::{self, PENDING};
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+const NAMED_IN_A_WARNING: usize = 5;
+/// For ruling expired hosts out by their labels, in one answer. The rest are taken to be in scope.
+const SCOPE_STEPS: usize = 5_000_000;
+const MAX_READMITTED_AT_ONCE: usize = 10_000;
+
+pub struct Outsiders {
+    ledger: Ledger,
+    fleet: Arc<Fleet>,
+    pub expired: Arc<Expired>,
+    /// `None` until the ledger has been read.
+    known: watch::Sender<Option<Known>>,
+}
+
+/// The outsiders at one moment.
+#[derive(Clone)]
+pub struct Known {
+    registry: Arc<Registry>,
+    expired: Arc<Vec<AgentId>>,
+    /// Those that have called, which some of `expired` may be.
+    pub turned_away: Arc<Vec<Applicant>>,
+    /// Whether a restore may have forgotten any number of others.
+    is_restore_unfinished: bool,
+}
+
+impl Outsiders {
+    pub fn start(ledger: Ledger, fleet: Arc<Fleet>, expired: Arc<Expired>) -> Arc<Self> {
+        let outsiders = Arc::new(Self { ledger, fleet, expired, known: watch::Sender::new(None) });
+        let shared = outsiders.clone();
+        tokio::spawn(async move {
+            shared.fleet.settled().await;
+            loop {
+                shared.refresh().await.ok();
+                tokio::time::sleep(LOOK_EVERY).await;
+            }
+        });
+        outsiders
+    }
+
+    /// Take it before a sweep begins. A host that gets in meanwhile is then allowed for twice, and
+    /// not left out.
+    pub async fn known(&self) -> Result<Known, Refusal> {
+        let mut known = self.known.subscribe();
+        let known = tokio::time::timeout(LOOK_EVERY, known.wait_for(Option::is_some)).await;
+        let known = known.ok().and_then(|it| it.ok()?.clone());
+        Ok(self.with_news(known.ok_or_else(|| Refusal::not_ready(None))?))
+    }
+
+    /// Call it once the sweep has shown that this querier has caught up.
+    pub fn with_news(&self, mut known: Known) -> Known {
+        known.is_restore_unfinished |= matches!(Mark::read(&self.ledger), Ok(Some(_)));
+        known
+    }
+
+    pub async fn refresh(self: &Arc<Self>) -> Result<Known, Refusal> {
+        let shared = self.clone();
+        let read = move || {
+            let Self { ledger, fleet, expired, .. } = &*shared;
+            let is_restore_unfinished = Mark::read(ledger)?.is_some();
+            let progress = expired.refresh(ledger, fleet)?;
+            let turned_away = turned_away::missing(ledger, fleet, expired)?.into();
+            let (expired, registry) = (expired.agents(), fleet.registry());
+            Ok::<_, Refusal>((
+                Known { registry, expired, turned_away, is_restore_unfinished },
+                progress,
+            ))
+        };
+        let (known, progress) = run_blocking(read).await?;
+        if let Some(change) = progress {
+            let ledger = self.ledger.clone();
+            tokio::spawn(async move { ledger.change(change, ledger_deadline()).await });
+        }
+        // One that has just been let in stays an outsider until sweeps ask it.
+        let size = |it: &Known| it.expired.len() + it.turned_away.len();
+        let has_no_fewer = self.known.borrow().as_ref().is_none_or(|old| size(old) <= size(&known));
+        if has_no_fewer || self.fleet.in_force() >= Some(known.registry.version) {
+            self.known.send_replace(Some(known.clone()));
+        }
+        Ok(known)
+    }
+
+    /// Has the next version enrol these hosts with the keys that they have, or with no names, the
+    /// expired ones. Returns their names. Each is dormant until it calls.
+    pub async fn readmit(
+        self: &Arc<Self>,
+        by: &str,
+        names: Option<&[String]>,
+    ) -> Result<Vec<String>, Refusal> {
+        self.ledger.sync(ledger_deadline()).await?;
+        self.fleet.current().await;
+        let Known { registry, expired, turned_away, .. } = self.refresh().await?;
+        let expired = expired.iter().map(|&id| (Applicant::of(&registry, id), Some(id)));
+        let forgotten = turned_away.iter().filter(|it| it.is_forgotten && names.is_some());
+        let mut all = Vec::from_iter(expired.chain(forgotten.map(|it| (it.clone(), None))));
+        if let Some(names) = names {
+            let wanted: HashSet<_> = names.iter().collect();
+            all.retain(|(it, _)| {
+                wanted.contains(&it.host) || wanted.contains(&it.key.0.to_string())
+            });
+            names.iter().try_for_each(|name| self.check_readmission(&registry, &all, name))?;
+        }
+        let (mut change, mut hosts) = (Change::new(), Vec::new());
+        for (applicant, takes_over) in all.into_iter().take(MAX_READMITTED_AT_ONCE) {
+            let Applicant { host, store, region, key, .. } = applicant;
+            let (subject, row_key) = (format!("{host} in {store}"), pending_key("host", &host));
+            let known = registry.store_named(&store);
+            let region = known
+                .and_then(|id| Some(self.fleet.newest().region_of(id, None)?.into()))
+                .unwrap_or(region);
+            let edit = Edit::AddAgent { host: host.clone(), store, region, key };
+            let pending = Pending { edit, by: by.into(), action: "host.readmit".into(), subject };
+            let grant = Some(Grant { max_uses: None, takes_over, hardware: None });
+            let row = tables::encode(&Queued { pending, grant, key: None });
+            change = Dormancy::begin(change.put(PENDING, &row_key, row), key, None);
+            hosts.push(host);
+        }
+        if !hosts.is_empty() {
+            tables::commit(&self.ledger, change, "try again").await?;
+        }
+        Ok(hosts)
+    }
+
+    fn check_readmission(
+        &self,
+        registry: &Registry,
+        chosen: &[(Applicant, Option<AgentId>)],
+        name: &str,
+    ) -> Result<(), Refusal> {
+        let is_meant = |it: &&Applicant| it.host == name || it.key.0.to_string() == name;
+        let is_taken = |host: &str| {
+            let holder = self.fleet.agents_named(registry, host).pop();
+            holder.is_some_and(|id| registry.agents[id.index()].until.is_none())
+        };
+        let problem = match &Vec::from_iter(chosen.iter().map(|it| &it.0).filter(is_meant))[..] {
+            [] => "is neither expired nor turned away: see `tallyproof restore status`".into(),
+            [one] if is_taken(&one.host) => {
+                "has a name that is enrolled with another key: revoke that one first".into()
+            }
+            [one] if one.store.is_empty() => "has not said its store: wait until it calls".into(),
+            [_] => return Ok(()),
+            several => {
+                let keys = Vec::from_iter(several.iter().map(|it| it.key.0.to_string()));
+                format!("is the name of several machines, so give a key: {}", keys.join(", "))
+            }
+        };
+        Err(Refusal::conflict(format!("{name:?} {problem}")))
+    }
+}
+
+impl Known {
+    /// The names of those that have called, in order.
+    pub fn turned_away(&self) -> Vec<String> {
+        let mut names = Vec::from_iter(self.turned_away.iter().map(|it| it.host.clone()));
+        names.sort();
+        names.dedup();
+        names
+    }
+
+    /// Has the answer allow for them, and returns any warning.
+    pub fn apply(&self, collected: &mut Collected, expression: &str) -> Option<String> {
+        collected.allow_for(self.could_match(expression));
+        if self.is_restore_unfinished {
+            collected.allow_for_any_number();
+        }
+        self.warning()
+    }
+
+    /// How many could match. Only the registry's word on a host's labels can rule it out.
+    fn could_match(&self, expression: &str) -> u32 {
+        let question =
+            (!self.expired.is_empty()).then(|| Question::compile(expression).ok()).flatten();
+        let mut steps = SCOPE_STEPS;
+        let is_in_scope = |id: &&AgentId| {
+            let host = &self.registry.agents[id.index()];
+            let labels =
+                [&*host.host, &self.registry.stores[host.store.index()].name, &host.region];
+            question.as_ref().is_none_or(|it| it.prospect(labels, &mut steps) != Prospect::RuledOut)
+        };
+        let forgotten = self.turned_away.iter().filter(|it| it.is_forgotten).count();
+        (self.expired.iter().filter(is_in_scope).count() + forgotten) as u32
+    }
+
+    fn warning(&self) -> Option<String> {
+        let hosts = Some(self.turned_away()).filter(|it| !it.is_empty())?;
+        let mut names = hosts[..hosts.len().min(NAMED_IN_A_WARNING)].join(", ");
+        if hosts.len() > NAMED_IN_A_WARNING {
+            names += &format!(" and {} more", hosts.len() - NAMED_IN_A_WARNING);
+        }
+        Some(format!(
+            "Hosts that the registry lacks have been turned away: {names}. They are not asked, and \
+             may match. An admin can `tallyproof host readmit` or revoke each."
+        ))
+    }
+}

@@ -1,0 +1,63 @@
+//! `tallyproof restore`: finishing a restore that the queriers could not finish by themselves.
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use tallyproof_api::restore::{RestoreStatus, Stage, TurnedAway, Unfinished};
+use tallyproof_daemon::cli::Connection;
+
+const PATH: &str = "/v1/restore";
+
+/// See or confirm that the fleet is whole, after `ledger restore`
+#[derive(Args)]
+pub struct Restore {
+    #[command(subcommand)]
+    action: Action,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Say whether the ledger may still lack what was done since the backup
+    Status,
+    /// Give your word that it does not. First revoke again what was revoked since the backup
+    Confirm,
+}
+
+impl Restore {
+    pub fn run(self) -> Result<()> {
+        let client = self.connection.client()?;
+        if let Action::Confirm = self.action {
+            client.until_done(|client| client.delete(PATH))?;
+        }
+        let RestoreStatus { unfinished, turned_away } =
+            client.until_done(|client| client.get(PATH))?.json()?;
+        println!("{}", unfinished.map_or("No restore is unfinished.".into(), describe));
+        if !turned_away.is_empty() {
+            println!("\nThese hosts have called, and are not in the registry:");
+            for TurnedAway { host, key } in turned_away {
+                println!("  {}  {}", key.escape_debug(), host.escape_debug());
+            }
+        }
+        Ok(())
+    }
+}
+
+fn describe(Unfinished { since, stage, keepers, returned, tokens_known }: Unfinished) -> String {
+    let lacking = match tokens_known {
+        true => "The tokens are as they were, but too many hosts have changed since the backup.",
+        false => "That is too few, so only the first admin token works.",
+    };
+    let next = match stage {
+        Stage::Unconfirmed => format!(
+            "{lacking}\nStart any relays that are down. Failing that, revoke again whatever was \
+             revoked since the backup, and run `tallyproof restore confirm`. A host that enrolled \
+             since the backup is then outside every answer until it calls."
+        ),
+        _ => "The queriers are still at work on those. Look again in a minute.".into(),
+    };
+    format!(
+        "The restore of {since} is unfinished, so no answer is verified.\n\
+         {returned} of {keepers} relays have returned their record of what the backup lacks. {next}"
+    )
+}

@@ -1,0 +1,88 @@
+//! A notice of switching off lapses when its store should be open.
+
+use std::fs;
+
+use jiff::{SignedDuration, Timestamp};
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::restore::{QUERIERS, fake_clocks, set_clock};
+use crate::rig::{QUESTION, Rig, eventually};
+
+/// A fleet whose queriers' clocks are moved on a quarter of an hour at a time.
+struct Days(Rig);
+
+impl Days {
+    /// Goes to a minute into this quarter of an hour, counted from now, and lets the leader take note.
+    fn go_to(&self, quarter: i64) {
+        let offset_s = quarter * 900 + 60 - Timestamp::now().as_second() % 900;
+        QUERIERS.iter().for_each(|querier| set_clock(&self.0, querier, &format!("{offset_s:+}")));
+        let slot = (Timestamp::now().as_second() + offset_s) / 900 * 900;
+        eventually("the leader has looked at the stores", || {
+            let at = self.0.get("/v1/holidays")["looked_at"].take();
+            serde_json::from_value(at).is_ok_and(|at: Timestamp| at.as_second() >= slot)
+        });
+    }
+
+    fn await_answer(&self, status: &str, switched_off: u32) {
+        eventually(&format!("an answer is {status} with {switched_off} off"), || {
+            let answer = self.0.ask(QUESTION).1;
+            answer["status"] == status && answer["switched_off"] == switched_off
+        });
+    }
+}
+
+/// Only a clean exit frees the shared memory of the library that fakes the clock.
+impl Drop for Days {
+    fn drop(&mut self) {
+        QUERIERS.iter().for_each(|querier| _ = self.0.stop(querier, Signal::TERM));
+    }
+}
+
+#[test]
+fn a_store_that_does_not_open_when_it_did_last_week_is_unheard_unless_it_has_a_holiday() {
+    const WEEK: i64 = 7 * 96;
+    let mut rig = Rig::start(3, 1, 2);
+    fake_clocks(&mut rig);
+    let mut days = Days(rig);
+    (10..=20).for_each(|quarter| days.go_to(quarter));
+    days.go_to(WEEK - 20);
+    days.0.stop("h0", Signal::TERM);
+    days.await_answer("verified", 1);
+    days.go_to(WEEK + 13);
+    days.await_answer("verified", 1);
+
+    days.go_to(WEEK + 18);
+    days.await_answer("suspect", 0);
+    assert_eq!(days.0.get("/v1/hosts/h0")["state"], "unheard");
+    eventually("it is listed", || {
+        days.0.run(&["store", "holiday", "list"]).contains("unheard: s0")
+    });
+
+    let from = (Timestamp::now() + SignedDuration::from_hours(6 * 24)).to_string();
+    let set = |store| {
+        ["store", "holiday", "set", "snow", "--stores", store, "--from", &from, "--for", "3d"]
+    };
+    assert!(days.0.refusal(&set("s9")).contains("no store is named"));
+    days.0.run(&set("s0"));
+    days.await_answer("verified", 1);
+    days.0.run(&["store", "holiday", "cancel", "snow"]);
+    days.await_answer("suspect", 0);
+    days.0.launch("h0");
+    days.await_answer("verified", 0);
+}
+
+#[test]
+fn hours_in_the_list_of_stores_hold_from_the_first_day() {
+    let mut rig = Rig::start(3, 1, 2);
+    let list = "store,region,subnets,hosts,hours,time_zone\ns0,,,,00:00-24:00,UTC\ns1,,,,,\n";
+    fs::write(rig.path("stores.csv"), list).unwrap();
+    rig.run(&["store", "import", "stores.csv"]);
+    assert_eq!(rig.run(&["store", "export"]), list.trim());
+    rig.stop("h0", Signal::TERM);
+    fake_clocks(&mut rig);
+    let days = Days(rig);
+    days.go_to(2 * 96);
+    days.await_answer("suspect", 0);
+    assert_eq!(days.0.get("/v1/holidays")["overdue"], json!(["s0"]));
+}

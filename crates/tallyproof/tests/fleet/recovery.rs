@@ -1,0 +1,164 @@
+//! A restored fleet gets back what the backup lacks from its relays, and rules nothing out until then.
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::restore::{ledger, lose_keepsakes, restart_from_backup};
+use crate::rig::{QUESTION, Rig, eventually};
+
+fn status(rig: &Rig, token: &str) -> u16 {
+    rig.client_with(token).get("/v1/whoami").unwrap().status
+}
+
+pub fn await_whole(rig: &Rig) {
+    eventually("the restore is finished", || rig.run(&["restore", "status"]).starts_with("No "));
+}
+
+/// Waits until every relay holds a keepsake of the present registry.
+pub fn await_keepsakes(rig: &Rig, relays: &[&str]) {
+    let version = rig.get("/v1/status")["registry_version"].as_u64();
+    eventually("the relays have a keepsake", || {
+        relays.iter().all(|relay| {
+            let file = std::fs::read(rig.path(&format!("{relay}/data/keepsake.json")));
+            let kept: Value = serde_json::from_slice(&file.unwrap_or_default()).unwrap_or_default();
+            kept["label"]["version"].as_u64() >= version
+        })
+    });
+}
+
+#[test]
+fn hosts_that_enrolled_or_moved_since_the_backup_are_never_ruled_out_though_they_never_call() {
+    let mut rig = Rig::start(3, 3, 0);
+    rig.add(&["h1".into(), "h2".into(), "h4".into()]);
+    ledger(&rig, "backup");
+    rig.enrol_all(&["h0".into()]);
+    rig.stop("h1", Signal::TERM);
+    rig.run(&["enrol", "agent", "--move", "--dir", "h1", "--host", "h1", "--store", "s7"]);
+    await_keepsakes(&rig, &["r0", "r1", "r2"]);
+    // One relay of three is lost with the queriers.
+    rig.stop("r2", Signal::KILL);
+    restart_from_backup(&mut rig);
+
+    let moved = format!("store == 's7' && {QUESTION}");
+    eventually("the restore is finished", || {
+        let is_finished = rig
+            .client
+            .get("/v1/status")
+            .and_then(|it| it.json())
+            .is_ok_and(|it: Value| it["restore_unfinished"] == false);
+        for (question, truth) in [(QUESTION, 2), (&moved, 1)] {
+            let answer: Value = rig.client.ask(question).unwrap().json().unwrap();
+            assert!(
+                answer["status"] != "verified" || answer["interval"][1].as_u64() >= Some(truth),
+                "{answer}"
+            );
+        }
+        is_finished
+    });
+    assert_eq!(
+        ["h0", "h1"].map(|it| rig.get(&format!("/v1/hosts/{it}"))["store"].take()),
+        ["s0", "s7"]
+    );
+
+    // Not even a rotation that they sleep through, with no token to vouch for them, keeps them out.
+    rig.run(&["relay", "remove", "r2"]);
+    rig.run(&["keys", "rotate"]);
+    let credentials = rig.path("h0/credentials.json");
+    let mut identity = rig.identity("h0/credentials.json");
+    identity.voucher = None;
+    std::fs::write(credentials, serde_json::to_vec(&identity).unwrap()).unwrap();
+    ["h0", "h1"].iter().for_each(|host| rig.launch(host));
+    eventually("both are counted", || {
+        let (code, answer) = rig.ask(QUESTION);
+        (code, &answer["interval"]) == (0, &json!([2, 2]))
+    });
+}
+
+#[test]
+fn what_was_revoked_since_the_backup_stays_revoked_and_what_was_made_works() {
+    let mut rig = Rig::start(3, 3, 2);
+    let create = |rig: &Rig, name, role| rig.run(&["token", "create", name, "--role", role]);
+    let [kept, fired, leaked] = ["kept", "fired", "leaked"].map(|it| create(&rig, it, "analyst"));
+    ledger(&rig, "backup");
+    rig.enrol_all(&["h2".into()]);
+    rig.run(&["host", "revoke", "h0", "h2"]);
+    rig.run(&["enrol", "agent", "--host", "h0", "--store", "s0", "--dir", "rebuilt"]);
+    rig.run(&["relay", "remove", "r1"]);
+    await_keepsakes(&rig, &["r0", "r2"]);
+    let (heir, renewed) =
+        (create(&rig, "heir", "admin"), rig.run(&["token", "rotate", "leaked", "--overlap", "0s"]));
+    rig.run(&["token", "revoke", "fired"]);
+    let admin = rig.client_with(&heir);
+    admin.delete("/v1/tokens/admin").unwrap().success().unwrap();
+    let label = || std::fs::read(rig.path("r0/data/keepsake.json")).unwrap();
+    let before = label();
+    admin
+        .post("/v1/tokens", &json!({ "name": "last", "role": "reader" }))
+        .unwrap()
+        .success()
+        .unwrap();
+    eventually("the relay has heard of all that", || label() != before);
+
+    restart_from_backup(&mut rig);
+    eventually("the heir is let in", || {
+        let first = rig.client.get("/v1/whoami").unwrap().status;
+        assert!(![first, status(&rig, &fired), status(&rig, &leaked)].contains(&200));
+        let restore = admin.get("/v1/restore").and_then(|it| it.success()?.json());
+        restore.is_ok_and(|it: Value| it["unfinished"].is_null())
+    });
+    assert_eq!([&kept, &renewed, &fired, &leaked].map(|it| status(&rig, it)), [200, 200, 401, 401]);
+    let get = |path| admin.get(path).unwrap().json::<Value>().unwrap();
+    assert_eq!(get("/v1/hosts/h0")["key"], rig.key("rebuilt/agent.key").public().0.to_string());
+    assert_eq!(get("/v1/relays")["relays"].as_array().unwrap().len(), 2);
+    for host in ["h0", "h2"] {
+        assert_eq!(crate::restore::ask_back_in(&rig, host, |_| {}).status, 409, "{host}");
+    }
+}
+
+#[test]
+fn without_keepsakes_only_the_first_admin_gets_in_and_nothing_is_verified_until_it_confirms() {
+    let mut rig = Rig::start(3, 1, 0);
+    rig.add(&["h2".into()]);
+    let ann = rig.run(&["token", "create", "ann", "--role", "admin"]);
+    ledger(&rig, "backup");
+    rig.enrol_all(&["h0".into()]);
+    let lost = lose_keepsakes(&rig);
+    restart_from_backup(&mut rig);
+    eventually("an admin is needed", || {
+        rig.run(&["restore", "status"]).contains("restore confirm")
+    });
+    drop(lost);
+
+    eventually("the old host is heard", || rig.ask(QUESTION).1["count"] == 0);
+    let (code, answer) = rig.ask(QUESTION);
+    assert!(code == 4 && answer["reason"].to_string().contains("restore"), "{answer}");
+    assert_eq!(status(&rig, &ann), 503);
+    assert_eq!(crate::restore::ask_back_in(&rig, "h0", |_| {}).status, 503);
+
+    assert!(rig.run(&["restore", "confirm"]).contains("h0"));
+    await_whole(&rig);
+    assert_eq!(status(&rig, &ann), 200);
+    eventually("the host that called is allowed for", || {
+        let (code, answer) = rig.ask(QUESTION);
+        (code, &answer["interval"]) == (0, &json!([0, 1]))
+    });
+    rig.run(&[
+        "answer",
+        "evidence",
+        rig.ask(QUESTION).1["id"].as_str().unwrap(),
+        "-o",
+        "e.json",
+        "--fleet",
+        "f.json",
+    ]);
+    rig.run(&["verify", "e.json", "--fleet", "f.json"]);
+
+    rig.run(&["host", "readmit", "h0"]);
+    eventually("it is a member", || {
+        let answer = rig.ask(QUESTION).1;
+        assert_eq!(answer["interval"][1].as_u64().map(|it| it >= 1), Some(true), "{answer}");
+        answer["dormant"] == 1 && answer["interval"] == json!([0, 1])
+    });
+    rig.launch("h0");
+    eventually("it is counted", || rig.ask(QUESTION).1["interval"] == json!([1, 1]));
+}

@@ -1,0 +1,31 @@
+# A notice lapses when its store should be open
+
+**Problem.** A relay that flooded uplinks from before opening time kept up to 88% of a fleet switched off for four days, and answers were `verified`. We had held that no fix was possible, since a closed store sends nothing either. That overlooked the clock.
+
+| Option | Why not |
+|---|---|
+| A lease of 16 hours | Every weekend is suspect. |
+| Hours only from the list of stores | Nothing is protected by default, and lists go stale. It remains as a way to be protected from the first day. |
+| Learn from the last few days | The first Sunday is suspect. |
+| Learn each host's hours | 200 times the record, and one host's habits are far less regular than a store's. |
+| **Learn each store's week** | Chosen. One byte a store for each quarter of an hour, in UTC, for four weeks. |
+
+A store is *overdue* if it was open, throughout the last 90 minutes, on this day of every week on record, or of three in four, and has not been seen open since it usually opens. While over 60% of its hosts are still off, their notices do not count.
+
+- **90 minutes** is an hour for a change of the clocks, and half an hour for late staff. It is also how long the attack still works each morning.
+- **Three weeks of four,** and not two of three: a store that opens on alternate Saturdays has two of three on each Saturday that it is closed.
+- **A store that has opened may close early.** Its notices are then fresh, and no relay can forge those.
+- **An overdue store is still recorded as closed.** Otherwise every store that shortens its hours stays unheard for ever, and enough of them make the fleet suspect. So a flood is flagged for two weeks, and then learned.
+- **A holiday is recorded as unknown,** so Christmas and New Year do not disarm their weekday.
+
+## Figures
+
+`crates/presence/tests/opening.rs` plays 2,000 stores of 200 hosts in five time zones, for 13 weeks with the spring and autumn changes of each. Staff are up to 20 minutes early or late, half of the stores close on Sundays, and each is shut unannounced on one day in 200. It uses the queriers' rule and the answers' tolerance, and no sweeps.
+
+| Fleet | Quarters of an hour that are suspect |
+|---|---|
+| Honest | 0 of 8,736. At worst, lapsed notices were 0.9% of the running hosts, where 2% are tolerated. |
+| A fifth of 500 stores kept closed | All from 09:00 to 16:00 UTC, with one, three or five weeks on record. |
+| A holiday that nobody set | Suspect. It sends the same as the attack. |
+
+**Left open.** A fleet's first week, unless its list gives hours. Stores in which over 40% of the hosts are off by day.
