@@ -27,5 +27,6 @@ They see exactly what they would see if q1 had only been paused, so they cannot 
 ## What is left
 
 - Changes that only the parted disks have are lost, as after a restore, and lists lack an answer until it is fetched or its store is kept.
+- The 3 s are counted by the sender, and a resumed machine's clock has not moved. If it still leads in its old term and reaches the holders at once, their copies can differ from the others' unnoticed. Their answers are still found by ID.
 - Two queriers that forget at once, and a third holder down, still give a false 404.
 - A disk whose only difference is a change that is not audited, such as a batch of check-ins, passes for an old one after 16,384 further changes. It then loses that change and no answer. Showing it for ever needs a few bytes for each change ever made. Keeping every disk that is so far behind would double a querier's disk after each long outage, and only answers come back from a kept store.

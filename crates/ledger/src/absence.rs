@@ -55,7 +55,7 @@ pub async fn search_all(node: &Node, id: &str, deadline: Instant) -> Result<Sear
 /// Searches this querier's disk. One that may have been rolled back cannot say that it lacks it.
 pub async fn search_here(node: &Node, id: String) -> Result<Option<Held>, Unavailable> {
     let has_recovered = node.lifecycle.borrow().has_recovered();
-    let held = node.store()?.run(move |store| store.view()?.search(&id)).await?;
+    let held = node.read(move |store| store.view()?.search(&id)).await?;
     if held.is_none() && !has_recovered {
         return Err(Unavailable::new("this querier has yet to catch up"));
     }

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tallyproof_ledger::{Ledger, NodeId};
+use tallyproof_ledger::{Ledger, NodeId, wire};
 use tallyproof_protocol::{Collected, Gaps, Health, LastHeard, Prompt, ReachDoubt};
 use tallyproof_registry::{AgentId, Registry};
 use tallyproof_sketch::{Answer, Evidence, Status};
@@ -78,11 +78,11 @@ impl Counted {
 }
 
 /// A call to the leader. Each reply is an `Option`, which is `None` if the leader cannot serve it.
+/// See [`wire`] for how calls and replies may grow.
 #[derive(Serialize, Deserialize)]
 enum Call {
     Count(CountRequest),
     Health,
-    LastHeard,
     Reach { from: NodeId, stores: usize },
     VersionInForce,
     Listen(Newcomer),
@@ -322,38 +322,32 @@ impl Sweeper {
         Ok(health)
     }
 
-    /// Until the leader has swept, this is the querier's own copy, which may be hours old.
     pub async fn last_heard(&self) -> Result<LastHeard, Refusal> {
-        if let Some(last_heard) = self.forward(&Call::LastHeard, ledger_deadline()).await {
-            return Ok(last_heard);
-        }
-        let (last_heard, is_current) = self.overlay.last_heard().await?;
-        if !(is_current && self.ledger.is_leader()) {
-            freshness::doubt();
-        }
-        Ok(last_heard)
+        Ok(self.last_sweep().await?.heard)
     }
 
-    /// Like [`Self::last_heard`], with the leader's word on which notices came after that sweep.
+    /// What the leader last heard, and its word on which notices came after that sweep. Until the
+    /// leader has swept, this is the querier's own copy, which may be hours old.
     pub async fn last_sweep(&self) -> Result<LastSweep, Refusal> {
-        let ordered = match self.ledger.is_leader() {
+        let at_leader = match self.ledger.is_leader() {
             true => self.last_sweep_here().await,
             false => self.forward(&Call::LastSweep, ledger_deadline()).await,
         };
-        match ordered {
-            Some(ordered) => Ok(ordered),
-            None => Ok(LastSweep { heard: self.last_heard().await?, later_notices: None }),
+        if let Some(last_sweep) = at_leader {
+            return Ok(last_sweep);
         }
+        freshness::doubt();
+        Ok(LastSweep { heard: self.overlay.last_heard().await?.0, later_notices: None })
     }
 
     async fn last_sweep_here(&self) -> Option<LastSweep> {
         let (heard, _) =
             self.overlay.last_heard().await.ok().filter(|(_, is_current)| *is_current)?;
-        let (began, ()) = self.overlay.own_sweep(|_| ()).await.ok()??;
-        Some(LastSweep {
-            heard,
-            later_notices: self.standing.leases.noticed_after(began).await.ok(),
-        })
+        let later_notices = match self.overlay.own_sweep(|_| ()).await.ok()? {
+            Some((began, ())) => self.standing.leases.noticed_after(began).await.ok(),
+            None => None,
+        };
+        Some(LastSweep { heard, later_notices })
     }
 
     /// Tells each leader of the agents that asked this querier while there was none.
@@ -424,7 +418,7 @@ impl Sweeper {
         self.ledger.serve_calls(move |request| {
             let sweeper = weak.upgrade().filter(|it| it.fleet.in_force().is_some());
             async move {
-                match (sweeper, postcard::from_bytes(&request)) {
+                match (sweeper, wire::decode(&request)) {
                     (Some(sweeper), Ok(call)) => sweeper.reply(call).await,
                     _ => encode(None::<()>),
                 }
@@ -515,15 +509,15 @@ impl Sweeper {
 
     /// Calls the leader. Returns `None` if the call failed, or the leader could not serve it.
     async fn forward<T: DeserializeOwned>(&self, call: &Call, deadline: Instant) -> Option<T> {
-        let reply = self.ledger.call_leader(encode(call), deadline).await.ok()?;
-        postcard::from_bytes(&reply).ok()?
+        let reply = self.ledger.call_leader(encode_call(call), deadline).await.ok()?;
+        decode(&reply)
     }
 
     fn forward_patiently(&self, call: &Call, deadline: Instant, silent: Arc<Notify>) -> OpenCount {
-        let (ledger, request) = (self.ledger.clone(), encode(call));
+        let (ledger, request) = (self.ledger.clone(), encode_call(call));
         Box::pin(async move {
             let reply = ledger.call_leader_patiently(request, deadline, &silent).await.ok()?;
-            postcard::from_bytes(&reply).ok()?
+            decode(&reply)
         })
     }
 
@@ -536,10 +530,6 @@ impl Sweeper {
             Call::Pace => encode(self.overlay.read(|it| it.pace()).await.ok()),
             Call::Returns => encode(self.overlay.read(|it| it.returns()).await.ok()),
             Call::Health => encode(self.overlay.health().await.ok()),
-            Call::LastHeard => {
-                let own = self.overlay.last_heard().await.ok();
-                encode(own.and_then(|(last_heard, is_current)| is_current.then_some(last_heard)))
-            }
             Call::Listen(newcomer) => encode(self.listen_here(newcomer, false).await.ok()),
             Call::ListenLonger(newcomer) => encode(self.listen_here(newcomer, true).await.ok()),
             Call::Unjudged(newcomers) => {
@@ -634,12 +624,21 @@ fn leader_lost() -> Refusal {
     Refusal::unavailable("the leader was lost during this question: ask again")
 }
 
-fn encode(value: impl Serialize) -> Bytes {
-    postcard::to_stdvec(&value).expect("calls and replies always encode").into()
+fn encode_call(call: &Call) -> Bytes {
+    wire::encode(call, Vec::new()).into()
 }
 
-/// Encodes an answer as a JSON string, because postcard cannot encode fields that are sometimes
-/// left out.
+/// As a `Result`, since `Some(())` would arrive as `None`.
+fn encode(reply: Option<impl Serialize>) -> Bytes {
+    wire::encode(&reply.ok_or(()), Vec::new()).into()
+}
+
+fn decode<T: DeserializeOwned>(reply: &[u8]) -> Option<T> {
+    wire::decode::<Result<T, ()>>(reply).ok()?.ok()
+}
+
+/// Encodes an answer as a JSON string, which is the one form that all its fields are
+/// written for.
 mod as_json {
     use serde::{Deserialize, Deserializer, Serializer, de, ser};
     use tallyproof_sketch::Answer;
