@@ -82,8 +82,9 @@ impl Question {
     /// Parses an expression, and checks its functions, patterns and cost.
     pub fn compile(expression: &str) -> Result<Self, QuestionError> {
         let tree = parse::parse(expression)?;
-        let (plan, names) =
-            lower::lower(&tree).map_err(|mistake| parse::locate(expression, mistake))?;
+        let locate = |mistake| parse::locate(expression, mistake);
+        let (plan, names) = lower::lower(&tree).map_err(locate)?;
+        lint::check_addresses(&tree).map_err(locate)?;
         cost::check(&plan).map_err(|message| QuestionError::at(expression, 0, message))?;
         let reads_packages = names.iter().any(|it| it == "packages");
         Ok(Self {

@@ -41,8 +41,9 @@ impl Mark {
 pub fn mark(packed: &mut [u8]) {
     let mut edits = Edits::of(packed);
     let facts = Value::Map(Map::Packed(PackedMap::new(packed)));
-    let system = member(facts, "os").and_then(|os| text(os, "id"));
-    let is_windows = system == Some("windows");
+    let os = member(facts, "os").unwrap_or(Value::Null);
+    let is_windows = text(os, "id") == Some("windows");
+    edits.mark(member(os, "version"), Mark::Version(Scheme::Plain));
     edits.mark(member(facts, "hostname"), Mark::AnyCase);
     edits.mark(member(facts, "kernel"), Mark::Version(Scheme::Kernel));
     mark_packages(facts, is_windows, &mut edits);

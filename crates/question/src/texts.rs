@@ -98,6 +98,7 @@ fn is_also_known_as<'a>(value: Value<'a>, other: Value<'a>, meter: &Meter) -> Ou
         // A version such as 1.2.3.4 is no address.
         Value::Spelled(_) if matches!(other, Marked(_, Mark::Version(_))) => Ok(false),
         Value::Spelled(literal) => covers(literal, asked, meter),
+        Marked(text, Mark::Version(_)) if !version::may_be_equal(text, asked, meter)? => Ok(false),
         Marked(_, Mark::Version(_)) => match version::order(value, other, meter) {
             Err(Failure::OverBudget) => Err(Failure::OverBudget),
             order => Ok(order.is_ok_and(|it| it.is_eq())),

@@ -16,7 +16,7 @@ fn a_version_that_is_compared_as_text_gets_a_fix_that_orders_it_properly() {
 fn every_such_comparison_is_fixed_wherever_it_stands() {
     for fixed in [
         r#"version("7.2") >= patch"#,
-        r#"os.version < version('12')"#,
+        r#"till.version < version('12')"#,
         r#"host != "é😀" && apps["a-b"] <= version(r"1:2.4-1~rc") // "1.0""#,
         "patch > version('7.2') &&\n  !(patch >= (version('7.10')))",
         r#"apps.filter(p, apps[p] < version("2.0")).size() > 0"#,
@@ -40,7 +40,7 @@ fn what_already_orders_well_gets_no_warning() {
         r#"booted_at < "2026-06-01T00:00:00.5Z" && day > "2026-06-01" && opens < "09:30""#,
         r#"store < "s0100" && lane < "007" && load < 1.5"#,
         r#"kernels.map(k, version(k)).exists(v, v < "6.1")"#,
-        r#"packages.openssl < "3.0.9" && newer_packages["a"][0] > "1.2" && kernel < "6.1""#,
+        r#"packages.openssl < "3.0.9" && newer_packages["a"][0] > "1.2" && kernel < "6.1" && os.version < "10""#,
         r#"patch < "7.2" &&"#,
     ] {
         assert_eq!(lint(expression), Lint::default(), "{expression}");

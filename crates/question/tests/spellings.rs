@@ -253,3 +253,18 @@ fn a_busy_host_can_compare_all_its_connections_with_a_list_of_addresses() {
     let list = json!(Vec::from_iter((0..10).map(|n| format!("203.0.113[.]{n}"))));
     check(&host, &[(&format!("connections.exists(c, c.remote_address in {list})"), false)]);
 }
+
+#[test]
+fn what_is_no_address_is_not_looked_for_among_addresses() {
+    for text in ["bad.example", "10.0.0.0/33", "10.0.0/24", "10.0.0.256", "10.0.0.1, 10.0.0.2"] {
+        for form in ["c.remote_address == 'X'", "c.local_address in ['::1', 'X']"] {
+            let question = format!("connections.exists(c, {})", form.replace('X', text));
+            let error = Question::compile(&question).expect_err(&question);
+            assert!(error.message.contains("neither an address nor a prefix"), "{error}");
+            assert!(question[error.column..].starts_with(text), "{error}");
+        }
+    }
+    assert!(
+        Question::compile("listeners.all(l, l.address != '') && shop.address == 'Main St'").is_ok()
+    );
+}

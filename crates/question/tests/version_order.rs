@@ -72,6 +72,7 @@ fn a_debian_package_is_compared_by_what_the_literal_gives() {
             ("2.9.14+dfsg-1.3~deb12u1", Less, "2.9.14+dfsg-1.3"),
             ("2.9.14+dfsg2-1", Greater, "2.9.14+dfsg"),
             ("1.13.4~dfsg+~1.11.4-3", Equal, "1.13.4"),
+            ("5.6.1+really5.4.5-1", Equal, "5.4.5"),
             ("5.6.1+really5.4.5-1", Less, "5.6.0"),
             ("5.6.1+really5.4.5-1", Greater, "5.6.1-1"),
             ("2.4+git20151223-1", Greater, "2.4"),
@@ -177,6 +178,22 @@ fn the_running_kernel_is_compared_without_its_flavour() {
         let sides = [["version(kernel)", "LITERAL"], ["kernel", "LITERAL"]];
         check(&host(json!({"kernel": kernel})), &sides, literal, order);
     }
+}
+
+#[test]
+fn the_systems_version_is_ordered_by_number() {
+    let host = host(json!({"os": {"id": "rhel", "version": "9.3"}}));
+    for (order, literal) in [(Less, "10"), (Less, "9.10"), (Equal, "9.x"), (Greater, "9")] {
+        check(&host, &[["os.version", "LITERAL"]], literal, order);
+    }
+}
+
+#[test]
+fn a_large_host_can_compare_every_package_with_a_few_versions() {
+    let package = |n| (format!("libexample-{n}"), json!(format!("1:{}.36.1-8+deb12u1", n % 9)));
+    let host = host(json!({"packages": serde_json::Map::from_iter((0..3000).map(package))}));
+    let question = "packages.exists(it, packages[it] in ['5.6.0', '5.6.1', '2.4', '1.0.1f'])";
+    assert_eq!(ask(&host, question), Ok(false));
 }
 
 #[test]

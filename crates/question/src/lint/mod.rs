@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use cel::IdedExpr;
 use cel::common::ast::{EntryExpr, Expr, LiteralValue};
 
+pub(crate) use self::never_equal::check_addresses;
 use crate::operators::Operator::{self, Greater, GreaterOrEqual, Less, LessOrEqual};
 use crate::{parse, version};
 
@@ -100,10 +101,13 @@ fn may_be_version(tree: &IdedExpr, versions: &[&str]) -> bool {
         || is_installed_version(tree)
 }
 
-/// Whether it is the kernel's version or a package's, which need no `version(...)`.
+/// Whether it is the version of the system, its kernel or a package, which need no `version(...)`.
 fn is_installed_version(tree: &IdedExpr) -> bool {
     let whole = match &tree.expr {
         Expr::Ident(name) => return name == "kernel",
+        Expr::Select(select) if matches!(&select.operand.expr, Expr::Ident(it) if it == "os") => {
+            return select.field == "version";
+        }
         Expr::Select(select) => &*select.operand,
         Expr::Call(call) if Operator::named(&call.func_name) == Some(Operator::Index) => {
             &call.args[0]

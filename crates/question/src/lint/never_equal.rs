@@ -1,12 +1,14 @@
 //! Comparisons that say no on hosts that the analyst meant to find, and so never show as failures.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cel::IdedExpr;
 use cel::common::ast::{Expr, LiteralValue};
 
 use super::children;
+use crate::lower::Mistake;
 use crate::operators::Operator::{self, Equal, In, NotEqual};
+use crate::spelling::Addresses;
 
 /// The members of the agent's own lists that hold numbers.
 const NUMBERS: [(&str, &[&str]); 3] = [
@@ -15,37 +17,82 @@ const NUMBERS: [(&str, &[&str]); 3] = [
     ("connections", &["local_port", "remote_port"]),
 ];
 
+/// Those that hold addresses.
+const ADDRESSES: [(&str, &str); 3] =
+    [("listeners", "address"), ("connections", "local_address"), ("connections", "remote_address")];
+
+/// A literal that is tested for equality with a member of a fact.
+struct Comparison<'a> {
+    operator: Operator,
+    id: u64,
+    literal: &'a LiteralValue,
+    fact: &'a str,
+    member: &'a str,
+}
+
 pub fn warnings(question: &IdedExpr) -> BTreeSet<String> {
-    let mut warnings = BTreeSet::new();
-    find(question, &[], &mut warnings);
-    warnings
+    let mut found = Vec::new();
+    find(question, &[], &mut found);
+    // One warning does for a whole list of the same slip.
+    let judged = found.iter().filter_map(|it| Some(((it.fact, it.member), judge(it)?)));
+    BTreeMap::from_iter(judged.rev()).into_values().collect()
+}
+
+/// Refuses to look for a name or a mistyped address among addresses, where every host would say no.
+pub fn check_addresses(question: &IdedExpr) -> Result<(), Mistake> {
+    let mut found = Vec::new();
+    find(question, &[], &mut found);
+    for Comparison { operator, id, literal, fact, member } in found {
+        if let LiteralValue::String(text) = literal
+            && operator != NotEqual
+            && ADDRESSES.contains(&(fact, member))
+            && Addresses::parse(text.inner().trim()).is_none()
+        {
+            let message = format!(
+                "`{member}` never equals this, which is neither an address nor a prefix such as \
+                 203.0.113.0/24; hosts look up no names, and several addresses go in a list"
+            );
+            return Err(Mistake { id, message });
+        }
+    }
+    Ok(())
 }
 
 /// `loops` has each enclosing loop's variable, and the fact that it runs over.
-fn find(tree: &IdedExpr, loops: &[(&str, &str)], warnings: &mut BTreeSet<String>) {
+fn find<'a>(tree: &'a IdedExpr, loops: &[(&'a str, &'a str)], found: &mut Vec<Comparison<'a>>) {
     let mut loops = loops.to_vec();
     match &tree.expr {
         Expr::Comprehension(each) => {
             loops.push((&each.iter_var, fact_of(&each.iter_range, &loops).unwrap_or_default()));
         }
-        Expr::Call(call) if let [left, right] = call.args.as_slice() => {
-            if let Some(Equal | NotEqual | In) = Operator::named(&call.func_name) {
-                warnings.extend(judge(left, right, &loops).or_else(|| judge(right, left, &loops)));
-                if let Expr::List(list) = &right.expr {
-                    warnings.extend(list.elements.iter().find_map(|it| judge(it, left, &loops)));
-                }
-            }
+        Expr::Call(call)
+            if let [left, right] = call.args.as_slice()
+                && let Some(operator @ (Equal | NotEqual | In)) =
+                    Operator::named(&call.func_name) =>
+        {
+            let listed = if let Expr::List(list) = &right.expr { &list.elements[..] } else { &[] };
+            let pairs = [(left, right), (right, left)].into_iter();
+            found.extend(pairs.chain(listed.iter().map(|it| (it, left))).filter_map(
+                |(one, other)| {
+                    let Expr::Literal(literal) = &one.expr else { return None };
+                    let member =
+                        if let Expr::Select(select) = &other.expr { &*select.field } else { "" };
+                    Some(Comparison {
+                        operator,
+                        id: one.id,
+                        literal,
+                        fact: fact_of(other, &loops)?,
+                        member,
+                    })
+                },
+            ));
         }
         _ => {}
     }
-    children(tree).into_iter().for_each(|child| find(child, &loops, warnings));
+    children(tree).into_iter().for_each(|child| find(child, &loops, found));
 }
 
-fn judge(literal: &IdedExpr, other: &IdedExpr, loops: &[(&str, &str)]) -> Option<String> {
-    let (Expr::Literal(literal), fact) = (&literal.expr, fact_of(other, loops)?) else {
-        return None;
-    };
-    let member = if let Expr::Select(select) = &other.expr { &*select.field } else { "" };
+fn judge(&Comparison { literal, fact, member, .. }: &Comparison<'_>) -> Option<String> {
     let is_number =
         fact == "ports" || NUMBERS.iter().any(|it| it.0 == fact && it.1.contains(&member));
     match literal {

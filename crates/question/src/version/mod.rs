@@ -50,6 +50,22 @@ pub fn order<'a>(left: Value<'a>, right: Value<'a>, meter: &Meter) -> Outcome<'a
     Ok(compare(left, right))
 }
 
+/// False if the two are certainly not the same version, going by their first numbers. It spares a
+/// pass over all of a host's packages most of its cost.
+pub fn may_be_equal(left: &[u8], right: &[u8], meter: &Meter) -> Outcome<'static, bool> {
+    meter.spend(2 + (left.len() + right.len()) / 16)?;
+    let numbers = |text| {
+        let text = without_epoch(text).unwrap_or(text);
+        let length = text.iter().take_while(|it| it.is_ascii_digit() || **it == b'.').count();
+        let numbers = text[..length].split(|it| *it == b'.').take_while(|it| !it.is_empty());
+        numbers.take(3).map(|it| &it[it.iter().take_while(|it| **it == b'0').count()..])
+    };
+    let is_renumbered = |text: &[u8]| text.windows(6).any(|it| it == b"really");
+    Ok(numbers(left).zip(numbers(right)).all(|(ours, theirs)| ours == theirs)
+        || is_renumbered(left)
+        || is_renumbered(right))
+}
+
 /// `text` after its epoch, if it has one.
 pub fn without_epoch(text: &[u8]) -> Option<&[u8]> {
     const MAX_DIGITS: usize = 10;

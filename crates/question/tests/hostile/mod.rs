@@ -66,7 +66,7 @@ pub fn over_budget() -> Vec<String> {
         "timestamp('2026-01-01T00:00:00Z').getDate('-03:00') > 0",
         "!(-1 in n)",
         "!(packages.a in ['2.0-rc1', '3.x', '2+ds', '2.0.0'])",
-        "!(packages.b in ['2', '3', '4', '5', '6', '7'])",
+        "!(packages.b in ['1', '1.0', '1.0a', '1.0-r2', '1.0_p1', '1.0.1'])",
         "!t.exists(x, x.contains('c') && x.contains('::1') || x.contains('cve-1'))",
         "!s.contains('abababababababababababababababababababaa')",
         "!s.contains('c:/é')",
