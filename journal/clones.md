@@ -3,6 +3,8 @@
 An agent that starts keeps silent until a sweep shows that nobody else is answering with its key, and one that finds a twin stays silent and reports itself.
 While a host has such a clone, only its matches are believed, and otherwise it counts as unheard and as a likely match.
 
+[runs.md](runs.md) has since given each run of an agent its own keys, which closes the gaps that this entry leaves.
+
 ## The problem
 
 Two agents with one key take each other's place at the relays with every hello, so each question hears one or the other. Enrolling the copy was read as a rename.

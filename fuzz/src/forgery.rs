@@ -147,7 +147,7 @@ impl Forger<'_> {
                 encode(ToCollector { receipt, ..reply })
             }
             Kind::FromAgent => encode(match decode(body)? {
-                hello @ FromAgent::Hello { .. } => hello,
+                other @ (FromAgent::Hello { .. } | FromAgent::Greeting(_)) => other,
                 FromAgent::Receipt { sweep, receipt: Receipt { ciphertext, .. }, echo } => {
                     FromAgent::Receipt {
                         sweep,
@@ -185,7 +185,11 @@ impl Forger<'_> {
     fn receipt(&mut self, port: usize, sweep: &SignedSweep, ciphertext: u128) -> Option<Receipt> {
         let agent = agent_at(port)?;
         self.compromised.insert(port);
-        Some(Receipt { ciphertext, tag: receipt_key(agent).tag(&sweep.digest, agent, ciphertext) })
+        Some(Receipt {
+            ciphertext,
+            tag: receipt_key(agent).tag(&sweep.digest, agent, ciphertext),
+            run: None,
+        })
     }
 
     /// The tag of an aggregate, if all its hosts collude with the collector.

@@ -1,6 +1,6 @@
 # 17. A new leader forgets a clone
 
-**State:** partly fixed
+**State:** fixed by [a key for each run](../runs.md). A copy now proves itself to its original through any one relay, and the unchecked agents and roll calls below are gone. The rest of this entry is from before that.
 
 **How it showed.** One answer warned of a clone, the leader was killed, and the next answers called its host clean. A copy that started while there was no majority answered beside its original, and either one's "no" hid the other's match. By reading, a clone was also forgotten after ten minutes without queriers, and so was a host's 21st.
 

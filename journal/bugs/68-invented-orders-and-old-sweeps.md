@@ -1,6 +1,6 @@
 # 68. A parent amplifies a flood, and an agent answers an old sweep or forgets an open one
 
-**State:** partly fixed
+**State:** fixed by [a key for each run](../runs.md). A later run has another keystream and takes no earlier request for a witness, so its answer to an old sweep shows nothing. The rest of this entry is from before that.
 
 **How it showed.** It was found by reading, and the tests below then showed all three.
 

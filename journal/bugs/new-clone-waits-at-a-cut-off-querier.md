@@ -1,6 +1,6 @@
 # A clone waits at a querier that is cut off, and that querier says no
 
-**State:** partly fixed
+**State:** fixed by [a key for each run](../runs.md). A copy greets its original through the relays while it waits, and a withdrawn report cannot begin again. The rest of this entry is from before that.
 
 **How it showed.** In a fault run, a matching clone on other hardware started while two of five queriers were cut off from the rest. 3.0 s later a saved answer was a `verified` 0, with the interval [0, 0]. In the next run, a querier that was cut off gave seven such answers, unsaved and with a warning, after the majority had noted the clone.
 

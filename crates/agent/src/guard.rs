@@ -42,8 +42,7 @@ impl Gate {
         Self { window, held: VecDeque::new(), due: Time::default(), waited: Duration::ZERO }
     }
 
-    /// A replay after a restart could otherwise get a second verdict, and comparing the two receipts
-    /// would show whether it had changed.
+    /// After a power cut, the disk could otherwise seem older than the host's last answer.
     fn hold(&mut self, now: Time, window: Vec<u8>, replies: Outbox) {
         let (before, start) = (self.window.written(), Instant::now());
         self.window.save(window);

@@ -28,7 +28,7 @@ impl Missed {
     }
 
     /// Returns whether a check-in is due. `has_moved` is a relay's word that the key has been used
-    /// from another address.
+    /// from another address, or that the queriers may not know this run.
     pub fn look(&mut self, has_moved: bool) -> bool {
         let (then, wall) =
             std::mem::replace(&mut self.looked_at, (Instant::now(), SystemTime::now()));

@@ -8,12 +8,11 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tallyproof_api::clones::Sign;
 use tallyproof_api::identity::Identity;
-use tallyproof_daemon::background_fetch::Caller;
 use tallyproof_daemon::saver::{LAST_WAIT, Saver};
 use tallyproof_daemon::stop::Stop;
 use tallyproof_files as files;
 use tallyproof_net::{Driver, UdpLink, Waker};
-use tallyproof_protocol::{Agent, SweepCache};
+use tallyproof_protocol::{Agent, Silent, SweepCache};
 use tallyproof_question::Host;
 use tallyproof_registry::SecretKey;
 
@@ -25,7 +24,7 @@ use crate::indicators::IndicatorUpdater;
 use crate::lan::LanLink;
 use crate::machine::Machine;
 use crate::notices::Notices;
-use crate::standing_by::{enrolled_at, stand_by};
+use crate::standing_by::{Found, enrolled_at, stand_by};
 use crate::store_config::StoreConfigUpdater;
 use crate::window::{LONGEST_WRITE, WindowFile};
 use crate::{first_boot, identity};
@@ -35,7 +34,7 @@ enum Ended {
     Stopped,
     /// It must start afresh, with this identity.
     Changed(Box<Identity>),
-    IsClone(Sign, Box<Caller>),
+    IsClone(Box<Found>),
 }
 
 /// Answers until SIGTERM or SIGINT, and then gives notice that it is switching off.
@@ -54,18 +53,15 @@ pub fn run_until(config: AgentConfig, stop: impl FnOnce(&Waker) -> io::Result<St
     link.set_offload(config.udp_offload);
     let stop = stop(&link.waker())?;
     let (waker, mut driver) = (link.waker(), Driver::new(LanLink::new(link, &config)));
-    let (mut has_answered, saver) = (false, Saver::default());
+    let saver = Saver::default();
     while !stop.requested() {
-        let own = (identity.clone(), std::mem::take(&mut has_answered));
-        match answer_as(own, &config, &key, &mut driver, (&waker, &stop), &saver)? {
+        match answer_as(identity.clone(), &config, &key, &mut driver, (&waker, &stop), &saver)? {
             Ended::Stopped => {}
-            Ended::Changed(next) => {
-                (has_answered, identity) = (next.is_same_agent(&identity), *next)
-            }
-            Ended::IsClone(sign, caller) => {
+            Ended::Changed(next) => identity = *next,
+            Ended::IsClone(found) => {
                 driver.link().reset();
-                let next =
-                    stand_by(sign, (&identity, was_enrolled_at), &config, *caller, (&waker, &stop));
+                let own = (&identity, was_enrolled_at);
+                let next = stand_by(*found, own, &config, &mut driver, (&waker, &stop))?;
                 if let Some(next) = next {
                     identity = next;
                 } else if !stop.requested() {
@@ -80,8 +76,9 @@ pub fn run_until(config: AgentConfig, stop: impl FnOnce(&Waker) -> io::Result<St
     Ok(())
 }
 
+/// One run of the agent.
 fn answer_as(
-    (identity, has_answered): (Identity, bool),
+    identity: Identity,
     config: &AgentConfig,
     key: &SecretKey,
     driver: &mut Driver<LanLink>,
@@ -91,10 +88,17 @@ fn answer_as(
     let mut updater =
         StoreConfigUpdater::new(config, key, identity.clone(), waker.clone(), saver.clone());
     let Identity { host, store, region, credentials, .. } = identity;
-    let mut notices = Notices::new(config, key, &credentials, has_answered);
+    let notices = Notices::new(config, key, &credentials, waker.clone());
+    let (no_facts, now) = (Host::new(&host, &store, &region, <_>::default()).into(), driver.now());
+    let cache = SweepCache::default();
+    let mut agent =
+        Agent::new(key.clone(), credentials.clone(), no_facts, cache, rand::random(), now);
+    agent.begin_run(now, notices.run());
+    let caller = updater.caller().clone();
+    let is_clone = |sign, agent| Ok(Ended::IsClone(Found { sign, agent, caller }.into()));
     let machine = Machine::read(&config.facts.root);
     if machine.is_foreign_to(key.public(), config) {
-        return Ok(Ended::IsClone(Sign::OtherHardware, updater.caller().clone().into()));
+        return is_clone(Sign::OtherHardware, agent);
     }
     machine.keep(key.public(), config);
 
@@ -118,29 +122,29 @@ fn answer_as(
         config.longest_write_ms.map_or(LONGEST_WRITE, |it| Duration::from_millis(it.into()));
     let window = WindowFile::open(&config.data_dir, longest, move || on_synced.wake())
         .context("cannot start a thread")?;
-    if !notices.switch_on(stop) {
-        return Ok(Ended::IsClone(Sign::HeardElsewhere, updater.caller().clone().into()));
+    agent.restore_replay_window(window.saved());
+    notices.switch_on(&agent);
+    while let Some(until) = notices.silent_until().filter(|_| !stop.requested()) {
+        driver
+            .run_once_until(&mut Silent(&mut agent), Some(until))
+            .context("the agent's socket failed")?;
+        notices.follow(driver.now(), &mut agent);
+    }
+    if notices.is_refused() {
+        return is_clone(Sign::HeardElsewhere, agent);
     }
     tracing::info!(host, store, "answering");
 
-    let host = new_facts().expect("the first call always gives facts");
-    let mut agent = Agent::new(
-        key.clone(),
-        credentials,
-        host,
-        SweepCache::default(),
-        rand::random(),
-        driver.now(),
-    );
-    agent.restore_replay_window(window.saved());
+    agent.set_host(new_facts().expect("the first call always gives facts"));
+    agent.end_silence(driver.now());
     let (mut gate, mut backlog) = (Gate::new(window), Backlog::default());
     driver.link().reset();
     while !stop.requested() {
-        if notices.take_must_listen() && !notices.switch_on(stop) {
-            return Ok(Ended::IsClone(Sign::HeardElsewhere, updater.caller().clone().into()));
+        if notices.is_refused() {
+            return is_clone(Sign::HeardElsewhere, agent);
         }
         let now = driver.now();
-        agent.set_may_be_a_clone(notices.may_be_a_clone() || agent.has_a_copy(now));
+        notices.follow(now, &mut agent);
         updater.save_if_retired(agent.retire_keys(now));
         driver.link().update(&mut agent, updater.credentials(), now);
         agent.set_definitions(indicators.definitions());
@@ -152,7 +156,7 @@ fn answer_as(
         indicators.is_outdated |= agent.take_has_other_list();
         indicators.update(agent.indicator_hint(), updater.credentials(), updater.caller());
         findings.update(&agent, &watcher, updater.caller());
-        if let Some(next) = updater.update(&mut agent, &mut notices) {
+        if let Some(next) = updater.update(&mut agent, &notices) {
             return Ok(Ended::Changed(next.into()));
         }
     }

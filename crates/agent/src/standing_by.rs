@@ -1,25 +1,35 @@
-//! What a clone does in place of answering: it reports itself until it is given an identity.
+//! What a clone does in place of answering: it reports itself to the queriers, and greets the
+//! agent whose key it has, until it is given an identity.
 
 use std::sync::mpsc;
 use std::time::{Duration, Instant, SystemTime};
 use std::{fs, thread};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tallyproof_api::client::Client;
 use tallyproof_api::clones::{ADVICE, CloneNoted, CloneReport, REPORT_EVERY_S, Sign};
 use tallyproof_api::identity::{CheckIn, Identity, READMISSION};
 use tallyproof_api::notice::longest_retry;
 use tallyproof_daemon::background_fetch::{BackgroundFetch, Caller, Fetched, get_or_ask_back_in};
 use tallyproof_daemon::stop::Stop;
-use tallyproof_net::Waker;
+use tallyproof_net::{Driver, Waker};
+use tallyproof_protocol::{Agent, Leave, Silent};
 
 use crate::config::AgentConfig;
+use crate::lan::LanLink;
 use crate::machine::Machine;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_secs(REPORT_EVERY_S as u64);
 /// The longest that withdrawing the report holds up a shutdown.
 const WITHDRAW_WITHIN: Duration = Duration::from_secs(3);
+
+/// An agent that has found that it is a clone.
+pub struct Found {
+    pub sign: Sign,
+    pub agent: Agent,
+    pub caller: Caller,
+}
 
 enum News {
     Noted(CloneNoted),
@@ -33,16 +43,18 @@ enum News {
 /// the agent that it gave way to has switched off. Also returns the host's identity, if that has
 /// changed.
 pub fn stand_by(
-    sign: Sign,
+    Found { sign, mut agent, caller }: Found,
     (identity, was_enrolled_at): (&Identity, Option<SystemTime>),
     config: &AgentConfig,
-    caller: Caller,
+    driver: &mut Driver<LanLink>,
     (waker, stop): (&Waker, &Stop),
-) -> Option<Identity> {
+) -> Result<Option<Identity>> {
     let reason = sign.reason();
     tracing::error!("not answering, as this is a clone of {}: {reason}. {ADVICE}", identity.host);
+    agent.set_leave(driver.now(), Leave::Lacking);
+    agent.greet_at_once(driver.now());
     let machine = Machine::read(&config.facts.root).describe();
-    let report = CloneReport { run: rand::random(), sign, machine, running: true };
+    let report = CloneReport { run: agent.run(), sign, machine, running: true };
     let mut fetcher = BackgroundFetch::new(caller, waker.clone(), Duration::ZERO);
     // A report that is on its way is waited for, or it could arrive after its withdrawal.
     let mut leave_by = None;
@@ -77,7 +89,7 @@ pub fn stand_by(
             fetcher.back_off_up_to(if is_urgent { longest_retry } else { LONGEST_PAUSE });
             let is_repeat = std::mem::replace(&mut was_urgent, is_urgent) && is_urgent;
             match news {
-                Ok(News::Identity(new)) if !new.is_same_agent(identity) => return Some(*new),
+                Ok(News::Identity(new)) if !new.is_same_agent(identity) => return Ok(Some(*new)),
                 Ok(News::Identity(_)) => {}
                 Ok(News::Noted(it)) => {
                     is_noted = true;
@@ -90,10 +102,13 @@ pub fn stand_by(
             }
         }
         leave_by = leave_by.or(should_leave.then(|| Instant::now() + Duration::from_secs(1)));
-        thread::sleep(LOOK_EVERY);
+        let until = Some(Instant::now() + LOOK_EVERY);
+        driver
+            .run_once_until(&mut Silent(&mut agent), until)
+            .context("the agent's socket failed")?;
     }
     withdraw(fetcher.caller, report);
-    None
+    Ok(None)
 }
 
 /// When `tallyproof enrol` last wrote to the agent's directory.

@@ -15,7 +15,7 @@ use tallyproof_daemon::saver::Saver;
 use tallyproof_files as files;
 use tallyproof_net::Waker;
 use tallyproof_presence::{Period, Routine};
-use tallyproof_protocol::Agent;
+use tallyproof_protocol::{Agent, Leave};
 use tallyproof_registry::{Credentials, SecretKey, Settings};
 
 use crate::config::AgentConfig;
@@ -104,9 +104,9 @@ impl StoreConfigUpdater {
         self.fetcher.due().into_iter().fold(self.missed.next_look(), Instant::min)
     }
 
-    /// Returns an identity if the agent must start afresh as that: it is a new one, or another agent
-    /// has started with this one. The caller must then replace both this updater and `agent`.
-    pub fn update(&mut self, agent: &mut Agent, notices: &mut Notices) -> Option<Identity> {
+    /// Returns an identity if the agent must start afresh as that. The caller must then replace both
+    /// this updater and `agent`.
+    pub fn update(&mut self, agent: &mut Agent, notices: &Notices) -> Option<Identity> {
         let has_relays = !self.identity.credentials.store_config.relays.is_empty();
         // Relays that answer hellos and pass on no sweeps are of no more use than dead ones.
         let linked = agent.is_linked() && !agent.is_idle() && has_relays;
@@ -118,12 +118,7 @@ impl StoreConfigUpdater {
         }
         self.keys.note(Instant::now(), agent.lacks_keys());
         self.keys.hurry(&mut self.fetcher);
-        let has_moved = agent.take_moved();
-        notices.watch_relays(agent, has_moved);
-        if let Some(within) = agent.take_roll_call() {
-            notices.answer_roll_call(within);
-        }
-        let was_missed = self.missed.look(has_moved);
+        let was_missed = self.missed.look(agent.take_moved());
         // While check-ins are failing, a stall does not cut the backoff short more than once.
         if was_missed && !self.reasons.missed {
             self.fetcher.no_later_than(Instant::now());
@@ -140,8 +135,8 @@ impl StoreConfigUpdater {
             if was_missed {
                 self.missed.checking_in(self.keys.claim_gap());
             }
-            if let Some(run) = notices.run().filter(|_| missed) {
-                path += &format!("&missed_run={run}");
+            if missed && notices.leave() == Leave::Held {
+                path += &format!("&missed_run={}", notices.run());
             }
             let readmission = self.identity.readmission(&caller.key);
             move |client: &Client| {
@@ -169,11 +164,11 @@ impl StoreConfigUpdater {
         // Ignore an older identity: it comes from a querier that lags, or that was restored from a
         // backup and is about to publish a newer version.
         let is_current = identity.version() >= self.identity.version();
-        is_current.then(|| self.adopt(identity, agent)).flatten().or_else(|| {
-            latest_notice.filter(|latest| notices.is_displaced_by(latest))?;
-            tracing::warn!("another agent has given notice with this key: listening for it");
-            Some(self.identity.clone())
-        })
+        let next = is_current.then(|| self.adopt(identity, agent)).flatten();
+        if next.is_none() {
+            notices.compare(latest_notice.as_ref(), agent);
+        }
+        next
     }
 
     /// Takes keys off the disk once the agent has dropped them, or a restart would bring them back.

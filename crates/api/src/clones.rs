@@ -17,6 +17,9 @@ pub enum Sign {
     HeardElsewhere,
     /// The machine was taken to have been reimaged, and is still running.
     Replaced,
+    /// It started from a disk that lacks sweeps which its host has answered. It answers, but the
+    /// machine that answered those may still be there.
+    OlderDisk,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -28,7 +31,7 @@ pub struct CloneReport {
     /// The machine's own name and hardware addresses, to find it by.
     #[schema(max_length = 200)]
     pub machine: String,
-    /// False withdraws the report.
+    /// False withdraws the report, for good.
     pub running: bool,
 }
 
@@ -63,7 +66,8 @@ pub struct CloneList {
 
 pub const ADVICE: &str = "On each copy, run `tallyproof-agent enrol --new-identity --host NAME \
     --store STORE`. If a machine is the host itself, with new hardware, use `--move` in place of \
-    `--new-identity`.";
+    `--new-identity`. If a host's own disk was rolled back or lost, run `tallyproof host clones \
+    --dismiss HOST`.";
 
 impl Sign {
     pub fn reason(self) -> &'static str {
@@ -71,6 +75,10 @@ impl Sign {
             Self::OtherHardware => "its key was first used on other hardware",
             Self::HeardElsewhere => "another agent is answering with its key",
             Self::Replaced => "another machine was given its name while it was off or away",
+            Self::OlderDisk => {
+                "it started from a disk that is older than its host's last answer, and the machine \
+                 that gave that answer has not been heard since"
+            }
         }
     }
 }

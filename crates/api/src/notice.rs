@@ -4,8 +4,8 @@
 //! undo a later one. They reply to a wrong number with the right one, so an agent needs neither a
 //! clock nor a disk.
 //!
-//! A notice also names the *run* of the agent that gave it, by a random number. That is how two
-//! agents with one key find out about each other. See [`crate::clones`].
+//! A notice also names the *run* of the agent that gave it, by a random number. The run of a host's
+//! latest notice has *leave*: it alone can say no for the host. See [`crate::clones`].
 
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, SecretKey};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::client::{Client, Reply};
 use crate::enrolment::Member;
@@ -21,11 +21,11 @@ use crate::enrolment::Member;
 /// One try to learn the serial, one to use it, and two more in case the agent's own requests race.
 const MAX_TRIES: usize = 4;
 
-/// Queriers take an agent that is [`Power::Starting`] to be silent for this long after it last said so.
+/// Queriers take an agent to be waiting for leave for this long after it last asked.
 pub const LISTENING_LAPSES: Duration = Duration::from_secs(7);
 
-/// An agent that gets no word from the queriers for this long answers without it, but is *unchecked*
-/// and never says no. By then they no longer take it to be silent.
+/// An agent that gets no word from the queriers for this long answers without leave, so that its
+/// matches count.
 pub const START_ANYWAY_AFTER: Duration = LISTENING_LAPSES.saturating_add(Duration::from_secs(3));
 
 /// The longest pause before one of the first `agents` to enrol repeats a notice that got no reply.
@@ -37,8 +37,7 @@ pub fn longest_retry(agents: u32) -> Duration {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Power {
-    /// On, unless another agent is answering with this key. The sender is silent until it knows.
-    Starting,
+    /// On, and asking for leave.
     On,
     Off,
 }
@@ -52,6 +51,31 @@ pub struct Notice {
     /// A random number, which the agent draws when it starts.
     #[schema(maximum = 4294967295u32)]
     pub run: u32,
+}
+
+/// What a run knows that bears on whether it is its host's only one.
+#[derive(Clone, Copy, Debug, Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Claim {
+    /// Whether the caller has yet to be given leave. It cannot then switch off for another run.
+    #[serde(default)]
+    pub lacks_leave: bool,
+    /// When the last sweep began that the caller's disk has answered with leave, in Unix seconds by
+    /// that sweep's own clock. 0 if there is none, and not given if the disk does not say.
+    #[param(maximum = 4294967295u32)]
+    pub swept_s: Option<u32>,
+    /// Another run that has shown the caller that it has the same key.
+    #[param(maximum = 4294967295u32)]
+    pub twin: Option<u32>,
+}
+
+impl Claim {
+    fn query(self) -> String {
+        let Self { lacks_leave, swept_s, twin } = self;
+        let given = [("swept_s", swept_s), ("twin", twin)];
+        let given = given.into_iter().filter_map(|(name, it)| Some(format!("&{name}={}", it?)));
+        format!("lacks_leave={lacks_leave}{}", String::from_iter(given))
+    }
 }
 
 /// The part of a reply that an agent needs, whether its notice was taken or had the wrong number.
@@ -75,14 +99,18 @@ struct State {
     serial: u32,
     /// The serial of the latest notice of ours that was taken.
     taken: Option<u32>,
-    is_unchecked: bool,
+    claim: Claim,
 }
 
 impl Notifier {
+    /// For a new run. No run is 0, which stands for a host that has given no notice.
     pub fn new(agent: AgentId, key: SecretKey) -> Self {
-        let state =
-            Mutex::new(State { power: Power::On, serial: 1, taken: None, is_unchecked: false });
-        Self { agent, key, run: rand::random(), state }
+        Self::of_run(agent, key, rand::random_range(1..=u32::MAX))
+    }
+
+    pub fn of_run(agent: AgentId, key: SecretKey, run: u32) -> Self {
+        let state = State { power: Power::On, serial: 1, taken: None, claim: Claim::default() };
+        Self { agent, key, run, state: Mutex::new(state) }
     }
 
     /// Every notice made from now on says `power`, even by a thread that is already sending. So a
@@ -91,20 +119,19 @@ impl Notifier {
         self.state().power = power;
     }
 
-    /// Says that the agent has answered, or still does, while another may have its key.
-    pub fn set_unchecked(&self, is_unchecked: bool) {
-        self.state().is_unchecked = is_unchecked;
+    /// Changes what the next notices claim.
+    pub fn claim(&self, change: impl FnOnce(&mut Claim)) {
+        change(&mut self.state().claim);
     }
 
-    /// Whether that is so, and no notice has been taken since.
-    pub fn is_unchecked(&self) -> bool {
+    pub fn run(&self) -> u32 {
+        self.run
+    }
+
+    /// Whether a notice of this run has been taken, and no other run is known to have displaced it.
+    pub fn has_leave(&self) -> bool {
         let state = self.state();
-        state.is_unchecked && state.taken.is_none()
-    }
-
-    /// This agent's run, once the queriers have taken a notice that names it.
-    pub fn run(&self) -> Option<u32> {
-        self.state().taken.map(|_| self.run)
+        state.taken.is_some() && !state.claim.lacks_leave
     }
 
     /// Whether the host's `latest` notice is from another agent, and displaced one of ours.
@@ -114,20 +141,20 @@ impl Notifier {
 
     /// Gives notice over the connections of `client`, trying the queriers in turn from `first`.
     /// The reply is 200 once the notice is in the ledger, and 401 if the host has been revoked.
-    /// To [`Power::Starting`] it may also be 202 for "ask again", or 423 for "you are a clone".
-    /// To an unchecked [`Power::On`], 202 means "stop answering, and start again".
+    /// To [`Power::On`] it may also be 202 for "ask again", or 423 for "you are a clone".
     pub fn send(&self, client: &Client, first: usize) -> Result<Reply> {
         let client = client.with_token(&Member::Agent(self.agent).token()).signing(&self.key);
         client.prefer(first);
         for _ in 0..MAX_TRIES {
-            let State { power, serial, .. } = *self.state();
-            let query = if self.is_unchecked() { "?unchecked=true" } else { "" };
+            let State { power, serial, claim, .. } = *self.state();
             let notice = Notice { power, serial, run: self.run };
-            let reply = client.post(&format!("/v1/notices{query}"), &notice)?;
+            let reply = client.post(&format!("/v1/notices?{}", claim.query()), &notice)?;
             if matches!(reply.status, 200 | 409) {
                 let mut state = self.state();
                 state.serial = reply.json::<NextSerial>()?.next_serial;
-                state.taken = state.taken.max((reply.status == 200).then_some(serial));
+                if reply.status == 200 {
+                    (state.taken, state.claim.lacks_leave) = (Some(serial), false);
+                }
             }
             if reply.status != 409 {
                 return Ok(reply);

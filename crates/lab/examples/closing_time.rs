@@ -42,7 +42,7 @@ fn main() -> Result<()> {
     let give_notice = |host: usize| -> Result<Duration> {
         let due = start + Duration::from_secs_f64(over_s * host as f64 / hosts as f64);
         thread::sleep(due.saturating_duration_since(Instant::now()));
-        let notifier = Notifier::new(AgentId(host as u32), seed.key("agent", host));
+        let notifier = Notifier::of_run(AgentId(host as u32), seed.key("agent", host), 0);
         notifier.set(if power == "on" { Power::On } else { Power::Off });
         notifier.send(&Client::new(&config)?, host)?.success()?;
         Ok(due.elapsed())

@@ -15,7 +15,7 @@ mod replay_window;
 mod tuning;
 pub mod wire;
 
-pub use agent::{Agent, MissingKeys, Subnet, SweepCache, crowd_delay, says_hello_within};
+pub use agent::{Agent, Leave, MissingKeys, Silent, Subnet, SweepCache, crowd_delay};
 pub use node::{Datagram, MAX_DATAGRAM_BYTES, Node, Outbox, Time};
 pub use querier::{
     Collected, Cores, EarlierMatches, Event, FlowHealth, Gaps, Health, LastHeard, Load, Overloaded,

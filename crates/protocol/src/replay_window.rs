@@ -16,16 +16,30 @@ const CHECKED_BYTES: usize = 25;
 /// Takes the first slot. Release 0.2.0 reads it as an empty list.
 const HEADER: &[u8; SLOT_BYTES] = b"\0tallyproof replay window 2\0\0\0\0\0";
 
+/// The slot with this querier, which no fleet has, holds the date of the last sweep as its number.
+const DATE: QuerierId = QuerierId(u8::MAX);
+
+/// The queriers' clocks differ by less than this, unless one has been set.
+const CLOCKS_APART_S: u32 = 60;
+
 /// Records which sweeps have been seen, without trusting any clock. There is one sliding window, as
 /// in IPsec (RFC 4303, section 3.4.3), for each querier run. A run lasts from a querier's start to
 /// its exit.
 ///
 /// No run is ever forgotten, which costs little since only a querier can start one. To refuse runs
 /// by their age instead would take an order that a restore or a wrong clock could upset.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct ReplayWindow {
     /// In the order in which the runs were first seen.
     windows: SmallVec<[Window; 1]>,
+    /// See [`Self::date`]. It is 0 on an empty disk, and `None` on one of an earlier release.
+    swept_s: Option<u32>,
+}
+
+impl Default for ReplayWindow {
+    fn default() -> Self {
+        Self { windows: SmallVec::new(), swept_s: Some(0) }
+    }
 }
 
 #[derive(Clone, Deserialize)]
@@ -39,7 +53,11 @@ impl ReplayWindow {
     /// Each run keeps its place, so a write that is torn leaves every run as it was, or as it is.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut bytes = HEADER.to_vec();
-        for Window { newest: Serial { querier, boot, number }, seen } in &self.windows {
+        let date = |number| Serial { querier: DATE, boot: Bytes([0; 4]), number };
+        let date = self.swept_s.map(|it| Window { newest: date(it), seen: 1 });
+        for Window { newest: Serial { querier, boot, number }, seen } in
+            date.iter().chain(&self.windows)
+        {
             bytes.extend([querier.0].into_iter().chain(boot.0).chain(number.to_be_bytes()));
             bytes.extend(seen.to_be_bytes());
             bytes.extend(check(&bytes[bytes.len() - CHECKED_BYTES..]));
@@ -50,7 +68,7 @@ impl ReplayWindow {
     /// Also reads what 0.2.0 saved. Zeros may follow.
     pub fn from_bytes(bytes: &[u8]) -> Self {
         let Some(slots) = bytes.strip_prefix(HEADER) else {
-            return Self { windows: postcard::from_bytes(bytes).unwrap_or_default() };
+            return Self::from_windows(postcard::from_bytes(bytes).unwrap_or_default());
         };
         let window = |slot: &[u8; SLOT_BYTES]| {
             (slot[CHECKED_BYTES..] == check(&slot[..CHECKED_BYTES])).then_some(())?;
@@ -60,7 +78,30 @@ impl ReplayWindow {
             Some(Window { newest, seen: u128::from_be_bytes(*rest.first_chunk()?) })
         };
         let windows = slots.as_chunks().0.iter().filter_map(window);
-        Self { windows: windows.filter(|it| it.seen != 0).collect() }
+        Self::from_windows(windows.filter(|it| it.seen != 0).collect())
+    }
+
+    fn from_windows(mut windows: SmallVec<[Window; 1]>) -> Self {
+        let date = windows.iter().position(|it| it.newest.querier == DATE);
+        let swept_s = date.map(|at| windows.remove(at).newest.number);
+        Self { swept_s: swept_s.or(windows.is_empty().then_some(0)), windows }
+    }
+
+    /// Records when a sweep began that is about to be marked. The date only grows, unless a querier's
+    /// newest sweep shows that its clock has been set back.
+    pub fn date(&mut self, serial: Serial, began_s: u32) {
+        let is_later = |it: &Window| it.is_for(serial) && it.newest.number > serial.number;
+        let is_stale = self.swept_s.is_some_and(|known_s| {
+            began_s < known_s
+                && (known_s - began_s <= CLOCKS_APART_S || self.windows.iter().any(is_later))
+        });
+        if !is_stale {
+            self.swept_s = Some(began_s);
+        }
+    }
+
+    pub fn swept_s(&self) -> Option<u32> {
+        self.swept_s
     }
 
     pub fn is_new(&self, serial: Serial) -> bool {
@@ -149,6 +190,19 @@ mod tests {
     }
 
     #[test]
+    fn the_date_is_that_of_the_latest_sweep_even_after_a_clock_is_set_back() {
+        let mut window = ReplayWindow::from_bytes(&[0; 99]);
+        assert_eq!(window.swept_s(), Some(0));
+        let sweeps = [(1, 50, 9000), (1, 1, 2000), (2, 0, 8990), (1, 51, 5000), (1, 52, 5001)];
+        let dates = sweeps.map(|(boot, number, began_s)| {
+            window.date(serial(boot, number), began_s);
+            window.mark(serial(boot, number));
+            ReplayWindow::from_bytes(&window.to_bytes()).swept_s().unwrap()
+        });
+        assert_eq!(dates, [9000, 9000, 9000, 5000, 5001]);
+    }
+
+    #[test]
     fn no_damage_to_the_file_makes_a_later_sweep_old() {
         let mut window = ReplayWindow::default();
         (0..3).for_each(|boot| window.mark(serial(boot, 500)));
@@ -168,7 +222,7 @@ mod tests {
         let mut window = ReplayWindow::from_bytes(&[old, vec![0; 99]].concat());
         (1..=255).for_each(|boot| window.mark(serial(boot, 500)));
         let window = ReplayWindow::from_bytes(&[window.to_bytes(), vec![0; 99]].concat());
-        assert_eq!(window.windows.len(), 256);
+        assert_eq!((window.windows.len(), window.swept_s()), (256, None));
         assert!(!window.is_new(serial(0, 498)));
         for boot in 0..=255 {
             assert!(!window.is_new(serial(boot, 500)) && window.is_new(serial(boot, 499)));

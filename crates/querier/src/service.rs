@@ -142,7 +142,6 @@ async fn serve<L: Link>(
         outsiders: outsiders.clone(),
         reign: Default::default(),
     });
-    tokio::spawn(crate::asking::roll_call::after_outages(standing.clone()));
     let store_lists = opening.store_lists.clone();
     let enroller = Arc::new(Enroller {
         ledger: core.ledger(),

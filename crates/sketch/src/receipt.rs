@@ -55,14 +55,16 @@ pub struct Receipt {
     pub ciphertext: Ciphertext,
     #[serde(with = "postcard::fixint::be")]
     pub tag: u64,
+    /// The run of the agent that made it, unless the querier knows that.
+    pub run: Option<u32>,
 }
 
 /// Shows an agent that a querier, and not just a relay, wants its witness.
 pub type Token = Bytes<8>;
 
-/// A SipHash-2-4 key that one agent shares with the queriers.
+/// A SipHash-2-4 key that one agent shares with the queriers, and the run that uses it.
 #[derive(Clone, Copy)]
-pub struct ReceiptKey([u8; 16]);
+pub struct ReceiptKey([u8; 16], u32);
 
 /// Domain separation for the three uses of the key.
 enum Purpose {
@@ -73,10 +75,15 @@ enum Purpose {
 
 impl ReceiptKey {
     pub fn new(agent_secret: &Secret) -> Self {
-        Self(Bytes::truncated(blake3::keyed_hash(&agent_secret.0, b"receipt").as_bytes()).0)
+        Self(Bytes::truncated(blake3::keyed_hash(&agent_secret.0, b"receipt").as_bytes()).0, 0)
     }
 
-    /// An agent must never seal two different `verdicts` for one sweep: they would share a keystream.
+    /// No two runs share a keystream, a tag or a token.
+    pub fn of_run(self, run: u32) -> Self {
+        Self(self.0, run)
+    }
+
+    /// A run must never seal two different `verdicts` for one sweep: they would share a keystream.
     pub fn seal(
         &self,
         sweep: &Digest,
@@ -85,7 +92,7 @@ impl ReceiptKey {
         verdicts: Verdicts,
     ) -> Receipt {
         let ciphertext = self.apply_keystream(sweep, agent, queries, verdicts.0);
-        Receipt { ciphertext, tag: self.tag(sweep, agent, ciphertext) }
+        Receipt { ciphertext, tag: self.tag(sweep, agent, ciphertext), run: None }
     }
 
     pub fn tag(&self, sweep: &Digest, agent: AgentId, ciphertext: Ciphertext) -> u64 {
@@ -124,7 +131,8 @@ impl ReceiptKey {
 
     fn hash(&self, sweep: &Digest, agent: AgentId, purpose: Purpose, value: u128) -> u64 {
         let mut input = [purpose as u8; 53];
-        input[..32].copy_from_slice(&sweep.0);
+        input[..28].copy_from_slice(&sweep.0[..28]);
+        input[28..32].copy_from_slice(&self.1.to_be_bytes());
         input[32..36].copy_from_slice(&agent.0.to_be_bytes());
         input[36..52].copy_from_slice(&value.to_be_bytes());
         SipHasher24::new_with_key(&self.0).hash(&input)
@@ -155,10 +163,11 @@ mod tests {
     }
 
     #[test]
-    fn the_tag_covers_the_sweep_the_agent_and_the_ciphertext() {
+    fn the_tag_covers_the_sweep_the_agent_the_run_and_the_ciphertext() {
         let (sweep, other) = (Bytes([2; 32]), Bytes([3; 32]));
-        let Receipt { ciphertext, tag } = key().seal(&sweep, AGENT, 1, Verdicts::default());
+        let Receipt { ciphertext, tag, .. } = key().seal(&sweep, AGENT, 1, Verdicts::default());
         assert_eq!(key().tag(&sweep, AGENT, ciphertext), tag);
+        assert_ne!(key().of_run(1).tag(&sweep, AGENT, ciphertext), tag);
         assert_ne!(key().tag(&other, AGENT, ciphertext), tag);
         assert_ne!(key().tag(&sweep, AgentId(10), ciphertext), tag);
         assert!((0..128).all(|bit| key().tag(&sweep, AGENT, ciphertext ^ 1 << bit) != tag));

@@ -92,7 +92,8 @@ impl CorruptibleAgent {
     /// `None` makes it honest again.
     pub fn set_mode(&mut self, mode: Option<AgentMode>, steal: impl FnOnce() -> Stolen) {
         if mode != self.hostile.as_ref().map(|hostile| hostile.mode) {
-            self.hostile = mode.map(|mode| HostileAgent::new(mode, steal()).into());
+            self.hostile =
+                mode.map(|mode| HostileAgent::new(mode, steal(), self.shipped.run()).into());
         }
     }
 }
@@ -131,6 +132,7 @@ impl Node for CorruptibleAgent {
 struct HostileAgent {
     mode: AgentMode,
     key: SecretKey,
+    run: u32,
     credentials: Credentials,
     links: Vec<(SocketAddr, LinkKey)>,
     lan_key: LinkKey,
@@ -144,7 +146,7 @@ struct HostileAgent {
 }
 
 impl HostileAgent {
-    fn new(mode: AgentMode, Stolen { key, credentials, seed }: Stolen) -> Self {
+    fn new(mode: AgentMode, Stolen { key, credentials, seed }: Stolen, run: u32) -> Self {
         let relays = credentials.store_config.relays.iter();
         let links = relays.filter_map(|it| Some((it.address, LinkKey::between(&key, &it.key)?)));
         Self {
@@ -155,6 +157,7 @@ impl HostileAgent {
             ),
             mode,
             key,
+            run,
             credentials,
             sweeps: VecDeque::new(),
             delayed: ResendQueue::default(),
@@ -168,7 +171,7 @@ impl HostileAgent {
         let id = match frame.kind {
             Kind::ToAgent => match frame.peek()? {
                 ToAgent::Ask { sweep, .. } => sweep,
-                ToAgent::Welcome { .. } => return None,
+                ToAgent::Welcome { .. } | ToAgent::Greeting { .. } => return None,
                 ToAgent::Challenge { nonce, cookie, .. } => {
                     self.flood_at?;
                     // Each of these may be challenged again by every relay, and so multiply.
@@ -188,7 +191,7 @@ impl HostileAgent {
         // A store's agents share the LAN's key, so any of them can answer a poll for all.
         (self.mode == AgentMode::Flood && frame.kind == Kind::Poll).then_some(())?;
         for seat in frame.peek::<Poll>()?.wanted.iter() {
-            let receipt = Receipt { ciphertext: 0, tag: self.rng.random() };
+            let receipt = Receipt { ciphertext: 0, tag: self.rng.random(), run: None };
             let message = ToCollector { sweep: id, seat, receipt };
             out.write(from, 1, |buffer| {
                 self.lan_key.write(buffer, Kind::ToCollector, frame.id, &message, &[]);
@@ -232,7 +235,7 @@ impl HostileAgent {
     /// The message to send over a path in place of `honest`, if any.
     fn rewrite(&mut self, path: usize, honest: FromAgent) -> Option<FromAgent> {
         Some(match honest {
-            FromAgent::Hello { .. } => honest,
+            FromAgent::Hello { .. } | FromAgent::Greeting(_) => honest,
             FromAgent::Receipt { sweep, receipt, echo } => {
                 FromAgent::Receipt { sweep, receipt: self.receipt(sweep, path, receipt)?, echo }
             }
@@ -258,17 +261,17 @@ impl HostileAgent {
         }
     }
 
+    fn receipt_key(&self) -> ReceiptKey {
+        ReceiptKey::new(&self.credentials.keys.agent_secret).of_run(self.run)
+    }
+
     fn receipt(&self, sweep: SweepId, path: usize, honest: Receipt) -> Option<Receipt> {
         let (SignedSweep { sweep, digest, .. }, it) = (self.sweep(sweep)?, &self.credentials);
         match (self.mode, self.claim(path)) {
             (_, Some(verdict)) => {
                 let verdicts = std::iter::repeat(verdict).collect();
-                Some(ReceiptKey::new(&it.keys.agent_secret).seal(
-                    digest,
-                    it.agent,
-                    sweep.queries(),
-                    verdicts,
-                ))
+                let claimed = self.receipt_key().seal(digest, it.agent, sweep.queries(), verdicts);
+                Some(Receipt { run: honest.run, ..claimed })
             }
             (AgentMode::BadTag, _) => Some(Receipt { tag: !honest.tag, ..honest }),
             (AgentMode::Flap, _) => sweep.serial.number.is_multiple_of(2).then_some(honest),
@@ -284,15 +287,16 @@ impl HostileAgent {
         let (digest, (_, own)) =
             (self.sweep(sweep)?.digest, PartId::of(it.store_config.store, it.seat));
         for (seat, ciphertext) in honest.iter() {
+            let run = honest.run_of(seat);
             let receipt = if seat == own {
-                let tag = ReceiptKey::new(&it.keys.agent_secret).tag(&digest, it.agent, ciphertext);
-                let claimed = self.receipt(sweep, path, Receipt { ciphertext, tag })?;
+                let tag = self.receipt_key().tag(&digest, it.agent, ciphertext);
+                let claimed = self.receipt(sweep, path, Receipt { ciphertext, tag, run })?;
                 Receipt { tag: claimed.tag ^ tag, ..claimed }
             } else {
                 // Under a stream cipher, flipping this bit turns a match into a non-match, and the
                 // reverse.
                 let flip = u128::from(self.mode == AgentMode::GarbleSegment);
-                Receipt { ciphertext: ciphertext ^ flip, tag: 0 }
+                Receipt { ciphertext: ciphertext ^ flip, tag: 0, run }
             };
             changed.insert(seat, receipt);
         }
@@ -332,7 +336,7 @@ impl HostileAgent {
             messages.extend(self.witness(sweep, 0, 0, seal.into()));
             messages.push(FromAgent::Receipt {
                 sweep,
-                receipt: Receipt { ciphertext: 0, tag },
+                receipt: Receipt { ciphertext: 0, tag, run: None },
                 echo: Stamp { sent_ms: self.rng.random(), is_counted: true },
             });
         }

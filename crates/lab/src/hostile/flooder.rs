@@ -95,7 +95,7 @@ impl Template {
             }
             1..8 => vec![invent_receipts(me, order.clone())?; 12],
             _ => {
-                let receipt = Receipt { ciphertext: 0, tag: me.rng.random() };
+                let receipt = Receipt { ciphertext: 0, tag: me.rng.random(), run: None };
                 let single = |seat| Content::Receipts {
                     part,
                     receipts: Aggregate::single(seat, receipt),

@@ -36,8 +36,10 @@ pub fn invent_receipts(me: &mut CompromisedRelay, order: Order) -> Option<Reply>
     let Work::Receipts { expected, absent, .. } = order.task.work else { return None };
     let mut receipts = Aggregate::default();
     for seat in (expected | absent).iter() {
-        receipts
-            .insert(seat, Receipt { ciphertext: me.rng.random_range(0..4), tag: me.rng.random() });
+        receipts.insert(
+            seat,
+            Receipt { ciphertext: me.rng.random_range(0..4), tag: me.rng.random(), run: None },
+        );
     }
     let content =
         Content::Receipts { part: order.task.part, receipts, readings: Readings::default() };

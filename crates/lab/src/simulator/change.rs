@@ -1,7 +1,7 @@
 //! What can be done to a simulated node.
 
 use rand::RngExt;
-use tallyproof_protocol::{Agent, Querier, Relay};
+use tallyproof_protocol::{Agent, Leave, Querier, Relay};
 use tallyproof_registry::RelayView;
 
 use super::{
@@ -42,6 +42,11 @@ pub enum Change {
     RepairLan,
     /// An agent moves to this segment of its store, or with `None` to no segment.
     Segment(Option<u32>),
+}
+
+/// The run of an agent that restarts at this time. Its notice is saved at once.
+pub fn new_run(plan: &FleetSpec, now_ms: u64, node: NodeId) -> u32 {
+    plan.seed.rng("run", plan.position(node) + ((now_ms as usize) << 24)).random()
 }
 
 impl Shard {
@@ -117,6 +122,10 @@ impl Shard {
         let view =
             if let SimNode::Relay(relay, _) = old { Some(relay.view().clone()) } else { None };
         let mut sim_node = self.start(plan, now_ms, node, lot, view);
+        if let SimNode::Agent(agent) = &mut sim_node {
+            agent.shipped.begin_run(time(now_ms), new_run(plan, now_ms, node));
+            agent.shipped.set_leave(time(now_ms), Leave::Held);
+        }
         match (&mut sim_node, old) {
             _ if empty_disk => {}
             (SimNode::Relay(new, _), SimNode::Relay(old, _)) => new.restore(old.contacts()),

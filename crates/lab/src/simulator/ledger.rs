@@ -17,6 +17,8 @@ pub struct Ledger {
     pub quarantine: BTreeMap<RelayId, Proof>,
     /// When each host gave notice that it is off, until it restarts or a later sweep hears it.
     pub notices: BTreeMap<AgentId, Time>,
+    /// By agent ID, the run that has leave.
+    pub(super) runs: Arc<Vec<u32>>,
     pub check_ins: CheckIns,
     pub silences: Silences,
     /// The querier that sweeps the fleet, and to which the service forwards questions.
@@ -38,6 +40,7 @@ impl Ledger {
         Self {
             quarantine,
             notices,
+            runs: Arc::default(),
             check_ins,
             silences,
             leader,
@@ -55,11 +58,20 @@ impl Ledger {
         self.saves += 1;
     }
 
+    /// Takes the notice of an agent that has restarted.
+    pub(super) fn switch_on(&mut self, agent: AgentId, run: u32) {
+        let runs = Arc::make_mut(&mut self.runs);
+        runs.resize(runs.len().max(agent.index() + 1), 0);
+        runs[agent.index()] = run;
+        self.notices.remove(&agent);
+    }
+
     /// Gives a querier the registry, the quarantine, the notices and the silent hosts' states.
     pub(super) fn tell(&self, querier: &mut Querier) {
         querier.set_topology(Arc::clone(&self.topology));
         querier.set_quarantine(self.quarantine.values().cloned().collect());
         querier.set_switched_off(Arc::new(self.notices.keys().copied().collect()));
+        querier.set_runs(Arc::clone(&self.runs));
         self.silences.tell(querier);
     }
 

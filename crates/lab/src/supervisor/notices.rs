@@ -37,7 +37,8 @@ impl Fleet {
             }
         })?;
         let seed = self.plan.seed;
-        let notifier = |&id: &AgentId| (id, Notifier::new(id, seed.key("agent", id.index())));
+        // A simulated host keeps its memory while it is off, and so is still in its first run.
+        let notifier = |&id: &AgentId| (id, Notifier::of_run(id, seed.key("agent", id.index()), 0));
         let new = agents.par_iter().filter(|agent| !self.notifiers.contains_key(agent));
         self.notifiers.append(&mut new.map(notifier).collect());
         self.give_notice(&agents, Power::Off)

@@ -28,7 +28,7 @@ fn a_real_agent_joins_and_is_counted_among_the_simulated_ones() {
 }
 
 #[test]
-fn queriers_that_come_back_to_a_large_fleet_call_on_an_agent_that_started_without_leave() {
+fn an_agent_that_starts_while_a_large_fleet_has_no_queriers_says_no_once_they_are_back() {
     let flags = ["--agents", "2100", "--queriers", "3", "--loss", "0"];
     let rig = {
         let _ports = lock_ports();
@@ -38,22 +38,18 @@ fn queriers_that_come_back_to_a_large_fleet_call_on_an_agent_that_started_withou
     let store = text(&stores["stores"][0]["name"]);
     let enrol = ["enrol", "agent", "--host", "real", "--store", store, "--dir", "real"];
     assert!(rig.tallyproof(&enrol).status.success());
-    // It must not get through before it is called on.
     let (config, log) = (rig.dir.path().join("real/agent.toml"), rig.dir.path().join("real.log"));
-    let elsewhere =
-        fs::read_to_string(&config).unwrap().replace("https://", "https://127.0.0.1:9/");
-    fs::write(&config, elsewhere).unwrap();
+    rig.fault(&["kill", "q1", "q2", "q3"]);
 
     let mut agent = Command::new(&*TALLYPROOF);
     agent.arg("agent").arg("--config").arg(config).stderr(fs::File::create(&log).unwrap());
     let _agent = Running(agent.spawn().unwrap());
-    eventually("it answers without leave", || rig.ask("host == 'real'").1["count"] == 1);
-
-    let calls = || fs::read_to_string(&log).unwrap().matches("the queriers are back").count();
-    rig.fault(&["kill", "q1", "q2", "q3"]);
-    let before = calls();
+    eventually("it has no leave", || fs::read_to_string(&log).unwrap().contains("answering"));
     rig.fault(&["start", "q1", "q2", "q3"]);
-    eventually("it is called on", || calls() > before);
+    eventually("it says no", || {
+        let (code, answer) = rig.ask("host == 'real' && kernel == ''");
+        (code, &answer["interval"]) == (0, &json!([0, 0]))
+    });
 }
 
 struct Running(std::process::Child);

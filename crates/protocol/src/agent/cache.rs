@@ -1,4 +1,4 @@
-use std::{cell::RefCell, collections::VecDeque, rc::Rc, time::Duration};
+use std::{cell::RefCell, collections::VecDeque, rc::Rc};
 
 use tallyproof_question::{Host, Question};
 use tallyproof_registry::PublicKey;
@@ -86,8 +86,10 @@ impl OpenedSweep {
         };
         let verdict = |question: &Option<Question>, text: &QuestionText| {
             let question = question.as_ref().filter(|_| text.means(definitions)[0] && can_do(text));
-            let holds =
-                question.and_then(|it| it.evaluate(host).ok()).filter(|&it| it || !may_be_a_clone);
+            // A check of keys is about this agent, and not about its host.
+            let may_deny =
+                !may_be_a_clone || matches!(text.prompt.errand, Some(Errand::CheckKey(_)));
+            let holds = question.and_then(|it| it.evaluate(host).ok()).filter(|&it| it || may_deny);
             holds.map_or(Verdict::Error, |it| if it { Verdict::Match } else { Verdict::NoMatch })
         };
         let verdict_on = |(at, text): (usize, &QuestionText)| match self.questions.get(at) {
@@ -95,13 +97,6 @@ impl OpenedSweep {
             None => verdict(&Question::compile(&text.prompt.expression).ok(), text),
         };
         self.texts.iter().enumerate().map(verdict_on).collect()
-    }
-
-    pub fn roll_call(&self) -> Option<Duration> {
-        self.texts.iter().find_map(|it| match it.prompt.errand {
-            Some(Errand::RollCall { within_ms }) => Some(Duration::from_millis(within_ms.into())),
-            _ => None,
-        })
     }
 
     pub fn has_groups(&self) -> bool {

@@ -4,7 +4,9 @@
 mod allowance;
 mod cache;
 mod keyring;
+mod run;
 mod segment;
+mod twins;
 mod uplink;
 
 use std::{net::SocketAddr, rc::Rc, sync::Arc, time::Duration};
@@ -21,10 +23,16 @@ use self::{
     allowance::Allowance,
     cache::OpenedSweep,
     keyring::{Held, Keyring},
+    run::Run,
     segment::{Collection, Segment, Step},
     uplink::Uplink,
 };
-pub use self::{cache::SweepCache, keyring::MissingKeys, segment::Subnet};
+pub use self::{
+    cache::SweepCache,
+    keyring::MissingKeys,
+    run::{Leave, Silent},
+    segment::Subnet,
+};
 use crate::{
     Node, Outbox, Time,
     rate_limiter::SweepChecks,
@@ -77,8 +85,7 @@ pub struct Agent {
     /// Whether a sweep has said that the store has other relays than the agent knows.
     has_old_relays: bool,
     has_moved: bool,
-    may_be_a_clone: bool,
-    roll_call: Option<Duration>,
+    run: Run,
     may_move_at: Time,
     /// When a poll may next hurry the hellos.
     may_greet_at: Time,
@@ -148,8 +155,7 @@ impl Agent {
             is_idle: false,
             has_old_relays: false,
             has_moved: false,
-            may_be_a_clone: false,
-            roll_call: None,
+            run: Run::default(),
             may_move_at: now,
             may_greet_at: now,
             is_rekeyed: false,
@@ -205,32 +211,11 @@ impl Agent {
         self.is_idle || self.has_old_relays
     }
 
-    /// Whether no sweep at all has come lately, so that the agent is greeting its relays often.
-    pub fn lacks_sweeps(&self) -> bool {
-        self.is_idle
-    }
-
     /// Whether a relay has said, since the last call, that this key's hellos come from more than
-    /// one address. That is a clone, or a NAT that has changed its mapping, or a lie.
+    /// one address. That is a clone, or a NAT that has changed its mapping, or a lie. Or the
+    /// sweeper may not know this run.
     pub fn take_moved(&mut self) -> bool {
         std::mem::take(&mut self.has_moved)
-    }
-
-    /// While another machine may be the host, this one's "no" proves nothing. So it fails every
-    /// question that it does not match.
-    pub fn set_may_be_a_clone(&mut self, may_be: bool) {
-        self.may_be_a_clone = may_be;
-    }
-
-    /// If a roll call has come since the last call, the time within which to answer it.
-    pub fn take_roll_call(&mut self) -> Option<Duration> {
-        self.roll_call.take()
-    }
-
-    /// Whether every relay that answers has lately shown another run with this key. So one honest
-    /// relay keeps the others from making that up.
-    pub fn has_a_copy(&self, now: Time) -> bool {
-        self.has_a_link() && self.uplinks.iter().all(|it| !it.is_up() || it.is_shared(now))
     }
 
     /// Whether any of its relays answers.
@@ -274,8 +259,8 @@ impl Agent {
         !self.uplinks.is_empty() && self.uplinks.iter().all(Uplink::is_up)
     }
 
-    /// The record of which sweeps have been evaluated. Save it across restarts. Otherwise a relay
-    /// could replay a sweep and get a second verdict encrypted with the same keystream.
+    /// The record of which sweeps have been evaluated, and of the last one's date. Save it across
+    /// restarts, so that old sweeps cost nothing, and a restart can be told from an older copy.
     pub fn replay_window(&self) -> Vec<u8> {
         self.evaluated.to_bytes()
     }
@@ -324,7 +309,8 @@ impl Agent {
         let (message, was_cut_off) = (frame.peek()?, !self.uplinks.iter().any(Uplink::is_up));
         let (ToAgent::Welcome { relay, .. }
         | ToAgent::Ask { relay, .. }
-        | ToAgent::Challenge { relay, .. }) = message;
+        | ToAgent::Challenge { relay, .. }
+        | ToAgent::Greeting { relay, .. }) = message;
         let from = self.uplinks.iter().position(|uplink| uplink.relay.relay == relay)?;
         let uplink = &mut self.uplinks[from];
         uplink.key.verifies(frame).then_some(())?;
@@ -335,15 +321,16 @@ impl Agent {
                 self.set_timer();
                 return None;
             }
+            ToAgent::Greeting { greeting, .. } => {
+                self.take_greeting(now, (from, greeting), out);
+                return Some(());
+            }
             ToAgent::Welcome { next_hello_ms, keys, moved, nonce, .. } => {
                 // An agent that has just started is expected to have a new address.
                 let has_moved = moved && uplink.was_welcomed();
                 self.has_moved |= has_moved;
                 self.keyring.compare(self.credentials.store_config.version, keys, was_cut_off);
                 let keepalive_s = self.credentials.store_config.keepalive_s;
-                if has_moved {
-                    uplink.note_move(now, nonce, keepalive_s);
-                }
                 let is_answer = uplink.take_welcome(now, (nonce, next_hello_ms), keepalive_s);
                 self.is_rekeyed &= !is_answer;
                 if is_answer && has_moved && self.may_move_at <= now {
@@ -351,6 +338,7 @@ impl Agent {
                     self.may_move_at = now + MOVE_GAP;
                     let others = self.uplinks.iter_mut().filter(|it| it.relay.relay != relay);
                     others.for_each(|uplink| uplink.hello_at = now);
+                    self.greet_at_once(now);
                 } else if is_answer && was_cut_off {
                     // The network is back, so greet the other relays now. Waiting out the backoff
                     // would leave them without our address for seconds, and they would be blamed.
@@ -366,7 +354,7 @@ impl Agent {
         let open = &mut self.open[at];
         let allowance = match request {
             Request::Witness(_) => &mut open.witnesses[from],
-            Request::Receipt | Request::Collect { .. } => &mut open.receipts[from],
+            _ => &mut open.receipts[from],
         };
         let copies = allowance.take(now - open.opened_at, stamp, copies)?;
         let asker = Asker { uplink: from, stamp, copies };
@@ -379,7 +367,12 @@ impl Agent {
                 self.collect(now, at, asker, (expected, absent), out);
             }
             Request::Receipt | Request::Collect { .. } => {
-                let receipt = self.receipt(at)?;
+                let receipt = self.receipt(now, at)?;
+                self.reply(asker, &FromAgent::Receipt { sweep, receipt, echo: stamp }, out);
+            }
+            Request::NamedReceipt => {
+                self.note_asked_for_name(now);
+                let receipt = Receipt { run: Some(self.run.id), ..self.receipt(now, at)? };
                 self.reply(asker, &FromAgent::Receipt { sweep, receipt, echo: stamp }, out);
             }
             Request::Witness(request) => self.testify(at, asker, request, out),
@@ -409,7 +402,7 @@ impl Agent {
         let (bit, polls) = (1 << (number % 64), &mut self.open[at].polls[uplink]);
         (*polls & bit == 0 && polls.count_ones() < MAX_POLLS).then_some(())?;
         *polls |= bit;
-        let reply = ToCollector { sweep: poll.sweep, seat, receipt: self.receipt(at)? };
+        let reply = ToCollector { sweep: poll.sweep, seat, receipt: self.receipt(now, at)? };
         // Polling again takes only milliseconds, so the reply to a collector's first poll is sent
         // once.
         let copies = if poll.attempt == 1 { 1 } else { TUNING.copies };
@@ -475,11 +468,13 @@ impl Agent {
             return None;
         };
         self.keyring.note_use(now, &opened.signed_by);
+        if self.run.leave == Leave::Held {
+            self.evaluated.date(serial, opened.signed.sweep.began_s());
+        }
         self.evaluated.mark(serial);
         (self.swept_version, self.swept_by) = (registry_version, Some(opened.signed_by));
         (self.idle_at, self.is_idle) = (next_idle(now), false);
         self.hint = std::cmp::max_by_key(self.hint, opened.hint, |hint| hint.version);
-        self.roll_call = opened.roll_call().or(self.roll_call);
         // A querier that has only just started announces no list.
         let is_other = |text: &QuestionText| text.means(self.definitions.as_deref()) != [true; 2];
         if opened.hint.version > 0 && opened.texts.iter().any(is_other) {
@@ -503,7 +498,8 @@ impl Agent {
             self.collections.retain(|collection| collection.sweep != expired);
         }
         let definitions = self.definitions.as_deref();
-        let verdicts = opened.evaluate(&self.host, &self.keyring, definitions, self.may_be_a_clone);
+        let verdicts =
+            opened.evaluate(&self.host, &self.keyring, definitions, self.may_be_a_clone(now));
         let host = opened.has_groups().then(|| (Arc::clone(&self.host), self.definitions.clone()));
         let (polls, signed, receipts, witnesses) = Default::default();
         let opened_at = now;
@@ -531,17 +527,19 @@ impl Agent {
         self.keyring.find(&open.opened.signed_by)
     }
 
-    fn receipt(&self, at: usize) -> Option<Receipt> {
+    fn receipt(&self, now: Time, at: usize) -> Option<Receipt> {
         let OpenSweep { opened, verdicts, .. } = &self.open[at];
         let (digest, queries) = (&opened.signed.digest, opened.texts.len());
-        let key = self.keys(&self.open[at])?.receipt;
-        Some(key.seal(digest, self.credentials.agent, queries, *verdicts))
+        let key = self.keys(&self.open[at])?.receipt.of_run(self.run.id);
+        let receipt = key.seal(digest, self.credentials.agent, queries, *verdicts);
+        Some(Receipt { run: self.run.name_at(now), ..receipt })
     }
 
     fn testify(&mut self, at: usize, asker: Asker, request: WitnessRequest, out: &mut Outbox) {
         let (OpenSweep { id, opened, .. }, agent) = (&self.open[at], self.credentials.agent);
         let Some(held) = self.keys(&self.open[at]) else { return };
-        let token = held.receipt.token(&opened.signed.digest, agent, request.queries);
+        let token =
+            held.receipt.of_run(self.run.id).token(&opened.signed.digest, agent, request.queries);
         if !constant_time_eq(&token.0, &request.token.0) {
             return;
         }
@@ -579,7 +577,7 @@ impl Agent {
         seats: (Seats, Seats),
         out: &mut Outbox,
     ) {
-        let (sweep, Some(receipt)) = (self.open[at].id, self.receipt(at)) else { return };
+        let (sweep, Some(receipt)) = (self.open[at].id, self.receipt(now, at)) else { return };
         let known = self.collections.iter().position(|it| it.sweep == sweep);
         let known = known.unwrap_or_else(|| {
             let own = Aggregate::single(self.place().1, receipt);
@@ -631,19 +629,14 @@ impl Agent {
     fn set_timer(&mut self) {
         let hellos = self.uplinks.iter().map(|uplink| uplink.hello_at);
         let collections = self.collections.iter().filter_map(|collection| collection.due);
-        self.wake_at = hellos.chain(collections).fold(self.idle_at, Time::min);
+        self.wake_at =
+            hellos.chain(collections).chain(self.run.greet_at()).fold(self.idle_at, Time::min);
     }
 }
 
 /// Queriers sweep even an idle fleet, so a silence this long means that something is wrong.
 fn next_idle(now: Time) -> Time {
     now + TUNING.idle_sweep_every.mul_f64(1.6)
-}
-
-/// How soon an agent that gets no sweeps greets its relays.
-pub fn says_hello_within(keepalive_s: u16) -> Duration {
-    let keepalive = Duration::from_secs(keepalive_s.into());
-    keepalive.mul_f64(1.1).min(next_idle(Time::default()) - Time::default()) + uplink::HELLO_SPREAD
 }
 
 impl Node for Agent {
@@ -687,6 +680,7 @@ impl Node for Agent {
             let about = (store_config.keepalive_s, segment, store_config.seats);
             uplink.say_hello(now, *agent, about, &mut self.rng, out);
         }
+        self.greet(now, out);
         self.set_timer();
     }
 

@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// Spreads out the hellos of hosts that start, or lose touch, all at once.
-pub const HELLO_SPREAD: Duration = Duration::from_secs(1);
+const HELLO_SPREAD: Duration = Duration::from_secs(1);
 const FIRST_RETRY: Duration = Duration::from_millis(300);
 const SLOWEST_RETRY: Duration = Duration::from_secs(10);
 
@@ -34,10 +34,6 @@ pub fn crowd_delay(seats: u32) -> Duration {
 /// At 20% loss, this many hellos go unanswered by chance about once in 100 million.
 const UNANSWERED_WHEN_DOWN: u8 = 5;
 
-/// Two runs that share a key each take a link back at least every other keepalive, and a welcome may
-/// be lost.
-const SHARED_FOR_KEEPALIVES: u32 = 5;
-
 /// An agent's link to one of its store's relays. The agent opens it, as NAT requires.
 pub struct Uplink {
     pub relay: Neighbour,
@@ -47,10 +43,6 @@ pub struct Uplink {
     welcomed: bool,
     unanswered: u8,
     freshness: Freshness,
-    /// Whether a welcome has said that another run's hello took this link, since our last.
-    was_taken: bool,
-    /// Until then another run is taken to be using this relay with our key.
-    shared_until: Time,
 }
 
 impl Uplink {
@@ -65,8 +57,6 @@ impl Uplink {
             welcomed: false,
             unanswered: 0,
             freshness: Freshness { nonce, cookie: None },
-            was_taken: false,
-            shared_until: now,
         })
     }
 
@@ -120,25 +110,6 @@ impl Uplink {
         }
     }
 
-    /// Notes a welcome that says that the link has moved, before [`Self::take_welcome`] is given it.
-    /// One for another run's hello may be a recording, and one for ours a new NAT mapping. Only a
-    /// copy of the agent brings the first and then the second.
-    pub fn note_move(&mut self, now: Time, nonce: u64, keepalive_s: u16) {
-        match self.freshness.nonce.wrapping_sub(nonce) {
-            0 if self.was_taken => {
-                let keepalive = Duration::from_secs(keepalive_s.max(1).into());
-                self.shared_until = now + keepalive * SHARED_FOR_KEEPALIVES;
-            }
-            // Each run counts its hellos up from a random number.
-            ago => self.was_taken |= ago > u32::MAX.into(),
-        }
-    }
-
-    /// Whether the relay has lately shown that another run has our key.
-    pub fn is_shared(&self, now: Time) -> bool {
-        now < self.shared_until
-    }
-
     /// Returns whether the welcome answers the open hello. If so, the next hello is due when the
     /// relay asks, but within 10% to 110% of the keepalive interval, so that a hostile relay can
     /// neither flood itself with hellos nor stop them.
@@ -153,41 +124,9 @@ impl Uplink {
             let keepalive = Duration::from_secs(keepalive_s.max(1).into());
             let asked = Duration::from_millis(next_hello_ms.into());
             self.hello_at = now + asked.clamp(keepalive / 10, keepalive + keepalive / 10);
-            (self.welcomed, self.unanswered, self.was_taken) = (true, 0, false);
+            (self.welcomed, self.unanswered) = (true, 0);
             self.freshness = Freshness { nonce: nonce.wrapping_add(1), cookie: None };
         }
         is_answer
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tallyproof_registry::RelayId;
-
-    use super::*;
-
-    /// Each welcome says that the link has moved, and is for our open hello or for another run's.
-    fn is_shared_after(welcomes_are_ours: &[bool]) -> bool {
-        let (now, key) = (Time::default(), SecretKey::generate());
-        let relay =
-            Neighbour { relay: RelayId(0), key: key.public(), address: ([127, 0, 0, 1], 1).into() };
-        let mut uplink = Uplink::new(&key, relay, now, &mut rand::rng()).unwrap();
-        for &is_ours in welcomes_are_ours {
-            let nonce = uplink.freshness.nonce ^ u64::from(!is_ours) << 63;
-            uplink.unanswered = 1;
-            uplink.note_move(now, nonce, 100);
-            uplink.take_welcome(now, (nonce, 0), 100);
-            // Every welcome comes in several copies.
-            uplink.note_move(now, nonce, 100);
-        }
-        uplink.is_shared(now)
-    }
-
-    #[test]
-    fn neither_recorded_welcomes_nor_new_nat_mappings_pass_for_a_copy() {
-        assert_eq!(
-            [&[false; 3][..], &[true; 3], &[false, true]].map(is_shared_after),
-            [false, false, true]
-        );
     }
 }

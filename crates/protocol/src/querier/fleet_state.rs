@@ -15,6 +15,7 @@ use super::{
     blame::{ChangedPaths, CutOffStores, Droppers, Forgers, Strangers},
     pace::Pace,
     pings::{Pings, Shortfalls},
+    runs::Runs,
     sweep::{Absences, OpenSweep, Presence, Strain, next_round_trip},
 };
 use crate::{
@@ -50,6 +51,7 @@ pub struct FleetState {
     /// How many have been accounted for since this querier was last out of touch.
     sweeps: u8,
     pub absences: Absences,
+    pub runs: Runs,
     /// The hosts that the latest sweep heard in spite of a notice. The next sweep waits for
     /// them, since their notices end only once the ledger has saved that.
     pub back_on: Vec<AgentId>,
@@ -310,6 +312,7 @@ impl FleetState {
         }
         if self.own_sweep <= Some(sweep.started_at) {
             self.own_sweep = Some(sweep.started_at);
+            self.runs.learn(sweep.signed.sweep.began_s(), receipts);
             let silent = [Presence::Unheard, Presence::Away, Presence::SwitchedOff];
             let silent = silent.into_iter().flat_map(|it| receipts.agents(it));
             self.last_heard.update(sweep.unix_ms, topology.registry.version, silent);
@@ -320,6 +323,7 @@ impl FleetState {
     /// the list.
     pub fn note_late_receipts(&mut self, sweep: &OpenSweep) {
         if self.own_sweep == Some(sweep.started_at) {
+            self.runs.learn(sweep.signed.sweep.began_s(), &sweep.receipts);
             self.last_heard
                 .silent
                 .retain(|&agent, _| sweep.receipts.presence(agent) != Some(Presence::Heard));

@@ -12,6 +12,7 @@ mod health;
 mod pace;
 mod pings;
 mod queue;
+mod runs;
 mod schedule;
 mod scope;
 mod sweep;
@@ -344,6 +345,9 @@ impl Querier {
         let is_whole = saved.complete && saved.hosts.not_asked.is_empty();
         if self.fleet.last_heard.swept_at < Some(unix_ms) && is_whole {
             self.fleet.own_sweep = None;
+            if saved.registry_version == self.topology.registry.version {
+                self.fleet.runs.learn_saved((unix_ms / 1000) as u32, saved, &self.topology.members);
+            }
             let absent = saved.hosts.silent().chain(saved.hosts.switched_off.iter());
             self.fleet.last_heard.update(unix_ms, saved.registry_version, absent);
             let unheard = self.topology.seats_of(saved.hosts.unheard.iter());

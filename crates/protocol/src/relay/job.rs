@@ -442,7 +442,7 @@ impl Job {
         let link = cx.part.link(seat)?;
         let key = link.contact.and(link.key)?;
         let reply_bytes = match request {
-            Request::Receipt => OVERHEAD_BYTES,
+            Request::Receipt | Request::NamedReceipt => OVERHEAD_BYTES,
             Request::Collect { expected, .. } => {
                 OVERHEAD_BYTES + size_of::<Seats>() + expected.len() * cx.sweep.sweep.queries() / 4
             }

@@ -354,6 +354,9 @@ impl Relay {
         let message = key.open(frame)?;
         let (id, echo) = match message {
             FromAgent::Hello { .. } if self.is_removed => return None,
+            FromAgent::Greeting(greeting) => {
+                return link.pass_on(from, self.view.relay, greeting, out);
+            }
             FromAgent::Hello { keepalive_s, segment, freshness } => {
                 let contact = Contact { address: from, segment };
                 let hello = Hello { contact, keepalive_s, freshness };

@@ -53,6 +53,8 @@ pub struct Receipts {
     /// The hosts that have sent their own receipt, and those that have sent an aggregate.
     direct: Seats,
     collectors: Seats,
+    /// The hosts whose own receipt came before runs were to be named.
+    unnamed: Seats,
     /// The hosts in those aggregates.
     over_lan: Seats,
 }
@@ -79,6 +81,12 @@ impl Receipts {
         let is_new_round = self.round.replace(round) != Some(round);
         if is_new_round {
             self.asked -= absent;
+        }
+        // The querier has had these alone, or lacks little else, so it may not know their runs.
+        let is_lacking_alone = self.method == method || expected.len() <= TUNING.few_hosts;
+        if is_new_round && method == Method::Singly && is_lacking_alone {
+            let again = self.unnamed & (expected | absent);
+            (self.direct, self.unnamed) = (self.direct - again, self.unnamed - again);
         }
         // The first order may have been only a probe, which gives no collector that is running.
         if is_new_round
@@ -113,6 +121,9 @@ impl Receipts {
         let is_news = self.missing().contains(seat);
         if is_news {
             self.direct.insert(seat);
+            if receipt.run.is_none() && self.method != Method::Singly {
+                self.unnamed.insert(seat);
+            }
             self.pieces.push(Aggregate::single(seat, receipt));
         }
         is_news
@@ -213,7 +224,11 @@ impl Receipts {
         let Some(Segment { members, .. }) = segment else {
             self.asked.insert(seat);
             return (
-                Request::Receipt,
+                if self.method == Method::Singly {
+                    Request::NamedReceipt
+                } else {
+                    Request::Receipt
+                },
                 self.expected.contains(seat) && !self.isolated.contains(seat),
             );
         };

@@ -3,13 +3,13 @@
 use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use tallyproof_registry::{AgentId, RelayView, SecretKey, StoreId};
+use tallyproof_registry::{AgentId, RelayId, RelayView, SecretKey, StoreId};
 
 use super::budget::Budget;
 use crate::{
     Outbox, Time,
     tuning::TUNING,
-    wire::{Freshness, KeyVersions, Kind, LinkKey, PartId, Seats, SweepId, ToAgent},
+    wire::{Freshness, Greeting, KeyVersions, Kind, LinkKey, PartId, Seats, SweepId, ToAgent},
 };
 
 /// The copies of a hello that come within this time share one welcome.
@@ -62,6 +62,8 @@ pub struct AgentLink {
     pub contact: Option<Contact>,
     /// Its address before that, until the next welcome has told both.
     moved_from: Option<SocketAddr>,
+    /// The last address but `contact`'s from which the key was used. A copy of the agent may be there.
+    elsewhere: Option<SocketAddr>,
     /// How many collectors in a row have not heard it.
     pub lan_misses: u8,
     /// How much earlier than most of the relay's agents it is to say hello.
@@ -171,6 +173,7 @@ impl AgentLink {
             key,
             contact,
             moved_from,
+            elsewhere: None,
             lan_misses,
             hello_lead: Duration::ZERO,
             hello_due_at,
@@ -205,6 +208,7 @@ impl AgentLink {
         }
         let before = self.contact.replace(contact).map(|it| it.address);
         self.moved_from = before.filter(|&it| it != contact.address).or(self.moved_from);
+        self.elsewhere = self.moved_from.or(self.elsewhere);
         self.keepalive_s = keepalive_s;
         self.hello_due_at = now + 2 * Duration::from_secs(keepalive_s.max(1).into());
         if self.next_welcome_at <= now {
@@ -213,6 +217,31 @@ impl AgentLink {
         }
         // The last welcome may have been for a replay. A single copy amplifies no flood.
         (nonce != self.nonce).then(|| self.welcome(now, view, (nonce, 1), out))?
+    }
+
+    /// Sends a greeting to one other address of the key, once, so that it amplifies no flood.
+    pub fn pass_on(
+        &mut self,
+        from: SocketAddr,
+        relay: RelayId,
+        greeting: Greeting,
+        out: &mut Outbox,
+    ) -> Option<()> {
+        let to = match self.contact.map(|it| it.address) {
+            Some(linked) if linked == from => self.elsewhere,
+            linked => linked.or(self.elsewhere.replace(from)),
+        };
+        let (key, to) = (self.key?, to.filter(|&it| it != from)?);
+        out.write(to, 1, |buffer| {
+            key.write(
+                buffer,
+                Kind::ToAgent,
+                self.agent.0,
+                &ToAgent::Greeting { relay, greeting },
+                &[],
+            );
+        });
+        Some(())
     }
 
     pub fn derive_key(&mut self, own: &SecretKey, view: &RelayView) -> Option<LinkKey> {

@@ -3,8 +3,11 @@ use tallyproof_sketch::{Ciphertext, Receipt};
 
 use super::Seats;
 
-/// The ciphertexts of one aggregate take at most this, so that it fits a datagram.
+/// The ciphertexts and runs of one aggregate take at most this, so that it fits a datagram.
 const MAX_BITS: usize = 8 * 1024;
+
+/// A seat, and its run.
+const RUN_BYTES: usize = 5;
 
 /// The receipts of some seats of one part, with their tags XORed into one.
 ///
@@ -16,6 +19,8 @@ pub struct Aggregate {
     seats: Seats,
     /// In order of seat.
     ciphertexts: Vec<Ciphertext>,
+    /// The seats whose receipts name their runs, in order.
+    runs: Vec<(u8, u32)>,
     pub tag: u64,
 }
 
@@ -24,7 +29,8 @@ pub struct Aggregate {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Packed {
     pub seats: Seats,
-    /// How many bits each ciphertext takes in `bits`, which are filled lowest first.
+    /// How many bits each ciphertext takes in `bits`, which are filled lowest first. The runs follow
+    /// them there, and so take no room if there are none.
     width: u8,
     bits: Vec<u8>,
     #[serde(with = "postcard::fixint::be")]
@@ -52,10 +58,16 @@ impl Aggregate {
         self.seats.iter().zip(self.ciphertexts.iter().copied())
     }
 
+    pub fn run_of(&self, seat: u8) -> Option<u32> {
+        self.runs.binary_search_by_key(&seat, |it| it.0).ok().map(|at| self.runs[at].1)
+    }
+
     /// Returns false, and changes nothing, if it has that seat already or is full.
     pub fn insert(&mut self, seat: u8, receipt: Receipt) -> bool {
-        let is_taken = !self.seats.contains(seat) && self.has_room_for(&[receipt.ciphertext]);
+        let is_taken = !self.seats.contains(seat)
+            && self.has_room_for(&[receipt.ciphertext], receipt.run.iter().len());
         if is_taken {
+            self.add_runs(receipt.run.map(|run| (seat, run)));
             self.ciphertexts.insert(self.seats.position(seat), receipt.ciphertext);
             self.seats.insert(seat);
             self.tag ^= receipt.tag;
@@ -65,9 +77,10 @@ impl Aggregate {
 
     /// Returns false, and changes nothing, if the two share a seat or are too large together.
     pub fn merge(&mut self, other: &Self) -> bool {
-        let is_taken =
-            (self.seats & other.seats).is_empty() && self.has_room_for(&other.ciphertexts);
+        let is_taken = (self.seats & other.seats).is_empty()
+            && self.has_room_for(&other.ciphertexts, other.runs.len());
         if is_taken {
+            self.add_runs(other.runs.iter().copied());
             let mut by_seat = [0; 256];
             self.iter()
                 .chain(other.iter())
@@ -79,9 +92,16 @@ impl Aggregate {
         is_taken
     }
 
-    fn has_room_for(&self, more: &[Ciphertext]) -> bool {
+    fn add_runs(&mut self, runs: impl IntoIterator<Item = (u8, u32)>) {
+        self.runs.extend(runs);
+        self.runs.sort_unstable();
+    }
+
+    fn has_room_for(&self, more: &[Ciphertext], runs: usize) -> bool {
         let width = width(&self.ciphertexts).max(width(more));
-        (self.ciphertexts.len() + more.len()) * width as usize <= MAX_BITS
+        (self.ciphertexts.len() + more.len()) * width as usize
+            + (self.runs.len() + runs) * 8 * RUN_BYTES
+            <= MAX_BITS
     }
 }
 
@@ -95,7 +115,7 @@ fn halves(width: u32) -> [u32; 2] {
 }
 
 impl From<Aggregate> for Packed {
-    fn from(Aggregate { seats, ciphertexts, tag }: Aggregate) -> Self {
+    fn from(Aggregate { seats, ciphertexts, runs, tag }: Aggregate) -> Self {
         let width = width(&ciphertexts);
         let mut bits = Vec::with_capacity((ciphertexts.len() * width as usize).div_ceil(8));
         let (mut buffer, mut filled) = (0_u128, 0);
@@ -109,6 +129,9 @@ impl From<Aggregate> for Packed {
             }
         }
         bits.extend((filled > 0).then_some(buffer as u8));
+        bits.extend(
+            runs.iter().flat_map(|(seat, run)| [*seat].into_iter().chain(run.to_be_bytes())),
+        );
         Self { seats, width: width as u8, bits, tag }
     }
 }
@@ -118,11 +141,23 @@ impl TryFrom<Packed> for Aggregate {
 
     fn try_from(Packed { seats, width, bits, tag }: Packed) -> Result<Self, Self::Error> {
         let used = seats.len() * usize::from(width);
-        if u32::from(width) > Ciphertext::BITS || used > MAX_BITS || bits.len() != used.div_ceil(8)
+        let (bits, (runs, rest)) = match bits.split_at_checked(used.div_ceil(8)) {
+            Some((texts, runs))
+                if u32::from(width) <= Ciphertext::BITS && 8 * bits.len() <= MAX_BITS =>
+            {
+                (texts, runs.as_chunks::<RUN_BYTES>())
+            }
+            _ => return Err("an aggregate's bits do not fit its seats"),
+        };
+        let runs =
+            Vec::from_iter(runs.iter().map(|&[seat, run @ ..]| (seat, u32::from_be_bytes(run))));
+        if !rest.is_empty()
+            || !runs.is_sorted_by(|a, b| a.0 < b.0)
+            || runs.iter().any(|it| !seats.contains(it.0))
         {
-            return Err("an aggregate's bits do not fit its seats");
+            return Err("an aggregate's runs do not fit its seats");
         }
-        let (mut bytes, mut buffer, mut filled) = (bits.into_iter(), 0_u128, 0);
+        let (mut bytes, mut buffer, mut filled) = (bits.iter().copied(), 0_u128, 0);
         let mut half = |width: u32| {
             while filled < width {
                 (buffer, filled) =
@@ -134,7 +169,7 @@ impl TryFrom<Packed> for Aggregate {
         };
         let [low, high] = halves(width.into());
         let ciphertexts = (0..seats.len()).map(|_| half(low) | half(high) << 64).collect();
-        Ok(Self { seats, ciphertexts, tag })
+        Ok(Self { seats, ciphertexts, runs, tag })
     }
 }
 
@@ -149,7 +184,7 @@ mod tests {
     fn fold(receipts: &[(u8, Ciphertext, u64)]) -> Aggregate {
         let mut aggregate = Aggregate::default();
         for &(seat, ciphertext, tag) in receipts {
-            aggregate.insert(seat, Receipt { ciphertext, tag });
+            aggregate.insert(seat, Receipt { ciphertext, tag, run: None });
         }
         aggregate
     }
@@ -170,6 +205,25 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn runs_survive_merging_and_the_wire_and_take_room_only_where_they_are_named(
+            runs in prop::collection::btree_map(any::<u8>(), any::<Option<u32>>(), 0..256),
+        ) {
+            let [mut whole, mut odd, mut bare] = <[Aggregate; 3]>::default();
+            for (&seat, &run) in runs.iter().rev() {
+                let receipt = Receipt { ciphertext: 3, tag: 1, run };
+                if seat % 2 == 0 { &mut whole } else { &mut odd }.insert(seat, receipt);
+                bare.insert(seat, Receipt { run: None, ..receipt });
+            }
+            let named = runs.values().flatten().count();
+            prop_assume!(whole.merge(&odd));
+            let [bytes, bare] = [whole, bare].map(|it| Packed::from(it).bits);
+            prop_assert_eq!(bytes.len(), bare.len() + RUN_BYTES * named);
+            let seats = runs.keys().copied().collect();
+            let read = Aggregate::try_from(Packed { seats, width: 2, bits: bytes, tag: 0 }).unwrap();
+            prop_assert!(runs.iter().all(|(&seat, &run)| read.run_of(seat) == run));
+        }
+
         #[test]
         fn any_aggregate_survives_the_wire(mut receipts: Vec<(u8, Ciphertext, u64)>, width in 0..=128_u32) {
             receipts.iter_mut().for_each(|receipt| receipt.1 = receipt.1.unbounded_shr(128 - width));

@@ -112,7 +112,8 @@ pub enum Method {
     Folded,
     /// Like `Folded`, but let a collector gather each segment's receipts.
     OverLan,
-    /// A tag was wrong. Fold nothing, and ask each host even if a collector has spoken for it.
+    /// A tag was wrong. Fold nothing, and ask each host for a receipt that names its run, even if a
+    /// collector has spoken for it.
     Singly,
 }
 
@@ -155,6 +156,20 @@ pub enum ToAgent {
     /// The reply to a hello that would change the link. The agent repeats it with this cookie,
     /// which a recording cannot do.
     Challenge { relay: RelayId, nonce: u64, cookie: Mac },
+    /// It came with this agent's key, from another address.
+    Greeting { relay: RelayId, greeting: Greeting },
+}
+
+/// From one run of an agent to any other with its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Greeting {
+    #[serde(with = "postcard::fixint::be")]
+    pub run: u32,
+    /// For the other run to echo.
+    pub challenge: Option<Mac>,
+    pub echo: Option<Mac>,
+    /// Under a key that no relay has.
+    pub mac: Mac,
 }
 
 /// What tells a hello from a recording of one.
@@ -177,6 +192,7 @@ pub struct Pong {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     /// The relay's clock, modulo 65.536 s.
+    #[serde(with = "postcard::fixint::be")]
     pub sent_ms: u16,
     /// Whether the request counts towards the measure of loss.
     pub is_counted: bool,
@@ -199,6 +215,8 @@ pub enum Request {
         absent: Seats,
     },
     Witness(WitnessRequest),
+    /// A receipt that names its run.
+    NamedReceipt,
 }
 
 /// From a collector to its segment.
@@ -246,6 +264,7 @@ pub enum FromAgent {
         signature: Signature,
         echo: Stamp,
     },
+    Greeting(Greeting),
 }
 
 /// From a relay to the relay or querier above it. A querier reads its aggregates as `Packed`.

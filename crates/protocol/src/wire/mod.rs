@@ -14,9 +14,9 @@ pub use aggregate::{Aggregate, Packed};
 pub use definitions::Definitions;
 pub use frame::{Frame, Kind, LinkKey, Mac, VERSION, addressee, fits, split_to_fit};
 pub use messages::{
-    Announcement, Content, Down, Freshness, FromAgent, KeyVersions, MAX_COPIES, Method, More,
-    Order, Poll, Pong, Readings, Reply, Request, Route, Stamp, Task, ToAgent, ToCollector, Turn,
-    Up, WITNESSES_PER_REPORT, WitnessRequest, Work, split_requests, witnesses_per_report,
+    Announcement, Content, Down, Freshness, FromAgent, Greeting, KeyVersions, MAX_COPIES, Method,
+    More, Order, Poll, Pong, Readings, Reply, Request, Route, Stamp, Task, ToAgent, ToCollector,
+    Turn, Up, WITNESSES_PER_REPORT, WitnessRequest, Work, split_requests, witnesses_per_report,
 };
 pub use moved::MovedStore;
 pub use prompt::{Errand, Prompt};

@@ -20,8 +20,6 @@ pub struct Prompt {
 pub enum Errand {
     /// The query fails on every host that lacks the secrets of this fleet key.
     CheckKey(PublicKey),
-    /// Hosts that may be clones call the queriers, at a random time within this long.
-    RollCall { within_ms: u32 },
     /// The hosts that match report which rule matched which file.
     Findings { number: u64, scan_again: bool },
     /// Hosts do nothing more. The querier compares its links with another's, and forgets the matches.

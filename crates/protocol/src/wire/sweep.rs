@@ -7,6 +7,8 @@ use super::{Contents, IndicatorHint, MovedStore, Prompt, QuestionText, questions
 
 const DOMAIN: &[u8] = b"tallyproof sweep v5";
 
+const DATE_BYTES: usize = size_of::<u32>();
+
 /// The start of a signed sweep's digest, by which messages name it.
 pub type SweepId = Bytes<8>;
 
@@ -20,7 +22,7 @@ pub struct Sweep {
     /// How many sweeps before this one the querier's oldest open one is, up to 255.
     pub open_behind: u8,
     pub registry_version: u32,
-    /// Random, so that nobody can foresee the queries' IDs.
+    /// Its date, and then 12 random bytes, so that nobody can foresee the queries' IDs.
     pub nonce: Bytes<16>,
     pub queries: u8,
     pub moved: Vec<MovedStore>,
@@ -61,6 +63,17 @@ impl Sweep {
         };
         sweep.questions = sweep.apply_keystream(question_secret);
         sweep
+    }
+
+    pub fn nonce(began_s: u32, random: [u8; 16]) -> Bytes<16> {
+        let mut nonce = Bytes(random);
+        nonce.0[..DATE_BYTES].copy_from_slice(&began_s.to_be_bytes());
+        nonce
+    }
+
+    /// When it began, in Unix seconds by its querier's clock.
+    pub fn began_s(&self) -> u32 {
+        u32::from_be_bytes(Bytes::truncated(&self.nonce.0).0)
     }
 
     pub fn queries(&self) -> usize {
@@ -115,7 +128,8 @@ impl SignedSweep {
     /// The query for the sweep's question at `index`.
     pub fn query(&self, index: u8) -> Option<Query> {
         let Sweep { serial, registry_version, nonce, queries, .. } = self.sweep;
-        let id = Bytes::truncated(blake3::hash(&[&nonce.0[..], &[index]].concat()).as_bytes());
+        let id =
+            Bytes::truncated(blake3::hash(&[&nonce.0[DATE_BYTES..], &[index]].concat()).as_bytes());
         (index < queries).then_some(Query { id, serial, registry_version })
     }
 }

@@ -207,7 +207,7 @@ impl World {
         let own = self.agent_port(n);
         self.meddle(move |sent, out| {
             match sent.message(Kind::FromAgent).filter(|_| sent.from == own) {
-                None | Some(FromAgent::Hello { .. }) => sent.pass(out),
+                None | Some(FromAgent::Hello { .. } | FromAgent::Greeting(_)) => sent.pass(out),
                 Some(
                     message @ (FromAgent::Receipt { sweep, .. }
                     | FromAgent::Collected { sweep, .. }
@@ -294,7 +294,7 @@ pub fn report(
 pub fn with_ciphertexts(receipts: &Aggregate, edit: impl Fn(u128) -> u128) -> Aggregate {
     let mut changed = Aggregate::default();
     for (seat, ciphertext) in receipts.iter() {
-        changed.insert(seat, Receipt { ciphertext: edit(ciphertext), tag: 0 });
+        changed.insert(seat, Receipt { ciphertext: edit(ciphertext), tag: 0, run: None });
     }
     changed.tag = receipts.tag;
     changed

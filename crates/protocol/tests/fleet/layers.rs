@@ -63,6 +63,4 @@ fn agents_find_out_that_their_store_has_moved_from_the_sweeps_that_its_old_relay
     world.ask_agent(old[0], 0, &sweep, Request::Receipt);
     world.wait(1);
     assert_eq!([0, 1].map(|n| world.agents[n].is_idle()), [true, false]);
-    // So another agent with its key has no cause to greet the relays often.
-    assert!(!world.agents[0].lacks_sweeps());
 }

@@ -70,7 +70,12 @@ fn a_top_relay_cannot_hold_a_query_open_by_spoiling_one_part_after_another() {
                 && passed_ms.is_multiple_of(100)
                 && let Some((store, route)) = routes.pop_first()
             {
-                send_single(world, &route, (store, 0), Receipt { ciphertext: 0, tag: 0 });
+                send_single(
+                    world,
+                    &route,
+                    (store, 0),
+                    Receipt { ciphertext: 0, tag: 0, run: None },
+                );
             }
         });
         assert_exactly(&answer, 10);
@@ -172,7 +177,7 @@ fn a_stolen_agent_on_a_lan_hides_nobody() {
                         );
                         first + 60 * usize::from(seat)
                     } else {
-                        let receipt = Receipt { ciphertext: 0, tag: 1 << (seat % 64) };
+                        let receipt = Receipt { ciphertext: 0, tag: 1 << (seat % 64), run: None };
                         lan.write(
                             &mut bytes,
                             Kind::ToCollector,

@@ -172,18 +172,6 @@ fn an_agent_never_answers_an_old_sweep_again_however_many_runs_have_followed() {
     assert!(!replies(&mut world, &first[0]), "it answered the old sweep again");
 }
 
-/// It cannot tell the sweep from one that it has missed.
-#[test]
-#[should_panic(expected = "it answered the old sweep again")]
-fn an_agent_that_has_lost_its_disk_never_answers_an_old_sweep_again() {
-    let (mut world, old) = (World::new(12, 3, 3, 69), old_sweeps(1));
-    assert!(replies(&mut world, &old[0]));
-    world.agents[0] = world.new_agent(0);
-    world.wait(7);
-    world.time("true", 12);
-    assert!(!replies(&mut world, &old[0]), "it answered the old sweep again");
-}
-
 /// The requests were recorded while the host was off, and nobody needs a key to send them again.
 #[test]
 fn requests_that_a_host_has_missed_do_not_keep_out_new_sweeps_however_many_are_replayed() {
@@ -300,7 +288,7 @@ fn a_child_cannot_spend_the_quota_that_one_parent_gave_it_on_another() {
             invent(world, &[hostile, middle, child], &sweep, &whole_part(), 1000);
         }
         tag += 1;
-        let receipts = Aggregate::single(0, Receipt { ciphertext: 0, tag });
+        let receipts = Aggregate::single(0, Receipt { ciphertext: 0, tag, run: None });
         let reply = reply(&[top, middle, child], receipts_of(PART, receipts));
         let up = Up { sweep: sweep.id(), replies: vec![reply; 40].into() };
         world.inject(link.0, link.1, datagram(link, (Kind::FromChild, child.0), &up, &[]));

@@ -62,7 +62,10 @@ fn part_of(store: usize) -> PartId {
 }
 
 fn wrong_tag(store: usize, seat: u8) -> Content {
-    receipts_of(part_of(store), Aggregate::single(seat, Receipt { ciphertext: 0, tag: 0 }))
+    receipts_of(
+        part_of(store),
+        Aggregate::single(seat, Receipt { ciphertext: 0, tag: 0, run: None }),
+    )
 }
 
 /// Unpacking is what makes a flood of aggregates costly. That it has not happened shows in a datagram
@@ -75,7 +78,7 @@ fn the_querier_reads_a_datagram_without_unpacking_its_aggregates() {
     world.unplug(|_| true);
     let ticket = world.submit("n == 0").unwrap();
     world.tick();
-    let Receipt { ciphertext, tag } = matching_receipt(&world.registry, &world.sweeps[0], 0);
+    let Receipt { ciphertext, tag, .. } = matching_receipt(&world.registry, &world.sweeps[0], 0);
     let replies = [vec![], vec![ciphertext as u8]].map(|bits| {
         let receipts = (Seats::only(0), 2_u8, bits, tag.to_be_bytes());
         let content = Content::Receipts { part: part_of(0), receipts, readings: <_>::default() };

@@ -16,7 +16,7 @@ use crate::{
 fn claim_to_have_collected(world: &mut World, n: usize, relay: RelayId) {
     let message = FromAgent::Collected {
         sweep: world.sweeps.last().unwrap().id(),
-        receipts: Aggregate::single(0, Receipt { ciphertext: 0, tag: 0 }),
+        receipts: Aggregate::single(0, Receipt { ciphertext: 0, tag: 0, run: None }),
         echo: None,
     };
     let link = (world.agent_port(n), port(relay));

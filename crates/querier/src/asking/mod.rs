@@ -5,7 +5,6 @@ pub mod earlier_matches;
 pub mod handover;
 pub mod learning;
 pub mod pipeline;
-pub mod roll_call;
 mod spelling;
 pub mod standing;
 pub mod sweeper;

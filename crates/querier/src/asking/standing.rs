@@ -55,7 +55,6 @@ pub struct Reign {
     term: Option<u64>,
     /// When this querier last saw the ledger at work.
     worked_at: Option<Instant>,
-    first_worked_at: Option<Instant>,
     /// When the last outage ended, and by when every agent has repeated its notice.
     settling: Option<(Instant, Instant)>,
     /// When the last outage ended, even if there was no lease to doubt.
@@ -139,13 +138,6 @@ impl Standing {
         self.term_led()
     }
 
-    /// When an outage may last have ended, if this querier leads.
-    pub fn leads_after_outage(&self) -> Option<Instant> {
-        self.term_led()?;
-        let reign = self.reign();
-        reign.back_at.or(reign.first_worked_at)
-    }
-
     /// Run it beside a sweep. `led` is what [`Self::prepare`] returned before that began.
     pub async fn confirm(&self, led: Option<u64>, by: Instant) -> Known {
         let confirm = async {
@@ -188,6 +180,7 @@ impl Standing {
         self.ledger.sync(by).await?;
         let least_version = self.rollout.hurry().await;
         self.leases.refresh().await?;
+        self.leases.tell_runs(&self.overlay).await;
         self.presence.refresh().await?;
         self.clones.take_over().await?;
         let leads = self.ledger.is_leader() && self.ledger.status().term == term;
@@ -246,7 +239,6 @@ impl Reign {
     /// An agent that started during an outage runs with its lease in force, until it tries again.
     /// A querier that starts and has to lead cannot tell how long there was no leader.
     fn note_working(&mut self, leads: bool, now: Instant, longest_retry: Option<Duration>) {
-        self.first_worked_at.get_or_insert(now);
         let unknown = if leads { Duration::MAX } else { Duration::ZERO };
         let outage = self.worked_at.replace(now).map_or(unknown, |at| now - at);
         if outage >= START_ANYWAY_AFTER {

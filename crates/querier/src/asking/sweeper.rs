@@ -25,7 +25,7 @@ use super::spelling;
 use super::standing::{Standing, rule_nothing_out};
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
-use crate::fleet::clones::{Clones, Finding, Newcomer};
+use crate::fleet::clones::{Clones, Listened, Newcomer};
 use crate::fleet::presence::hosts::LastSweep;
 use crate::fleet::registry::Fleet;
 use crate::freshness;
@@ -90,7 +90,6 @@ enum Call {
     WantsTrial { from: NodeId },
     Trial { from: NodeId, lacking: u32, gaps: Gaps },
     Pace,
-    ListenLonger(Newcomer),
     Unjudged(Vec<(Newcomer, Duration)>),
     LastSweep,
     Returns,
@@ -368,23 +367,18 @@ impl Sweeper {
     }
 
     /// Asks the leader, whose sweeps would show it, whether another agent has a newcomer's key.
-    pub async fn listen(&self, newcomer: Newcomer, has_answered: bool) -> Result<Finding, Refusal> {
+    pub async fn listen(&self, newcomer: Newcomer) -> Result<Listened, Refusal> {
         if self.ledger.is_leader() {
-            return self.listen_here(newcomer, has_answered).await;
+            return self.listen_here(newcomer).await;
         }
-        let call = if has_answered { Call::ListenLonger(newcomer) } else { Call::Listen(newcomer) };
-        let finding = self.forward(&call, ledger_deadline()).await;
-        finding.ok_or_else(|| Refusal::unavailable("the leader is out of reach: try again"))
+        let listened = self.forward(&Call::Listen(newcomer), ledger_deadline()).await;
+        listened.ok_or_else(|| Refusal::unavailable("the leader is out of reach: try again"))
     }
 
-    async fn listen_here(
-        &self,
-        newcomer: Newcomer,
-        has_answered: bool,
-    ) -> Result<Finding, Refusal> {
+    async fn listen_here(&self, newcomer: Newcomer) -> Result<Listened, Refusal> {
         let led = self.standing.prepare(ledger_deadline()).await;
         led.ok_or_else(|| Refusal::unavailable("the leader is changing: try again"))?;
-        self.clones.listen(newcomer, has_answered).await
+        self.clones.listen(newcomer).await
     }
 
     /// Has the next question wait for a host. The saved states would take many seconds to say so.
@@ -530,8 +524,7 @@ impl Sweeper {
             Call::Pace => encode(self.overlay.read(|it| it.pace()).await.ok()),
             Call::Returns => encode(self.overlay.read(|it| it.returns()).await.ok()),
             Call::Health => encode(self.overlay.health().await.ok()),
-            Call::Listen(newcomer) => encode(self.listen_here(newcomer, false).await.ok()),
-            Call::ListenLonger(newcomer) => encode(self.listen_here(newcomer, true).await.ok()),
+            Call::Listen(newcomer) => encode(self.listen_here(newcomer).await.ok()),
             Call::Unjudged(newcomers) => {
                 self.clones.take_unjudged(newcomers);
                 encode(Some(()))

@@ -9,11 +9,9 @@ use std::{fs, thread};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tallyproof_agent::AgentConfig;
-use tallyproof_api::client::{Client, ClientConfig};
 use tallyproof_api::clones::{CloneReport, Sign};
 use tallyproof_api::notice::{LISTENING_LAPSES, Notifier, Power};
 use tallyproof_registry::AgentId;
-use tallyproof_sketch::CANNOT_RULE_OUT;
 
 use crate::rig::{Rig, eventually};
 
@@ -86,9 +84,8 @@ fn await_cure(rig: &Rig) {
 /// Waits until the queriers have had the first request of an agent that has just been launched.
 fn await_first_request(rig: &Rig, host: &str) {
     eventually("it has asked to start", || {
-        fs::read_to_string(rig.path(&format!("{host}.log")))
-            .unwrap()
-            .contains("waiting for a sweep")
+        let log = fs::read_to_string(rig.path(&format!("{host}.log"))).unwrap();
+        log.contains("waiting for a sweep") || log.contains("this is a clone")
     });
 }
 
@@ -241,6 +238,15 @@ fn copy_to_other_hardware(rig: &mut Rig) {
     install(rig, "copy", "02:00:00:00:00:02");
 }
 
+/// The copy can reach only this many of its relays.
+fn leave_the_copy_relays(rig: &Rig, relays: usize) {
+    let mut identity = rig.identity("copy/credentials.json");
+    let lost = &mut identity.credentials.store_config.relays[relays..];
+    lost.iter_mut().for_each(|it| it.address.set_port(9));
+    configure(rig, "copy", |it| _ = fs::remove_file(it.data_dir.join("identity.json")));
+    fs::write(rig.path("copy/credentials.json"), serde_json::to_vec(&identity).unwrap()).unwrap();
+}
+
 fn is_open(mut call: &TcpStream) -> bool {
     call.set_nonblocking(true).unwrap();
     call.read_to_end(&mut Vec::new()).is_err_and(|it| it.kind() == ErrorKind::WouldBlock)
@@ -277,27 +283,21 @@ fn a_clone_reports_to_the_next_querier_while_the_first_keeps_it_waiting() {
     assert_not_clean(&rig);
 }
 
-/// Every agent gives such a notice, so slow queriers would get several times as many.
 #[test]
-#[should_panic(expected = "it waits at each querier in turn")]
-fn an_exact_copy_asks_the_next_querier_while_the_first_keeps_it_waiting() {
-    let rig = Rig::start(3, 1, 1);
-    let config = ClientConfig::load(&rig.path("fleet/client.toml")).unwrap();
-    let copy = newcomer(&rig);
-    let silent = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let url = silent.iter().map(|it| format!("https://{}", it.local_addr().unwrap())).collect();
-    let client = Client::new(&ClientConfig { url, ..config }).unwrap();
-    drop(rig);
-    let began = Instant::now();
-    thread::spawn(move || copy.send(&client, 0));
-    let [first, _second] = silent.map(|it| it.accept().unwrap().0);
-    // A call that was given up, after 3 s, can still seem open while another test starts a program.
-    let is_at_once = is_open(&first) && began.elapsed() < Duration::from_secs(2);
-    assert!(is_at_once, "it waits at each querier in turn");
+fn the_match_of_an_exact_copy_is_not_missed_while_the_queriers_keep_it_waiting() {
+    let mut rig = Rig::start(3, 3, HOSTS);
+    copy(&rig);
+    let silent = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let urls = silent.iter().map(|it| format!("https://{}", it.local_addr().unwrap()));
+    configure(&rig, "copy", |it| it.queriers = urls.collect());
+    rig.launch("copy");
+    eventually("the original fails the question", || rig.ask(QUESTION).1["failed_count"] == 1);
+    let log = fs::read_to_string(rig.path("copy.log")).unwrap();
+    assert!(!log.contains("answering host"), "it was found only once it had given up waiting");
+    assert!(!is_missed_within(&rig, 15), "the copy's match is missed");
 }
 
 #[test]
-#[should_panic(expected = "a clone that has gone keeps its host in doubt")]
 fn a_report_that_arrives_after_its_withdrawal_is_ignored() {
     let rig = Rig::start(3, 1, 1);
     let client = rig.client_as("h0");
@@ -309,7 +309,7 @@ fn a_report_that_arrives_after_its_withdrawal_is_ignored() {
         });
     }
     let answer = answer_where(&rig, 0, |it| it["saved"] == true);
-    drop(rig);
+    assert!(clones(&rig).is_empty());
     assert!(!warns_of_the_clone(&answer), "a clone that has gone keeps its host in doubt");
 }
 
@@ -319,6 +319,7 @@ fn a_querier_that_missed_a_clones_report_does_not_rule_its_match_out() {
     copy_to_other_hardware(&mut rig);
     rig.signal("q3", Signal::STOP);
     configure(&rig, "copy", |it| it.queriers.truncate(2));
+    leave_the_copy_relays(&rig, 0);
     rig.launch("copy");
     eventually("the majority has noted the clone", || {
         let list = rig.client.get_at(0, "/v1/clones").and_then(|it| it.json::<Value>());
@@ -381,9 +382,7 @@ fn warns_of_the_clone(answer: &Value) -> bool {
     answer["warnings"].to_string().contains("clones of h0")
 }
 
-/// It sends nothing to the relays, so the fleet is just as it would be without it.
 #[test]
-#[should_panic(expected = "the copy's match is missed")]
 fn the_match_of_a_copy_on_other_hardware_that_reaches_no_querier_is_not_missed() {
     let mut rig = Rig::start(3, 3, HOSTS);
     copy_to_other_hardware(&mut rig);
@@ -392,10 +391,7 @@ fn the_match_of_a_copy_on_other_hardware_that_reaches_no_querier_is_not_missed()
     eventually("the copy has tried to report", || {
         fs::read_to_string(rig.path("copy.log")).unwrap().contains("cannot report this clone")
     });
-    let is_missed = is_missed_within(&rig, 60);
-    // A rig that is dropped by a panic keeps its logs.
-    drop(rig);
-    assert!(!is_missed, "the copy's match is missed");
+    assert!(!is_missed_within(&rig, 60), "the copy's match is missed");
 }
 
 #[test]
@@ -423,7 +419,6 @@ fn a_host_that_restarts_at_once_is_not_listened_for_at_any_querier() {
     let client = rig.client_as("h0");
     for run in 1..10 {
         let notifier = Notifier::new(AgentId(0), rig.key("h0/agent.key"));
-        notifier.set(Power::Starting);
         assert_eq!(notifier.send(&client, run + 1).unwrap().status, 200, "run {run}");
         // The next querier sees this notice, and has little time to see the one after it.
         thread::sleep(Duration::from_millis(500));
@@ -450,9 +445,7 @@ fn a_new_leader_doubts_a_host_whose_copy_was_waiting_to_start() {
 /// A second agent with the key of `h0`, which is about to ask whether it may start.
 fn newcomer(rig: &Rig) -> Notifier {
     let agent = rig.identity("h0/credentials.json").credentials.agent;
-    let copy = Notifier::new(agent, rig.key("h0/agent.key"));
-    copy.set(Power::Starting);
-    copy
+    Notifier::new(agent, rig.key("h0/agent.key"))
 }
 
 /// The warnings of the first answer that hears `h0`, by a querier that has no majority.
@@ -543,7 +536,7 @@ fn is_missed_within(rig: &Rig, seconds: u64) -> bool {
 }
 
 #[test]
-fn a_host_stops_saying_no_once_all_its_relays_have_shown_it_a_copy() {
+fn a_host_does_not_say_no_for_as_long_as_a_copy_greets_it() {
     let mut rig = Rig::start(3, 3, HOSTS);
     copy(&rig);
     configure(&rig, "copy", |it| it.queriers = vec!["https://127.0.0.1:9".into()]);
@@ -555,26 +548,18 @@ fn a_host_stops_saying_no_once_all_its_relays_have_shown_it_a_copy() {
     eventually("it says no again", || rig.ask(QUESTION).1["interval"] == json!([0, 0]));
 }
 
-/// One relay's word is not enough for the original, since it may be a lie.
 #[test]
-#[should_panic(expected = "the copy's match is missed")]
 fn the_match_of_a_copy_that_reaches_no_querier_and_only_one_relay_is_not_missed() {
     let mut rig = Rig::start(3, 3, HOSTS);
     copy(&rig);
     configure(&rig, "copy", |it| it.queriers = vec!["https://127.0.0.1:9".into()]);
-    let mut identity = rig.identity("copy/credentials.json");
-    identity.credentials.store_config.relays[1..].iter_mut().for_each(|it| it.address.set_port(9));
-    configure(&rig, "copy", |it| _ = fs::remove_file(it.data_dir.join("identity.json")));
-    fs::write(rig.path("copy/credentials.json"), serde_json::to_vec(&identity).unwrap()).unwrap();
+    leave_the_copy_relays(&rig, 1);
     rig.launch("copy");
     eventually("the copy has started without leave", || {
         fs::read_to_string(rig.path("copy.log")).unwrap().contains("answering host")
     });
     thread::sleep(Duration::from_secs(5));
-    let is_missed = is_missed_within(&rig, 60);
-    // A rig that is dropped by a panic keeps its logs.
-    drop(rig);
-    assert!(!is_missed, "the copy's match is missed");
+    assert!(!is_missed_within(&rig, 60), "the copy's match is missed");
 }
 
 #[test]
@@ -588,21 +573,121 @@ fn a_copy_that_started_in_an_outage_is_found_after_it_and_hosts_that_restarted_a
     eventually("the copy has started without leave", || {
         fs::read_to_string(rig.path("copy.log")).unwrap().contains("answering host")
     });
-    eventually("the others say no while there is no majority", || {
-        let question = format!(r#"host in ["h2", "h3"] && {QUESTION}"#);
-        let answer: Value = rig.client.ask_at(2, &question, None).unwrap().json().unwrap();
-        // Only an answer that would otherwise be a verified 0 has this reason.
-        let missing = [&answer["failed_count"], &answer["switched_off"]];
-        let unheard = answer["unheard_hosts"].to_string();
-        answer["reason"] == CANNOT_RULE_OUT
-            && missing == [0, 0]
-            && !["h2", "h3"].iter().any(|host| unheard.contains(host))
+    eventually("the others' matches count while there is no majority", || {
+        let answer = rig.client.ask_at(2, r#"host in ["h2", "h3"]"#, None).unwrap();
+        answer.json::<Value>().unwrap()["count"] == 2
     });
     ["q1", "q2"].iter().for_each(|querier| rig.launch(querier));
     (0..3).for_each(|querier| rig.await_ready(querier));
     eventually("the clone is listed", || rig.ask("true").0 < 5 && !clones(&rig).is_empty());
     assert_eq!(await_clone(&rig)["host"], "h0");
     assert_not_clean(&rig);
+    eventually("the others say no", || {
+        is_clean(&rig, &format!(r#"host in ["h2", "h3"] && {QUESTION}"#))
+    });
+}
+
+fn is_clean(rig: &Rig, question: &str) -> bool {
+    let (code, answer) = rig.ask(question);
+    (code, &answer["interval"], &answer["warnings"]) == (0, &json!([0, 0]), &json!([]))
+}
+
+/// Leaves a clean copy of `h0` answering, whose disk is older than the match of the frozen original.
+fn replace_a_match_by_an_older_copy(rig: &mut Rig) {
+    copy(rig);
+    rig.set_facts("copy", json!({ "patch": "7.2" }));
+    rig.set_facts("h0", json!({ "patch": "infected" }));
+    thread::sleep(Duration::from_secs(2));
+    eventually("the original matches", || rig.ask(QUESTION).1["count"] == 1);
+    // So that the other queriers learn of it from a saved answer too.
+    thread::sleep(Duration::from_secs(2));
+    assert_eq!(rig.ask("true").1["count"], HOSTS);
+    rig.signal("h0", Signal::STOP);
+}
+
+fn await_the_copys_answer(rig: &Rig) {
+    eventually("the copy answers", || {
+        assert!(!is_missed_within(rig, 1), "the original's match is ruled out");
+        rig.ask("host == 'h0' && patch == '7.2'").1["count"] == 1
+    });
+    assert!(!is_missed_within(rig, 3), "the original's match is ruled out");
+}
+
+#[test]
+fn an_older_copy_never_says_no_for_a_frozen_host_however_it_is_restarted() {
+    let mut rig = Rig::start(3, 3, HOSTS);
+    replace_a_match_by_an_older_copy(&mut rig);
+    // It must not get out of being listened for by giving notice that the host is off.
+    rig.launch("copy");
+    await_first_request(&rig, "copy");
+    for signal in [Signal::TERM, Signal::KILL, Signal::TERM] {
+        rig.stop("copy", signal);
+        rig.launch("copy");
+        await_the_copys_answer(&rig);
+    }
+    assert_eq!(await_clone(&rig)["sign"], "older_disk");
+    let answer = rig.ask(QUESTION).1;
+    assert_eq!([&answer["unheard_hosts"], &answer["interval"]], [&json!(["h0"]), &json!([0, 1])]);
+    assert!(answer["warnings"].to_string().contains("running as h0"), "{answer}");
+
+    rig.stop("copy", Signal::TERM);
+    rig.signal("h0", Signal::CONT);
+    eventually("the original is back", || rig.ask(QUESTION).1["count"] == 1);
+    rig.set_facts("h0", json!({ "patch": "7.2" }));
+    eventually("it says no, with nothing dismissed", || is_clean(&rig, QUESTION));
+}
+
+#[test]
+fn a_new_leader_finds_an_older_disk_and_an_admin_can_say_that_it_is_the_hosts_own() {
+    let mut rig = Rig::start(3, 3, HOSTS);
+    replace_a_match_by_an_older_copy(&mut rig);
+    thread::sleep(Duration::from_secs(2));
+    let leader = rig.get("/v1/status")["leader"].as_str().unwrap().to_owned();
+    rig.stop(&leader, Signal::KILL);
+    rig.launch(&leader);
+    (0..3).for_each(|querier| rig.await_ready(querier));
+    rig.launch("copy");
+    await_the_copys_answer(&rig);
+    assert!(rig.run(&["audit"]).contains("host.older-disk"));
+
+    rig.stop("h0", Signal::KILL);
+    rig.run(&["host", "clones", "--dismiss", "h0"]);
+    eventually("it says no", || is_clean(&rig, QUESTION));
+}
+
+#[test]
+fn hosts_that_crash_among_questions_say_no_again_by_themselves() {
+    let mut rig = Rig::start(3, 3, HOSTS);
+    for hosts in [1, HOSTS, 2] {
+        let hosts = Vec::from_iter((0..hosts).map(|n| format!("h{n}")));
+        let client = rig.client.clone();
+        thread::scope(|scope| {
+            scope.spawn(|| (0..5).for_each(|_| drop(client.ask_at(0, "true", None))));
+            hosts.iter().for_each(|host| _ = rig.stop(host, Signal::KILL));
+        });
+        hosts.iter().for_each(|host| rig.launch(host));
+        eventually("every host says no", || is_clean(&rig, QUESTION));
+    }
+    let audit = rig.run(&["audit"]);
+    assert!(!audit.contains("host.clone") && !audit.contains("host.older-disk"), "{audit}");
+}
+
+/// A restore has the same effect.
+#[test]
+fn a_host_whose_run_the_ledger_does_not_name_is_heard_and_gets_leave_again() {
+    let mut rig = Rig::start(3, 3, 0);
+    rig.run(&["settings", "--check-in-s", "3600"]);
+    rig.add(&Vec::from_iter((0..HOSTS).map(|n| format!("h{n}"))));
+    rig.await_hosts(0, HOSTS);
+    eventually("it has checked in", || rig.get("/v1/hosts/h0")["checked_in_at"].is_string());
+    thread::sleep(Duration::from_secs(4));
+    let other = newcomer(&rig);
+    for power in [Power::Off, Power::On] {
+        other.set(power);
+        eventually("it is taken", || other.send(&rig.client, 0).is_ok_and(|it| it.status == 200));
+    }
+    eventually("its match counts", || rig.ask("true").1["count"] == HOSTS);
+    eventually("it says no", || is_clean(&rig, QUESTION));
 }
 
 #[test]

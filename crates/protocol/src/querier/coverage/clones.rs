@@ -12,31 +12,38 @@ impl Collected {
         self.receipts.presence(agent) == Some(Presence::Heard)
     }
 
+    pub fn has_heard_with_leave(&self, agent: AgentId) -> bool {
+        self.has_heard(agent) && self.receipts.has_leave(agent)
+    }
+
     /// Takes only a match from these hosts. Any other that is in scope counts as unheard, and as
     /// probably matching. Returns those that are in scope.
     pub fn distrust(&mut self, cloned: BTreeSet<AgentId>) -> Vec<AgentId> {
-        if cloned.is_empty() {
+        self.distrusted += self.set_aside(&cloned).len() as u32;
+        cloned.into_iter().filter(|&it| self.asked.scope.contains(it)).collect()
+    }
+
+    /// Takes only a match from these hosts. Returns the others that are in scope, which count as
+    /// unheard.
+    pub fn set_aside(&mut self, doubted: &BTreeSet<AgentId>) -> Vec<AgentId> {
+        if doubted.is_empty() {
             return Vec::new();
         }
         let index = self.asked.index;
-        let is_in_scope = |&agent: &AgentId| self.asked.scope.contains(agent);
         let matches =
             |receipts: &Receipts, agent| receipts.verdict(agent, index) == Some(Verdict::Match);
-        let in_scope: Vec<_> = cloned.iter().copied().filter(is_in_scope).collect();
+        let is_set_aside =
+            |&it: &AgentId| self.asked.scope.contains(it) && !matches(&self.receipts, it);
+        let set_aside = Vec::from_iter(doubted.iter().copied().filter(is_set_aside));
         let receipts = Arc::make_mut(&mut self.receipts);
-        for &agent in &in_scope {
-            if !matches(receipts, agent) {
-                receipts.disregard(agent);
-                self.distrusted += 1;
-            }
-        }
+        set_aside.iter().for_each(|&agent| receipts.disregard(agent));
         // The complement must be full, so the next hosts in rank take their places.
         let complement = &mut self.sampled.complement;
-        if complement.iter().any(|agent| cloned.contains(&agent)) {
+        if complement.iter().any(|agent| doubted.contains(&agent)) {
             *complement = Sketch::new(complement.key, Sketch::NON_MATCHES);
             let others = receipts.agents(Presence::Heard).filter(|&it| !matches(receipts, it));
             others.for_each(|agent| complement.insert(agent));
         }
-        in_scope
+        set_aside
     }
 }

@@ -21,7 +21,7 @@ use std::{
 };
 
 use rand::{CryptoRng, RngExt};
-use tallyproof_registry::{AgentId, Bytes, RelayId, StoreId};
+use tallyproof_registry::{AgentId, RelayId, StoreId};
 use tallyproof_sketch::Serial;
 
 use self::{
@@ -153,18 +153,20 @@ impl OpenSweep {
         let (version, key) = (topology.registry.version, &topology.key);
         let contents =
             Contents { prompts, hint: fleet.indicators, definitions: &fleet.definitions };
+        let unix_ms = requests.first().map_or(0, |it| it.unix_ms_at(now));
+        let nonce = Sweep::nonce((unix_ms / 1000) as u32, rng.random());
         let sweep = Sweep {
             term: fleet.term,
             open_behind,
             moved: fleet.moved_stores(&topology.registry, serial.number),
-            ..Sweep::new(serial, version, Bytes(rng.random()), contents, &key.question_secret())
+            ..Sweep::new(serial, version, nonce, contents, &key.question_secret())
         };
         let signed = sweep.sign(key);
         let last_moment = requests.iter().map(Request::last_moment).max().unwrap_or(now);
-        let unix_ms = requests.first().map_or(0, |it| it.unix_ms_at(now));
         let open = |(index, request)| OpenQuery::new(request, index, &signed, &topology, rng);
         let queries = requests.into_iter().enumerate().map(open).collect();
-        let receipts = Receipts::new(Arc::clone(&topology), &fleet.absences);
+        let receipts = Receipts::new(Arc::clone(&topology), &fleet.absences)
+            .with_runs(Arc::clone(&fleet.runs.with_leave));
         let spread = fleet.pace.spread(topology.hosts.len(), signed.sweep.queries());
         // A sweep that starts late makes that up, so that its last flow has the time that it needs.
         let spread = spread.saturating_sub(late_by).max(spread / 2);

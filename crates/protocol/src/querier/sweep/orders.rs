@@ -165,7 +165,8 @@ impl OpenSweep {
         };
         let request = |(seat, queries)| {
             let (agent, key) = topology.host(part, seat);
-            let token = key.token(&self.signed.digest, *agent, queries);
+            let token =
+                key.of_run(self.receipts.run(*agent)).token(&self.signed.digest, *agent, queries);
             (seat, WitnessRequest { queries, token })
         };
         let lacking = flow.witnesses.iter().map(|(&seat, &queries)| (seat, queries));

@@ -29,6 +29,10 @@ pub struct Receipts {
     excused: Vec<Seats>,
     /// By part, and then by query. Copies of the receipts share the parts that they leave unchanged.
     findings: Vec<Arc<Vec<Findings>>>,
+    /// By agent ID, the run that had leave when the sweep began.
+    with_leave: Arc<Vec<u32>>,
+    /// The hosts that were heard from another run, and that run.
+    other_runs: Arc<BTreeMap<AgentId, u32>>,
 }
 
 /// The hosts of one part that said anything but `NoMatch` to one query.
@@ -45,33 +49,43 @@ pub struct Opened {
     hosts: Vec<(u8, AgentId)>,
     /// By query.
     findings: Vec<Findings>,
+    other_runs: Vec<(AgentId, u32)>,
 }
 
 impl Opened {
     /// Leaves out the hosts that were `heard` before. `None` unless every receipt in the aggregate
-    /// is its host's own, for this sweep.
+    /// is its host's own, for this sweep. A run without leave fails what it does not match.
     pub fn new(
-        topology: &Topology,
+        known: &Receipts,
         sweep: &SignedSweep,
         (part, heard): (usize, Seats),
         aggregate: &Aggregate,
     ) -> Option<Self> {
+        let (topology, queries) = (&known.topology, sweep.sweep.queries());
         (aggregate.seats() - topology.parts[part].seats).is_empty().then_some(())?;
-        let with_key = |(seat, text)| (seat, topology.host(part, seat), text);
+        let with_key = |(seat, text)| {
+            let (agent, key) = *topology.host(part, seat);
+            let run = aggregate.run_of(seat).unwrap_or_else(|| known.run_with_leave(agent));
+            (seat, (agent, run, key.of_run(run)), text)
+        };
         let receipts = Vec::from_iter(aggregate.iter().map(with_key));
         let tags =
-            receipts.iter().map(|&(_, (agent, key), text)| key.tag(&sweep.digest, *agent, text));
+            receipts.iter().map(|&(_, (agent, _, key), text)| key.tag(&sweep.digest, agent, text));
         (tags.fold(0, |all, tag| all ^ tag) == aggregate.tag).then_some(())?;
-        let (mut hosts, mut findings) = (Vec::new(), Vec::new());
-        for (seat, (agent, key), text) in receipts.into_iter().filter(|it| !heard.contains(it.0)) {
-            note(
-                &mut findings,
-                seat,
-                key.decrypt(&sweep.digest, *agent, sweep.sweep.queries(), text),
-            );
-            hosts.push((seat, *agent));
+        let (mut hosts, mut findings, mut other_runs) = (Vec::new(), Vec::new(), Vec::new());
+        for (seat, (agent, run, key), text) in
+            receipts.into_iter().filter(|it| !heard.contains(it.0))
+        {
+            let mut verdicts = key.decrypt(&sweep.digest, agent, queries, text);
+            if run != known.run_with_leave(agent) {
+                let doubted = |it| if it == Verdict::Match { it } else { Verdict::Error };
+                verdicts = (0..queries).map(|query| doubted(verdicts.get(query))).collect();
+                other_runs.push((agent, run));
+            }
+            note(&mut findings, seat, verdicts);
+            hosts.push((seat, agent));
         }
-        Some(Self { part, seats: aggregate.seats() - heard, hosts, findings })
+        Some(Self { part, seats: aggregate.seats() - heard, hosts, findings, other_runs })
     }
 
     /// Turns the matches of hosts that have none of these seats into failures, and returns them.
@@ -158,8 +172,31 @@ impl Receipts {
             cut_off: topology.seats_of(absences.cut_off.iter().copied()),
             excused: nobody,
             findings: topology.parts.iter().map(|_| Arc::default()).collect(),
+            with_leave: Arc::default(),
+            other_runs: Arc::default(),
             topology,
         }
+    }
+
+    pub fn with_runs(self, with_leave: Arc<Vec<u32>>) -> Self {
+        Self { with_leave, ..self }
+    }
+
+    fn run_with_leave(&self, agent: AgentId) -> u32 {
+        self.with_leave.get(agent.index()).copied().unwrap_or(0)
+    }
+
+    /// The run that was heard, or else the one that has leave.
+    pub fn run(&self, agent: AgentId) -> u32 {
+        self.other_runs.get(&agent).copied().unwrap_or_else(|| self.run_with_leave(agent))
+    }
+
+    pub fn has_leave(&self, agent: AgentId) -> bool {
+        !self.other_runs.contains_key(&agent)
+    }
+
+    pub fn without_leave(&self) -> impl Iterator<Item = AgentId> {
+        self.other_runs.keys().copied()
     }
 
     pub fn insert(&mut self, new: &Opened) {
@@ -170,6 +207,9 @@ impl Receipts {
             known.failed |= new.failed;
         }
         self.heard[new.part] |= new.seats;
+        if !new.other_runs.is_empty() {
+            Arc::make_mut(&mut self.other_runs).extend(new.other_runs.iter().copied());
+        }
     }
 
     /// Makes these seats [`Presence::NotAsked`] where they would be unheard. Only for one query's

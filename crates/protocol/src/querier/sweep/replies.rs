@@ -159,7 +159,7 @@ fn open(
         let (seats, route) = (arrival.aggregate.seats, &arrival.route);
         (!(seats - heard).is_empty() && (seats.len() == 1 || flow.may_fold(route))).then_some(())?;
         let aggregate = Aggregate::try_from(arrival.aggregate.clone()).ok()?;
-        let Some(new) = Opened::new(&receipts.topology, sweep, (part, heard), &aggregate) else {
+        let Some(new) = Opened::new(receipts, sweep, (part, heard), &aggregate) else {
             flow.spoil(route);
             return None;
         };

@@ -1,8 +1,8 @@
-//! Listening for another agent with the same key, before one that has just started may answer.
+//! Listening for a host's earlier run, before one that has just started is given leave.
 //!
 //! If a host's last notice was "on", then either its agent crashed, or that one still runs and the
-//! newcomer is a clone. The newcomer keeps silent, so a receipt for a later sweep can only be the
-//! other's. Relays cannot forge one, so they cannot make a host pass for a clone.
+//! newcomer is a clone. A receipt shows which run made it, and relays cannot forge one. So they
+//! cannot make a host pass for a clone.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -18,7 +18,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(60);
 /// A leader that has not looked for this long may have had no majority, so that nobody could ask.
 const LONGEST_ABSENCE: Duration = Duration::from_secs(3);
 
-/// An agent that has started, and is silent.
+/// An agent that has started, and has no leave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Newcomer {
     pub agent: AgentId,
@@ -50,7 +50,7 @@ struct Asked {
     is_older: bool,
 }
 
-/// When this querier's own latest sweep began, and whether it heard the host.
+/// When this querier's own latest sweep began, and whether it heard the run that has leave.
 type Swept = Option<(Instant, bool)>;
 
 impl Listening {
@@ -58,10 +58,10 @@ impl Listening {
         self.newcomers.keys().copied().collect()
     }
 
-    /// The newcomers that have been silent since `then`.
-    pub fn silent_since(&self, then: Instant, now: Instant) -> impl Iterator<Item = Newcomer> {
-        let is_silent = move |it: &Asked| !it.has_lapsed(now) && (it.is_older || it.first < then);
-        self.newcomers.iter().filter(move |(_, asked)| is_silent(asked)).map(|(it, _)| *it)
+    /// The newcomers that have been waiting since `then`.
+    pub fn waiting_since(&self, then: Instant, now: Instant) -> impl Iterator<Item = Newcomer> {
+        let is_waiting = move |it: &Asked| !it.has_lapsed(now) && (it.is_older || it.first < then);
+        self.newcomers.iter().filter(move |(_, asked)| is_waiting(asked)).map(|(it, _)| *it)
     }
 
     /// Whether a newcomer is known to have come after `then`.
@@ -74,8 +74,8 @@ impl Listening {
         self.asked(newcomer, now).first
     }
 
-    /// Takes in a run that has found another in its place, and is about to start again as a
-    /// newcomer. The two have shared the key, so even the questions in progress are in doubt.
+    /// Takes in a run that has found another in its place, and is about to ask for leave again.
+    /// The two have shared the key, so even the questions in progress are in doubt.
     pub fn displaced(&mut self, newcomer: Newcomer, now: Instant) {
         self.asked(newcomer, now).is_older = true;
     }
@@ -107,7 +107,6 @@ impl Listening {
             _ if now < first.max(other_started) + LONGEST_WAIT => return Finding::NotYetKnown,
             _ => {}
         }
-        // It is about to answer, and its own receipts must not count against it.
         self.newcomers.remove(&newcomer);
         self.changes += 1;
         Finding::Alone
@@ -136,7 +135,7 @@ impl Listening {
 }
 
 impl Asked {
-    /// Whether it has stopped asking, and so may have begun to answer.
+    /// Whether it has stopped asking.
     fn has_lapsed(&self, now: Instant) -> bool {
         now >= self.last + LISTENING_LAPSES
     }
@@ -162,7 +161,7 @@ mod tests {
     }
 
     fn silent(listening: &Listening, since_s: u64, now_s: u64) -> Vec<Newcomer> {
-        listening.silent_since(at(since_s), at(now_s)).collect()
+        listening.waiting_since(at(since_s), at(now_s)).collect()
     }
 
     #[test]
@@ -172,7 +171,7 @@ mod tests {
         assert_eq!(judge(listening, Some((101, true)), 102), HeardElsewhere);
         assert_eq!([100, 101].map(|s| silent(listening, s, 103)), [vec![], vec![NEWCOMER]]);
 
-        // It stopped asking, and so may have begun to answer.
+        // It stopped asking.
         assert_eq!(silent(listening, 111, 112), []);
     }
 

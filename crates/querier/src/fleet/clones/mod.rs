@@ -1,8 +1,10 @@
 //! Hosts whose key is on more than one machine. See [`tallyproof_api::clones`].
 //!
 //! A clone's report is a lease in the ledger. While a host has one, its "no" speaks for only one of
-//! the machines, so answers treat it as unheard, and as a likely match.
+//! the machines, so answers treat it as unheard, and as a likely match. A host that has started from
+//! an older disk is unheard too, since the machine that it left behind is.
 
+mod doubts;
 mod listening;
 mod unjudged;
 
@@ -12,12 +14,13 @@ use std::time::{Duration, Instant};
 
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
-use tallyproof_api::clones::{CloneReport, ListedClone, REPORT_EVERY_S};
+use tallyproof_api::clones::{CloneReport, ListedClone, REPORT_EVERY_S, Sign};
 use tallyproof_api::notice::{LISTENING_LAPSES, longest_retry};
 use tallyproof_ledger::{Change, Changed, Ledger, Revision, Scan};
-use tallyproof_protocol::{Collected, LastHeard, crowd_delay, says_hello_within};
-use tallyproof_registry::{AgentEntry, AgentId, PublicKey, Registry};
+use tallyproof_protocol::{Querier, crowd_delay};
+use tallyproof_registry::{AgentEntry, AgentId, PublicKey};
 
+pub use self::doubts::Doubts;
 use self::listening::Listening;
 pub use self::listening::{Finding, Newcomer};
 use self::unjudged::Unjudged;
@@ -34,7 +37,12 @@ const RENEW_AFTER: SignedDuration = SignedDuration::from_secs(REPORT_EVERY_S as 
 const LEASE: Duration = Duration::from_secs(5 * REPORT_EVERY_S as u64);
 /// One image may be on thousands of machines. This bounds the rows and the writes for one key.
 const MAX_PER_HOST: usize = 20;
-const NAMED_IN_A_WARNING: usize = 5;
+/// A disk that is this far behind its host's last answer may only have been syncing when the power
+/// was cut. Sweeps are dated in whole seconds.
+const SYNCED_WITHIN_S: u32 = 1;
+/// A drive that reports writes which it has yet to make can lose this much. So the doubt about a disk
+/// that is no older lasts for one lease, and about any other until an admin dismisses it.
+const WRITTEN_WITHIN_S: u32 = 60;
 /// The time that an agent may need to try every querier, while some are frozen or have no leader.
 const TRIES_ALL_WITHIN: Duration = Duration::from_secs(30);
 /// Ample for a request to get from its route to the leader's judgement.
@@ -62,35 +70,12 @@ pub struct Clones {
 /// Each row's key and revision, and its lease, in order of key.
 type Table = (Arc<Vec<(String, Revision)>>, Arc<Vec<Lease>>);
 
-/// The hosts that have clones, or may have, just now.
-pub struct Doubts {
-    reported: Vec<AgentId>,
-    /// Those with a newcomer that was silent all through the question.
-    newcomers: Vec<AgentId>,
-    registry: Arc<Registry>,
-}
-
-impl Doubts {
-    /// Keeps cloned hosts from passing for clean in an answer, and returns a warning if the question is
-    /// about any. That includes a host that this very query heard while its newcomer was silent.
-    pub fn apply(self, collected: &mut Collected) -> Option<String> {
-        let Self { reported, mut newcomers, registry } = self;
-        newcomers.retain(|&agent| collected.has_heard(agent));
-        let cloned = collected.distrust(newcomers.into_iter().chain(reported).collect());
-
-        let name = |agent: &AgentId| &*registry.agents[agent.index()].host;
-        let mut names =
-            cloned.iter().take(NAMED_IN_A_WARNING).map(name).collect::<Vec<_>>().join(", ");
-        if cloned.len() > NAMED_IN_A_WARNING {
-            names += &format!(" and {} more", cloned.len() - NAMED_IN_A_WARNING);
-        }
-        (!cloned.is_empty()).then(|| {
-            format!(
-                "There are clones of {names}. A clone is not asked, and may match. \
-             `tallyproof host clones` says where they are, and what to do."
-            )
-        })
-    }
+/// What the leader's sweeps have shown of the run that a newcomer would replace.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Listened {
+    pub finding: Finding,
+    /// When the last sweep began that heard a run of this host with leave, or 0.
+    pub heard_s: u32,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -101,6 +86,9 @@ struct Lease {
     address: String,
     since: Timestamp,
     renewed: Timestamp,
+    /// Whether it lasts until it is dismissed, or its run turns up.
+    #[serde(default)]
+    is_lasting: bool,
 }
 
 impl Clones {
@@ -128,31 +116,68 @@ impl Clones {
     }
 
     /// At the leader, judges whether another agent is answering with a newcomer's key. The next
-    /// leader knows of the newcomer before this returns. One that `has_answered` took the other's
-    /// place at the relays, so the other is unheard until it next says hello.
-    pub async fn listen(&self, newcomer: Newcomer, has_answered: bool) -> Result<Finding, Refusal> {
+    /// leader knows of the newcomer before this returns.
+    pub async fn listen(&self, newcomer: Newcomer) -> Result<Listened, Refusal> {
         let (agent, registry) = (newcomer.agent, self.fleet.registry());
-        let relinks_within = says_hello_within(registry.settings.keepalive_s);
         let store = registry.agents.get(agent.index()).map(|it| it.store);
         let in_crowd = crowd_delay(store.map_or(0, |it| registry.stores[it.index()].seats));
-        let heard = move |last: &LastHeard| {
-            let was_asked = registry.agents.get(agent.index())?.counts_in(last.registry_version);
-            was_asked.then(|| !last.silent.contains_key(&agent))
-        };
         self.notices.read_new().await?;
-        let swept = self.overlay.own_sweep(heard).await?.and_then(|(at, it)| Some((at, it?)));
+        let own = self.overlay.own_sweep(|_| ()).await?;
+        // A later sweep may have ended meanwhile, which only shows more than it is taken to.
+        let read =
+            move |it: &Querier| (it.has_heard_with_leave(agent), it.heard_with_leave_s(agent));
+        let (is_heard, heard_s) = self.overlay.read(read).await?;
+        let swept = own.map(|(began, ())| began).zip(is_heard);
         let now = Instant::now();
         // Questions that are in progress must stay in doubt, if it was there before this request.
-        if has_answered || self.unjudged().has_asked_before(newcomer, now - ONE_REQUEST) {
+        if self.unjudged().has_asked_before(newcomer, now - ONE_REQUEST) {
             self.listening().displaced(newcomer, now);
         }
         let first = self.listening().first_asked(newcomer, now);
-        let relinked = has_answered.then(|| first + relinks_within);
-        let other_started = self.notices.seen(agent).max(relinked).unwrap_or(first) + in_crowd;
+        let other_started = self.notices.seen(agent).unwrap_or(first) + in_crowd;
         let finding = self.listening().judge(newcomer, other_started, swept, now);
         self.save_newcomers().await?;
         self.forget_unjudged(newcomer);
-        Ok(finding)
+        Ok(Listened { finding, heard_s })
+    }
+
+    /// Doubts a host whose new run has a disk that is `behind_s` behind the last answer of the
+    /// `earlier` run, unless that is too little to tell. If that run turns up, its report takes the
+    /// place of this one.
+    pub async fn note_disk(
+        &self,
+        AgentEntry { host, key, .. }: &AgentEntry,
+        (earlier, behind_s): (u32, u32),
+        address: String,
+    ) -> Result<(), Refusal> {
+        if behind_s <= SYNCED_WITHIN_S {
+            return Ok(());
+        }
+        let (held, now) = (self.rows_of(key)?, tables::now());
+        // One that lasts says all that there is to say, so a host adds at most one such row.
+        let is_lasting = behind_s > WRITTEN_WITHIN_S;
+        if held.iter().any(|(_, it)| it.is_lasting) || (!is_lasting && held.len() >= MAX_PER_HOST) {
+            return Ok(());
+        }
+        let machine = format!("a disk that is {behind_s} s behind");
+        let subject = format!("{host} on {machine}, at {address}");
+        let report = CloneReport { run: earlier, sign: Sign::OlderDisk, machine, running: true };
+        let lease = Lease { key: *key, report, address, since: now, renewed: now, is_lasting };
+        let change = tables::audited(&self.own_name, "host.older-disk", &subject);
+        let change = change.put(CLONES, &row_key(key, earlier), tables::encode(&lease));
+        tables::commit(&self.ledger, change, "try again").await
+    }
+
+    /// Ends the doubt about a run that was left behind, and has been given leave again.
+    pub async fn account_for(&self, key: &PublicKey, run: u32) -> Result<(), Refusal> {
+        let (row_key, (rows, leases)) = (row_key(key, run), self.leases());
+        match rows.binary_search_by(|row| row.0.cmp(&row_key)) {
+            Ok(at) if leases[at].report.sign == Sign::OlderDisk => {
+                let change = Change::new().delete(CLONES, &row_key);
+                tables::commit(&self.ledger, change, "try again").await
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Remembers an agent that asks for leave to answer, in case no leader can be told of it.
@@ -219,10 +244,10 @@ impl Clones {
     pub async fn tidy(&self) -> Result<(), Refusal> {
         self.listening().forget_lapsed(Instant::now());
         self.save_newcomers().await?;
-        let rows = self.leases().0;
+        let (rows, leases) = self.leases();
         let expired = expire(
             &mut self.unrenewed.lock().expect("nothing panics while holding this"),
-            rows.iter().cloned(),
+            rows.iter().zip(&*leases).filter(|it| !it.1.is_lasting).map(|it| it.0.clone()),
             Instant::now(),
         );
         if expired.is_empty() {
@@ -257,7 +282,8 @@ impl Clones {
         Err(Refusal::unavailable("the leader is changing: try again"))
     }
 
-    /// Begins, renews or ends a clone's lease.
+    /// Begins, renews or ends a clone's lease. One that has ended stays as a row for a lease's
+    /// length, so that a slow report cannot begin it again.
     pub async fn record(
         &self,
         AgentEntry { host, key, .. }: &AgentEntry,
@@ -275,23 +301,30 @@ impl Clones {
         let is_crowded = report.running && held.len() >= MAX_PER_HOST && find(&row_key).is_none();
         let row_key = if is_crowded { format!("{}/more", key.0) } else { row_key };
         let (change, since) = match find(&row_key) {
-            None if !report.running => return Ok(()),
-            Some(_) if !report.running => {
-                let change = Change::new().delete(CLONES, &row_key);
-                return tables::commit(&self.ledger, change, "try again").await;
+            Some(own) if !own.report.running => return Ok(()),
+            None if !report.running && held.len() >= MAX_PER_HOST => return Ok(()),
+            _ if !report.running => {
+                callers::count_change()?;
+                (Change::new(), now)
             }
-            Some(own) if now.duration_since(own.renewed).abs() < RENEW_AFTER => return Ok(()),
-            Some(own) => (Change::new(), own.since),
+            Some(own) if own.report.sign != Sign::OlderDisk => {
+                if now.duration_since(own.renewed).abs() < RENEW_AFTER {
+                    return Ok(());
+                }
+                (Change::new(), own.since)
+            }
             // A key that has made too many changes still puts its host in doubt, with no audit entry.
             // It cannot withdraw the report, so its rows bound its writes.
-            None if callers::count_change().is_err() => (Change::new(), now),
-            None => {
+            _ if callers::count_change().is_err() => (Change::new(), now),
+            _ => {
                 let subject = format!("{host} on {}, at {address}", report.machine);
                 (tables::audited(&self.own_name, "host.clone", &subject), now)
             }
         };
-        let lease = tables::encode(&Lease { key: *key, report, address, since, renewed: now });
-        self.ledger.change(change.put(CLONES, &row_key, lease), ledger_deadline()).await?;
+        let lease = Lease { key: *key, report, address, since, renewed: now, is_lasting: false };
+        self.ledger
+            .change(change.put(CLONES, &row_key, tables::encode(&lease)), ledger_deadline())
+            .await?;
         Ok(())
     }
 
@@ -320,7 +353,8 @@ impl Clones {
             };
             Some((id, clone))
         };
-        let mut clones: Vec<_> = leases.iter().filter_map(listed).collect();
+        let mut clones: Vec<_> =
+            leases.iter().filter(|it| it.report.running).filter_map(listed).collect();
         clones.sort_by_key(|(id, clone)| (*id, clone.since));
         clones
     }
@@ -332,14 +366,17 @@ impl Clones {
         // No leader has let these in. One that has started all the same is beside the other agent.
         listed.retain(|it| !listening.came_after(it, asked));
         // The last leader's may have been let in since.
-        let silent = listening.silent_since(asked, Instant::now());
-        let silent = silent.filter(|it| !self.has_started(it));
-        let mut newcomers: Vec<_> = silent.chain(listed).map(|it| it.agent).collect();
+        let waiting = listening.waiting_since(asked, Instant::now());
+        let waiting = waiting.filter(|it| !self.has_started(it));
+        let mut newcomers: Vec<_> = waiting.chain(listed).map(|it| it.agent).collect();
         drop(listening);
         let unjudged = Vec::from_iter(self.unjudged().before(asked).map(|(it, _)| it));
         newcomers.extend(unjudged.iter().filter(|it| self.has_a_rival(it)).map(|it| it.agent));
-        let reported = self.list().into_iter().map(|(agent, _)| agent).collect();
-        Doubts { reported, newcomers, registry: self.fleet.registry() }
+        let (older, reported): (Vec<_>, _) =
+            self.list().into_iter().partition(|it| it.1.sign == Sign::OlderDisk);
+        let [older_disks, reported] =
+            [older, reported].map(|all| all.iter().map(|it| it.0).collect());
+        Doubts { reported, newcomers, older_disks, registry: self.fleet.registry() }
     }
 
     fn has_started(&self, newcomer: &Newcomer) -> bool {

@@ -40,6 +40,8 @@ pub struct Leases {
     reader: tokio::sync::Mutex<Reader>,
     switched_off: watch::Sender<Arc<Vec<AgentId>>>,
     lapsed: watch::Sender<Arc<Vec<AgentId>>>,
+    /// By agent ID, the run that has leave, as soon as its notice has been read.
+    runs: watch::Sender<Arc<Vec<u32>>>,
     requests: mpsc::Sender<Request>,
 }
 
@@ -74,8 +76,21 @@ impl Leases {
         off_lease_s: u32,
     ) -> (Self, mpsc::Receiver<Request>) {
         let (requests, inbox) = mpsc::channel(MAX_WAITING);
-        let (table, reader, switched_off, lapsed) = Default::default();
-        (Self { ledger, fleet, off_lease_s, table, reader, switched_off, lapsed, requests }, inbox)
+        let (table, reader, switched_off, lapsed, runs) = Default::default();
+        (
+            Self {
+                ledger,
+                fleet,
+                off_lease_s,
+                table,
+                reader,
+                switched_off,
+                lapsed,
+                runs,
+                requests,
+            },
+            inbox,
+        )
     }
 
     /// The registered hosts whose lease is in force, in order of ID. It is complete before this
@@ -157,20 +172,31 @@ impl Leases {
         }
     }
 
-    /// Tells the protocol which hosts are switched off, and ends the leases of any that a sweep hears.
+    /// Tells the protocol which run of each host has leave. Later sweeps go by that.
+    pub async fn tell_runs(&self, overlay: &Overlay) {
+        let runs = self.runs.subscribe();
+        overlay.tell(move |querier, _, _| querier.set_runs(runs.borrow().clone())).await;
+    }
+
+    /// Tells the protocol what the notices say, and ends the leases of any hosts that a sweep hears.
     pub async fn follow_sweeps(
         self: Arc<Self>,
         overlay: Arc<Overlay>,
         mut back_on: mpsc::Receiver<(Vec<AgentId>, Instant)>,
     ) {
-        let mut switched_off = self.switched_off();
+        let (mut switched_off, mut runs) = (self.switched_off(), self.runs.subscribe());
+        let mut log = self.ledger.watch(NOTICES);
         switched_off.mark_changed();
+        runs.mark_changed();
         loop {
             tokio::select! {
                 Ok(()) = switched_off.changed() => {
                     let agents = switched_off.borrow_and_update().clone();
                     overlay.tell(|querier, _, _| querier.set_switched_off(agents)).await;
                 }
+                // A run says no as soon as it has leave, so this does not wait for the next refresh.
+                Ok(()) = log.changed() => drop(self.read_new().await),
+                Ok(()) = runs.changed() => self.tell_runs(&overlay).await,
                 Some((agents, sweep_began)) = back_on.recv() => self.heard(agents, sweep_began),
                 else => return,
             }
@@ -244,6 +270,7 @@ impl Leases {
             let mut rows = run_blocking(merge).await?;
             if rows.len() < ROWS_AT_ONCE {
                 reader.revision = revision;
+                self.runs.send_replace(self.table().runs.clone());
             }
             if let Some(last) = rows.pop() {
                 reader.last_key = Some(last.key);

@@ -1,6 +1,7 @@
 //! The latest notice of every host, in memory.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
@@ -17,7 +18,7 @@ pub struct Entry {
     /// How long the host counts as switched off from `at_s`. 0 means that the host is on.
     pub lease_s: u32,
     /// The run of the agent that gave the notice. The log keeps these apart: see [`super::log`].
-    /// It is 0 for the end of a lease, since a receipt does not say which run made it.
+    /// It is 0 for the end of a lease, which gives no run leave.
     #[serde(skip)]
     pub run: u32,
 }
@@ -28,6 +29,8 @@ pub struct Entry {
 pub struct Table {
     /// By agent ID, with when this querier first saw the entry.
     hosts: Vec<Option<(Entry, Instant)>>,
+    /// By agent ID, the run of that entry.
+    pub runs: Arc<Vec<u32>>,
 }
 
 impl Entry {
@@ -81,9 +84,11 @@ impl Table {
         let index = entry.agent.index();
         if index >= self.hosts.len() {
             self.hosts.resize(index + 1, None);
+            Arc::make_mut(&mut self.runs).resize(index + 1, 0);
         }
         if self.hosts[index].is_none_or(|(held, _)| held.precedence() < entry.precedence()) {
             self.hosts[index] = Some((entry, now));
+            Arc::make_mut(&mut self.runs)[index] = entry.run;
         }
     }
 

@@ -49,6 +49,9 @@ pub async fn report(
     let Member::Agent(agent) = member else {
         return Err(Refusal::new(StatusCode::FORBIDDEN, "only agents have clones"));
     };
+    if report.sign == Sign::OlderDisk {
+        return Err(Refusal::bad_request("only the queriers can tell that a disk is older"));
+    }
     if is_replaced {
         report.sign = Sign::Replaced;
     }
@@ -71,8 +74,9 @@ pub async fn report(
 
 /// Forget a host's clones
 ///
-/// For clones that were unplugged, whose reports would otherwise last ten minutes. One that is still
-/// running reports itself again. Needs the admin role.
+/// For clones that were unplugged, whose reports would otherwise last ten minutes, and for a host
+/// whose own disk was rolled back. A clone that is still running reports itself again. Needs the
+/// admin role.
 #[utoipa::path(delete, path = "/v1/clones/{host}", tag = "fleet", operation_id = "dismiss_clones",
     params(("host" = String, Path)), responses((status = 204, description = "Forgotten.")))]
 pub async fn dismiss(

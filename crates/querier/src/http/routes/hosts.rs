@@ -1,31 +1,22 @@
-//! Which hosts are on: their own notices, and the list that an operator reads.
+//! The list of hosts that an operator reads.
 
 use std::sync::Arc;
 
+use axum::Json;
 use axum::extract::State;
-use axum::http::StatusCode;
-use axum::response::{IntoResponse, Response};
-use axum::{Extension, Json};
-use serde::{Deserialize, Serialize};
-use tallyproof_api::clones::Sign;
-use tallyproof_api::enrolment::Member;
+use serde::Deserialize;
 use tallyproof_api::hosts::{HostPage, HostState, ListedHost};
-use tallyproof_api::notice::{NextSerial, Notice, Power};
 use tallyproof_registry::AgentId;
-use utoipa::{IntoParams, ToSchema};
+use utoipa::IntoParams;
 
-use super::extract::{Body, Query, Reader};
-use super::replies::pending;
-use super::signed::Enrolled;
-use crate::asking::sweeper::{Running, Sweeper};
+use super::extract::{Query, Reader};
+use crate::asking::sweeper::Sweeper;
 use crate::blocking::run_queued;
-use crate::fleet::clones::{Clones, Finding, Newcomer};
-use crate::fleet::leases::{Entry, Leases, Outcome};
+use crate::fleet::leases::Leases;
 use crate::fleet::presence::Presence;
 use crate::fleet::presence::hosts::Snapshot;
 use crate::fleet::registry::Fleet;
 use crate::freshness;
-use crate::http::connections::Connection;
 use crate::refusal::Refusal;
 
 const MAX_PAGE: usize = 10_000;
@@ -43,21 +34,6 @@ pub struct Filter {
     from: Option<u32>,
     /// 1,000 if not given, and at most 10,000.
     limit: Option<usize>,
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub struct Sender {
-    /// Whether the agent has been answering while another may have its key.
-    #[serde(default)]
-    unchecked: bool,
-}
-
-#[derive(Serialize, ToSchema)]
-pub struct WrongSerial {
-    #[serde(flatten)]
-    refusal: Refusal,
-    next_serial: u32,
 }
 
 /// List hosts, with their state and when each was last heard
@@ -102,80 +78,4 @@ pub async fn list(
         Json(HostPage { hosts, next: agents.next().map(|(id, _)| id.0), current })
     };
     Ok(run_queued(page).await)
-}
-
-/// Give notice that the caller is switching off, or is on again
-///
-/// For agents, which sign the request.
-#[utoipa::path(post, path = "/v1/notices", tag = "enrolment", params(Sender), request_body = Notice,
-    responses((status = 200, description = "The notice is saved.", body = NextSerial),
-        (status = 202, description = "A sweep has yet to show whether another agent has this key. The caller must be silent, and say `starting`.", body = Object),
-        (status = 423, description = "Another agent is answering with this key, or has been given its name.", body = Refusal),
-        (status = 409, description = "The notice has the wrong serial.", body = WrongSerial)))]
-#[expect(clippy::too_many_arguments, reason = "a handler names each part that it calls")]
-pub async fn notice(
-    State(clones): State<Arc<Clones>>,
-    State(leases): State<Arc<Leases>>,
-    State(sweeper): State<Arc<Sweeper>>,
-    State(presence): State<Arc<Presence>>,
-    Extension(connection): Extension<Arc<Connection>>,
-    Enrolled(member, _): Enrolled,
-    Query(Sender { unchecked }): Query<Sender>,
-    Body(notice): Body<Notice>,
-) -> Result<Response, Refusal> {
-    let Member::Agent(agent) = member else {
-        return Err(Refusal::new(StatusCode::FORBIDDEN, "only agents give notice"));
-    };
-    let newcomer = Newcomer { agent, run: notice.run };
-    if notice.power == Power::Starting || (notice.power == Power::On && unchecked) {
-        clones.note_unjudged(newcomer);
-        let other_run = |it: &Entry| it.lease_s == 0 && it.run != notice.run;
-        if leases.latest(agent).filter(other_run).is_some() {
-            // It may just have given notice of switching off, at another querier. Then it must not be
-            // listened for, or its own receipts would make it a clone.
-            leases.sync().await?;
-        }
-        let latest = leases.latest(agent);
-        // What follows is decided on this querier's copy of the log, so insist on the serial that
-        // follows from that copy. If the copy is stale, the notice is then refused.
-        let next_serial = latest.map_or(1, |latest| latest.serial.saturating_add(1));
-        if notice.serial != next_serial {
-            return Ok(wrong_serial(next_serial));
-        }
-        if notice.power == Power::On {
-            if clones.has_a_rival(&newcomer) {
-                return Ok(pending());
-            }
-        } else if latest.filter(other_run).is_some() {
-            let finding = sweeper.listen(newcomer, unchecked).await?;
-            clones.forget_unjudged(newcomer);
-            match finding {
-                Finding::Alone => {}
-                Finding::NotYetKnown => return Ok(pending()),
-                Finding::HeardElsewhere => {
-                    return Err(Refusal::new(StatusCode::LOCKED, Sign::HeardElsewhere.reason()));
-                }
-            }
-        }
-    } else {
-        clones.forget_unjudged(newcomer);
-    }
-    let is_on = notice.power != Power::Off;
-    let Outcome { taken, next_serial } = leases.submit(agent, notice).await?;
-    if taken {
-        clones.forget_unjudged(newcomer);
-    }
-    if taken && is_on && presence.is_a_return(agent, connection.source) {
-        sweeper.expect(Running { agent, displaced_run: None }).await;
-    }
-    Ok(if taken {
-        Json(NextSerial { next_serial }).into_response()
-    } else {
-        wrong_serial(next_serial)
-    })
-}
-
-fn wrong_serial(next_serial: u32) -> Response {
-    let refusal = Refusal::conflict("a notice is used only once: send one with `next_serial`");
-    (refusal.code, Json(WrongSerial { refusal, next_serial })).into_response()
 }

@@ -15,6 +15,7 @@ mod indicators;
 mod keys;
 mod members;
 mod monitors;
+mod notices;
 mod one_host;
 mod outages;
 mod places;
@@ -117,7 +118,7 @@ fn documented() -> OpenApiRouter<AppState> {
         .routes(routes!(fleet::relays, enrol::relay))
         .routes(routes!(members::remove_relay))
         .routes(routes!(hosts::list, enrol::agent))
-        .routes(routes!(hosts::notice))
+        .routes(routes!(notices::notice))
         .routes(routes!(clones::list, clones::report))
         .routes(routes!(clones::dismiss))
         .routes(routes!(members::host, members::revoke_host))

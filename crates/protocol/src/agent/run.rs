@@ -1,0 +1,162 @@
+//! A run of an agent, from its start to its end. Each has keys of its own for its receipts, and only
+//! the one that has the queriers' leave can say no for its host.
+
+use std::{net::SocketAddr, time::Duration};
+
+use super::{Agent, next_idle, twins::Twins};
+use crate::{
+    Node, Outbox, Time,
+    tuning::TUNING,
+    wire::{Frame, FromAgent, Greeting, Kind, ToAgent},
+};
+
+/// By this long after its leave, every sweep that is open knows a run.
+const KNOWN_AFTER: Duration = Duration::from_secs(3);
+
+/// Any relay, or a neighbour that spoils tags, can have a run asked for its name. So that makes it
+/// call the queriers at most this often.
+const CALL_GAP: Duration = Duration::from_secs(300);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Leave {
+    #[default]
+    Held,
+    Lacking,
+}
+
+#[derive(Default)]
+pub struct Run {
+    pub id: u32,
+    pub leave: Leave,
+    /// Until then its receipts name it.
+    named_until: Time,
+    may_call_at: Time,
+    /// Made when it is first needed, which for most runs is only while they start.
+    twins: Option<Box<Twins>>,
+}
+
+/// An agent that only greets. Its relays go on asking any other agent with its key.
+pub struct Silent<'a>(pub &'a mut Agent);
+
+impl Run {
+    pub fn name_at(&self, now: Time) -> Option<u32> {
+        (now < self.named_until).then_some(self.id)
+    }
+
+    pub fn greet_at(&self) -> Option<Time> {
+        self.twins.as_ref()?.greet_at
+    }
+}
+
+impl Agent {
+    /// Makes a new agent a run that has yet to be given leave. `id` must be random: two runs with
+    /// the same would share a keystream. Without this it is run 0, which suits only a simulated host
+    /// that has given no notice.
+    pub fn begin_run(&mut self, now: Time, id: u32) {
+        self.run = Run { id, leave: Leave::Lacking, named_until: Time::NEVER, ..Run::default() };
+        self.twins().greet_soon(now);
+        self.set_timer();
+    }
+
+    pub fn run(&self) -> u32 {
+        self.run.id
+    }
+
+    pub fn set_leave(&mut self, now: Time, leave: Leave) {
+        if std::mem::replace(&mut self.run.leave, leave) == leave {
+            return;
+        }
+        match leave {
+            Leave::Held => {
+                self.run.named_until = now + KNOWN_AFTER;
+                self.twins().rest(now);
+                self.set_timer();
+            }
+            Leave::Lacking => {
+                self.run.named_until = Time::NEVER;
+                self.greet_at_once(now);
+            }
+        }
+    }
+
+    pub fn greet_at_once(&mut self, now: Time) {
+        self.twins().greet_at_once(now);
+        self.set_timer();
+    }
+
+    /// Opens its links, as a new agent would, after it has been [`Silent`].
+    pub fn end_silence(&mut self, now: Time) {
+        self.uplinks.clear();
+        self.idle_at = next_idle(now);
+        self.link(now);
+    }
+
+    /// Another run that has lately proven that it has this agent's key.
+    pub fn twin(&self, now: Time) -> Option<u32> {
+        self.run.twins.as_ref()?.twin(now)
+    }
+
+    /// When the last sweep began that this disk answered with leave: see [`Self::replay_window`].
+    pub fn swept_s(&self) -> Option<u32> {
+        self.evaluated.swept_s()
+    }
+
+    /// While another machine may be the host, this one's "no" proves nothing.
+    pub(super) fn may_be_a_clone(&self, now: Time) -> bool {
+        self.run.leave == Leave::Lacking || self.twin(now).is_some()
+    }
+
+    /// A tag was wrong, perhaps because the ledger no longer names this run.
+    pub(super) fn note_asked_for_name(&mut self, now: Time) {
+        if self.run.name_at(now).is_none() && self.run.may_call_at <= now {
+            (self.run.may_call_at, self.has_moved) = (now + CALL_GAP, true);
+        }
+    }
+
+    pub(super) fn greet(&mut self, now: Time, out: &mut Outbox) -> Option<()> {
+        let twins = self.run.twins.as_mut()?;
+        let greeting = FromAgent::Greeting(twins.greet(now)?);
+        if self.run.leave == Leave::Held {
+            twins.rest(now);
+        }
+        for uplink in &self.uplinks {
+            uplink.send(self.credentials.agent, &greeting, TUNING.copies, out);
+        }
+        Some(())
+    }
+
+    pub(super) fn take_greeting(
+        &mut self,
+        now: Time,
+        (uplink, greeting): (usize, Greeting),
+        out: &mut Outbox,
+    ) {
+        if let Some(reply) = self.twins().take(now, uplink, greeting) {
+            let reply = FromAgent::Greeting(reply);
+            self.uplinks[uplink].send(self.credentials.agent, &reply, TUNING.copies, out);
+        }
+        self.set_timer();
+    }
+
+    fn twins(&mut self) -> &mut Twins {
+        let (id, keepalive_s) = (self.run.id, self.credentials.store_config.keepalive_s);
+        self.run.twins.get_or_insert_with(|| Twins::new(&self.key, id, keepalive_s).into())
+    }
+}
+
+impl Node for Silent<'_> {
+    fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8], out: &mut Outbox) {
+        let frame = Frame::parse(datagram).filter(|it| it.kind == Kind::ToAgent);
+        if let Some(ToAgent::Greeting { .. }) = frame.and_then(Frame::peek) {
+            self.0.receive(now, from, datagram, out);
+        }
+    }
+
+    fn wake(&mut self, now: Time, out: &mut Outbox) {
+        self.0.greet(now, out);
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        self.0.run.greet_at()
+    }
+}

@@ -1,0 +1,112 @@
+//! Hosts' notices, by which a run of an agent gets leave to say no for its host, and gives it up.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use serde::Serialize;
+use tallyproof_api::clones::Sign;
+use tallyproof_api::enrolment::Member;
+use tallyproof_api::notice::{Claim, NextSerial, Notice, Power};
+use utoipa::ToSchema;
+
+use super::extract::{Body, Query};
+use super::replies::pending;
+use super::signed::Enrolled;
+use crate::asking::sweeper::{Running, Sweeper};
+use crate::fleet::clones::{Clones, Finding, Listened, Newcomer};
+use crate::fleet::leases::{Leases, Outcome};
+use crate::fleet::presence::Presence;
+use crate::fleet::registry::Fleet;
+use crate::http::connections::Connection;
+use crate::refusal::Refusal;
+
+#[derive(Serialize, ToSchema)]
+pub struct WrongSerial {
+    #[serde(flatten)]
+    refusal: Refusal,
+    next_serial: u32,
+}
+
+/// Give notice that the caller is switching off, or is on again
+///
+/// For agents, which sign the request.
+#[utoipa::path(post, path = "/v1/notices", tag = "enrolment", params(Claim), request_body = Notice,
+    responses((status = 200, description = "The notice is saved.", body = NextSerial),
+        (status = 202, description = "Another run of this host has leave, and a sweep has yet to show that it is gone.", body = Object),
+        (status = 423, description = "Another agent is answering with this key, or has been given its name.", body = Refusal),
+        (status = 409, description = "The notice has the wrong serial.", body = WrongSerial)))]
+#[expect(clippy::too_many_arguments, reason = "a handler names each part that it calls")]
+pub async fn notice(
+    State(fleet): State<Arc<Fleet>>,
+    State(clones): State<Arc<Clones>>,
+    State(leases): State<Arc<Leases>>,
+    State(sweeper): State<Arc<Sweeper>>,
+    State(presence): State<Arc<Presence>>,
+    Extension(connection): Extension<Arc<Connection>>,
+    Enrolled(member, _): Enrolled,
+    Query(claim): Query<Claim>,
+    Body(notice): Body<Notice>,
+) -> Result<Response, Refusal> {
+    let Member::Agent(agent) = member else {
+        return Err(Refusal::new(StatusCode::FORBIDDEN, "only agents give notice"));
+    };
+    let (newcomer, is_on) = (Newcomer { agent, run: notice.run }, notice.power == Power::On);
+    match is_on {
+        true => clones.note_unjudged(newcomer),
+        false => clones.forget_unjudged(newcomer),
+    }
+    if is_on || claim.lacks_leave {
+        if clones.has_a_rival(&newcomer) {
+            // It may just have given notice of switching off, at another querier.
+            leases.sync().await?;
+        }
+        let latest = leases.latest(agent);
+        // What follows is decided on this querier's copy of the log, so insist on the serial that
+        // follows from that copy. If the copy is stale, the notice is then refused.
+        let next_serial = latest.map_or(1, |latest| latest.serial.saturating_add(1));
+        if notice.serial != next_serial {
+            return Ok(wrong_serial(next_serial));
+        }
+        let registry = fleet.registry();
+        let host = &registry.agents[agent.index()];
+        match latest.and_then(|it| it.running()).filter(|&run| run != notice.run) {
+            None => {}
+            // Or the next run would have leave without being listened for.
+            Some(_) if !is_on => return Ok(pending()),
+            Some(rival) => {
+                let Listened { finding, heard_s } = sweeper.listen(newcomer).await?;
+                clones.forget_unjudged(newcomer);
+                match if claim.twin == Some(rival) { Finding::HeardElsewhere } else { finding } {
+                    Finding::Alone => {}
+                    Finding::NotYetKnown => return Ok(pending()),
+                    Finding::HeardElsewhere => {
+                        return Err(Refusal::new(
+                            StatusCode::LOCKED,
+                            Sign::HeardElsewhere.reason(),
+                        ));
+                    }
+                }
+                let behind_s = claim.swept_s.map_or(0, |it| heard_s.saturating_sub(it));
+                clones.note_disk(host, (rival, behind_s), connection.source.to_string()).await?;
+            }
+        }
+        clones.account_for(&host.key, notice.run).await?;
+    }
+    let Outcome { taken, next_serial } = leases.submit(agent, notice).await?;
+    if !taken {
+        return Ok(wrong_serial(next_serial));
+    }
+    clones.forget_unjudged(newcomer);
+    if is_on && presence.is_a_return(agent, connection.source) {
+        sweeper.expect(Running { agent, displaced_run: None }).await;
+    }
+    Ok(Json(NextSerial { next_serial }).into_response())
+}
+
+fn wrong_serial(next_serial: u32) -> Response {
+    let refusal = Refusal::conflict("a notice is used only once: send one with `next_serial`");
+    (refusal.code, Json(WrongSerial { refusal, next_serial })).into_response()
+}
