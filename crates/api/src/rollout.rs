@@ -21,6 +21,9 @@ pub struct Imported {
     pub added: usize,
     pub changed: usize,
     pub removed: usize,
+    /// The file's other columns and its rows of totals, in words.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub left_out: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -75,7 +78,8 @@ pub fn own_build() -> String {
 
 impl std::fmt::Display for Imported {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        let Self { stores, added, changed, removed } = self;
-        write!(f, "{stores} on the list: {added} added, {changed} changed, {removed} removed")
+        let Self { stores, added, changed, removed, left_out } = self;
+        write!(f, "{stores} on the list: {added} added, {changed} changed, {removed} removed")?;
+        if left_out.is_empty() { Ok(()) } else { write!(f, ". Left out: {}", left_out.join(", ")) }
     }
 }

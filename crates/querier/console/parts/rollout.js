@@ -21,8 +21,11 @@ export function rolloutView(left) {
     target.value = "";
     if (csv === undefined) return;
     try {
-      const { added, changed, removed } = await put("/v1/store-list", { csv, dry_run: true });
-      if (!confirm(`Add ${added}, change ${changed} and remove ${removed} of the stores?`)) return;
+      const trial = await put("/v1/store-list", { csv, dry_run: true });
+      const { added, changed, removed, left_out } = trial;
+      const note = left_out ? ` Left out: ${left_out.join(", ")}.` : "";
+      const question = `Add ${added}, change ${changed} and remove ${removed} of the stores?`;
+      if (!confirm(question + note)) return;
       await put("/v1/store-list", { csv });
       fill(outcome, "Imported.");
       await refresh();

@@ -16,6 +16,8 @@ pub struct StoreList {
     pub stores: BTreeMap<String, ListedStore>,
     /// Every subnet with its store, in order of address.
     pub(super) subnets: Vec<(IpNet, String)>,
+    /// What its file had besides the stores. This is not stored.
+    pub(super) left_out: Vec<String>,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -57,7 +59,7 @@ impl StoreList {
             subnets.extend(store.subnets.iter().map(|subnet| (*subnet, name.clone())));
         }
         subnets.sort();
-        Self { stores, subnets }
+        Self { stores, left_out: Vec::new(), subnets }
     }
 
     /// The store in which a token with these limits may enrol the host.
@@ -99,6 +101,7 @@ impl StoreList {
             stores: self.stores.len(),
             added: self.stores.len() - kept().count(),
             changed: kept().filter(|(new, old)| new != old).count(),
+            left_out: self.left_out.clone(),
             removed: old.stores.len() - kept().count(),
         }
     }

@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use ipnet::IpNet;
+use tallyproof_question::nearest;
 
 use super::list::{ListedHours, ListedStore, StoreList};
 use super::sheet::{self, Row};
 use crate::names::check_name;
 
 const COLUMNS: [&str; 6] = ["store", "subnets", "region", "hosts", "hours", "time_zone"];
+/// Of the columns and rows that are left out.
+const MAX_NAMED: usize = 10;
 /// What spreadsheets call a row of sums, in lower case.
 const TOTALS: [&str; 10] = [
     "total", "totals", "subtotal", "sum", "totale", "totaal", "totalt", "summe", "gesamt", "somme",
@@ -22,25 +25,29 @@ pub fn parse(csv: &str) -> Result<StoreList, String> {
     let rows = sheet::rows(csv, |row| !columns(row)[..2].contains(&None))?;
     let (heading, rows) = rows.split_first().ok_or_else(|| bad_heading(None))?;
     let columns = columns(heading);
-    let stray = |row: &Row| {
-        let is_stray = |&at: &usize| !columns.contains(&Some(at)) && !row.cells[at].is_empty();
-        (0..row.cells.len()).find(is_stray)
-    };
-    if columns[..2].contains(&None) || stray(heading).is_some() {
-        return Err(bad_heading(stray(heading).map(|at| &heading.cells[at])));
+    let name_of = |at| heading.cells.get(at).unwrap_or_default();
+    let others = (0..heading.cells.len()).filter(|at| !columns.contains(&Some(*at)));
+    let others = Vec::from_iter(others.map(name_of).filter(|it| !it.is_empty()));
+    let misspelt = others.iter().copied().find(|it| nearest(it, COLUMNS).is_some());
+    if columns[..2].contains(&None) || misspelt.is_some() {
+        return Err(bad_heading(misspelt.or(others.first().copied())));
     }
+    let mut left_out = Vec::from_iter(others.iter().map(|it| format!("the column {it:.40}")));
     let width = columns.iter().flatten().max().map_or(0, |last| last + 1);
     let mut stores = BTreeMap::new();
-    for row @ Row { line, cells } in rows {
+    for Row { line, cells } in rows {
         let [name, subnets, region, hosts, hours, time_zone] =
             columns.map(|at| at.and_then(|at| cells.get(at)).unwrap_or_default());
         if subnets.is_empty() && !hosts.is_empty() && is_total(name, region) {
+            left_out.push(format!("the total on line {line}"));
             continue;
         }
-        if cells.len() < width || stray(row).is_some() {
+        let is_stray = |(at, cell): (usize, &str)| name_of(at).is_empty() && !cell.is_empty();
+        if cells.len() < width || cells.iter().enumerate().any(is_stray) {
             return Err(format!(
-                "line {line}: the first line has {width} columns, and this has {}: give each \
+                "line {line}: the first line has {} columns, and this has {}: give each \
                  value a named column, and spaces between subnets",
+                heading.cells.len(),
                 cells.len()
             ));
         }
@@ -61,7 +68,11 @@ pub fn parse(csv: &str) -> Result<StoreList, String> {
     if stores.is_empty() {
         return Err("the list has no stores".into());
     }
-    let list = StoreList::new(stores);
+    if left_out.len() > MAX_NAMED {
+        let more = left_out.split_off(MAX_NAMED).len();
+        left_out.push(format!("{more} more"));
+    }
+    let list = StoreList { left_out, ..StoreList::new(stores) };
     // Subnets either nest or are apart, so in sorted order any overlap shows between neighbours.
     match list.subnets.array_windows().find(|[(outer, _), (inner, _)]| outer.contains(inner)) {
         Some([(outer, one), (inner, other)]) => {
@@ -98,7 +109,10 @@ fn store(name: &str, subnets: &str, region: &str, hosts: &str) -> Result<ListedS
     check_name("a store's name", name).map_err(|it| it.reason)?;
     let [region, hosts] = [region, hosts].map(|cell| Some(cell).filter(|it| !it.is_empty()));
     region.iter().try_for_each(|it| check_name("a region's name", it)).map_err(|it| it.reason)?;
-    let count = |it: &str| it.parse().map_err(|_| format!("{it:?} is not a number of hosts"));
+    let count = |it: &str| {
+        sheet::whole_number(it)
+            .ok_or_else(|| format!("{it:?} is not a number of hosts, such as 1000"))
+    };
     Ok(ListedStore {
         region: region.map(Into::into),
         subnets: subnets
@@ -185,12 +199,32 @@ mod tests {
     }
 
     #[test]
+    fn other_columns_and_totals_are_left_out_by_name() {
+        let list = parse("store,Manager,subnets,hosts\na,Ann,10.0.0.0/24,7\nTotal,,,7").unwrap();
+        assert_eq!((list.stores.len(), list.subnets.len()), (1, 1));
+        let said = list.compared_with(&StoreList::default()).to_string();
+        assert!(said.ends_with("Left out: the column Manager, the total on line 3"), "{said}");
+    }
+
+    #[test]
+    fn a_number_of_hosts_is_read_in_any_format_that_has_one_meaning() {
+        for cell in ["1900", "1900.0", "1900,00", "1.900E+03", "1,900", "1.900", "1\u{a0}900"] {
+            assert_eq!(sheet::whole_number(cell), Some(1900), "{cell}");
+        }
+        for cell in ["1.000", "12,5", "19 00", "NaN", "inf", "-1", "1e10", ",", "n/a"] {
+            assert_eq!(sheet::whole_number(cell), None, "{cell}");
+        }
+    }
+
+    #[test]
     fn a_malformed_list_is_refused_with_the_place_of_its_mistake() {
         for heading in ["", "a,10.0.0.0/8", "store", "store,subnets,regoin", "store,subnets,store"]
         {
             assert!(parse(heading).err().unwrap().contains("first line"), "{heading}");
         }
-        assert!(parse("store,manager,subnets").err().unwrap().contains("remove \"manager\""));
+        assert!(
+            parse("store,manager,subnets,Regions").err().unwrap().contains("remove \"Regions\"")
+        );
         for (lines, complaint) in [
             ("", "no stores"),
             ("a,,\nb", "line 3: the first line has 3 columns, and this has 1"),

@@ -26,6 +26,19 @@ pub fn rows(text: &str, is_heading: impl Fn(&Row) -> bool) -> Result<Vec<Row>, S
     table(SEPARATORS.into_iter().min_by_key(rank).unwrap_or(b',')).collect()
 }
 
+/// Reads `1900`, `1900.0`, `1.9E+03` or `1,900`, with any usual mark between thousands. `None` for
+/// `1.000`, which is a whole number in two ways.
+pub fn whole_number(cell: &str) -> Option<u32> {
+    let decimal = cell.replace(',', ".").parse::<f64>().ok();
+    let decimal = decimal.and_then(|it| it.to_string().parse().ok());
+    let groups = Vec::from_iter(cell.split([',', '.', '\'', ' ', '\u{a0}', '\u{202f}']));
+    let is_grouped = groups[0].len() <= 3 && groups[1..].iter().all(|it| it.len() == 3);
+    match (decimal, groups.concat().parse().ok().filter(|_| is_grouped)) {
+        (Some(one), Some(other)) if one != other => None,
+        (one, other) => one.or(other),
+    }
+}
+
 fn split(text: &str, separator: u8) -> impl Iterator<Item = Result<Row, String>> {
     let mut builder = csv::ReaderBuilder::new();
     builder.delimiter(separator).has_headers(false).flexible(true).trim(csv::Trim::All);
