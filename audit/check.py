@@ -689,7 +689,7 @@ def switched_off_gave_notice(a):
             )
 
 
-@promise("D6", "evidence holds by docs/protocol.md, and gives the answer's count, estimates, interval and status")
+@promise("D6", "evidence holds by docs/evidence.md, and gives the answer's count, estimates, interval and status")
 def evidence_gives_the_answer(a):
     yield unless(
         a.world.registry["fleet_key"] == a.world.run["fleet_key"],

@@ -33,6 +33,11 @@ The rule for a scope that is switched off is "nobody in it was heard", and not "
 The old rule wanted the count to pass the earlier likely range. That range already held every host of a dark store, so one dark store of 190 hid a growth from 5 to 140, and with closed stores in it nothing would show at night.
 The rule now goes by what *changed* among the hosts with no verdict. A rise that the returning hosts could explain is "or newly heard", and a fall that the departing ones could explain is not shown.
 
+A first version allowed for no chance between suspect answers. On 30,000 hosts with 14% of them coming and going, it called 7,367 to 7,370 a rise. Suspect answers now allow for the spread of the unheard matches, but not for their number.
+
+With the lab's usual churn, on 30,000 uneven hosts, four watches ran for two minutes while a store went dark, 60 stores of 160 closed and opened, and a querier was killed. Three questions whose truth never moved showed no change in 108 answers.
+The fourth showed each of its three rises and its fall at the first answer that had them.
+
 The console sends each answer's `level` to `POST /v1/trend`. Working the trend out from History would have read up to 50,000 labels for each point, and missed the answers that were not saved.
 
 ## Smaller choices

@@ -1,6 +1,6 @@
 //! The sentences about an answer's groups.
 
-use tallyproof_sketch::{Answer, Status};
+use tallyproof_sketch::{Answer, MAX_GROUPS, Status};
 
 use super::reading::lists_only_some;
 use crate::figures::{floor_or_count, number, plural};
@@ -38,6 +38,9 @@ pub fn about_groups(answer: &Answer) -> Option<String> {
     }
     if !answer.unheard_groups.is_empty() {
         remarks.push("Where the count is 0, some hosts gave no verdict, and may match.".into());
+    }
+    if answer.unheard_groups.len() == MAX_GROUPS {
+        remarks.push(format!("Only {MAX_GROUPS} of those are listed, the least known first."));
     }
     if let Some(others) = answer.other_groups {
         let more = plural(others.values as u64, "more value");

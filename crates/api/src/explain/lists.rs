@@ -15,8 +15,8 @@ pub struct HostsToCheck {
     pub title: &'static str,
     pub kind: ListKind,
     /// How many there are in all.
-    #[schema(example = "543")]
-    pub total: String,
+    #[schema(value_type = String, example = "543")]
+    pub total: Total,
     pub hosts: Vec<String>,
     /// What to do about them, and whether `hosts` has them all.
     pub advice: String,
@@ -48,7 +48,7 @@ pub fn hosts_to_check(answer: &Answer) -> Vec<HostsToCheck> {
             true => advice.into(),
             false => format!("The answer names {} of them. {advice}", number(named)),
         };
-        HostsToCheck { title, kind, total: total.to_string(), hosts: hosts.clone(), advice }
+        HostsToCheck { title, kind, total, hosts: hosts.clone(), advice }
     };
     lists.into_iter().filter(|(_, hosts, _)| !hosts.is_empty()).map(describe).collect()
 }

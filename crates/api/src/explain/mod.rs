@@ -210,7 +210,7 @@ mod tests {
         let totals = [Some(543), None].map(|silent_hosts_count| {
             let silent_hosts = vec!["a".into(); 100];
             let answer = Answer { silent_hosts, silent_hosts_count, ..Answer::default() };
-            hosts_to_check(&answer).remove(0).total
+            hosts_to_check(&answer).remove(0).total.to_string()
         });
         assert_eq!(totals, ["543", "100 or more"]);
     }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use tallyproof_sketch::{Answer, MAX_LISTED_HOSTS, Status};
 use utoipa::ToSchema;
 
@@ -77,10 +77,11 @@ pub fn sure_interval(answer: &Answer) -> Option<[u64; 2]> {
     answer.interval.filter(|_| answer.likely_interval.is_some() || !answer.is_before_version_4())
 }
 
-/// Where the count lies if chance chose the hosts that were not heard. `None` if the saved figure
-/// took hosts that were switched off for random ones.
+/// Where the count lies if chance chose the hosts that were not heard. `None` if the answer is
+/// suspect, so that chance did not, or if the saved figure took switched-off hosts for random ones.
 pub fn likely_interval(answer: &Answer) -> Option<[u64; 2]> {
     match answer.is_before_version_4() {
+        _ if answer.status == Status::Suspect => None,
         true => answer.likely_interval.or(answer.interval).filter(|_| answer.switched_off == 0),
         false => answer.likely_interval,
     }
@@ -123,6 +124,12 @@ impl Total {
     pub fn least(self) -> u64 {
         let (Self::Exactly(hosts) | Self::AtLeast(hosts)) = self;
         hosts
+    }
+}
+
+impl Serialize for Total {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_str(self)
     }
 }
 

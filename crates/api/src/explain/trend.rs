@@ -60,13 +60,15 @@ impl Level {
             count.max(answer.matching_receipts.unwrap_or(count + count.saturating_sub(low)));
         let unseen = most.saturating_sub(count);
         let by_chance = match answer.in_scope {
-            _ if !is_verified => 0,
             Some(hosts) => {
-                let expected =
-                    f64::from(hosts.unheard) * count as f64 / f64::from(hosts.heard.max(1));
-                unseen.min((expected + STANDARD_ERRORS * expected.sqrt()).round() as u64)
+                let rate = count as f64 / f64::from(hosts.heard.max(1));
+                let expected = f64::from(hosts.unheard) * rate;
+                // When very many are unheard, allowing for them all would mask every rise.
+                let allowed = if is_verified { expected } else { 0.0 };
+                unseen.min((allowed + STANDARD_ERRORS * expected.sqrt()).round() as u64)
             }
-            None => unseen.saturating_sub(answer.failed_count),
+            None if is_verified => unseen.saturating_sub(answer.failed_count),
+            None => 0,
         };
         let missing = Total::of_earlier_matches(answer).map(Total::least).iter().sum();
         Some(Self { low, high: heard + by_chance, unseen, missing, is_verified })
@@ -211,6 +213,15 @@ mod tests {
         assert_eq!(changes([(Verified, 3, [3, 3]), few, many, many]), ["", "", "up", ""]);
         assert_eq!(changes([few, many]), ["", "up, or newly heard"]);
         assert_eq!(changes([many, (Suspect, 610, [545, 9000])]), ["", ""]);
+    }
+
+    #[test]
+    fn hosts_that_come_and_go_are_no_rise_between_suspect_answers() {
+        let suspect = |count| Answer { status: Suspect, ..answer(count, 60_000, 0) };
+        assert_eq!(
+            marks([7367, 7353, 7390, 7600].map(suspect)),
+            ["", "", "", "up, or newly heard"]
+        );
     }
 
     #[test]

@@ -6,7 +6,7 @@ use anstyle::Style;
 use serde::Deserialize;
 use serde_json::json;
 use tallyproof_api::client::Client;
-use tallyproof_api::explain::{self, HostsToCheck, ListKind, Split, Tone};
+use tallyproof_api::explain::{self, HostsToCheck, ListKind, Split, Tone, Total};
 use tallyproof_api::figures::{number, percent, roughly};
 use tallyproof_sketch::{Answer, HostState};
 
@@ -249,11 +249,17 @@ fn missing(answer: &Answer, unheard: UnheardHosts, limit: usize) -> Vec<String> 
         if is_unheard && unheard == UnheardHosts::AlreadyListed {
             continue;
         }
-        let mut list = with_step(names(title, &hosts, limit), &advice);
-        list[1] = paint(BOLD, format!("{title} ({total})"));
-        lines.extend(list);
-        let has_more = answer.unheard_count > hosts.len().min(limit) as u64;
-        if is_unheard && has_more && unheard == UnheardHosts::CanBeFetched {
+        let shown: Vec<_> = hosts.iter().take(limit).map(|host| harmless(host)).collect();
+        let mut list = vec![String::new(), paint(BOLD, format!("{title} ({total})"))];
+        list.extend(wrap("  ", shown.iter().map(String::as_str)));
+        let more = total.least().saturating_sub(shown.len() as u64);
+        let at_least = if total == Total::Exactly(total.least()) { "" } else { "at least " };
+        let how = if hosts.len() > limit { ". --all lists more" } else { "" };
+        list.extend(
+            (more > 0).then(|| paint(DIM, format!("  and {at_least}{} more{how}", number(more)))),
+        );
+        lines.extend(with_step(list, &advice));
+        if is_unheard && more > 0 && unheard == UnheardHosts::CanBeFetched {
             let command = format!("tallyproof answer show {} --hosts unheard", answer.id);
             lines.push(paint(DIM, format!("  For all: {command}")));
         }
