@@ -354,6 +354,7 @@ class Fleet:
             own = re.split(r"(?m)^\[facts", config.read_text())[0]
             config.write_text(
                 f'{own}[facts]\ndirectory = "{self.dir}/facts/{host.name}"\n[facts.indicators]\n'
+                "running_programs = false\n"
                 f"enabled = {json.dumps('infected' in self.facts[host.name])}\npaths = "
                 f'["{self.dir}/files/{host.name}"]\n'
             )

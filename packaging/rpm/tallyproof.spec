@@ -47,7 +47,7 @@ put /usr/share/fish/vendor_completions.d completions/tallyproof.fish
 mkdir -p %{buildroot}/usr/share/doc && cp -r docs %{buildroot}/usr/share/doc/tallyproof
 put /usr/share/doc/tallyproof/examples config/* alerts.yml
 put /usr/share/doc/tallyproof/examples/rsyslog rsyslog/*
-put /usr/share/doc/tallyproof-agent/examples config/agent.toml systemd/read-all-files.conf
+put /usr/share/doc/tallyproof-agent/examples config/agent.toml systemd/read-all-files.conf systemd/unprivileged.conf
 
 # Installing starts nothing, an upgrade restarts what was running, and removing stops it.
 # $1 is how many versions of the package will be left.

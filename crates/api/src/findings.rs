@@ -65,6 +65,8 @@ pub struct HostScan {
     pub note: Option<String>,
     #[schema(value_type = Option<String>, format = DateTime)]
     pub scanned_at: Option<Timestamp>,
+    /// Where the host looks for the indicator, and so what `clean` covers.
+    pub covers: Option<String>,
     /// The first place that could not be searched.
     pub stopped_at: Option<String>,
     /// The last that were found. Unless `state` is `found`, they are from an earlier scan.

@@ -27,6 +27,26 @@ pub struct Published {
     pub withdrawn: Option<Act>,
 }
 
+impl Published {
+    /// What a host's `clean` covers, unless its own limits differ.
+    pub fn covers(&self) -> String {
+        let parts = [
+            (self.hash_count > 0, "for its hashes on every local disk and in running programs"),
+            (
+                !self.rules.is_empty(),
+                "for its YARA rules only in a few directories, such as /tmp and /opt, and not in /usr/lib or /home",
+            ),
+            (self.path_count > 0, "for its paths wherever they lead"),
+        ];
+        let parts = Vec::from_iter(parts.into_iter().filter_map(|it| it.0.then_some(it.1)));
+        format!(
+            "By default, hosts look {}. `indicator_scans[{:?}].covers` gives each host's own limits.",
+            parts.join("; "),
+            self.name
+        )
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 pub struct Act {
     pub by: String,

@@ -99,7 +99,8 @@ impl Config {
         let suricata = self.suricata.iter_mut().map(|suricata| &mut suricata.log);
         let yara =
             self.yara.iter_mut().flat_map(|yara| yara.rules.iter_mut().chain(&mut yara.paths));
-        let scanned = self.indicators.paths.iter_mut().chain(&mut self.indicators.name_paths);
+        let Limits { paths, hash_paths, name_paths, .. } = &mut self.indicators;
+        let scanned = paths.iter_mut().chain(hash_paths.iter_mut().flatten()).chain(name_paths);
         [&mut self.root, &mut self.directory]
             .into_iter()
             .chain(osquery)

@@ -10,7 +10,7 @@ use std::{fs, thread};
 
 use anyhow::Result;
 use serde_json::{Map, Value, json};
-use tallyproof_indicators::scanner::{self, Listing, Outcome, Scan, Scanned};
+use tallyproof_indicators::scanner::{self, Listing, Memory, Outcome, Scan, Scanned};
 use tallyproof_indicators::{Finding, Indicator, Limits, List, Match};
 
 use crate::age::{INDICATORS_S, MARGIN};
@@ -23,6 +23,7 @@ pub const NAMES: &[&str] = &["indicators", "indicator_scans"];
 /// steps of this length.
 const MAX_PAUSE: Duration = Duration::from_secs(5);
 const LIFETIME: Duration = Duration::from_secs(INDICATORS_S as u64).saturating_sub(MARGIN);
+const HASH_INDEX: &str = "hashes";
 const UNPOISONED: &str = "nothing panics while holding the scans";
 
 /// Runs the indicator scans. Its thread starts when there is something to scan for, and stops when
@@ -30,9 +31,9 @@ const UNPOISONED: &str = "nothing panics while holding the scans";
 pub struct Scans(Arc<Shared>);
 
 struct Shared {
-    limits: Limits,
     root: PathBuf,
-    /// Holds one file per indicator, in which the scanner records the files that did not match.
+    /// Holds one file per indicator, in which the scanner records the files that did not match its
+    /// rules, and the index of hashes that they share.
     directory: PathBuf,
     state: Mutex<State>,
     wake: Condvar,
@@ -42,13 +43,18 @@ struct Shared {
 struct State {
     /// Oldest first.
     entries: Vec<Entry>,
+    limits: Limits,
     has_changed: bool,
     has_thread: bool,
 }
 
 struct Entry {
     indicator: Arc<Indicator>,
+    /// Where this host looks for it.
+    covers: String,
     latest: Option<Ended>,
+    /// When its last scan ended.
+    ended_at: Option<Duration>,
     /// `None` until its first scan has ended.
     due: Option<Duration>,
     /// When an analyst last asked for a scan, until one that began later has listed its matches.
@@ -76,9 +82,8 @@ impl Ended {
 
 impl Scans {
     pub fn new(config: &Config, directory: PathBuf) -> Self {
-        let (limits, root, (state, wake)) =
-            (config.indicators.clone(), config.root.clone(), Default::default());
-        Self(Arc::new(Shared { limits, root, directory, state, wake }))
+        let state = State { limits: config.indicators.clone(), ..State::default() }.into();
+        Self(Arc::new(Shared { root: config.root.clone(), directory, state, wake: Condvar::new() }))
     }
 
     /// Replaces the list of indicators. Results are kept for the indicators that have not changed.
@@ -97,7 +102,8 @@ impl Scans {
         self.0.wake.notify_one();
         drop(state);
 
-        let wanted: Vec<_> = list.indicators.iter().map(|it| it.definition.digest()).collect();
+        let digests = list.indicators.iter().map(|it| it.definition.digest());
+        let wanted = Vec::from_iter(digests.chain([HASH_INDEX.into()]));
         for file in fs::read_dir(&self.0.directory).into_iter().flatten().flatten() {
             if wanted.iter().all(|digest| file.file_name() != **digest) {
                 fs::remove_file(file.path()).ok();
@@ -144,10 +150,16 @@ impl Shared {
     fn keep_scanning(&self) {
         while let Some(indicator) = self.await_turn() {
             let (name, definition) = (&indicator.name, indicator.definition.clone());
-            let (began, cleared) = (since_boot(), self.directory.join(definition.digest()));
-            let (limits, root) = (self.limits.clone(), self.root.clone());
+            let (began, limits) = (since_boot(), self.state().limits.clone());
+            let interval = Duration::from_secs(limits.interval_s.into());
+            let memory = Some(Memory {
+                cleared: self.directory.join(definition.digest()),
+                hash_index: self.directory.join(HASH_INDEX),
+                takes_walk_within_s: self.state().takes_walk_within(&indicator, began).as_secs()
+                    as u32,
+            });
             let is_wanted = || self.state().is_wanted(&indicator);
-            let scan = Scan { definition, limits, root, cleared };
+            let scan = Scan { definition, limits, root: self.root.clone(), memory };
             let ended = scanner::scan(scan.clone(), &is_wanted)
                 .inspect_err(|error| tracing::warn!(name, "cannot scan: {error:#}"))
                 .map_or(Ended { outcome: None, began }, |it| Ended::new(it, began));
@@ -157,7 +169,7 @@ impl Shared {
             }
             let wants_list = self.state().record(&indicator, ended);
             let listing = wants_list.then(|| scanner::list(scan, &is_wanted).ok()).flatten();
-            let due = since_boot() + Duration::from_secs(self.limits.interval_s.into());
+            let due = since_boot() + interval;
             self.state().finish(&indicator, began, listing, due);
         }
     }
@@ -183,7 +195,7 @@ impl State {
         let entry =
             |indicator: &Indicator| match old.iter().position(|it| *it.indicator == *indicator) {
                 Some(at) => old.swap_remove(at),
-                None => Entry::new(indicator.clone()),
+                None => Entry::new(indicator.clone(), &self.limits),
             };
         self.entries = list.indicators.iter().map(entry).collect();
         self.has_changed = true;
@@ -209,6 +221,17 @@ impl State {
 
     fn entry(&mut self, indicator: &Arc<Indicator>) -> Option<&mut Entry> {
         self.entries.iter_mut().find(|it| Arc::ptr_eq(&it.indicator, indicator))
+    }
+
+    /// How old another indicator's walk may be, and still stand in for this one's. It must have begun
+    /// since this one's last scan, and nobody may be waiting for a fresh look.
+    fn takes_walk_within(&mut self, indicator: &Arc<Indicator>, now: Duration) -> Duration {
+        // A file that comes just after that walk is found this much later than it would be.
+        let most = Duration::from_secs(self.limits.interval_s.into()) / 2;
+        let entry = self.entry(indicator).filter(|it| it.asked_at.is_none());
+        entry
+            .and_then(|it| it.ended_at)
+            .map_or(Duration::ZERO, |at| now.saturating_sub(at).min(most))
     }
 
     /// Takes a scan's verdict. Returns whether an analyst is waiting for a list of its matches.
@@ -243,6 +266,7 @@ impl State {
         if let Some(listing) = listing.filter(|it| !it.matches.is_empty()) {
             entry.found = Some((listing, began));
         }
+        entry.ended_at = Some(since_boot());
         entry.asked_at.take_if(|at| *at < began);
         entry.due = entry.asked_at.or(Some(due));
     }
@@ -271,8 +295,10 @@ impl State {
 }
 
 impl Entry {
-    fn new(indicator: Indicator) -> Self {
-        Self { indicator: indicator.into(), latest: None, due: None, asked_at: None, found: None }
+    fn new(indicator: Indicator, limits: &Limits) -> Self {
+        let (latest, ended_at, due, asked_at, found) = Default::default();
+        let covers = limits.covers(&indicator.definition);
+        Self { indicator: indicator.into(), covers, latest, ended_at, due, asked_at, found }
     }
 
     /// The state, the rule and the path.
@@ -292,7 +318,7 @@ impl Entry {
 
     fn describe(&self) -> Value {
         let [state, rule, path] = self.standing();
-        json!({ "state": state, "rule": rule, "path": path })
+        json!({ "state": state, "rule": rule, "path": path, "covers": self.covers })
     }
 
     fn finding(&self, now: Duration) -> Finding {
@@ -302,6 +328,7 @@ impl Entry {
         Finding {
             indicator: Some(self.indicator.name.clone()),
             state: state.into(),
+            covers: self.covers.clone(),
             age_s: began.map(age_s),
             stopped_at: (rule.is_empty() && !path.is_empty()).then(|| path.into()),
             matches: found.map(|(it, _)| it.matches.clone()).unwrap_or_default(),
@@ -415,6 +442,19 @@ mod tests {
             assert_eq!((&finding.matches, finding.has_every_match), (&matches, false));
             assert_eq!((finding.age_s, finding.matches_age_s), (Some(0), Some(3600)));
         }
+    }
+
+    #[test]
+    fn only_a_scan_that_nobody_waits_for_rests_on_another_indicators_walk() {
+        let mut state = State::default();
+        state.set(&list(&[("a", "/a")]));
+        let indicator = state.next().unwrap().indicator.clone();
+        let within = |state: &mut State| state.takes_walk_within(&indicator, since_boot() + HOUR);
+        assert_eq!(within(&mut state), Duration::ZERO);
+        finish_next(&mut state, Some(Outcome::Clean));
+        assert_eq!(within(&mut state), HOUR / 12);
+        state.scan_again(since_boot());
+        assert_eq!(within(&mut state), Duration::ZERO);
     }
 
     #[test]

@@ -19,6 +19,9 @@ pub struct Finding {
     pub state: String,
     /// Seconds since the scan that gave `state` began.
     pub age_s: Option<u32>,
+    /// Where the host looks for the indicator. Empty for its own rules, and from earlier releases.
+    #[serde(default)]
+    pub covers: String,
     /// The first place that could not be searched.
     pub stopped_at: Option<String>,
     /// The last that were found. They are kept when a later scan finds none.

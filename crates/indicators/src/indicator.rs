@@ -1,15 +1,15 @@
 //! What an admin publishes.
 
-use std::path::PathBuf;
-
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::paths::meanings;
+
 pub const MAX_DEFINITION_BYTES: usize = 256 << 10;
 const MAX_PATHS: usize = 1000;
 /// In hex digits: MD5, SHA-1 and SHA-256.
-const HASH_LENGTHS: [usize; 3] = [32, 40, 64];
+pub(crate) const HASH_LENGTHS: [usize; 3] = [32, 40, 64];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Indicator {
@@ -25,7 +25,8 @@ pub struct Definition {
     pub yara: String,
     /// SHA-256, SHA-1 or MD5 digests of whole files, in hex.
     pub hashes: Vec<String>,
-    /// Absolute paths, from `/` or a Windows drive. `*`, `?` and `[a-z]` match within one name.
+    /// Paths from `/`, `~`, a Windows drive or a variable like `%APPDATA%`.
+    /// `*`, `?` and `[a-z]` match within one name.
     pub paths: Vec<String>,
 }
 
@@ -50,7 +51,7 @@ impl Definition {
             );
         }
         ensure!(self.paths.len() <= MAX_PATHS, "an indicator may have {MAX_PATHS} paths");
-        self.paths.iter().try_for_each(|path| name_patterns(path).map(drop))
+        self.paths.iter().try_for_each(|path| meanings(path, &[]).map(drop))
     }
 
     pub fn reads_contents(&self) -> bool {
@@ -71,56 +72,13 @@ impl Definition {
     }
 }
 
-/// The directory where the path starts, which is `/` or a Windows drive, and a glob pattern for each
-/// name after that.
-pub(crate) fn name_patterns(path: &str) -> Result<(PathBuf, Vec<glob::Pattern>)> {
-    let has_drive = matches!(path.as_bytes(), [b'A'..=b'Z' | b'a'..=b'z', b':', b'\\' | b'/', ..]);
-    let (top, rest) = match has_drive {
-        true => (format!(r"{}\", path[..2].to_uppercase()), &path[2..]),
-        false => ("/".into(), path),
-    };
-    let names = rest.split(|it| it == '/' || (has_drive && it == '\\')).filter(|it| !it.is_empty());
-    let (shown, is_plain) = (start_of(path), |name| !matches!(name, "." | ".."));
-    ensure!(
-        (has_drive || path.starts_with('/'))
-            && names.clone().next().is_some()
-            && names.clone().all(is_plain),
-        "{shown:?} is not a file's full path: start it with `/` or a drive, as in `C:\\`, and \
-         leave out `.` and `..`"
-    );
-    ensure!(!path.contains('\0'), "{shown:?} holds a NUL, which no path can");
-    ensure!(!path.contains("**"), "{shown:?} has `**`: write `*` once for each level instead");
-    let pattern = |name| {
-        glob::Pattern::new(name)
-            .map_err(|error| anyhow::anyhow!("{shown:?} is not a pattern: {}", error.msg))
-    };
-    Ok((top.into(), names.map(pattern).collect::<Result<_>>()?))
-}
-
-fn start_of(text: &str) -> &str {
+pub(crate) fn start_of(text: &str) -> &str {
     &text[..text.floor_char_boundary(100)]
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_backslash_separates_names_only_after_a_drive() {
-        let parts = |path| {
-            let (top, names) = name_patterns(path).unwrap();
-            format!(
-                "{} {}",
-                top.display(),
-                Vec::from_iter(names.iter().map(|it| it.as_str())).join(" ")
-            )
-        };
-        assert_eq!(parts(r"c:\Users\*/x.exe"), r"C:\ Users * x.exe");
-        assert_eq!(parts(r"/tmp/a\b"), r"/ tmp a\b");
-        for path in [r"C:\", "C:x", r"C:\a\..\b", r"\\server\share"] {
-            assert!(name_patterns(path).is_err(), "{path}");
-        }
-    }
 
     #[test]
     fn a_definition_that_could_never_match_as_meant_is_refused_with_the_reason() {
@@ -137,7 +95,7 @@ mod tests {
             (serde_json::json!({"paths": ["/"]}), "full path"),
             (serde_json::json!({"paths": ["/tmp/../etc/shadow"]}), "full path"),
             (serde_json::json!({"paths": ["/opt/**/x"]}), "`**`"),
-            (serde_json::json!({"paths": ["/opt/[a"]}), "not a pattern"),
+            (serde_json::json!({"paths": ["/opt/<name>"]}), "placeholder"),
         ] {
             assert!(complaint(json).contains(reason), "{reason}");
         }

@@ -5,16 +5,23 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::platform;
+use crate::{Definition, platform};
+
+/// A host reports this for each indicator.
+const MAX_COVERS_BYTES: usize = 500;
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
     /// When false, nothing is fetched or scanned.
     pub enabled: bool,
-    /// The files under these are read, for YARA rules and hashes. A name that is `*` stands for
-    /// every name in its directory.
+    /// The files under these are read for YARA rules. A name that is `*` stands for every name in its
+    /// directory.
     pub paths: Vec<PathBuf>,
+    /// The files under these are hashed. See [`Self::hash_scope`] for the default.
+    pub hash_paths: Option<Vec<PathBuf>>,
+    /// Whether programs and libraries that run are read too, where their files have gone.
+    pub running_programs: bool,
     /// An indicator may ask whether a path exists under these.
     pub name_paths: Vec<PathBuf>,
     /// Patterns for the files and directories that are left alone.
@@ -30,11 +37,19 @@ pub struct Limits {
     pub interval_s: u32,
 }
 
+pub enum HashScope<'a> {
+    /// And whatever else is under `paths`.
+    EveryLocalDisk,
+    Under(&'a [PathBuf]),
+}
+
 impl Default for Limits {
     fn default() -> Self {
         Self {
             enabled: true,
             paths: platform::default_paths(),
+            hash_paths: None,
+            running_programs: true,
             name_paths: vec![platform::top_directory()],
             exclude: Vec::new(),
             max_file_bytes: 64 << 20,
@@ -56,6 +71,45 @@ impl Limits {
             "`max_memory_bytes` must be at least twice `max_file_bytes`"
         );
         self.exclusions().map(drop)
+    }
+
+    /// A host that has taken some default out of `paths` has asked not to be read there. So its
+    /// hashes keep to `paths` too, unless `hash_paths` says otherwise.
+    pub fn hash_scope(&self) -> HashScope<'_> {
+        let is_kept = |default: &PathBuf| self.paths.iter().any(|it| default.starts_with(it));
+        match &self.hash_paths {
+            Some(paths) if *paths == [platform::top_directory()] => HashScope::EveryLocalDisk,
+            Some(paths) => HashScope::Under(paths),
+            None if platform::default_paths().iter().all(is_kept) => HashScope::EveryLocalDisk,
+            None => HashScope::Under(&self.paths),
+        }
+    }
+
+    /// Where this host looks for the indicator, and so what its `clean` covers.
+    pub fn covers(&self, definition: &Definition) -> String {
+        let under = |paths: &[PathBuf]| {
+            format!(
+                "under {}",
+                Vec::from_iter(paths.iter().map(|it| it.to_string_lossy())).join(", ")
+            )
+        };
+        let hashed = match self.hash_scope() {
+            HashScope::EveryLocalDisk => platform::EVERY_LOCAL_DISK.into(),
+            HashScope::Under(paths) => under(paths),
+        };
+        let has_programs = cfg!(target_os = "linux") && definition.reads_contents();
+        let parts = [
+            (!definition.hashes.is_empty()).then(|| format!("hashes {hashed}")),
+            definition.has_rules().then(|| format!("rules {}", under(&self.paths))),
+            (!definition.paths.is_empty()).then(|| format!("paths {}", under(&self.name_paths))),
+            (has_programs && !self.running_programs).then(|| "no running programs".into()),
+            (!self.exclude.is_empty()).then(|| format!("not {}", self.exclude.join(", "))),
+        ];
+        let mut text = Vec::from_iter(parts.into_iter().flatten()).join("; ");
+        if text.len() > MAX_COVERS_BYTES {
+            text.replace_range(text.floor_char_boundary(MAX_COVERS_BYTES).., "…");
+        }
+        text
     }
 
     pub(crate) fn exclusions(&self) -> Result<Vec<glob::Pattern>> {

@@ -42,6 +42,21 @@ fn a_matching_file_gives_its_rule_and_cve_for_as_long_as_it_is_there() {
 }
 
 #[test]
+fn included_rules_give_their_names_and_the_cves_in_their_tags_and_metadata() {
+    let host = host();
+    fs::write(host.path().join("files/a"), "").unwrap();
+    fs::write(host.path().join("rules/all.YAR"), "// include \"none\"\ninclude \"../more\"")
+        .unwrap();
+    let more =
+        b"rule in_wild : CVE_2021_44228 { meta: note = \"\xe9 CVE-2014-0160\" condition: true } //";
+    fs::write(host.path().join("more"), more).unwrap();
+    let expected = json!(["CVE-2014-0160", "CVE-2021-44228", "in_wild"]);
+    assert_eq!(signatures(host.path()), Some(expected));
+    fs::write(host.path().join("more"), "include \"more\"").unwrap();
+    assert_eq!(signatures(host.path()), None);
+}
+
+#[test]
 fn links_are_passed_over_and_large_files_are_not() {
     let host = host();
     symlink(host.path().join("rules/pos.yar"), host.path().join("files/link")).unwrap();

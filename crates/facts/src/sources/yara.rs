@@ -26,18 +26,13 @@ impl Reader for Yara {
         let within = Duration::from_secs(SIGNATURES_S.into());
         let found = scanner::signatures(Signatures { rules, paths, max_file_bytes }, within)?;
         let mut names = BTreeSet::from_iter(found.names.iter().cloned());
-        names.extend(found.names.iter().flat_map(|it| cves_named_by(it)));
+        names.extend(found.names.iter().flat_map(|it| cves_in(it)));
+        let fields = found.mentions.iter().filter_map(|it| it.split_once('='));
+        names.extend(fields.flat_map(|(key, value)| cves_in_field(key, value)));
         let mut all = facts([("signatures", json!(names)), (SIGNATURE_SOURCES, json!(["yara"]))]);
         all.extend(found.matches.map(|matches| (FILES.into(), json!(matches).into())));
         Ok(all)
     }
-}
-
-/// `text` is a rule's name, or else its `cve` metadata as it was written.
-fn cves_named_by(text: &str) -> Vec<String> {
-    let is_rule = !text.starts_with(|it: char| it.is_ascii_digit())
-        && text.chars().all(|it| it.is_ascii_alphanumeric() || it == '_');
-    if is_rule { cves_in(text) } else { cves_in_field("cve", text) }
 }
 
 /// `reading` is `None` if it failed or is stale, and `age` is `None` until the first has ended.

@@ -22,6 +22,9 @@ use crate::scanner::times::{FileSystem, Stamp};
 use crate::scanner::walk::{FileId, Listed};
 
 pub const NAMES_HAVE_CASE: bool = true;
+pub const EVERY_LOCAL_DISK: &str = "on every local disk";
+/// Whether hashes trust a file's stamp outside `paths` even where a write may not show in it.
+pub const DISKS_GO_BY_TIMES: bool = false;
 const LOWEST_PRIORITY: i32 = 19;
 /// In one path, as in the kernel.
 const MAX_LINKS: u32 = 40;
@@ -32,6 +35,12 @@ const KERNEL_FILE_SYSTEMS: [u32; 4] = [0x9fa0, 0x6265_6572, 0x0027_e0eb, 0x6367_
 const DISK_FILE_SYSTEMS: [u32; 4] = [0xef53, 0x5846_5342, 0x9123_683e, 0xf2f5_2010];
 /// SquashFS and EROFS.
 const READ_ONLY_FILE_SYSTEMS: [u32; 2] = [0x7371_7368, 0xe0f5_e1e2];
+/// ZFS and bcachefs, which show writes as those do, and list directories in their own ways.
+const OTHER_DISK_FILE_SYSTEMS: [u32; 2] = [0x2fc1_2fc1, 0xca45_1a4e];
+/// Those that hold a host's own files, though they need no block device. An overlay is not among
+/// them, since its layers are directories on those that do.
+const LOCAL_WITHOUT_DEVICE: [&str; 8] =
+    ["tmpfs", "devtmpfs", "ramfs", "rootfs", "zfs", "ubifs", "jffs2", "ecryptfs"];
 const TMPFS: u32 = 0x0102_1994;
 /// overlayfs, ZFS, bcachefs, ramfs, FAT, exFAT and NTFS. Any other may be shared with other hosts.
 const OTHER_LOCAL_FILE_SYSTEMS: [u32; 7] =
@@ -53,6 +62,11 @@ pub fn default_paths() -> Vec<PathBuf> {
 
 pub fn top_directory() -> PathBuf {
     "/".into()
+}
+
+/// A path that starts with it cannot exist here, whichever it is.
+pub fn system_drive() -> String {
+    "C:".into()
 }
 
 /// Runs this program again, such that [`is_called`] knows it.
@@ -270,16 +284,46 @@ impl Watches {
 pub fn is_mount_point(path: &Path) -> bool {
     let parent = path.parent().and_then(|it| it.canonicalize().ok());
     let path = parent.zip(path.file_name()).map(|(parent, name)| parent.join(name));
-    let (Some(path), Ok(mounts)) = (path, fs::read("/proc/self/mountinfo")) else {
-        return false;
+    path.zip(mounts().ok()).is_some_and(|(path, mounts)| mounts.iter().any(|it| it.0 == path))
+}
+
+/// Where each file system is mounted, oldest first, and whether it is on this host's disks or in its
+/// memory.
+pub fn mounts() -> io::Result<Vec<(PathBuf, bool)>> {
+    // The kernel lists those that need a block device with an empty first column.
+    let kinds = fs::read_to_string("/proc/filesystems")?;
+    let local = kinds.lines().filter_map(|it| it.strip_prefix('\t')).chain(LOCAL_WITHOUT_DEVICE);
+    let local = Vec::from_iter(local.map(str::as_bytes));
+    let mount = |line: &[u8]| {
+        let mut fields = line.split(|it| *it == b' ');
+        let (path, kind) = (fields.nth(4)?, fields.skip_while(|it| *it != b"-").nth(1)?);
+        let mut parts = path.split(|it| *it == b'\\');
+        let mut path = parts.next()?.to_vec();
+        for (octal, rest) in parts.filter_map(|it| it.split_at_checked(3)) {
+            path.push(u8::from_str_radix(str::from_utf8(octal).ok()?, 8).ok()?);
+            path.extend(rest);
+        }
+        Some((OsStr::from_bytes(&path).into(), local.contains(&kind)))
     };
-    let escape = |&byte: &u8| match byte {
-        b' ' | b'\t' | b'\n' | b'\\' => format!("\\{byte:03o}").into_bytes(),
-        _ => vec![byte],
-    };
-    let path = Vec::from_iter(path.as_os_str().as_bytes().iter().flat_map(escape));
-    let mut lines = mounts.split(|it| *it == b'\n');
-    lines.any(|line| line.split(|it| *it == b' ').nth(4) == Some(&path))
+    Ok(fs::read("/proc/self/mountinfo")?.split(|it| *it == b'\n').filter_map(mount).collect())
+}
+
+/// Only Windows has alternate data streams.
+pub fn streams(_path: &Path) -> io::Result<Vec<PathBuf>> {
+    Ok(Vec::new())
+}
+
+pub fn is_stream(_path: &Path) -> bool {
+    false
+}
+
+/// No lock keeps a reader out here.
+pub fn is_locked(_error: &io::Error) -> bool {
+    false
+}
+
+pub fn is_stored_elsewhere(_file: &Metadata) -> bool {
+    false
 }
 
 /// systemd hides a directory by mounting an empty one on it, with no permissions.
@@ -295,7 +339,8 @@ pub fn is_masked(path: &Path, directory: &Metadata) -> bool {
 pub fn watch_for_writes(file: &File, metadata: &Metadata, now_s: i64) -> bool {
     let kind = file_system(file);
     let is_on_disk = || metadata.ctime() < now_s - WRITTEN_BACK_S || file.sync_data().is_ok();
-    READ_ONLY_FILE_SYSTEMS.contains(&kind) || (DISK_FILE_SYSTEMS.contains(&kind) && is_on_disk())
+    let is_disk = DISK_FILE_SYSTEMS.contains(&kind) || OTHER_DISK_FILE_SYSTEMS.contains(&kind);
+    READ_ONLY_FILE_SYSTEMS.contains(&kind) || (is_disk && is_on_disk())
 }
 
 pub fn changed_at_s(file: &Metadata) -> i64 {

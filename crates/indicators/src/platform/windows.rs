@@ -22,6 +22,13 @@ use crate::scanner::walk::{FileId, Listed};
 
 pub const NAMES_HAVE_CASE: bool = false;
 
+pub const EVERY_LOCAL_DISK: &str = "on every local disk, but for locked files";
+/// Hashes trust a file's size and times outside `paths`, though its owner can forge them. Reading
+/// every disk again within the hour is beyond a till.
+pub const DISKS_GO_BY_TIMES: bool = true;
+/// Offline, recalled on opening, and recalled on reading.
+const STORED_ELSEWHERE: u32 = 0x1000 | 0x4_0000 | 0x40_0000;
+
 /// Has no limit, except in a scanner.
 #[global_allocator]
 static ALLOCATOR: Cap<System> = Cap::new(System, usize::MAX);
@@ -40,15 +47,19 @@ pub fn default_paths() -> Vec<PathBuf> {
 }
 
 pub fn top_directory() -> PathBuf {
-    format!(r"{}\", env::var("SystemDrive").as_deref().unwrap_or("C:")).into()
+    format!(r"{}\", system_drive()).into()
+}
+
+pub fn system_drive() -> String {
+    env::var("SystemDrive").unwrap_or_else(|_| "C:".into())
 }
 
 /// Runs this program again, such that [`is_called`] knows it.
 pub fn own_program(name: &str) -> io::Result<Command> {
     let mut command = Command::new(env::current_exe()?);
-    // The system's own libraries need this variable.
-    let root = env::var_os("SystemRoot").map(|root| ("SystemRoot", root));
-    command.arg(name).env_clear().envs(root);
+    // The system's own libraries need the first.
+    let kept = ["SystemRoot", "SystemDrive"].map(|name| env::var_os(name).map(|it| (name, it)));
+    command.arg(name).env_clear().envs(kept.into_iter().flatten());
     Ok(command)
 }
 
@@ -225,6 +236,55 @@ impl Watches {
 
 pub fn is_mount_point(_path: &Path) -> bool {
     false
+}
+
+/// The drives. A volume that is mounted on a directory looks like a link, and is not followed.
+pub fn mounts() -> io::Result<Vec<(PathBuf, bool)>> {
+    let drives = winsafe::GetLogicalDriveStrings().map_err(io::Error::other)?;
+    let is_local = |drive: &str| match winsafe::GetDriveType(Some(drive)) {
+        co::DRIVE::FIXED | co::DRIVE::RAMDISK => true,
+        co::DRIVE::REMOVABLE | co::DRIVE::CDROM => fs::metadata(drive).is_ok(),
+        _ => false,
+    };
+    Ok(drives.iter().map(|drive| (drive.into(), is_local(drive))).collect())
+}
+
+/// The paths of the alternate data streams of a file or a directory.
+pub fn streams(path: &Path) -> io::Result<Vec<PathBuf>> {
+    // A directory that has none, and a file system that can have none.
+    let none = [
+        co::ERROR::HANDLE_EOF,
+        co::ERROR::INVALID_PARAMETER,
+        co::ERROR::INVALID_FUNCTION,
+        co::ERROR::NOT_SUPPORTED,
+    ];
+    // The long form of the path has no limit of 260 characters.
+    let names = match path.canonicalize().and_then(fsquirrel::list) {
+        Err(error) if is_one_of(&error, &none) => return Ok(Vec::new()),
+        names => names?,
+    };
+    let stream = |name: std::ffi::OsString| [path.as_os_str(), &name].join(":".as_ref()).into();
+    names.map(|name| name.map(stream)).collect()
+}
+
+/// A directory's stream has the directory's attributes.
+pub fn is_stream(path: &Path) -> bool {
+    path.file_name().is_some_and(|it| it.as_encoded_bytes().contains(&b':'))
+}
+
+/// As the page file and the registry's hives always are. A running program's own file never is.
+pub fn is_locked(error: &io::Error) -> bool {
+    is_one_of(error, &[co::ERROR::SHARING_VIOLATION, co::ERROR::LOCK_VIOLATION])
+}
+
+/// An `HRESULT` has the code in its lower half.
+fn is_one_of(error: &io::Error, codes: &[co::ERROR]) -> bool {
+    error.raw_os_error().is_some_and(|it| codes.iter().any(|code| code.raw() == it as u32 & 0xffff))
+}
+
+/// Reading such a file would download it.
+pub fn is_stored_elsewhere(file: &Metadata) -> bool {
+    file.file_attributes() & STORED_ELSEWHERE != 0
 }
 
 pub fn is_masked(_path: &Path, _directory: &Metadata) -> bool {

@@ -10,9 +10,7 @@
 //! It also notes the strings about which versions of YARA may disagree.
 
 use std::collections::{HashMap, HashSet};
-use std::fs;
 use std::ops::Range;
-use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use boreal_parser::expression::{
@@ -27,6 +25,7 @@ use boreal_parser::regex::{
 use boreal_parser::rule::{VariableDeclaration, VariableDeclarationValue};
 
 use super::pieces::LONGEST_MATCH_BYTES;
+use super::rule_text::as_written;
 use super::unsteady::Unsteady;
 
 /// How far from a literal `boreal` looks, and most versions of YARA.
@@ -43,7 +42,6 @@ const NEVER: &str = r"\x00^";
 
 #[derive(Clone, Default)]
 pub struct Source {
-    /// With its includes in their places.
     pub text: String,
     /// Whether that is not the text that was given.
     pub differs: bool,
@@ -78,32 +76,25 @@ struct Pattern {
 }
 
 impl Source {
-    /// The rules must compile. `path` is the file that they are from, if any.
-    pub fn new(text: &str, path: Option<&Path>) -> Result<Self> {
+    /// The rules must compile.
+    pub fn new(text: &str) -> Result<Self> {
         let version = |is_simpler| {
             let mut source = Self { is_simpler, ..Self::default() };
-            source.text = source.rewrite(text, path)?;
+            source.text = source.rewrite(text)?;
             source.differs = source.text != text;
             anyhow::Ok(source)
         };
         Ok(Self { simpler: Some(version(true)?.into()), ..version(false)? })
     }
 
-    fn rewrite(&mut self, text: &str, path: Option<&Path>) -> Result<String> {
+    fn rewrite(&mut self, text: &str) -> Result<String> {
         let file = boreal_parser::parse(text).map_err(|_| anyhow!("cannot parse the rules"))?;
         let mut edits = Edits::new();
         for component in file.components {
             match component {
-                YaraFileComponent::Import(_) => {}
-                YaraFileComponent::Include(include) => {
-                    let path = path.and_then(Path::parent).context("the rules include others")?;
-                    let path = path.join(include.path);
-                    let text = fs::read_to_string(&path)
-                        .with_context(|| format!("cannot read {path:?}"))?;
-                    edits.push((include.span, self.rewrite(&text, Some(&path))? + "\n"));
-                }
+                YaraFileComponent::Import(_) | YaraFileComponent::Include(_) => {}
                 YaraFileComponent::Rule(rule) => {
-                    let in_rule = || format!("in rule {}", rule.name);
+                    let in_rule = || format!("in rule {}", as_written(&rule.name));
                     for (at, string) in rule.variables.iter().enumerate() {
                         self.unsteady
                             .extend(unsteady(string).map(|it| ((rule.name.clone(), at), it)));

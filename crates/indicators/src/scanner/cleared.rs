@@ -12,7 +12,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use crate::platform::{self, changed_at_s};
 
 /// Part of every stamp. Change it whenever the scanner learns to match what it used to clear.
-const SCANNER_VERSION: &str = "tallyproof scanner 3";
+const SCANNER_VERSION: &str = "tallyproof scanner 4";
 /// Root can write to a disk behind its file system's back. So each scan also reads this share of the
 /// unchanged files.
 const READ_ANYWAY: f64 = 0.02;

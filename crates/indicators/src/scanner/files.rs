@@ -5,16 +5,11 @@ use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use glob::{MatchOptions, Pattern};
+use glob::Pattern;
 
+use crate::paths::MATCHING;
 use crate::{Limits, platform};
 
-/// How a pattern is held against a name or a path.
-pub const MATCHING: MatchOptions = MatchOptions {
-    case_sensitive: platform::NAMES_HAVE_CASE,
-    require_literal_separator: true,
-    require_literal_leading_dot: false,
-};
 const MAX_SHOWN_BYTES: usize = 256;
 
 pub enum Contents {

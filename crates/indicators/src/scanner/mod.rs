@@ -12,13 +12,20 @@ mod budget;
 mod cleared;
 mod collector;
 mod contents;
+mod disks;
 mod files;
+mod hash_index;
+mod hashes;
+mod headers;
 mod hopeful;
 pub(crate) mod moves;
 mod names;
 mod pieces;
 mod piecewise;
+mod programs;
+mod rule_text;
 mod rules;
+mod search;
 mod signatures;
 pub(crate) mod times;
 mod unsteady;
@@ -26,7 +33,7 @@ pub(crate) mod walk;
 
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{self, Child, Stdio};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
@@ -38,6 +45,8 @@ use serde::{Deserialize, Serialize};
 
 use self::budget::Budget;
 use self::collector::Collector;
+pub use self::rule_text::decode_rules;
+use self::search::Progress;
 use crate::platform::{self, limit_memory};
 use crate::{Definition, Limits, Match};
 
@@ -58,8 +67,19 @@ pub struct Scan {
     pub limits: Limits,
     /// Where the host's file system is.
     pub root: PathBuf,
-    /// A file that remembers which files did not match, so that they need not be read again.
+    /// Without it, every file is read.
+    pub memory: Option<Memory>,
+}
+
+/// What scans keep for later ones, so that files need not be read again.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Memory {
+    /// A file that lists the files which did not match this indicator's rules.
     pub cleared: PathBuf,
+    /// A file of hashes, which all indicators share.
+    pub hash_index: PathBuf,
+    /// If another indicator's scan has brought that up to date this lately, no walk is needed.
+    pub takes_walk_within_s: u32,
 }
 
 /// A scan with the host's own rule files.
@@ -81,6 +101,7 @@ pub enum Outcome {
     /// The first path at which the indicator asks for more than the limits allow.
     OutsideLimits(String),
     /// The first file that is too large to read at once, and that a rule cannot judge in pieces.
+    /// Or one that is too large to hash within the time limit.
     TooLarge(String),
     /// The first file that some version of YARA may match, though the scanner does not.
     Undecided(String),
@@ -106,6 +127,8 @@ pub struct Listing {
 pub struct OwnMatches {
     /// The rules' names and CVEs.
     pub names: BTreeSet<String>,
+    /// Their tags and metadata that speak of a CVE, as `key=value`.
+    pub mentions: BTreeSet<String>,
     /// `None` if there are too many to keep, since a part of them would pass for all.
     pub matches: Option<Vec<Match>>,
 }
@@ -244,18 +267,32 @@ fn work() -> Result<serde_json::Value> {
     })
 }
 
-/// Searches by name and then by contents. The outcome is any match, or else the first gap in the
+/// Searches by name, by rules and by hashes. The outcome is any match, or else the first gap in the
 /// search, or else `Clean`.
 fn look_for(scan: &Scan, collector: &Collector) -> Result<Scanned> {
     limit_memory(scan.limits.max_memory_bytes)?;
     let budget = &Budget::new(scan.limits.cpu_percent)?;
     let scope = files::Scope::new(&scan.root, &scan.limits)?;
-    let by_name = names::search(scan, &scope, budget, collector)?;
-    if matches!(by_name, Outcome::Found(_)) || !scan.definition.reads_contents() {
-        return Ok(Scanned { outcome: by_name, age_s: 0 });
+    let mut outcome = names::search(scan, &scope, budget, collector)?;
+    let mut age_s = 0;
+    type Search = fn(&Scan, Progress) -> Result<Scanned>;
+    let searches: [(bool, Search); 2] = [
+        (scan.definition.has_rules(), contents::search),
+        (!scan.definition.hashes.is_empty(), hashes::search),
+    ];
+    for (is_needed, search) in searches {
+        if is_needed && !matches!(outcome, Outcome::Found(_)) {
+            let next = search(scan, Progress::new(&scope, budget, collector))?;
+            (outcome, age_s) = (outcome.then(next.outcome), next.age_s.max(age_s));
+        }
     }
-    let Scanned { outcome, age_s } = contents::search(scan, &scope, budget, collector)?;
-    Ok(Scanned { outcome: by_name.then(outcome), age_s })
+    Ok(Scanned { outcome, age_s })
+}
+
+impl Scan {
+    fn cleared(&self) -> &Path {
+        self.memory.as_ref().map_or(Path::new(""), |it| &it.cleared)
+    }
 }
 
 impl Outcome {

@@ -10,16 +10,16 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::Result;
-use glob::Pattern;
 
 use super::budget::Budget;
 use super::collector::Collector;
-use super::files::{MATCHING, Scope, is_gone};
+use super::files::{Scope, is_gone};
 use super::moves::{Moves, Round};
 use super::times::Times;
 use super::walk::{MAX_LISTINGS, each_listed, is_listed};
 use super::{Outcome, Scan};
-use crate::indicator::name_patterns;
+use crate::indicator::start_of;
+use crate::paths::{Account, Name, Sought, meanings};
 use crate::{Match, platform};
 
 #[derive(Clone, Copy)]
@@ -29,8 +29,10 @@ struct Search<'a> {
     collector: &'a Collector,
     /// The config's `name_paths`, with their links resolved.
     allowed: &'a [PathBuf],
-    /// The path that is looked for, as the indicator has it.
-    rule: &'a str,
+    /// Each path as the indicator has it, with one of its meanings.
+    rules: &'a [(&'a str, Sought)],
+    /// The one that is looked for.
+    rule: usize,
     /// Unless just one name is looked for, since a match could be moved from one to another.
     watched: Option<&'a RefCell<Watched>>,
 }
@@ -39,7 +41,7 @@ struct Watched {
     moves: Option<Moves>,
     times: Times,
     /// For each directory, the rules that led there, and how many of their patterns were left.
-    sought: HashMap<PathBuf, BTreeSet<(String, usize)>>,
+    sought: HashMap<PathBuf, BTreeSet<(usize, usize)>>,
 }
 
 pub fn search(
@@ -63,19 +65,33 @@ fn search_with(
         scope.resolve(&path).unwrap_or(path)
     };
     let allowed: &Vec<_> = &scan.limits.name_paths.iter().map(resolve).collect();
-    let mut rules = Vec::new();
+    let (mut rules, mut unclear, accounts) = (Vec::new(), Outcome::Clean, accounts(scope));
     for path in &scan.definition.paths {
+        // An earlier release let such a path be published. The others can still match.
+        let Ok(all) = meanings(path, &accounts) else {
+            unclear = unclear.then(Outcome::OutsideLimits(start_of(path).into()));
+            continue;
+        };
         // A path of another platform's form cannot exist here.
-        rules.extend(Some((path, name_patterns(path)?)).filter(|(_, (top, _))| top.is_absolute()));
+        rules.extend(all.into_iter().filter(|it| it.top.is_absolute()).map(|it| (&**path, it)));
     }
-    let has_many_names = rules.len() > 1 || rules.iter().any(|it| it.1.1.iter().any(is_wild));
+    let has_many_names =
+        rules.len() > 1 || rules.iter().any(|it| it.1.names.iter().any(Name::is_wild));
     let watched = has_many_names.then(|| {
         let (moves, times) = (Moves::new(platform::max_watches()), new_times(&[]));
         RefCell::new(Watched { moves, times, sought: HashMap::new() })
     });
-    let search = Search { scope, budget, collector, allowed, rule: "", watched: watched.as_ref() };
-    let outcome = rules.iter().fold(Outcome::Clean, |outcome, (rule, (top, patterns))| {
-        outcome.then(Search { rule, ..search }.under(&scope.locate(top), patterns))
+    let search = Search {
+        scope,
+        budget,
+        collector,
+        allowed,
+        rules: &rules,
+        rule: 0,
+        watched: watched.as_ref(),
+    };
+    let outcome = rules.iter().enumerate().fold(unclear, |outcome, (rule, (_, sought))| {
+        outcome.then(Search { rule, ..search }.under(&scope.locate(&sought.top), &sought.names))
     });
     let followed = match &watched {
         Some(watched) if outcome == Outcome::Clean => search.follow_moves(watched).and_then(|()| {
@@ -87,8 +103,14 @@ fn search_with(
     Ok(followed.err().unwrap_or(Outcome::Clean))
 }
 
-fn is_wild(pattern: &Pattern) -> bool {
-    pattern.as_str().contains(['*', '?', '['])
+/// Those in /etc/passwd. The homes of any others are taken to be in the usual place.
+fn accounts(scope: &Scope) -> Vec<Account> {
+    let table = fs::read(scope.locate("/etc/passwd".as_ref())).unwrap_or_default();
+    let account = |line: &str| match Vec::from_iter(line.split(':'))[..] {
+        [name, _, _, _, _, home, ..] => Some(Account { name: name.into(), home: home.into() }),
+        _ => None,
+    };
+    String::from_utf8_lossy(&table).lines().filter_map(account).collect()
 }
 
 impl Search<'_> {
@@ -176,12 +198,12 @@ impl Search<'_> {
         }
         let mut fits = false;
         let sought = watched.borrow().sought.get(directory).cloned().unwrap_or_default();
-        for (rule, left) in &sought {
-            let all = name_patterns(rule).expect("it has been parsed before").1;
+        for (rule, left) in sought {
+            let all = &self.rules[rule].1.names;
             let (search, patterns) = (Search { rule, ..*self }, &all[all.len() - left..]);
             let outcome = match name {
                 None => search.under(directory, patterns),
-                Some(it) if patterns[0].matches_with(&it.to_string_lossy(), MATCHING) => {
+                Some(it) if patterns[0].matches(it) => {
                     search.at(&directory.join(it), &patterns[1..])
                 }
                 Some(_) => continue,
@@ -196,7 +218,7 @@ impl Search<'_> {
 
     /// `directory` must be canonical, so that a symbolic link cannot lead outside the allowed
     /// paths.
-    fn under(&self, directory: &Path, patterns: &[Pattern]) -> Outcome {
+    fn under(&self, directory: &Path, patterns: &[Name]) -> Outcome {
         let Some((pattern, rest)) = patterns.split_first() else { return Outcome::Clean };
         let metadata = match fs::metadata(directory) {
             Ok(it) if platform::is_masked(directory, &it) => {
@@ -214,13 +236,13 @@ impl Search<'_> {
             }
             times.note(directory);
             let sought = sought.entry(directory.into()).or_default();
-            sought.insert((self.rule.into(), patterns.len()));
+            sought.insert((self.rule, patterns.len()));
             if sought.len() > 1 {
                 times.note_steps(directory);
             }
         }
-        if !is_wild(pattern) {
-            return self.at(&directory.join(pattern.as_str()), rest);
+        if !pattern.is_wild() {
+            return self.at(&directory.join(&pattern.text), rest);
         }
         if !self.allows(directory) {
             return Outcome::OutsideLimits(self.scope.shown(directory));
@@ -228,7 +250,7 @@ impl Search<'_> {
         let (mut outcome, mut has_stopped) = (Outcome::Clean, false);
         let list = || platform::list(directory, metadata.as_ref().and_then(platform::id));
         let listed = each_listed(list, |entry| {
-            if has_stopped || !pattern.matches_with(&entry.name.to_string_lossy(), MATCHING) {
+            if has_stopped || !pattern.matches(&entry.name) {
                 return true;
             }
             let path = directory.join(&entry.name);
@@ -257,7 +279,7 @@ impl Search<'_> {
         outcome.then(listed.map_or_else(|error| self.failed(directory, &error), |()| stop))
     }
 
-    fn at(&self, path: &Path, rest: &[Pattern]) -> Outcome {
+    fn at(&self, path: &Path, rest: &[Name]) -> Outcome {
         let outside = || Outcome::OutsideLimits(self.scope.shown(path));
         if !rest.is_empty() {
             // Outside the allowed paths, the outcome must not even reveal whether a directory
@@ -277,7 +299,8 @@ impl Search<'_> {
     }
 
     fn found(&self, path: &Path) -> Outcome {
-        self.collector.add(Match { path: self.scope.shown(path), rule: self.rule.into() })
+        self.collector
+            .add(Match { path: self.scope.shown(path), rule: self.rules[self.rule].0.into() })
     }
 
     fn allows(&self, path: &Path) -> bool {
@@ -313,8 +336,8 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         fs::create_dir(root.path().join("share")).unwrap();
         let definition = Definition { paths: vec!["/share/skim*".into()], ..<_>::default() };
-        let (limits, cleared) = (Limits::default(), PathBuf::new());
-        let scan = Scan { definition, limits, root: root.path().into(), cleared };
+        let scan =
+            Scan { definition, limits: Limits::default(), root: root.path().into(), memory: None };
         let scope = Scope::new(&scan.root, &scan.limits).unwrap();
         let outcome = search_with(new_times, &scan, &scope, &Budget::endless(), &Collector::of(1));
         let found = Match { path: "/share/skimmer".into(), rule: "/share/skim*".into() };

@@ -42,13 +42,6 @@ pub struct Pieces<'a> {
 }
 
 impl<'a> LargeFile<'a> {
-    pub fn for_each_piece(self, take: &mut dyn FnMut(&[u8])) -> Result<(), Gap> {
-        let mut buffer = Vec::new();
-        (0..self.bytes).step_by(PIECE_BYTES).try_for_each(|start| {
-            self.read(start, PIECE_BYTES, &mut buffer).map(|()| take(&buffer))
-        })
-    }
-
     pub fn pieces(self, gap: &'a OnceLock<Gap>, minds_words: bool) -> Pieces<'a> {
         let (starts, buffer) = (vec![0], Vec::new());
         Pieces { file: self, gap, minds_words, starts, present: None, buffered: None, buffer }

@@ -5,19 +5,34 @@
 //! given as a variable, and every test that pieces cannot decide is replaced by a guess. With
 //! [`HOPEFUL`] set, each guess favours a match, and otherwise none does. Where the two verdicts
 //! agree, they are also the whole file's.
+//!
+//! The same guesses stand in for a module's tests, on a program whose header is damaged.
 
 use std::collections::HashSet;
 use std::ops::Range;
 
 use anyhow::{Result, anyhow};
-use boreal_parser::expression::{Expression, ExpressionKind, ForSelection};
+use boreal_parser::expression::IdentifierOperationType::Subfield;
+use boreal_parser::expression::{Expression, ExpressionKind, ForIterator, ForSelection};
 use boreal_parser::file::YaraFileComponent;
+
+use super::as_in_yara::operands;
 
 pub const FILESIZE: &str = "tallyproof_filesize";
 pub const HOPEFUL: &str = "tallyproof_hopeful";
 
-#[derive(Default)]
-struct Rewriter {
+/// Which tests cannot be decided.
+#[derive(Clone, Copy)]
+pub enum Unsure<'a> {
+    /// Those that need the whole file. These rules have a pattern that is anchored, or could be
+    /// longer than a piece.
+    InPieces(&'a HashSet<String>),
+    /// Those that read these modules, functions or keywords.
+    Of(&'a [&'a str]),
+}
+
+struct Rewriter<'a> {
+    unsure: Unsure<'a>,
     /// Each span of the source that is to be replaced, in order.
     edits: Vec<(Range<usize>, String)>,
     /// The modules, and the earlier rules that hold a guess.
@@ -25,21 +40,30 @@ struct Rewriter {
     /// Whether pieces show where the present rule's strings are.
     finds_strings: bool,
     guesses: usize,
+    has_unsure_rule: bool,
 }
 
-/// `unbounded` names the rules with a pattern that is anchored, or could be longer than a piece.
-pub fn rewrite(source: &str, unbounded: &HashSet<String>) -> Result<String> {
-    let mut rewriter = Rewriter::default();
+pub fn rewrite(source: &str, unsure: Unsure) -> Result<String> {
+    let (edits, unsure_names, finds_strings, guesses, has_unsure_rule) = Default::default();
+    let mut rewriter =
+        Rewriter { unsure, edits, unsure_names, finds_strings, guesses, has_unsure_rule };
+    if let Unsure::Of(names) = unsure {
+        rewriter.unsure_names.extend(names.iter().map(|it| it.to_string()));
+    }
     let file = boreal_parser::parse(source).map_err(|_| anyhow!("cannot parse the rules"))?;
     for component in file.components {
         match component {
+            YaraFileComponent::Import(_) if matches!(unsure, Unsure::Of(_)) => {}
             YaraFileComponent::Import(import) => _ = rewriter.unsure_names.insert(import.name),
             YaraFileComponent::Include(_) => return Err(anyhow!("the rules include others")),
             YaraFileComponent::Rule(rule) => {
-                (rewriter.finds_strings, rewriter.guesses) = (!unbounded.contains(&rule.name), 0);
+                let is_unbounded =
+                    matches!(unsure, Unsure::InPieces(it) if it.contains(&rule.name));
+                (rewriter.finds_strings, rewriter.guesses) = (!is_unbounded, 0);
                 rewriter.condition(&rule.condition, false);
                 if rewriter.guesses > 0 {
                     rewriter.unsure_names.insert(rule.name);
+                    rewriter.has_unsure_rule = true;
                 }
             }
         }
@@ -51,7 +75,7 @@ pub fn rewrite(source: &str, unbounded: &HashSet<String>) -> Result<String> {
     Ok(rewritten)
 }
 
-impl Rewriter {
+impl Rewriter<'_> {
     fn condition(&mut self, test: &Expression, is_negated: bool) {
         match &test.expr {
             ExpressionKind::And(parts) | ExpressionKind::Or(parts) => {
@@ -60,7 +84,11 @@ impl Rewriter {
             ExpressionKind::Not(part) => self.condition(part, !is_negated),
             _ => {
                 let before = self.edits.len();
-                if !self.is_decidable(test) {
+                let is_sure = match self.unsure {
+                    Unsure::InPieces(_) => self.is_decidable(test),
+                    Unsure::Of(_) => !self.reads_unsure_name(test),
+                };
+                if !is_sure {
                     // The test stays in the text, since a string that nothing uses is an error.
                     let (Range { start, end }, not) =
                         (test.span.clone(), if is_negated { "not" } else { "" });
@@ -71,6 +99,29 @@ impl Rewriter {
                 }
             }
         }
+    }
+
+    fn reads_unsure_name(&self, expression: &Expression) -> bool {
+        use ExpressionKind::*;
+        let is_unsure = match &expression.expr {
+            Identifier(it) | ForIdentifiers { iterator: ForIterator::Identifier(it), .. } => {
+                let is_unsure = |name: &String| self.unsure_names.contains(name);
+                is_unsure(&it.name)
+                    || it
+                        .operations
+                        .iter()
+                        .any(|it| matches!(&it.op, Subfield(it) if is_unsure(it)))
+            }
+            Entrypoint => self.unsure_names.contains("entrypoint"),
+            ForRules { .. } => self.has_unsure_rule,
+            _ => false,
+        };
+        let (parts, range) = operands(expression).unwrap_or_default();
+        is_unsure
+            || parts
+                .into_iter()
+                .chain(range.into_iter().flatten())
+                .any(|it| self.reads_unsure_name(it))
     }
 
     /// Visits from left to right, and replaces each `filesize` on the way.

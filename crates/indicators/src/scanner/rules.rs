@@ -2,7 +2,6 @@
 
 use std::cell::OnceCell;
 use std::collections::BTreeSet;
-use std::fs;
 use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
@@ -17,9 +16,11 @@ use super::Gap;
 use super::as_in_yara::Source;
 use super::budget::Budget;
 use super::files::Contents;
+use super::headers::{self, Trust};
 use super::hopeful;
 use super::pieces::{LargeFile, PIECE_BYTES};
-use super::piecewise::{self, FILESIZE, HOPEFUL};
+use super::piecewise::{self, FILESIZE, HOPEFUL, Unsure};
+use super::rule_text::{RuleText, as_written};
 use super::unsteady::{Seen, Unsteady};
 
 /// As in YARA itself. Rules count matches, so a lower limit would change what they mean.
@@ -34,6 +35,9 @@ pub struct Rules {
     sources: Vec<Source>,
     /// Compiled for the first large file. `None` if these rules cannot be rewritten.
     piecewise: OnceCell<Option<Scanner>>,
+    /// For each [`Trust`], the rules with a guess for each test that it cannot vouch for. They are
+    /// compiled for the first file that needs them, and are `None` if no rule has such a test.
+    guessing: [OnceCell<Result<Option<Scanner>>>; 4],
     /// Looks for the clues of the strings with long jumps, and has the rules for a file without any.
     shortcut: Option<(Scanner, Box<Self>)>,
     /// `None` if every version of YARA gives the same verdicts.
@@ -54,45 +58,38 @@ struct Doubts {
 /// The rules that surely match a file.
 #[derive(Default)]
 pub struct Matches {
-    /// A rule's name cannot hold a hyphen, so its `cve` metadata is listed too.
+    /// A rule's name cannot hold a hyphen, so whatever else of it speaks of a CVE is listed too,
+    /// as `key=value`.
     pub names: BTreeSet<String>,
     /// Why others may match as well.
     pub gap: Option<Gap>,
 }
 
 impl Rules {
-    /// Compiles published rules. `include` is disabled, since it would read the querier's or the
-    /// host's files.
     pub fn published(source: &str) -> Result<Self> {
-        let mut compiler = Compiler::new();
+        let (mut compiler, written) = (headers::compiler(), RuleText::published(source)?);
         compiler.set_params(CompilerParams::default().disable_includes(true));
-        compiler.add_rules_str(source).map_err(|error| {
-            let diagnostic = error.to_diagnostic();
-            let offset = diagnostic.labels.first().map_or(0, |label| label.range.start);
-            let before = &source[..source.floor_char_boundary(offset)];
-            let line = before.matches('\n').count() + 1;
-            let column = before.rsplit('\n').next().unwrap_or_default().chars().count() + 1;
-            anyhow!("line {line}, column {column}: {}", diagnostic.message)
-        })?;
-        let rules = Self::new(compiler, vec![Source::new(source, None)?])?.with_doubts()?;
+        compiler.add_rules_str(&written.text).map_err(|error| written.explain(&error))?;
+        let rules = Self::new(compiler, vec![Source::new(&written.text)?])?.with_doubts()?;
         ensure!(rules.names().next().is_some(), "there is no rule that is not `private`");
         Ok(rules)
     }
 
     /// Rule files, or directories of `*.yar` and `*.yara` files.
     pub fn in_files(paths: &[PathBuf]) -> Result<Self> {
-        let (mut compiler, mut sources) = (Compiler::new(), Vec::new());
+        let (mut compiler, mut sources) = (headers::compiler(), Vec::new());
         for entry in paths.iter().flat_map(|path| WalkDir::new(path).follow_links(true)) {
             let entry = entry.context("cannot list the rules")?;
             let path = entry.path();
-            let is_named_as_rules = path.extension().is_some_and(|it| it == "yar" || it == "yara");
+            let is_named_as_rules = path.extension().is_some_and(|it| {
+                it.eq_ignore_ascii_case("yar") || it.eq_ignore_ascii_case("yara")
+            });
             if path.is_file() && (is_named_as_rules || entry.depth() == 0) {
-                let added = compiler.add_rules_file_in_namespace(path, path.to_string_lossy());
-                added.map_err(|error| anyhow!("{error}"))?;
-                let text =
-                    fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
-                sources
-                    .push(Source::new(&text, Some(path)).with_context(|| format!("in {path:?}"))?);
+                let written = RuleText::in_file(path)?;
+                let added =
+                    compiler.add_rules_str_in_namespace(&written.text, path.to_string_lossy());
+                added.map_err(|error| written.explain(&error))?;
+                sources.push(Source::new(&written.text).with_context(|| format!("in {path:?}"))?);
             }
         }
         let rules = Self::new(compiler, sources)?.with_doubts()?;
@@ -103,7 +100,7 @@ impl Rules {
     /// `compiler` has the rules as they were written, so that errors could name their lines.
     fn new(mut compiler: Compiler, mut sources: Vec<Source>) -> Result<Self> {
         if sources.iter().any(|it| it.differs) {
-            compiler = Compiler::new();
+            compiler = headers::compiler();
             for (number, source) in sources.iter().enumerate() {
                 let added = compiler.add_rules_str_in_namespace(&source.text, number.to_string());
                 added.map_err(|error| {
@@ -113,12 +110,13 @@ impl Rules {
         }
         let whole = compiler.finalize();
         let shortcut = Self::shortcut(&mut sources)?;
-        let (time_per_piece, piecewise, doubts) = Default::default();
-        Ok(Self { whole, time_per_piece, sources, piecewise, shortcut, doubts })
+        let (time_per_piece, piecewise, guessing, doubts) = Default::default();
+        Ok(Self { whole, time_per_piece, sources, piecewise, guessing, shortcut, doubts })
     }
 
     fn with_doubts(self) -> Result<Self> {
-        let (mut strings, mut sources, mut compiler) = (Vec::new(), Vec::new(), Compiler::new());
+        let (mut strings, mut sources, mut compiler) =
+            (Vec::new(), Vec::new(), headers::compiler());
         let mut always_differ = false;
         for source in &self.sources {
             let (text, differs) = hopeful::rewrite(source, &mut strings)?;
@@ -148,12 +146,12 @@ impl Rules {
         if strings.is_empty() {
             return Ok(None);
         }
-        let mut compiler = Compiler::new();
+        let mut compiler = headers::compiler();
         let rule = format!("rule Clue {{ strings: {strings} condition: any of them }}");
         compiler.add_rules_str(rule).map_err(|error| anyhow!("{error}"))?;
         let mut clues = compiler.finalize();
         clues.set_scan_params(ScanParams::default().string_max_nb_matches(1));
-        Ok(Some((clues, Self::new(Compiler::new(), simpler)?.into())))
+        Ok(Some((clues, Self::new(headers::compiler(), simpler)?.into())))
     }
 
     /// A file that is read at once counts as one piece.
@@ -165,19 +163,49 @@ impl Rules {
     }
 
     /// The names of the rules that are not `private`.
-    pub fn names(&self) -> impl Iterator<Item = &str> {
-        self.whole.rules().filter(|rule| !rule.is_private).map(|rule| rule.name)
+    pub fn names(&self) -> impl Iterator<Item = String> {
+        self.whole.rules().filter(|rule| !rule.is_private).map(|rule| as_written(rule.name))
     }
 
     /// Those of [`Matches::names`] that are rules, and not CVEs.
-    pub fn among(&self, names: &BTreeSet<String>) -> Vec<String> {
-        names.iter().filter(|name| self.names().any(|it| it == *name)).cloned().collect()
+    pub fn among(names: &BTreeSet<String>) -> Vec<String> {
+        names.iter().filter(|name| !name.contains('=')).cloned().collect()
     }
 
     pub fn matching(&self, contents: &Contents, budget: &Budget) -> Matches {
         let Matches { names, gap } = self.matching_with(&[], contents, budget);
         let gap = gap.or_else(|| self.rule_out_others(&names, contents, budget).err());
+        let gap = gap.or_else(|| self.rule_out_damage(&names, contents).err());
         Matches { names, gap }
+    }
+
+    /// Fails if YARA could read more from a damaged header, and match a rule that is not in `names`.
+    /// In pieces, every module's tests are guesses already.
+    fn rule_out_damage(&self, names: &BTreeSet<String>, contents: &Contents) -> Result<(), Gap> {
+        let Contents::Whole(bytes) = contents else { return Ok(()) };
+        let trust = headers::trust(bytes);
+        let guessing = self.guessing[trust as usize].get_or_init(|| self.compile_guessing(trust));
+        let Some(scanner) = guessing.as_ref().map_err(|_| Gap::Undecided)? else { return Ok(()) };
+        let possible = names_in(scanner, scanner.scan_mem(bytes))?;
+        possible.is_subset(names).then_some(()).ok_or(Gap::Undecided)
+    }
+
+    fn compile_guessing(&self, trust: Trust) -> Result<Option<Scanner>> {
+        let unsure = Unsure::Of(trust.unsure_names());
+        let texts = self.sources.iter().map(|it| piecewise::rewrite(&it.text, unsure));
+        let texts = texts.collect::<Result<Vec<_>>>()?;
+        if texts.iter().eq(self.sources.iter().map(|it| &it.text)) {
+            return Ok(None);
+        }
+        let mut compiler = for_rewritten(CompilerParams::default(), 0);
+        compiler.define_symbol(HOPEFUL, true);
+        for (number, text) in texts.iter().enumerate() {
+            let added = compiler.add_rules_str_in_namespace(text, number.to_string());
+            added.map_err(|error| anyhow!("{error}"))?;
+        }
+        let mut scanner = compiler.finalize();
+        scanner.set_scan_params(self.params(1));
+        Ok(Some(scanner))
     }
 
     /// Fails if some version of YARA could match a rule that is not in `names`.
@@ -235,12 +263,14 @@ impl Rules {
         }
         let mut whole = compiler.finalize();
         whole.set_scan_params(self.params(1));
-        let (sources, (piecewise, shortcut, doubts)) = (doubts.sources.clone(), Default::default());
+        let (sources, (piecewise, guessing, shortcut, doubts)) =
+            (doubts.sources.clone(), Default::default());
         Ok(Self {
             whole,
             time_per_piece: self.time_per_piece,
             sources,
             piecewise,
+            guessing,
             shortcut,
             doubts,
         })
@@ -310,7 +340,7 @@ impl Rules {
                     unbounded.insert(rule.name.to_string());
                 }
             }
-            add(&mut rewritten, &piecewise::rewrite(&source.text, &unbounded)?)?;
+            add(&mut rewritten, &piecewise::rewrite(&source.text, Unsure::InPieces(&unbounded))?)?;
         }
         Ok(rewritten.finalize())
     }
@@ -323,7 +353,7 @@ impl Rules {
 }
 
 fn for_rewritten(params: CompilerParams, variables: usize) -> Compiler {
-    let mut compiler = Compiler::new();
+    let mut compiler = headers::compiler();
     compiler.set_params(params.max_condition_depth(MAX_REWRITTEN_DEPTH));
     (0..variables).for_each(|number| _ = compiler.define_symbol(hopeful::variable(number), 0));
     compiler
@@ -354,14 +384,15 @@ fn names_in(
 ) -> Result<BTreeSet<String>, Gap> {
     let mut names = BTreeSet::new();
     for rule in result.map_err(|_| Gap::OutOfTime)?.rules {
-        names.insert(rule.name.into());
-        for metadata in rule.metadatas {
-            if scanner.get_string_symbol(metadata.name).eq_ignore_ascii_case("cve")
-                && let MetadataValue::Bytes(cve) = metadata.value
-            {
-                names.insert(String::from_utf8_lossy(scanner.get_bytes_symbol(cve)).into());
-            }
-        }
+        names.insert(as_written(rule.name));
+        let tags = rule.tags.iter().map(|tag| format!("tag={}", scanner.get_string_symbol(*tag)));
+        let metadata = rule.metadatas.iter().filter_map(|it| {
+            let MetadataValue::Bytes(value) = it.value else { return None };
+            let value = String::from_utf8_lossy(scanner.get_bytes_symbol(value));
+            Some(format!("{}={value}", scanner.get_string_symbol(it.name)))
+        });
+        let mentions = tags.chain(metadata).filter(|it| it.to_ascii_lowercase().contains("cve"));
+        names.extend(mentions.map(|it| as_written(&it)));
     }
     Ok(names)
 }

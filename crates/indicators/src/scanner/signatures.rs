@@ -25,7 +25,11 @@ struct Search<'a> {
 
 pub fn scan(job: &Signatures, budget: &Budget) -> Result<OwnMatches> {
     let rules = Rules::in_files(&job.rules)?.within(MAX_TIME_PER_FILE);
-    let found = Ok(OwnMatches { names: BTreeSet::new(), matches: Some(Vec::new()) });
+    let found = Ok(OwnMatches {
+        names: BTreeSet::new(),
+        mentions: BTreeSet::new(),
+        matches: Some(Vec::new()),
+    });
     let mut search = Search { rules, budget, max_file_bytes: job.max_file_bytes, found };
     if let Some(path) = walk(&job.paths, u64::MAX, &mut search).first() {
         bail!("there is no {path:?} to scan");
@@ -48,10 +52,17 @@ impl Visitor for Search<'_> {
         if let Ok(found) = &mut self.found {
             if let Some(matches) = &mut found.matches {
                 let here = |rule| Match { rule, path: entry.path.display().to_string() };
-                matches.extend(self.rules.among(&names).into_iter().map(here));
+                matches.extend(Rules::among(&names).into_iter().map(here));
             }
             found.matches.take_if(|it| it.len() > MAX_KEPT);
-            found.names.extend(names);
+            for name in names {
+                let Some((key, value)) = name.split_once('=') else {
+                    found.names.insert(name);
+                    continue;
+                };
+                found.names.extend(key.eq_ignore_ascii_case("cve").then(|| value.into()));
+                found.mentions.insert(name);
+            }
         }
         Ok(())
     }

@@ -14,7 +14,7 @@ use std::io::{self, ErrorKind};
 use std::iter::repeat_n;
 use std::path::{Path, PathBuf};
 
-use super::files::is_gone;
+use super::files::{Scope, is_gone};
 use super::moves::{Moves, Round};
 use super::times::Times;
 use crate::platform;
@@ -46,6 +46,8 @@ pub struct Entry {
     id: Option<FileId>,
     /// A symbolic link is followed only if the config itself names it.
     is_named: bool,
+    /// For a running program, the kernel's name for the file that `path` links to.
+    target: Option<Box<str>>,
 }
 
 pub trait Visitor {
@@ -143,11 +145,24 @@ pub fn each_listed(
 }
 
 impl Entry {
+    /// The file behind one of the links in `/proc`.
+    pub fn behind(link: PathBuf, metadata: Metadata, target: &str) -> Self {
+        Self { path: link, metadata, id: None, is_named: true, target: Some(target.into()) }
+    }
+
+    pub fn shown(&self, scope: &Scope) -> String {
+        match &self.target {
+            Some(target) => scope.shown(format!("{} -> {target}", self.path.display()).as_ref()),
+            None => scope.shown(&self.path),
+        }
+    }
+
     /// Fails as if the file were gone if another has taken its name.
     pub fn open(&self) -> io::Result<(File, Metadata)> {
         let file = platform::open_untrusted(&self.path, self.is_named)?;
         let metadata = file.metadata()?;
-        if !metadata.is_file() || !(self.is_named || platform::id_of(&file, &metadata) == self.id) {
+        let is_file = metadata.is_file() || platform::is_stream(&self.path);
+        if !is_file || !(self.is_named || platform::id_of(&file, &metadata) == self.id) {
             return Err(ErrorKind::NotFound.into());
         }
         Ok((file, metadata))
@@ -174,6 +189,12 @@ impl<V: Visitor> Walk<'_, V> {
             Ok(_) => return false,
             Err(error) => return self.failed(path, error),
         };
+        if metadata.is_dir() || metadata.is_file() {
+            match platform::streams(path) {
+                Ok(streams) => streams.iter().for_each(|stream| _ = self.at_stream(stream)),
+                Err(error) => _ = self.failed(path, error),
+            }
+        }
         if metadata.is_dir() {
             // Every file system but the kernel's own is entered, since a file could be planted there.
             return (!is_named && platform::is_kernel_state(path))
@@ -182,8 +203,8 @@ impl<V: Visitor> Walk<'_, V> {
         if !metadata.is_file() {
             return true;
         }
-        let file =
-            Entry { path: path.into(), id: platform::id_at(path, &metadata), metadata, is_named };
+        let (file_id, target) = (platform::id_at(path, &metadata), None);
+        let file = Entry { path: path.into(), id: file_id, metadata, is_named, target };
         // Not by its name alone, which another file may take once this one has been read.
         let key = id.unwrap_or_else(|| made_up_id((path, file.id)));
         match &mut self.large {
@@ -192,6 +213,19 @@ impl<V: Visitor> Walk<'_, V> {
             _ => return self.visit(key, &file),
         }
         true
+    }
+
+    /// A file or a directory on Windows may hold other files, as its alternate data streams.
+    fn at_stream(&mut self, path: &Path) -> bool {
+        match fs::metadata(path) {
+            _ if self.visitor.excludes(path) => true,
+            Ok(metadata) => {
+                let file =
+                    Entry { path: path.into(), metadata, id: None, is_named: true, target: None };
+                self.visit(made_up_id(path), &file)
+            }
+            Err(error) => self.failed(path, error),
+        }
     }
 
     fn visit(&mut self, id: FileId, file: &Entry) -> bool {

@@ -1,6 +1,6 @@
 // What every host scans for, and how far the fleet has got.
 
-import { get, mayAsk, put, remove, session } from "../api.js";
+import { get, mayAsk, post, put, remove, session } from "../api.js";
 import { button, fill, form, h, withCode } from "../dom.js";
 import { moment, number, plural, sentence } from "../format.js";
 import { scanProgress } from "../parts/scan-progress.js";
@@ -40,15 +40,19 @@ function publishing(onPublished) {
 
   async function publish({ name, description, yara, hashes, paths }) {
     if (submit.ariaBusy === "true") return;
-    if (!confirm(`Have ${plural(session.registered, "host")} scan for ${name}?`)) return;
     submit.ariaBusy = "true";
     fill(failure);
     try {
-      const firstWords = lines(hashes).map((line) => line.split(/\s/)[0]);
-      await put(path(name), { description, yara, hashes: firstWords, paths: lines(paths) });
-      fields.reset();
-      element.open = false;
-      await onPublished(name);
+      const feed = hashes.trim()
+        ? await post("/v1/feeds/hashes", { text: hashes })
+        : { values: [], left_out: [] };
+      const question = `Have ${plural(session.registered, "host")} scan for ${name}?`;
+      if (confirm([question, ...feed.left_out].join("\n\n"))) {
+        await put(path(name), { description, yara, hashes: feed.values, paths: lines(paths) });
+        fields.reset();
+        element.open = false;
+        await onPublished(name);
+      }
     } catch (error) {
       fill(failure, withCode(sentence(error.message)));
     }
@@ -66,7 +70,7 @@ function publishing(onPublished) {
     h("label", "YARA rules", box("yara", 6, 'rule Skimmer { strings: $a = "…" condition: $a }')),
     h(
       "div.fields",
-      h("label", "File hashes", box("hashes", 3, "SHA-256, SHA-1 or MD5, one to a line")),
+      h("label", "File hashes", box("hashes", 3, "SHA-256, SHA-1 or MD5: text, CSV, STIX or MISP")),
       h("label", "Paths", box("paths", 3, "/tmp/.X*/kworker")),
     ),
     failure,
@@ -86,7 +90,7 @@ function lines(text) {
 }
 
 function card(indicator, isNew, gone, onWithdrawn) {
-  const { name, description, published, where } = indicator;
+  const { name, description, published, where, covers } = indicator;
   const progress = scanProgress(where, gone);
   if (isNew) progress.follow();
   const withdraw = () =>
@@ -106,6 +110,7 @@ function card(indicator, isNew, gone, onWithdrawn) {
       ),
     ),
     progress.element,
+    h("p.quiet.small.covers", withCode(covers)),
     definition(indicator, `published ${moment(published.at)} by ${published.by}`),
   );
 }

@@ -53,7 +53,8 @@ export function findingsView(hostPath, { canAsk, isOn }, left) {
   return h("section.card.findings", head, problem, status, list);
 }
 
-function scanView({ indicator, state, note, scanned_at, stopped_at, matches, matched_at }) {
+function scanView(scan) {
+  const { indicator, state, note, covers, scanned_at, stopped_at, matches, matched_at } = scan;
   const seen = matched_at && matched_at !== scanned_at && `Seen ${moment(matched_at)}`;
   return h(
     "div.scan",
@@ -64,6 +65,7 @@ function scanView({ indicator, state, note, scanned_at, stopped_at, matches, mat
       scanned_at && h("span.quiet.small.end", `Scanned ${moment(scanned_at)}`),
     ),
     note && h("p.quiet.small", note),
+    covers && h("p.quiet.small", `Looks for ${covers}.`),
     stopped_at && h("code", stopped_at),
     matches.length > 0 &&
       h(

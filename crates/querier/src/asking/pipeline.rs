@@ -175,6 +175,7 @@ impl Pipeline {
             [&request.prompt.expression].into_iter().chain(&request.prompt.options.group_by);
         answer.warnings.extend(texts.flat_map(|text| lint(text).warnings));
         answer.warnings.extend(indicators::warning(answer));
+        answer.scanned = indicators::scanned(&self.ledger, &questions);
         Ok(counted)
     }
 

@@ -15,7 +15,7 @@ use tallyproof_ledger::{Change, Ledger};
 use tokio::sync::{Semaphore, watch};
 
 pub use self::catalogue::Catalogue;
-pub use self::questions::{check, warning};
+pub use self::questions::{check, scanned, warning};
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::fleet::registry::Fleet;

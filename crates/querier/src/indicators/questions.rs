@@ -4,6 +4,7 @@
 //! question that searches the map instead, with `in`, `has` or a loop, would get "no", so it is
 //! refused.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use tallyproof_api::indicators::Published;
@@ -60,6 +61,13 @@ pub async fn check(ledger: &Ledger, question: &Question) -> Result<(), Refusal> 
         return Err(Refusal::bad_request(reason));
     }
     Ok(())
+}
+
+/// Says, for each indicator that the questions read, what a host's no covers.
+pub fn scanned(ledger: &Ledger, questions: &[Question]) -> Vec<String> {
+    let names = questions.iter().filter_map(|it| it.keys_of(VERDICTS)).flatten();
+    let published = |name| tables::get::<Published>(ledger, INDICATORS, name).ok().flatten();
+    BTreeSet::from_iter(names).into_iter().filter_map(published).map(|it| it.covers()).collect()
 }
 
 /// Says what the failures in an answer about indicators mean.

@@ -141,6 +141,7 @@ impl Reported {
             indicator: finding.indicator,
             state: finding.state,
             scanned_at: finding.age_s.map(time),
+            covers: Some(finding.covers).filter(|it| !it.is_empty()),
             stopped_at: finding.stopped_at,
             matched_at: finding.matches_age_s.filter(|_| !finding.matches.is_empty()).map(time),
             matches: finding.matches,

@@ -172,6 +172,8 @@ fn scan(scan: HostScan) -> Vec<String> {
         table(&[[(style.bold(), scan.state.to_uppercase()), (BOLD, name), (DIM, scanned)]]);
     let note = wrap("  ", scan.note.map(|it| harmless(&it)).as_deref());
     lines.extend(note.iter().map(|line| paint(DIM, line)));
+    let covers = scan.covers.map(|it| format!("Looks for {}.", harmless(&it)));
+    lines.extend(wrap("  ", covers.as_deref()).iter().map(|line| paint(DIM, line)));
     lines.extend(scan.stopped_at.map(|path| format!("  {}", harmless(&path))));
     let row = |Match { rule, path }| [(PLAIN, format!("  {rule}")), (PLAIN, path)];
     lines.extend(table(&scan.matches.into_iter().map(row).collect::<Vec<_>>()));

@@ -16,6 +16,7 @@ use tallyproof_api::figures::{number, plural};
 use tallyproof_api::indicators::Published;
 use tallyproof_daemon::cli::Connection;
 use tallyproof_files as files;
+use tallyproof_indicators::feed::Feed;
 use tallyproof_indicators::scanner::{self, Outcome, Scan};
 use tallyproof_indicators::{Definition, Match};
 use tallyproof_sketch::Answer;
@@ -106,9 +107,9 @@ struct Wanted {
     /// A file's SHA-256, SHA-1 or MD5. May be repeated
     #[arg(long, value_name = "HEX")]
     hash: Vec<String>,
-    /// A file with a hash at the start of each line, as sha256sum prints them
+    /// A feed of hashes: text, CSV, STIX 2 or MISP. May be repeated
     #[arg(long, value_name = "FILE")]
-    hashes: Option<PathBuf>,
+    hashes: Vec<PathBuf>,
     /// A path that should not exist. `*`, `?` and `[a-z]` match within one name. May be repeated
     #[arg(long)]
     path: Vec<String>,
@@ -155,16 +156,26 @@ impl Indicator {
 }
 
 impl Wanted {
-    fn read(mut self) -> Result<Definition> {
-        let read = |path: &Option<PathBuf>| match path {
-            Some(path) => String::from_utf8(files::read(path)?)
-                .with_context(|| format!("{} is not UTF-8 text", path.display())),
-            None => Ok(String::new()),
+    fn read(self) -> Result<Definition> {
+        let yara = self.yara.as_deref().map(files::read).transpose()?.unwrap_or_default();
+        let (yara, mut hashes) = (scanner::decode_rules(&yara), Vec::new());
+        let mut take = |source: &str, bytes: &[u8]| {
+            let taken =
+                Feed::read(bytes).and_then(Feed::hashes).with_context(|| format!("in {source}"))?;
+            taken
+                .left_out
+                .iter()
+                .for_each(|it| eprintln!("{}", harmless(&format!("{source}: {it}"))));
+            hashes.extend(taken.values);
+            anyhow::Ok(())
         };
-        let (yara, feed) = (read(&self.yara)?, read(&self.hashes)?);
-        let first_words = feed.lines().filter_map(|line| line.split_whitespace().next());
-        self.hash.extend(first_words.filter(|word| !word.starts_with('#')).map(Into::into));
-        let definition = Definition { yara, hashes: self.hash, paths: self.path };
+        for hash in &self.hash {
+            take("--hash", hash.as_bytes())?;
+        }
+        for path in &self.hashes {
+            take(&path.to_string_lossy(), &files::read(path)?)?;
+        }
+        let definition = Definition { yara, hashes, paths: self.path };
         definition.check().map(|()| definition)
     }
 }
@@ -189,25 +200,34 @@ fn try_here(wanted: Wanted, agent_config: Option<&Path>) -> Result<()> {
     let facts = Settings::discover(agent_config)?.facts;
     facts.check()?;
     let (definition, limits, root) = (wanted.read()?, facts.indicators, facts.root);
-    let scan = Scan { definition, limits, root, cleared: "/dev/null".into() };
+    let covers = limits.covers(&definition);
+    let scan = Scan { definition, limits, root, memory: None };
     let verdict = match scanner::scan(scan, &|| true)?.outcome {
         Outcome::Found(Match { path, rule }) => {
             eprintln!("matched {}", harmless(&rule));
             format!("found {}", harmless(&path))
         }
-        Outcome::Clean => "clean".into(),
+        Outcome::Clean => {
+            eprintln!("looked for {}", harmless(&covers));
+            "clean".into()
+        }
         Outcome::Unreadable(path) => bail!("not scanned: cannot read {}", harmless(&path)),
         Outcome::OutsideLimits(path) => {
             bail!("not scanned: `facts.indicators` does not allow {}", harmless(&path))
         }
         Outcome::TooLarge(path) => {
             bail!(
-                "not scanned: {} is too large for these rules, so raise `max_file_bytes`",
+                "not scanned: {} is too large: raise `max_file_bytes` for rules, or \
+                 `time_limit_s` for hashes",
                 harmless(&path)
             )
         }
         Outcome::Undecided(path) => {
-            bail!("not scanned: whether {} matches depends on the version of YARA", harmless(&path))
+            bail!(
+                "not scanned: whether {} matches depends on the version of YARA, or on how its \
+                 damaged header is read",
+                harmless(&path)
+            )
         }
         Outcome::OutOfTime => bail!("not scanned: it ran out of time"),
     };
@@ -276,7 +296,8 @@ fn in_full(InFull { published, definition }: InFull) -> Vec<String> {
     let yara = definition.yara.replace('\t', "    ");
     let listed = definition.hashes.iter().chain(&definition.paths).map(String::as_str);
     let lines = [""].into_iter().chain(yara.lines()).chain(listed).map(harmless);
-    listing(&[published]).into_iter().chain(lines).collect()
+    let covers = published.covers();
+    listing(&[published]).into_iter().chain([covers]).chain(lines).collect()
 }
 
 fn contents(it: &Published) -> String {

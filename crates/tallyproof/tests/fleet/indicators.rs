@@ -8,6 +8,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use tallyproof_agent::AgentConfig;
 use tallyproof_api::enrolment::Member;
+use tallyproof_indicators::Limits;
 use tallyproof_registry::RelayId;
 
 use crate::rig::{QUESTION, Rig, eventually};
@@ -26,9 +27,7 @@ fn await_verdicts(rig: &Rig, question: &str, hosts: &[&str], clean: u64) -> Valu
     let mut answer = Value::Null;
     eventually(question, || {
         answer = rig.ask(question).1;
-        let heard = answer["complement"].as_f64().unwrap_or(0.0) + hosts.len() as f64;
-        let failed = (answer["error_share"].as_f64().unwrap_or(0.0) * heard).round();
-        answer["hosts"] == json!(hosts) && heard - failed == (hosts.len() as u64 + clean) as f64
+        answer["hosts"] == json!(hosts) && answer["complement"] == clean
     });
     answer
 }
@@ -55,6 +54,7 @@ fn a_published_rule_finds_the_host_with_the_file_until_it_is_withdrawn() {
     );
     let answer = await_verdicts(&rig, "indicators.skimmer", &["h1"], 2);
     assert_eq!((&answer["facts_age_s"], &answer["warnings"]), (&json!(3600), &json!([])));
+    assert!(answer["scanned"][0].as_str().unwrap().contains("rules only in a few directories"));
     await_verdicts(&rig, "indicator_scans.skimmer.path.endsWith('h1/files/update')", &["h1"], 2);
     assert!(rig.run(&["indicator", "show", "skimmer"]).contains(RULE));
 
@@ -96,7 +96,7 @@ fn a_host_that_has_not_finished_is_never_clean_and_a_slow_rule_holds_up_no_other
     let mut answer = Value::Null;
     eventually("every host is heard", || {
         answer = await_verdicts(&rig, "indicators.endless", &[], 1);
-        answer["complement"] == 3
+        answer["failed_count"] == 2
     });
     let warning = answer["warnings"][1].as_str().unwrap();
     assert!(warning.starts_with("2 hosts are not scanned yet"), "{warning}");
@@ -269,4 +269,38 @@ fn after_a_restore_a_host_goes_back_to_a_list_with_a_lower_number() {
     await_verdicts(&rig, "indicators.lost", &["h0"], 0);
     crate::restore::restore(&mut rig);
     await_verdicts(&rig, "indicators.skimmer", &["h0"], 0);
+}
+
+#[test]
+fn hashes_from_a_feed_share_one_index_that_follows_the_files() {
+    let mut rig = Rig::start(3, 1, 1);
+    let (root, hash) = (rig.path("h0/root"), "900150983cd24fb0d6963f7d28e17f72");
+    let (library, memory) = (root.join("usr/lib/libx.so"), root.join("opt"));
+    [library.parent().unwrap(), &memory].iter().for_each(|it| fs::create_dir_all(it).unwrap());
+    fs::write(&library, "xyz").unwrap();
+    reconfigure(&mut rig, "h0", |config| {
+        config.facts.root = root;
+        config.facts.indicators = Limits { interval_s: 4, ..Limits::default() };
+    });
+    let feed = json!({ "text": format!("md5,note\n{},a\n192.0.2.7,b", "1".repeat(32)) });
+    let read: Value = rig.client.post("/v1/feeds/hashes", &feed).unwrap().json().unwrap();
+    assert!(read["left_out"][0].as_str().unwrap().contains("192.0.2.7"), "{read}");
+    assert_eq!(publish(&rig, "other", json!({ "hashes": read["values"] })).0, 201);
+    assert_eq!(publish(&rig, "abc", json!({ "hashes": [hash] })).0, 201);
+    await_verdicts(&rig, "indicators.abc || indicators.other", &[], 1);
+    await_verdicts(&rig, "indicator_scans.abc.covers == 'hashes on every local disk'", &["h0"], 0);
+
+    // A file that has only just changed is read in every scan.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert!(rig.run(&["host", "scan", "h0"]).contains("Looks for hashes on every local disk."));
+    let modified = fs::metadata(&library).unwrap().modified().unwrap();
+    fs::write(&library, "abc").unwrap();
+    fs::File::open(&library).unwrap().set_modified(modified).unwrap();
+    await_verdicts(&rig, "indicators.abc && !indicators.other", &["h0"], 0);
+    // Another kind of hash of a file that is in the index.
+    let sha1 = json!({ "hashes": ["a9993e364706816aba3e25717850c26c9cd0d89d"] });
+    assert_eq!(publish(&rig, "sha1", sha1).0, 201);
+    await_verdicts(&rig, "indicators.sha1", &["h0"], 0);
+    fs::remove_file(&library).unwrap();
+    await_verdicts(&rig, "indicators.abc || indicators.sha1", &[], 1);
 }

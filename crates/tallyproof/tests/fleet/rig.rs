@@ -230,6 +230,7 @@ impl Rig {
         let mut config = AgentConfig::load(&path).unwrap();
         config.facts.directory = facts;
         config.facts.indicators.paths = vec![self.path(name).join("files")];
+        config.facts.indicators.running_programs = false;
         fs::create_dir_all(self.path(name).join("files")).unwrap();
         config.save(&path).unwrap();
     }

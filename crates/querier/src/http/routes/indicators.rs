@@ -41,14 +41,24 @@ pub struct NewIndicator {
     yara: String,
     /// SHA-256, SHA-1 or MD5 digests of whole files, in hex.
     hashes: Vec<String>,
-    /// Absolute paths. `*`, `?` and `[a-z]` match within one name.
+    /// Paths from `/`, `~`, a Windows drive or a variable like `%APPDATA%`.
+    /// `*`, `?` and `[a-z]` match within one name.
     paths: Vec<String>,
 }
 
 #[derive(Serialize, ToSchema)]
 pub struct IndicatorListing {
     /// Newest first, the withdrawn ones included.
-    indicators: Vec<Published>,
+    indicators: Vec<Listed>,
+}
+
+#[derive(Serialize, ToSchema)]
+#[schema(as = ListedIndicator)]
+pub struct Listed {
+    #[serde(flatten)]
+    published: Published,
+    /// Where hosts look for it, and so what `clean` covers.
+    covers: String,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -80,7 +90,8 @@ pub async fn list(
 ) -> Result<Json<IndicatorListing>, Refusal> {
     let mut indicators: Vec<Published> = tables::all(&ledger, INDICATORS)?;
     indicators.sort_by_key(|it| std::cmp::Reverse(it.published.version));
-    Ok(Json(IndicatorListing { indicators }))
+    let listed = |published: Published| Listed { covers: published.covers(), published };
+    Ok(Json(IndicatorListing { indicators: indicators.into_iter().map(listed).collect() }))
 }
 
 /// Read an indicator

@@ -6,6 +6,7 @@ mod check_in;
 mod clones;
 mod enrol;
 mod extract;
+mod feeds;
 mod fleet;
 mod gauges;
 mod health;
@@ -110,6 +111,7 @@ fn documented() -> OpenApiRouter<AppState> {
                 .layer(DefaultBodyLimit::max(indicators::MAX_BODY_BYTES)),
         )
         .routes(routes!(indicators::delta))
+        .routes(routes!(feeds::hashes).layer(DefaultBodyLimit::max(feeds::MAX_BODY_BYTES)))
         .routes(routes!(monitors::list))
         .routes(routes!(monitors::show, monitors::set, monitors::delete))
         .routes(routes!(monitors::history))

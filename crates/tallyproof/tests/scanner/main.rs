@@ -1,5 +1,8 @@
 //! Real scans for indicators, through `tallyproof indicator try`, on a host that is a directory.
 
+mod as_published;
+mod disks;
+
 use std::fs;
 use std::os::unix::fs::{FileExt, symlink};
 use std::path::PathBuf;
@@ -159,7 +162,7 @@ fn nothing_is_read_outside_the_hosts_paths() {
 fn a_file_system_that_is_mounted_under_a_path_is_searched() {
     // Linux mounts `/dev/shm` under `/dev`, so this needs no privileges.
     let (host, mounted) = (
-        Host { root: "/", ..Host::new("paths = ['/dev']") },
+        Host { root: "/", ..Host::new("paths = ['/dev']\nrunning_programs = false") },
         tempfile::tempdir_in("/dev/shm").unwrap(),
     );
     fs::write(mounted.path().join("skimmer"), "track2=").unwrap();
@@ -168,7 +171,8 @@ fn a_file_system_that_is_mounted_under_a_path_is_searched() {
 
 #[test]
 fn the_files_that_the_kernel_makes_up_are_not_searched() {
-    let only_proc = "paths = ['/']\nexclude = ['/[!p]*', '/p', '/p[!r]*', '/pr[!o]*', '/pro[!c]*']";
+    let only_proc = "running_programs = false\npaths = ['/']\n\
+        exclude = ['/[!p]*', '/p', '/p[!r]*', '/pr[!o]*', '/pro[!c]*']";
     let host = Host { root: "/", ..Host::new(only_proc) };
     assert_eq!(host.scan_with("rule Any { condition: true }"), "clean");
 }

@@ -1,0 +1,121 @@
+//! Feeds in JSON: STIX 2, MISP, and any other that has hashes in its strings.
+
+use std::sync::LazyLock;
+
+use anyhow::{Context, Result};
+use regex::Regex;
+use serde_json::{Deserializer, Map, Value};
+
+use super::text::{digests_in, other_label};
+use super::{Entry, Kind};
+
+static JSON_START: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r#"^\s*(?:\{\s*["}]|\[\s*[\[\]{"])"#).expect("it is a constant"));
+/// One comparison in a STIX pattern: an object's path, an operator, and a string or a set of them.
+static COMPARISON: LazyLock<Regex> = LazyLock::new(|| {
+    let string = r"'(?:[^'\\]|\\.)*'";
+    let path = r"[a-z][\w-]*:(?:[\w.\[\]*-]|'[^']*')+";
+    let operator = r"(?:NOT\s+)?(?:[!<>]?=|<>|[A-Z]+)";
+    let pattern = format!(r"({path})\s*({operator})\s*({string}|\((?:\s*{string}\s*,?)*\s*\))");
+    Regex::new(&pattern).expect("it is a constant")
+});
+/// The names that MISP, STIX and others give the hash of a whole file.
+static FILE_HASH: LazyLock<Regex> = LazyLock::new(|| {
+    let prefix = r"filename\||filehash-|(?:file|process|artifact):(?:\w+_ref\.)*hashes\.";
+    Regex::new(&format!(r"(?i)^(?:(?:{prefix})?'?(?:md5|sha-?1|sha-?256)'?|malware-sample)$"))
+        .expect("it is a constant")
+});
+
+pub fn is_json(text: &str) -> bool {
+    JSON_START.is_match(text)
+}
+
+/// The text may have one value, or one on each line.
+pub fn entries(text: &str) -> Result<Vec<Entry>> {
+    let mut entries = Vec::new();
+    for value in Deserializer::from_str(text).into_iter() {
+        collect(&value.context("this JSON is damaged or cut short")?, "", &mut entries);
+    }
+    Ok(entries)
+}
+
+fn collect(value: &Value, key: &str, entries: &mut Vec<Entry>) {
+    match value {
+        Value::String(text) => {
+            // Under other keys, a run of hex digits is as likely to be an ID.
+            let is_sure = |it: &Entry| {
+                it.kind != Kind::DamagedHash
+                    || key.is_empty()
+                    || key.starts_with("hash")
+                    || FILE_HASH.is_match(key)
+            };
+            entries
+                .extend(digests_in(text, other_label(key).as_deref()).into_iter().filter(is_sure));
+        }
+        Value::Array(all) => all.iter().for_each(|it| collect(it, key, entries)),
+        Value::Object(object) => {
+            let first = entries.len();
+            collect_object(object, entries);
+            if is_withdrawn(object) {
+                entries[first..].iter_mut().for_each(|it| it.kind = Kind::Withdrawn);
+            }
+        }
+        _ => {}
+    }
+}
+
+fn collect_object(object: &Map<String, Value>, entries: &mut Vec<Entry>) {
+    let text = |key: &str| object.get(key).and_then(Value::as_str);
+    match (text("type"), text("pattern"), text("value").or(text("indicator"))) {
+        (Some("indicator"), Some(pattern), _) => entries.extend(in_pattern(pattern)),
+        (Some(label), _, Some(value)) => entries.extend(labelled(label, value)),
+        (Some(label @ "x509-certificate"), ..) => {
+            let hashes = object.get("hashes").unwrap_or(&Value::Null);
+            entries.push(Entry::new(Kind::Labelled(label.into()), &hashes.to_string()));
+        }
+        _ => object.iter().for_each(|(key, value)| collect(value, key, entries)),
+    }
+}
+
+/// STIX has `revoked`, and MISP the other two, as a boolean, a number or a digit.
+fn is_withdrawn(object: &Map<String, Value>) -> bool {
+    let is = |key: &str, truth: bool| {
+        let (number, digit) = if truth { (1, "1") } else { (0, "0") };
+        object.get(key).is_some_and(|it| *it == truth || *it == number || *it == digit)
+    };
+    is("revoked", true) || is("deleted", true) || is("to_ids", false)
+}
+
+/// A hash names one file, so whatever else the pattern asks of that file is not needed.
+fn in_pattern(pattern: &str) -> Vec<Entry> {
+    let mut entries = Vec::new();
+    for (whole, [path, operator, values]) in
+        COMPARISON.captures_iter(pattern).map(|it| it.extract())
+    {
+        if !matches!(operator, "=" | "IN") {
+            entries.push(Entry::new(Kind::Labelled(format!("{path} {operator}")), whole));
+            continue;
+        }
+        entries.extend(values.split('\'').skip(1).step_by(2).flat_map(|it| labelled(path, it)));
+    }
+    if entries.is_empty() {
+        entries.push(Entry::new(Kind::Labelled("pattern".into()), pattern));
+    }
+    entries
+}
+
+fn labelled(label: &str, value: &str) -> Vec<Entry> {
+    let found = digests_in(value.rsplit('|').next().unwrap_or(value), None);
+    let has_hash = found.iter().any(|it| it.kind == Kind::Hash);
+    let may_be_files = || {
+        let label = label.to_lowercase();
+        other_label(&label).is_none()
+            && ["hash", "md5", "sha"].iter().any(|it| label.contains(it))
+            && !label.contains(':')
+    };
+    match FILE_HASH.is_match(label) {
+        is_files if has_hash && (is_files || may_be_files()) => found,
+        true => vec![Entry::new(Kind::DamagedHash, value)],
+        false => vec![Entry::new(Kind::Labelled(label.into()), value)],
+    }
+}

@@ -1,0 +1,121 @@
+//! Feeds of lines and tables.
+//!
+//! A hash is known by its form, wherever it stands. Labels and columns matter only where they say
+//! that something of that form is not the hash of a file.
+
+use std::sync::LazyLock;
+
+use regex::{Captures, Regex};
+
+use super::{Entry, Kind};
+use crate::indicator::HASH_LENGTHS;
+
+/// A shorter run of hex digits is taken for a number or a name.
+const LEAST_DAMAGED_DIGITS: usize = 24;
+const OTHER_DIGESTS: [(usize, &str); 4] =
+    [(56, "SHA-224"), (70, "TLSH"), (96, "SHA-384"), (128, "SHA-512")];
+
+static OTHER_LABEL: LazyLock<Regex> = LazyLock::new(|| {
+    let labels = r"imp_?hash|impfuzzy|authentihash|pehash|telfhash|gimphash|cdhash|vhash|rich_?(?:pe_?)?(?:header_?)?hash|ja3s?|jarm|hassh|x509|thumbprint|sha3|tlsh|ssdeep";
+    Regex::new(&format!(r"(?i)(?:^|[^a-z0-9])({labels})(?:$|[^a-z0-9])")).expect("it is a constant")
+});
+static OWN_LABEL: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"(?i)(?:md5|sha)[\w-]*\W*$").expect("it is a constant"));
+/// As `certutil` and `openssl` print a digest.
+static IN_PAIRS: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"\b(?:[[:xdigit:]]{2}[: -]){15,}[[:xdigit:]]{2}\b").expect("it is a constant")
+});
+static WORD: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new("[[:alnum:]]{20,}").expect("it is a constant"));
+
+/// The names of a table's columns.
+struct Heading {
+    delimiter: u8,
+    /// For each column, its name if it holds digests of something other than a file.
+    labels: Vec<Option<String>>,
+}
+
+pub fn entries(text: &str) -> Vec<Entry> {
+    let (mut entries, mut heading) = (Vec::new(), None::<Heading>);
+    for (at, line) in text.replace("\r\n", "\n").split(['\r', '\n']).enumerate() {
+        let (mut found, trimmed) = (digests_in(line, None), line.trim());
+        if trimmed.starts_with(['#', ';']) || trimmed.starts_with("//") {
+            heading = Heading::of(line).filter(|_| found.is_empty()).or(heading);
+            found.iter_mut().for_each(|it| it.kind = Kind::Withdrawn);
+        } else if found.is_empty() {
+            heading = Heading::of(line).or(heading);
+            let has_words = trimmed.contains(char::is_alphanumeric);
+            found.extend(has_words.then(|| Entry::new(Kind::Text, trimmed)));
+        } else if let Some(Heading { delimiter, labels }) = &heading {
+            let cells = cells(line, *delimiter);
+            if cells.len() == labels.len() {
+                let in_cell =
+                    |(cell, label): (&str, &Option<String>)| digests_in(cell, label.as_deref());
+                found = cells.iter().zip(labels).flat_map(in_cell).collect();
+            }
+        }
+        entries.extend(found.into_iter().map(|it| Entry { line: Some(at + 1), ..it }));
+    }
+    entries
+}
+
+/// The word in `text` that names a digest of something other than a whole file.
+pub fn other_label(text: &str) -> Option<String> {
+    Some(OTHER_LABEL.captures(text)?[1].to_lowercase())
+}
+
+/// Everything in `text` that has the form of a digest. `label` is that of its column or key.
+pub fn digests_in(text: &str, label: Option<&str>) -> Vec<Entry> {
+    let text =
+        text.replace(['\u{ad}', '\u{200b}', '\u{200c}', '\u{200d}', '\u{2060}', '\u{feff}'], "");
+    let text = IN_PAIRS.replace_all(&text, |it: &Captures| it[0].replace([':', ' ', '-'], ""));
+    let (mut entries, mut done) = (Vec::new(), 0);
+    for word in WORD.find_iter(&text) {
+        let (before, after) = (&text[done..word.start()], &text[word.end()..]);
+        let digits = word.as_str().strip_prefix("0x").unwrap_or(word.as_str());
+        let is_part_of_name = before.ends_with(['/', '\\', '.', '-', '_'])
+            || after.starts_with(['/', '\\', '-', '_', '@'])
+            || after.strip_prefix('.').is_some_and(|it| it.starts_with(char::is_alphanumeric));
+        let own = || other_label(before).filter(|_| !OWN_LABEL.is_match(before));
+        let kind = match (kind_of(digits), label.map(String::from).or_else(own)) {
+            (None, _) => continue,
+            (_, Some(label)) => Kind::Labelled(label),
+            (Some(Kind::DamagedHash), None) if is_part_of_name => continue,
+            (Some(kind), None) => kind,
+        };
+        let value = if kind == Kind::Hash { digits.to_lowercase() } else { digits.into() };
+        entries.push(Entry::new(kind, &value));
+        done = word.end();
+    }
+    entries
+}
+
+fn kind_of(word: &str) -> Option<Kind> {
+    let strays = word.bytes().filter(|it| !it.is_ascii_hexdigit()).count();
+    let other = OTHER_DIGESTS.iter().find(|it| it.0 == word.len());
+    Some(match (strays, HASH_LENGTHS.contains(&word.len()), other) {
+        (0, true, _) => Kind::Hash,
+        (0, _, Some((_, name))) => Kind::Labelled(name.to_string()),
+        (0, ..) if word.len() >= LEAST_DAMAGED_DIGITS => Kind::DamagedHash,
+        (1 | 2, true, _) => Kind::DamagedHash,
+        _ => return None,
+    })
+}
+
+impl Heading {
+    /// `None` unless the line names a column that matters.
+    fn of(line: &str) -> Option<Self> {
+        other_label(line)?;
+        let delimiter = [b',', b';', b'\t', b'|']
+            .into_iter()
+            .max_by_key(|it| line.matches(char::from(*it)).count())?;
+        let labels = Vec::from_iter(cells(line, delimiter).iter().map(other_label));
+        (labels.len() > 1).then_some(Self { delimiter, labels })
+    }
+}
+
+fn cells(line: &str, delimiter: u8) -> csv::StringRecord {
+    let mut reader = csv::ReaderBuilder::new();
+    reader.delimiter(delimiter).has_headers(false).buffer_capacity(line.len() + 1);
+    reader.from_reader(line.as_bytes()).into_records().flatten().next().unwrap_or_default()
+}

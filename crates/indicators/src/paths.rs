@@ -1,0 +1,260 @@
+//! Turns a path, as a report prints it, into the paths that a host looks for.
+
+use std::path::PathBuf;
+use std::sync::LazyLock;
+
+use anyhow::{Result, bail, ensure};
+use glob::{MatchOptions, Pattern};
+use regex::{Captures, Regex};
+
+use crate::indicator::start_of;
+use crate::platform;
+
+/// How a pattern is held against a name or a path.
+pub const MATCHING: MatchOptions = MatchOptions {
+    case_sensitive: platform::NAMES_HAVE_CASE,
+    require_literal_separator: true,
+    require_literal_leading_dot: false,
+};
+
+/// Where each of Windows' variables may lead. `~` is any user's profile, and `\` the system drive.
+const WINDOWS_VARIABLES: [(&[&str], &[&str]); 11] = [
+    (&["userprofile", "homepath"], &["~"]),
+    (&["appdata"], &[r"~\AppData\Roaming"]),
+    (&["localappdata"], &[r"~\AppData\Local"]),
+    (&["temp", "tmp"], &[r"~\AppData\Local\Temp", r"\Windows\Temp", r"\Windows\SystemTemp"]),
+    (&["public"], &[r"\Users\Public"]),
+    (&["programdata", "allusersprofile"], &[r"\ProgramData"]),
+    (&["windir", "systemroot"], &[r"\Windows"]),
+    (&["systemdrive", "homedrive"], &[r"\"]),
+    (&["programfiles", "programw6432"], &[r"\Program Files", r"\Program Files (x86)"]),
+    (&["programfiles(x86)"], &[r"\Program Files (x86)"]),
+    (
+        &["commonprogramfiles"],
+        &[r"\Program Files\Common Files", r"\Program Files (x86)\Common Files"],
+    ),
+];
+const WINDOWS_PROFILES: [&str; 3] =
+    [r"\Users\*", r"\Windows\System32\config\systemprofile", r"\Windows\ServiceProfiles\*"];
+
+static HOME: LazyLock<Regex> = LazyLock::new(|| regex(r"^(?:~([\w.-]*)|\$HOME|\$\{HOME\})/"));
+static WINDOWS_VARIABLE: LazyLock<Regex> =
+    LazyLock::new(|| regex(r"^(?:%([\w()]+)%|\$(?i:env):([\w()]+)|~)([\\/].*)"));
+/// Whatever stands for a user's name or number.
+static USER: LazyLock<Regex> = LazyLock::new(|| {
+    let word = r"(?i:(?:(?:current|local|victim)[ _-]?)?user(?:[ _-]?(?:name|id|profile))?|logname|uid|sid)";
+    regex(&format!(
+        r"<{word}>|\$?\{{{word}\}}|%{word}%|\[{word}\]|\$(?i:env:)?{word}\b|\$\(whoami\)"
+    ))
+});
+/// Whatever stands for anything else. A GUID in braces is a real name.
+static PLACEHOLDER: LazyLock<Regex> = LazyLock::new(|| {
+    regex(
+        r"<[\w][^<>/\\]*>|\$\{\w+\}|\$\([\w -]+\)|%[A-Za-z_]{3}\w*%|\{[A-Za-z_ ]+\}|\{[\w.-]*(,[\w.-]*)+\}|(?i:\[(random|redacted)[^\]]*\])",
+    )
+});
+/// On Windows these are real names, such as `$RECYCLE.BIN`.
+static SHELL_VARIABLE: LazyLock<Regex> = LazyLock::new(|| regex(r"(?:^|[/._-])(\$[A-Z][A-Z_]+)\b"));
+
+/// A path to look for.
+pub struct Sought {
+    /// `/` or a Windows drive.
+    pub top: PathBuf,
+    pub names: Vec<Name>,
+}
+
+/// One name in a path. Brackets are read both as a set of characters and as themselves.
+pub struct Name {
+    pub text: String,
+    patterns: Vec<Pattern>,
+}
+
+/// An account on the host.
+pub struct Account {
+    pub name: String,
+    pub home: String,
+}
+
+/// Every path that `written` may mean on a host with these accounts.
+pub fn meanings(written: &str, accounts: &[Account]) -> Result<Vec<Sought>> {
+    let shown = start_of(written);
+    let tidy = written.replace(['\u{200b}', '\u{200e}', '\u{202a}', '\u{202c}', '\u{feff}'], "");
+    let tidy = tidy.trim().trim_matches(['"', '\'', '`', '“', '”']);
+    ensure!(!tidy.contains('\0'), "{shown:?} holds a NUL, which no path can");
+    ensure!(
+        !tidy.contains(['\r', '\n']),
+        "{shown:?} has a line end in it: give each path by itself"
+    );
+    ensure!(!tidy.contains("**"), "{shown:?} has `**`: write `*` once for each level instead");
+    let mut paths = with_start_filled_in(tidy, accounts);
+    paths.iter_mut().for_each(|path| *path = USER.replace_all(path, "*").into());
+    for path in &paths {
+        let variable = SHELL_VARIABLE.captures(path).filter(|_| !has_drive(path));
+        if let Some(found) = PLACEHOLDER.find(path).or_else(|| variable?.get(1)) {
+            let found = start_of(found.as_str());
+            bail!(
+                "{shown:?} has the placeholder {found}, and a host cannot know what it stands for: \
+                 write `*` for any name, or `?` for its first character if it is really so named"
+            );
+        }
+    }
+    // A name may really have a space at its end, a backslash before one, or `$USER` in it.
+    if written.starts_with('/') {
+        paths.extend([written.to_owned(), tidy.replace(r"\ ", " ")]);
+    }
+    let mut distinct = std::collections::HashSet::new();
+    paths.retain(|path| distinct.insert(path.clone()));
+    paths.iter().map(|path| Sought::new(path, shown)).collect()
+}
+
+fn with_start_filled_in(path: &str, accounts: &[Account]) -> Vec<String> {
+    let mut paths = Vec::new();
+    if let Some(found) = HOME.captures(path) {
+        let (user, rest) = (found.get(1).map_or("", |it| it.as_str()), &path[found[0].len()..]);
+        let usual = match user {
+            "" => vec!["/home/*".into(), "/root".into()],
+            _ => vec![format!("/home/{user}")],
+        };
+        let is_meant = |it: &&Account| {
+            let has_own_home = it.home.starts_with('/') && !it.home.split('/').all(str::is_empty);
+            has_own_home && !it.home.contains("/.") && (user.is_empty() || it.name == user)
+        };
+        let homes = accounts.iter().filter(is_meant).map(|it| Pattern::escape(&it.home));
+        paths.extend(usual.into_iter().chain(homes).map(|home| format!("{home}/{rest}")));
+    }
+    paths.extend(WINDOWS_VARIABLE.captures(path).iter().flat_map(on_windows));
+    if paths.is_empty() { vec![path.into()] } else { paths }
+}
+
+fn on_windows(found: &Captures) -> Vec<String> {
+    let variable = found.get(1).or(found.get(2)).map_or("userprofile", |it| it.as_str());
+    let is_meant = |names: &[&str]| names.iter().any(|it| it.eq_ignore_ascii_case(variable));
+    let places = WINDOWS_VARIABLES.iter().filter(|it| is_meant(it.0)).flat_map(|it| it.1);
+    let in_profiles = |place: &&str| match place.strip_prefix('~') {
+        Some(rest) => WINDOWS_PROFILES.map(|profile| format!("{profile}{rest}")).to_vec(),
+        None => vec![place.to_string()],
+    };
+    let drive = platform::system_drive();
+    places.flat_map(in_profiles).map(|place| format!("{drive}{place}{}", &found[3])).collect()
+}
+
+fn has_drive(path: &str) -> bool {
+    matches!(path.as_bytes(), [b'A'..=b'Z' | b'a'..=b'z', b':', b'\\' | b'/', ..])
+}
+
+fn regex(pattern: &str) -> Regex {
+    Regex::new(pattern).expect("the pattern is a constant")
+}
+
+impl Sought {
+    fn new(path: &str, shown: &str) -> Result<Self> {
+        let has_drive = has_drive(path);
+        let (top, rest) = match has_drive {
+            true => (format!(r"{}\", path[..2].to_uppercase()), &path[2..]),
+            false => ("/".into(), path),
+        };
+        let names = rest.split(|it| it == '/' || (has_drive && it == '\\'));
+        let names = Vec::from_iter(names.filter(|it| !it.is_empty()));
+        ensure!(
+            (has_drive || path.starts_with('/'))
+                && !names.is_empty()
+                && !names.iter().any(|name| matches!(*name, "." | "..")),
+            "{shown:?} is not a file's full path: start it with `/`, `~` or a drive, as in `C:\\`, \
+             and leave out `.` and `..`"
+        );
+        Ok(Self { top: top.into(), names: names.into_iter().map(Name::new).collect() })
+    }
+}
+
+impl Name {
+    fn new(text: &str) -> Self {
+        // Two placeholders in a row leave two stars, which `glob` reserves.
+        let text = text.split("**").collect::<Vec<_>>().join("*");
+        let plain = String::from_iter(text.chars().map(|it| match it {
+            '[' | ']' => format!("[{it}]"),
+            _ => it.into(),
+        }));
+        let patterns = [&text, &plain].into_iter().filter_map(|it| Pattern::new(it).ok()).collect();
+        Self { text, patterns }
+    }
+
+    pub fn is_wild(&self) -> bool {
+        self.text.contains(['*', '?', '['])
+    }
+
+    pub fn matches(&self, name: &std::ffi::OsStr) -> bool {
+        self.patterns.iter().any(|it| it.matches_with(&name.to_string_lossy(), MATCHING))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn fits(written: &str, path: &str) -> bool {
+        let accounts = [("postgres", "/var/lib/postgresql"), ("nobody", "/")]
+            .map(|(name, home)| Account { name: name.into(), home: home.into() });
+        let (top, rest) = path.split_at(if has_drive(path) { 3 } else { 1 });
+        let names = Vec::from_iter(rest.split(if has_drive(path) { '\\' } else { '/' }));
+        meanings(written, &accounts).unwrap().iter().any(|it| {
+            it.top.as_os_str() == top
+                && it.names.len() == names.len()
+                && it.names.iter().zip(&names).all(|(it, name)| it.matches(name.as_ref()))
+        })
+    }
+
+    #[test]
+    fn a_path_means_what_its_report_means() {
+        for (written, path) in [
+            ("/var/tmp/.k\r\n", "/var/tmp/.k"),
+            ("/var/tmp/.k\r", "/var/tmp/.k\r"),
+            ("\u{feff} \"/var/tmp/.k\" ", "/var/tmp/.k"),
+            (r"/opt/till\ two/x", "/opt/till two/x"),
+            (r"/tmp/a\b", r"/tmp/a\b"),
+            ("/home/<user name>/.k", "/home/ann/.k"),
+            ("/home/${USER}/.k", "/home/ann/.k"),
+            ("/home/{username}/.k", "/home/ann/.k"),
+            ("/run/user/$UID/.k-$USER", "/run/user/1000/.k-ann"),
+            ("~/.config/k", "/root/.config/k"),
+            ("~/.config/k", r"C:\Users\ann\.config\k"),
+            ("$HOME/.k", "/var/lib/postgresql/.k"),
+            ("~postgres/.k", "/var/lib/postgresql/.k"),
+            (r"c:\\Users\\[username]/x.exe", r"C:\Users\ann\x.exe"),
+            (r"C:\Users\%USERNAME%\x.exe", r"C:\Users\ann\x.exe"),
+            (r"%AppData%\x[.]exe", r"C:\Users\ann\AppData\Roaming\x.exe"),
+            (r"%USERPROFILE%\x.exe", r"C:\Users\ann\x.exe"),
+            (r"$env:TEMP\x.exe", r"C:\Windows\Temp\x.exe"),
+            (r"%ProgramFiles(x86)%\x.exe", r"C:\Program Files (x86)\x.exe"),
+            (r"C:\$RECYCLE.BIN\{6AC1-786C}\x", r"C:\$RECYCLE.BIN\{6AC1-786C}\x"),
+            ("/dev/shm/[kswapd0]", "/dev/shm/[kswapd0]"),
+            ("/dev/shm/[kworker/0:1]", "/dev/shm/[kworker/0:1]"),
+            ("/dev/shm/[ksmd]*", "/dev/shm/[ksmd]-2"),
+            ("/dev/shm/[a-c]x", "/dev/shm/bx"),
+            ("/usr/bin/[", "/usr/bin/["),
+            ("/tmp/?name>", "/tmp/<name>"),
+        ] {
+            assert!(fits(written, path), "{written:?} does not fit {path:?}");
+        }
+        for (written, path) in [("~ann/.k", "/home/bob/.k"), ("~/bin/sh", "/bin/sh")] {
+            assert!(!fits(written, path), "{written:?} fits {path:?}");
+        }
+    }
+
+    #[test]
+    fn a_path_that_no_host_could_make_sense_of_is_refused_with_the_reason() {
+        for (written, reason) in [
+            ("/tmp/<8 random letters>.so", "placeholder <8 random letters>"),
+            ("/opt/$APP_NAME/x", "placeholder $APP_NAME"),
+            ("/tmp/x.{sh,py}", "placeholder {sh,py}"),
+            (r"%ONEDRIVE%\x", "placeholder %ONEDRIVE%"),
+            ("/tmp/a\n/tmp/b", "line end"),
+            (r"C:\", "full path"),
+            ("C:x", "full path"),
+            (r"C:\a\..\b", "full path"),
+            (r"\\server\share", "full path"),
+        ] {
+            let complaint = meanings(written, &[]).err().unwrap().to_string();
+            assert!(complaint.contains(reason), "{complaint}");
+        }
+    }
+}

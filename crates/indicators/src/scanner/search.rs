@@ -1,0 +1,94 @@
+//! What the searches of files' contents share: where they go, and how their outcome builds up.
+
+use std::mem;
+use std::path::{Path, PathBuf};
+
+use super::Outcome;
+use super::budget::Budget;
+use super::collector::Collector;
+use super::files::{self, Scope};
+use super::walk::Entry;
+use crate::platform::canonical;
+
+pub struct Progress<'a> {
+    pub scope: &'a Scope,
+    pub budget: &'a Budget,
+    pub collector: &'a Collector,
+    pub outcome: Outcome,
+    pub has_stopped: bool,
+    /// The files that were cleared, but may have changed unnoticed, and for how long.
+    pub aged: Vec<(u32, Entry)>,
+}
+
+pub trait Search<'a> {
+    fn progress(&mut self) -> &mut Progress<'a>;
+
+    /// Reads the file, whatever is remembered of it.
+    fn examine(&mut self, file: &Entry) -> std::io::Result<Outcome>;
+
+    /// Spends the time that is left on them, oldest first. Returns the age of the oldest that remains.
+    fn read_aged_files(&mut self) -> u32 {
+        let (mut aged, mut oldest_s) = (mem::take(&mut self.progress().aged), 0);
+        aged.sort_by_key(|it| it.0);
+        while let Some((age_s, file)) = aged.pop() {
+            if matches!(self.progress().outcome, Outcome::Found(_))
+                || !self.progress().budget.rest()
+            {
+                return oldest_s.max(age_s);
+            }
+            match self.examine(&file) {
+                Ok(Outcome::OutOfTime) | Err(_) => oldest_s = oldest_s.max(age_s),
+                Ok(outcome) => self.progress().note(outcome),
+            }
+        }
+        oldest_s
+    }
+}
+
+impl<'a> Progress<'a> {
+    pub fn new(scope: &'a Scope, budget: &'a Budget, collector: &'a Collector) -> Self {
+        Self {
+            scope,
+            budget,
+            collector,
+            outcome: Outcome::Clean,
+            has_stopped: false,
+            aged: Vec::new(),
+        }
+    }
+
+    pub fn note(&mut self, next: Outcome) {
+        self.outcome = mem::replace(&mut self.outcome, Outcome::Clean).then(next);
+    }
+
+    pub fn cannot_read(&mut self, path: &Path) {
+        self.note(Outcome::Unreadable(self.scope.shown(path)));
+    }
+
+    pub fn may_go_on(&mut self) -> bool {
+        if !self.has_stopped && (matches!(self.outcome, Outcome::Found(_)) || !self.budget.rest()) {
+            self.note(Outcome::OutOfTime);
+            self.has_stopped = true;
+        }
+        !self.has_stopped
+    }
+
+    /// Where to start walking, for these paths of the host's config.
+    pub fn locate(&mut self, paths: &[PathBuf]) -> Vec<PathBuf> {
+        // A path that the kernel would follow out of the host's files cannot be searched. Its target is
+        // not searched in its place, since `exclude` would not apply there.
+        let scope = self.scope;
+        let (paths, astray): (Vec<_>, Vec<_>) =
+            (paths.iter().flat_map(|path| files::expand(&scope.locate(path))))
+                .partition(|path| scope.resolve(path).ok() == canonical(path).ok());
+        astray.first().inspect(|it| self.note(Outcome::OutsideLimits(scope.shown(it))));
+        paths
+    }
+
+    /// If none of the paths could be visited, the host must not be reported clean.
+    pub fn note_absent(&mut self, paths: &[PathBuf], absent: &[&Path]) {
+        if paths.iter().all(|path| absent.contains(&&**path) || self.scope.excludes(path)) {
+            self.note(Outcome::OutsideLimits("/".into()));
+        }
+    }
+}

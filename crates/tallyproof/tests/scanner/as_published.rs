@@ -1,0 +1,151 @@
+//! Feeds, rules and paths as reports and editors give them, and programs as malware leaves them.
+
+use super::{HASH, Host};
+
+#[test]
+fn a_feed_is_read_as_it_is_published() {
+    let host = Host::new("");
+    host.plant("opt/dropper", "abc");
+    host.plant(
+        "feed.csv",
+        format!("\u{feff}seen;md5s\r\nMonday;\"{} {HASH}\"\r\n", "0".repeat(32)),
+    );
+    let feed = host.path("feed.csv");
+    assert_eq!(host.scan(&["--hashes", feed.to_str().unwrap()]), "found /opt/dropper");
+}
+
+#[test]
+fn a_path_is_found_as_a_report_prints_it() {
+    let host = Host::new("");
+    host.plant("etc/passwd", "www:x:33:33::/var/www:/bin/sh\n");
+    for (written, path) in [
+        ("~/.shell.php", "var/www/.shell.php"),
+        ("/home/<username>/.a\r\n", "home/ann/.a"),
+        ("/dev/shm/[kswapd0]", "dev/shm/[kswapd0]"),
+    ] {
+        assert_eq!(host.scan(&["--path", written]), "clean");
+        host.plant(path, "");
+        assert_eq!(host.scan(&["--path", written]), format!("found /{path}"));
+    }
+    assert!(host.scan(&["--path", "/tmp/<pid>.so"]).contains("placeholder <pid>"));
+}
+
+#[test]
+fn rules_are_read_as_they_are_saved() {
+    let host = Host::new("");
+    host.plant("opt/note", b"caf\xe9 not_a");
+    let plain = "rule R { strings: $a = \"caf\" condition: $a }";
+    let wide =
+        [0xfeff].into_iter().chain(plain.encode_utf16()).flat_map(u16::to_le_bytes).collect();
+    for rules in [
+        b"rule R { strings: $a = \"caf\xe9\" condition: $a } // \xa9 them".to_vec(),
+        format!("\u{feff}{plain}").into(),
+        wide,
+        format!("rule No {{ condition: false }} // old\r{plain}").into(),
+        br#"import "pe" rule in_note { meta: strings_seen = "\"" strings: $not_a = /not_a|\// $b = "not_a"
+            condition: $not_a and #b == 1 and not defined pe.import_details[0].library_name }"#.to_vec(),
+        b"private rule all_ok { condition: filesize == 10 } private rule of_x { condition: true } \
+          rule R { condition: all of (all_*) and of_x }".to_vec(),
+    ] {
+        host.plant("rule.yar", &rules);
+        let said = host.scan(&["--yara", host.path("rule.yar").to_str().unwrap()]);
+        assert_eq!(said, "found /opt/note", "{}", rules.escape_ascii());
+    }
+    let said =
+        host.scan_with("rule not_a { condition: true }\nrule B { condition: not_a and not_b }");
+    assert!(said.contains("line 2, column 31") && said.contains("not_b"), "{said}");
+}
+
+/// Offsets, and the bytes to put there.
+type Damage = &'static [(usize, &'static [u8])];
+
+/// A 32-bit program with one section.
+fn pe(damage: Damage) -> Vec<u8> {
+    let sound: Damage = &[
+        (0, b"MZ"),
+        (60, b"\x40\0\0\0PE\0\0\x4c\x01\x01"),
+        (84, b"\xe0\0\x02\x01\x0b\x01"),
+        (104, b"\x10\x10"),
+        (120, b"\0\x10\0\0\0\x02"),
+        (180, b"\x10"),
+        (312, b".text\0\0\0\0\x02\0\0\0\x10\0\0\0\x02\0\0\0\x02"),
+    ];
+    patched([sound, damage])
+}
+
+/// A 64-bit program with one segment, and a section that names the sections.
+fn elf(damage: Damage) -> Vec<u8> {
+    let sound: Damage = &[
+        (0, b"\x7fELF\x02\x01\x01"),
+        (16, b"\x02\0\x3e\0\x01\0\0\0\x10\x10"),
+        (32, b"\x40\0\0\0\0\0\0\0\0\x01"),
+        (52, b"\x40\0\x38\0\x01\0\x40\0\x02\0\x01\0\x01"),
+        (80, b"\0\x10"),
+        (96, b"\0\x04\0\0\0\0\0\0\0\x04"),
+        (320, b"\x01\0\0\0\x03"),
+        (344, b"\0\x02\0\0\0\0\0\0\x08"),
+        (512, b"\0.names"),
+    ];
+    patched([sound, damage])
+}
+
+fn patched(patches: [Damage; 2]) -> Vec<u8> {
+    let mut file = vec![0; 1024];
+    for (at, bytes) in patches.concat() {
+        file[at..at + bytes.len()].copy_from_slice(bytes);
+    }
+    file
+}
+
+/// YARA 4.2.3 matches each of those that are to be found.
+#[test]
+fn a_program_with_an_odd_header_is_found_as_by_yara_or_else_is_not_clean() {
+    let (host, found, undecided) = (Host::new(""), "found /opt/program", "damaged header");
+    for (program, condition, verdict) in [
+        (pe(&[]), "pe.entry_point == 0x210", found),
+        (
+            pe(&[(180, b"\xff\xff\xff\x7f")]),
+            "pe.number_of_rva_and_sizes == 0x7fffffff and pe.entry_point == 0x210",
+            found,
+        ),
+        (pe(&[(180, b"\x20")]), "pe.machine == 1", "clean"),
+        (pe(&[(180, b"\x20")]), "pe.rva_to_offset(0x1010) == 0x210", undecided),
+        (pe(&[(88, b"\0\0")]), "pe.opthdr_magic == 0 and pe.is_pe", found),
+        (
+            pe(&[(84, b"\x04")]),
+            "pe.size_of_optional_header == 4 and pe.entry_point_raw == 0x1010",
+            found,
+        ),
+        (pe(&[(70, b"\xff\xff")]), "pe.sections[0].name == \".text\"", found),
+        (pe(&[(328, b"\0\0\0\x7f")]), "pe.sections[0].raw_data_size == 0x7f000000", found),
+        (pe(&[(70, b"\xff\xff")]), "pe.imphash() == \"0\"", undecided),
+        (
+            pe(&[(70, b"\xff\xff")]),
+            "pe.imphash() == \"0\" and filesize > 1MB or elf.type == 2",
+            "clean",
+        ),
+        (elf(&[]), "elf.sections[1].name == \".names\" and elf.entry_point == 16", found),
+        (elf(&[(6, b"\x07")]), "elf.type == elf.ET_EXEC and uint8(6) == 7", found),
+        (elf(&[(6, b"\x07")]), "elf.type == elf.ET_DYN", "clean"),
+        (elf(&[(6, b"\x07")]), "entrypoint == 16", undecided),
+        (
+            elf(&[(54, b"\0")]),
+            "elf.ph_entry_size == 0 and elf.segments[0].type == elf.PT_LOAD",
+            found,
+        ),
+        (elf(&[(58, b"\xff\xff")]), "elf.sections[1].name == \".names\"", found),
+        (
+            elf(&[(354, b"\xff")]),
+            "elf.sections[1].name == \".names\" and elf.sections[1].size == 0xff0008",
+            found,
+        ),
+        (elf(&[(62, b"\0")]), "elf.sections[1].type == elf.SHT_STRTAB", found),
+        (elf(&[(62, b"\0")]), "elf.sections[1].name == \"ELF\"", undecided),
+    ] {
+        host.plant("opt/program", program);
+        let said = host.scan_with(&format!(
+            "import \"pe\" import \"elf\" rule R {{ condition: {condition} }}"
+        ));
+        assert!(said.contains(verdict), "{condition}: {said}");
+    }
+}
