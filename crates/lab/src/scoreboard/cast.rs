@@ -59,12 +59,16 @@ impl Cast {
     }
 
     pub fn relays(&self, which: Relays) -> Vec<RelayId> {
-        let registry = &self.plan.registry;
+        let (registry, mut rng) = (&self.plan.registry, self.plan.seed.rng("sabotage", 0));
         match which {
             Relays::Share(share) => {
-                let mut all = Mesh(registry).relays(None, &mut self.plan.seed.rng("sabotage", 0));
+                let mut all = Mesh(registry).relays(None, &mut rng);
                 all.truncate((share * all.len() as f64).round() as usize);
                 all
+            }
+            Relays::Owning(share) => {
+                let mesh = Mesh(registry);
+                Vec::from_iter(mesh.coalition_owning(share, mesh.lowest_layer(), &mut rng))
             }
             Relays::OfVictims(count) => {
                 let first = |it: &StoreId| registry.stores[it.index()].relays.iter().take(count);

@@ -148,6 +148,8 @@ pub enum Fault {
 pub enum Relays {
     /// This share of all, in any layer.
     Share(f64),
+    /// As many as own every path to this share of the hosts, or a store more.
+    Owning(f64),
     /// The first so many of the three relays of each victim's store, starting with its primary.
     OfVictims(usize),
 }

@@ -8,7 +8,7 @@ use super::scene::{
     Fault::*,
     Links::{Bursts, Lines, Uneven, Uniform},
     Pace::{self, AMinute, Every, Gusts, Once},
-    Relays::{OfVictims, Share},
+    Relays::{OfVictims, Owning, Share},
     Scene,
     Size::{Large, Small},
     Victims::{AddedStore, Hosts, InSmallStore, Stores},
@@ -120,13 +120,14 @@ pub fn all() -> Vec<Scene> {
         ]).on(Stores(0.25)),
 
         // A hidden fifth must be flagged, and never refused or verified.
-        scene("fifth/dropped", Small(8000), Uneven, vec![ask(AMinute(300), 10.0).with(Corrupt(OfVictims(3), &[Mode::Drop]))]).on(Stores(0.22)).expects(Suspect),
-        scene("fifth/mixed-modes", Small(8000), Uneven, vec![ask(AMinute(300), 10.0).with(Corrupt(OfVictims(3), &[Mode::Drop, Mode::Stall, Mode::HideStores]))]).on(Stores(0.22)).expects(Suspect),
+        scene("fifth/dropped", Small(8000), Uneven, vec![ask(AMinute(300), 10.0).with(Corrupt(Owning(0.21), &[Mode::Drop]))]).expects(Suspect),
+        scene("fifth/twice-dropped", Small(8000), Uneven, vec![ask(AMinute(300), 10.0).with(Corrupt(Owning(0.42), &[Mode::Drop]))]).expects(Suspect),
+        scene("fifth/mixed-modes", Small(8000), Uneven, vec![ask(AMinute(300), 10.0).with(Corrupt(Owning(0.21), &[Mode::Drop, Mode::Stall, Mode::HideStores]))]).expects(Suspect),
         scene("fifth/hosts", Small(8000), Uneven, vec![ask(AMinute(300), 10.0).with(Corrupt(Share(1.0), &[Mode::HideFifth]))]).expects(Suspect),
         scene("fifth/like-overload", Small(4000), Lines, vec![
-            unscored(AMinute(300), 10.0).with(LongerLines { ms: 400 }).with(Corrupt(OfVictims(3), &[Mode::Drop])),
+            unscored(AMinute(300), 10.0).with(LongerLines { ms: 400 }).with(Corrupt(Owning(0.21), &[Mode::Drop])),
             ask(AMinute(300), 15.0),
-        ]).on(Stores(0.22)).expects(Suspect),
+        ]).expects(Suspect),
 
         // Relays know the very hosts of an outbreak, and hide them: a few, 1% and 3% of the fleet.
         scene("outbreak/3-hidden", Small(2400), Uniform, hidden()).about(Hosts(3), 0).expects(VictimsHeardOrSuspect).fleets(6),
