@@ -9,6 +9,9 @@ use crate::{judge::Hearing, meter::Flow};
 /// A reply that is not verified and saved counts as a wait of at least this, however fast it came.
 pub(crate) const MISS_S: f64 = 5.0;
 
+/// Stands for the status of an answer that is `incomplete` because its whole scope is switched off.
+pub(crate) const SCOPE_OFF: &str = "scope_off";
+
 /// What became of one question.
 pub(crate) struct Fate<'a> {
     /// `verified` only if it was saved too.
@@ -48,8 +51,12 @@ pub(crate) struct Summary {
 }
 
 impl Fate<'_> {
+    pub fn is_miss(&self) -> bool {
+        !["verified", SCOPE_OFF].contains(&self.status)
+    }
+
     pub fn charged_s(&self) -> f64 {
-        if self.status == "verified" { self.wait_s } else { self.wait_s.max(MISS_S) }
+        if self.is_miss() { self.wait_s.max(MISS_S) } else { self.wait_s }
     }
 }
 

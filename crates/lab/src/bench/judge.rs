@@ -23,8 +23,10 @@ use super::{
 };
 use crate::{
     Lab,
-    judge::{Case, Damaged, Hearing, Record, RollCall, Truth, estimates::Sample},
-    summary::Fate,
+    judge::{
+        Case, Damaged, Hearing, Record, RollCall, Truth, estimates::Sample, is_scope_switched_off,
+    },
+    summary::{Fate, SCOPE_OFF},
 };
 
 #[derive(Default, Serialize)]
@@ -40,7 +42,7 @@ pub(super) struct Outcome {
     pub truth: u64,
     /// `truth`, plus the hosts that matched and ran for only part of that time.
     pub truth_at_most: u64,
-    /// An answer's status, or `unsaved` if it is verified but not saved, or `no_reply`.
+    /// An answer's status, or `unsaved` if it is verified but not saved, `scope_off` or `no_reply`.
     pub status: String,
     pub reason: Option<String>,
     pub count: Option<u64>,
@@ -65,7 +67,7 @@ pub(super) struct Outcome {
 
 impl Outcome {
     pub fn is_hit(&self) -> bool {
-        self.status == "verified"
+        !self.fate().is_miss()
     }
 
     pub fn fate(&self) -> Fate<'_> {
@@ -152,6 +154,8 @@ impl Judge<'_> {
         let answer = reply.json::<Answer>()?;
         if answer.status == Status::Verified && !answer.saved {
             outcome.status = "unsaved".into();
+        } else if answer.saved && is_scope_switched_off(&answer) {
+            outcome.status = SCOPE_OFF.into();
         }
         (outcome.count, outcome.interval, outcome.exact) =
             (answer.count, answer.interval, answer.exact);

@@ -21,7 +21,7 @@ pub(crate) struct Claim {
     pub estimate: u64,
     pub interval: Option<[u64; 2]>,
     pub listed: HashSet<AgentId>,
-    /// The matches that are listed as unheard or switched off.
+    /// The matches that are listed as unheard, switched off or dormant.
     pub excused: HashSet<AgentId>,
     /// How many more hosts the answer counts as unheard, but does not name because its list was not
     /// saved.
@@ -54,7 +54,7 @@ impl Claim {
     }
 
     pub(super) fn with_evidence(answer: &Answer, hosts: &HostSets, truth: &Truth) -> Self {
-        let excuses = [&hosts.unheard, &hosts.away, &hosts.switched_off];
+        let excuses = [&hosts.unheard, &hosts.away, &hosts.switched_off, &hosts.dormant];
         let matches = truth.0.iter().map(|it| it.host);
         Self {
             lists_all: true,

@@ -14,7 +14,7 @@ use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use tallyproof_registry::{AgentId, Registry, RelayId};
-use tallyproof_sketch::{Answer, Evidence, HostSets, Status};
+use tallyproof_sketch::{Answer, Evidence, HostCounts, Status};
 
 pub(crate) use self::{
     claim::Claim,
@@ -151,15 +151,9 @@ impl Case<'_> {
 
 /// Whether the answer is `incomplete` only because every host in its scope is switched off, which
 /// is no miss. The judge has checked that those hosts gave notice.
-pub(crate) fn is_scope_switched_off(
-    answer: &Answer,
-    hosts: &HostSets,
-    scope: impl IntoIterator<Item = AgentId>,
-) -> bool {
-    let mut scope = scope.into_iter().peekable();
-    answer.status == Status::Incomplete
-        && scope.peek().is_some()
-        && scope.all(|it| hosts.switched_off.contains(it))
+pub(crate) fn is_scope_switched_off(answer: &Answer) -> bool {
+    let is_off = |it: HostCounts| it.switched_off > 0 && it.heard + it.unheard + it.away == 0;
+    answer.status == Status::Incomplete && answer.in_scope.is_some_and(is_off)
 }
 
 /// Compares the figures and lists that the API must pass on unchanged.
@@ -173,6 +167,7 @@ fn check_agreement(shown: &Answer, proven: &Answer) -> Result<()> {
         )*};
     }
     agree_on!(id, status, count, estimate, interval, exact, complement, hosts, groups);
+    agree_on!(certain, in_scope, dormant);
     agree_on!(unheard_count, unheard_stores, switched_off, failed_count, named_relays);
     Ok(())
 }

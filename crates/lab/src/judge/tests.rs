@@ -74,9 +74,10 @@ fn each_way_of_being_wrong_is_found_with_evidence_and_without() {
         }
     }
 
-    let (hosts, incomplete) =
-        (&evidence.statement.hosts, Answer { status: Status::Incomplete, ..answer });
-    let scopes = [&[OFF][..], &[OFF, DOWN], &[]];
-    let excused = scopes.map(|scope| is_scope_switched_off(&incomplete, hosts, scope.to_vec()));
-    assert_eq!(excused, [true, false, false]);
+    let is_excused = |status, [unheard, switched_off]: [u32; 2]| {
+        let in_scope = Some(HostCounts { heard: 0, unheard, away: 0, switched_off });
+        is_scope_switched_off(&Answer { status, in_scope, ..answer.clone() })
+    };
+    let excused = [[0, 1], [1, 1], [0, 0]].map(|hosts| is_excused(Status::Incomplete, hosts));
+    assert_eq!((excused, is_excused(Status::Suspect, [0, 1])), ([true, false, false], false));
 }

@@ -266,9 +266,7 @@ impl Stage<'_, '_> {
             is_excused,
         });
 
-        let everybody = self.cast.plan.registry.members().map(|(host, _)| host);
-        let is_verified =
-            answer.status == Status::Verified || is_scope_switched_off(answer, hosts, everybody);
+        let is_verified = answer.status == Status::Verified || is_scope_switched_off(answer);
         let is_suspect = answer.status == Status::Suspect;
         let hears_victims =
             || self.cast.victims.iter().all(|&it| is_excused(it) || !is_unheard(it));

@@ -74,7 +74,8 @@ impl Account<'_> {
             self.agents().filter(|&it| asked.question.has_in_scope(world, it)).collect();
         let absent = self.agents().filter(is_absent).count();
         faults.is_up(NodeId::Querier(asked.querier))
-            && !is_scope_switched_off(self.answer, &self.statement.hosts, in_scope.clone())
+            && !(is_scope_switched_off(self.answer)
+                && in_scope.iter().all(|&it| self.may_be_off(it)))
             && !self.agents().any(|it| faults.is_lying(it))
             && !faults.ever_matched.iter().any(is_silent)
             && absent as f64 <= settings.tolerated_absent * world.lots.len() as f64
