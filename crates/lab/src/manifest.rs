@@ -35,6 +35,8 @@ pub struct Manifest {
 pub struct Querier {
     pub name: String,
     pub url: String,
+    /// Its data centre. `None` without `--sites`.
+    pub site: Option<String>,
     /// The ID of its latest process. `None` if it runs on another machine.
     pub pid: Option<u32>,
     pub state: State,

@@ -82,7 +82,7 @@ impl test_hooks::LinkFilter for Delay {
         true
     }
 
-    fn delay(&self) -> Duration {
+    fn delay(&self, _: NodeId) -> Duration {
         self.0
     }
 }

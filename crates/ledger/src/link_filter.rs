@@ -10,18 +10,18 @@ pub trait LinkFilter: Send + Sync + 'static {
     /// `false` drops the message without telling anyone.
     fn passes(&self, from: NodeId, to: NodeId) -> bool;
 
-    /// How long a message takes, one way.
-    fn delay(&self) -> Duration {
+    /// How long one message to or from this querier takes, one way.
+    fn delay(&self, _peer: NodeId) -> Duration {
         Duration::ZERO
     }
 }
 
 /// Waits as long as this many one-way trips take.
-pub(crate) async fn travel(link_filter: Option<&Arc<dyn LinkFilter>>, trips: u32) {
-    if let Some(delay) =
-        link_filter.map(|link_filter| link_filter.delay()).filter(|delay| !delay.is_zero())
-    {
-        tokio::time::sleep(delay * trips).await;
+pub(crate) async fn travel(link_filter: Option<&Arc<dyn LinkFilter>>, peer: NodeId, trips: u32) {
+    let Some(link_filter) = link_filter else { return };
+    let delay: Duration = (0..trips).map(|_| link_filter.delay(peer)).sum();
+    if !delay.is_zero() {
+        tokio::time::sleep(delay).await;
     }
 }
 
@@ -44,7 +44,7 @@ impl FilteredConnection {
     }
 
     pub async fn travel(&self) {
-        travel(Some(&self.link_filter), 1).await;
+        travel(Some(&self.link_filter), self.there, 1).await;
     }
 
     pub fn drops_outgoing(&mut self) -> bool {

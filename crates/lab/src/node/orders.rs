@@ -14,7 +14,7 @@ use tallyproof_registry::{AgentId, Credentials, Secret, StoreId};
 
 use super::Queriers;
 use crate::{
-    Absences,
+    Absences, QuerierLinks,
     hostile::{AgentMode, Mode},
     inventory::Entry,
     lines,
@@ -36,7 +36,7 @@ pub enum Job {
     Querier {
         config: PathBuf,
         addresses: Vec<SocketAddr>,
-        ledger_delay_ms: u32,
+        links: QuerierLinks,
     },
     Relay {
         config: PathBuf,

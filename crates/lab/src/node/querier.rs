@@ -10,12 +10,12 @@ use tallyproof_ledger::{Config, NodeId, test_hooks::LinkFilter};
 use tallyproof_querier::config::QuerierConfig;
 
 use super::{Faults, Wiring};
-use crate::link::Cuts;
+use crate::{QuerierLinks, link::Cuts};
 
 pub(super) fn run(
     config: &Path,
     addresses: Vec<SocketAddr>,
-    ledger_delay_ms: u32,
+    links: QuerierLinks,
     wiring: Wiring,
 ) -> Result<()> {
     crate::clock::tidy();
@@ -24,8 +24,7 @@ pub(super) fn run(
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
     let config = QuerierConfig::load(config)?;
     let cuts = Mutex::new(wiring.faults.cuts.clone());
-    let delay = Duration::from_millis(ledger_delay_ms.into());
-    let link_filter = Arc::new(CutFilter { own: config.listen_udp, addresses, cuts, delay });
+    let link_filter = Arc::new(CutFilter { own: config.listen_udp, addresses, cuts, links });
     let on_faults = {
         let link_filter = Arc::clone(&link_filter);
         move |faults: &Faults| {
@@ -45,7 +44,7 @@ struct CutFilter {
     own: SocketAddr,
     addresses: Vec<SocketAddr>,
     cuts: Mutex<Cuts>,
-    delay: Duration,
+    links: QuerierLinks,
 }
 
 impl LinkFilter for CutFilter {
@@ -56,7 +55,9 @@ impl LinkFilter for CutFilter {
         if from == self.own { cuts.reaches(to) } else { cuts.hears(from) }
     }
 
-    fn delay(&self) -> Duration {
-        self.delay
+    fn delay(&self, peer: NodeId) -> Duration {
+        let own = self.addresses.iter().position(|&it| it == self.own);
+        let ends = [own.unwrap_or(0), (peer as usize).saturating_sub(1)];
+        self.links.trip(ends, self.addresses.len(), &mut rand::rng())
     }
 }

@@ -93,3 +93,13 @@ fn the_lab_uses_offload_exactly_if_a_newly_installed_fleet_does() {
     let relay = RelayConfig::load(&rig.dir.path().join("fleet/relays/r0000/relay.toml")).unwrap();
     assert_eq!([querier.udp_offload, relay.udp_offload], [in_lab; 2]);
 }
+
+#[test]
+fn an_answer_is_saved_across_three_sites_whose_links_are_long_and_lossy() {
+    let flags = ["--sites", "3", "--querier-delay-ms", "20", "--querier-loss", "0.001"];
+    let rig = Rig::with_inventory(&flags);
+    let manifest = rig.manifest();
+    let sites = Vec::from_iter((0..5).map(|querier| &manifest["queriers"][querier]["site"]));
+    assert_eq!(sites, ["site1", "site1", "site2", "site2", "site3"]);
+    assert_eq!(rig.verified("n < 7")["count"], 7);
+}

@@ -129,7 +129,7 @@ impl Peers {
         let address = moved.unwrap_or_else(|| configured.clone());
         // TCP's handshake is one round trip. TLS and the hellos are two more.
         #[cfg(feature = "test-hooks")]
-        crate::link_filter::travel(self.config.link_filter.as_ref(), 2).await;
+        crate::link_filter::travel(self.config.link_filter.as_ref(), to, 2).await;
         let dialled = Connection::dial(&address, &self.config.tls).await;
         match dialled.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref()) {
             Some(&format) => self.known().other_formats.insert(to, format),
@@ -139,7 +139,7 @@ impl Peers {
         connection.send(&Some(self.hello())).await?;
         let hello: Hello = connection.receive().await?;
         #[cfg(feature = "test-hooks")]
-        crate::link_filter::travel(self.config.link_filter.as_ref(), 4).await;
+        crate::link_filter::travel(self.config.link_filter.as_ref(), to, 4).await;
         if hello.id != to {
             return Err(io::Error::other(format!(
                 "{address} is querier {}, not querier {to}",

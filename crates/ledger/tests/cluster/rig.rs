@@ -38,7 +38,7 @@ impl test_hooks::LinkFilter for Cuts {
         !self.0.lock().unwrap().contains(&(from, to))
     }
 
-    fn delay(&self) -> Duration {
+    fn delay(&self, _: NodeId) -> Duration {
         *self.1.lock().unwrap()
     }
 }

@@ -72,10 +72,11 @@ impl Account<'_> {
         };
         let in_scope: Vec<_> =
             self.agents().filter(|&it| asked.question.has_in_scope(world, it)).collect();
+        if is_scope_switched_off(self.answer) && in_scope.iter().all(|&it| self.may_be_off(it)) {
+            return false;
+        }
         let absent = self.agents().filter(is_absent).count();
         faults.is_up(NodeId::Querier(asked.querier))
-            && !(is_scope_switched_off(self.answer)
-                && in_scope.iter().all(|&it| self.may_be_off(it)))
             && !self.agents().any(|it| faults.is_lying(it))
             && !faults.ever_matched.iter().any(is_silent)
             && absent as f64 <= settings.tolerated_absent * world.lots.len() as f64
