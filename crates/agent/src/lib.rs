@@ -20,6 +20,7 @@ mod platform;
 mod service;
 mod standing_by;
 mod store_config;
+mod why;
 mod window;
 
 pub use self::config::AgentConfig;

@@ -26,6 +26,7 @@ use crate::machine::Machine;
 use crate::notices::Notices;
 use crate::standing_by::{Found, enrolled_at, stand_by};
 use crate::store_config::StoreConfigUpdater;
+use crate::why::WhyReporter;
 use crate::window::{LONGEST_WRITE, WindowFile};
 use crate::{first_boot, identity};
 
@@ -109,6 +110,7 @@ fn answer_as(
     let watcher =
         tallyproof_facts::watch(&facts, Some(indicators.scans())).context("cannot gather facts")?;
     let mut findings = FindingsReporter::new(waker.clone());
+    let mut why = WhyReporter::new(waker.clone());
     let new_facts =
         || watcher.changed().map(|facts| Arc::new(Host::from_facts(&host, &store, &region, facts)));
     let refresh = |agent: &mut Agent| {
@@ -150,12 +152,15 @@ fn answer_as(
         agent.set_definitions(indicators.definitions());
         let mut node =
             Guarded { agent: &mut agent, refresh, gate: &mut gate, backlog: &mut backlog };
-        let due =
-            [Some(updater.due()), indicators.due(), findings.due()].into_iter().flatten().min();
+        let due = [Some(updater.due()), indicators.due(), findings.due(), why.due()]
+            .into_iter()
+            .flatten()
+            .min();
         driver.run_once_until(&mut node, due).context("the agent's socket failed")?;
         indicators.is_outdated |= agent.take_has_other_list();
         indicators.update(agent.indicator_hint(), updater.credentials(), updater.caller());
         findings.update(&agent, &watcher, updater.caller());
+        why.update(&agent, &watcher, updater.caller());
         if let Some(next) = updater.update(&mut agent, &notices) {
             return Ok(Ended::Changed(next.into()));
         }

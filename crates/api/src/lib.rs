@@ -23,6 +23,7 @@ pub mod signed_request;
 pub mod stream;
 pub mod tls;
 pub mod token;
+pub mod why;
 
 /// The header on the reply to a GET that may be out of date, most often because the querier could
 /// not reach the others. Another querier may do better.

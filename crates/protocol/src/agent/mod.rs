@@ -188,6 +188,11 @@ impl Agent {
         self.link(Time::default());
     }
 
+    /// The facts that the latest sweep was evaluated on, or newer ones.
+    pub fn host(&self) -> &Arc<Host> {
+        &self.host
+    }
+
     pub fn credentials(&self) -> &Credentials {
         &self.credentials
     }

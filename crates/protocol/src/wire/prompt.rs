@@ -24,6 +24,8 @@ pub enum Errand {
     Findings { number: u64, scan_again: bool },
     /// Hosts do nothing more. The querier compares its links with another's, and forgets the matches.
     Trial,
+    /// The hosts that match fetch the question with this digest, and report why it fails on them.
+    Why([u8; 16]),
 }
 
 impl Prompt {

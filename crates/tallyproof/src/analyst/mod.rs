@@ -12,6 +12,7 @@ mod saved;
 mod terminal;
 mod verify;
 mod watch;
+mod why;
 
 use std::process::ExitCode;
 
@@ -20,6 +21,7 @@ use clap::Subcommand;
 
 pub use self::fleet::{Relays, Stores};
 pub use self::host::{Files, ShowHost};
+pub use self::why::HostWhy;
 
 #[derive(Subcommand)]
 pub enum Command {

@@ -35,3 +35,4 @@ mod signed_requests;
 mod strangers;
 mod streams;
 mod webhooks;
+mod why;

@@ -34,6 +34,7 @@ mod signed;
 mod stores;
 mod streams;
 mod trend;
+mod why;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -128,6 +129,8 @@ fn documented() -> OpenApiRouter<AppState> {
         .routes(routes!(one_host::findings, one_host::ask_for_findings))
         .routes(routes!(one_host::scan_again))
         .routes(routes!(one_host::report).layer(DefaultBodyLimit::max(MAX_REPORT_BYTES)))
+        .routes(routes!(why::ask_why))
+        .routes(routes!(why::why_request, why::report_why))
         .routes(routes!(members::expire_hosts))
         .routes(routes!(members::readmit_hosts))
         .routes(routes!(members::move_querier))

@@ -87,7 +87,7 @@ pub async fn ask_for_findings(
     Analyst(token): Analyst,
     Path(host): Path,
 ) -> Result<StatusCode, Refusal> {
-    ask(&ledger, &pipeline, latest(&edits, &host).await?, token.name, false, received).await
+    ask(&ledger, &pipeline, present(&edits, &host).await?, token.name, false, received).await
 }
 
 /// Have a host scan again, and list the files that match
@@ -104,7 +104,7 @@ pub async fn scan_again(
     Analyst(token): Analyst,
     Path(host): Path,
 ) -> Result<StatusCode, Refusal> {
-    ask(&ledger, &pipeline, latest(&edits, &host).await?, token.name, true, received).await
+    ask(&ledger, &pipeline, present(&edits, &host).await?, token.name, true, received).await
 }
 
 /// Report the caller's findings
@@ -132,6 +132,15 @@ async fn latest(edits: &Edits, host: &str) -> Result<AgentEntry, Refusal> {
     Ok(known.registry.agents[id.index()].clone())
 }
 
+/// The host's agent, unless it has left the fleet.
+pub(super) async fn present(edits: &Edits, host: &str) -> Result<AgentEntry, Refusal> {
+    let agent = latest(edits, host).await?;
+    match agent.until {
+        Some(_) => Err(Refusal::conflict("the host has left the fleet")),
+        None => Ok(agent),
+    }
+}
+
 async fn ask(
     ledger: &Ledger,
     pipeline: &Pipeline,
@@ -141,16 +150,22 @@ async fn ask(
     received: Instant,
 ) -> Result<StatusCode, Refusal> {
     let host = &agent.host;
-    if agent.until.is_some() {
-        return Err(Refusal::conflict("the host has left the fleet"));
-    }
     let FindingsRequest { number, scan_again } =
         Rows::read(ledger, &agent)?.ask(ledger, host, &asker, scan_again).await?;
+    let errand = Errand::Findings { number, scan_again };
+    send_errand(pipeline, host, errand, asker, received).await.map(|()| StatusCode::NO_CONTENT)
+}
+
+/// Sends it with a question that only this host matches, and waits until the host has been heard.
+pub(super) async fn send_errand(
+    pipeline: &Pipeline,
+    host: &str,
+    errand: Errand,
+    asker: String,
+    received: Instant,
+) -> Result<(), Refusal> {
     let request = Request {
-        prompt: Prompt::with_errand(
-            format!("host == {}", serde_json::json!(host)),
-            Errand::Findings { number, scan_again },
-        ),
+        prompt: Prompt::with_errand(format!("host == {}", serde_json::json!(host)), errand),
         asker,
         idempotency_key: None,
         only_if_saved: false,
@@ -158,7 +173,7 @@ async fn ask(
         deadline: received + REPLY_WITHIN,
     };
     match pipeline.collect(&request).await?.answer.count {
-        Some(1..) => Ok(StatusCode::NO_CONTENT),
+        Some(1..) => Ok(()),
         _ => Err(Refusal::conflict("the host was not heard: check its state, and try again")),
     }
 }
