@@ -8,6 +8,6 @@ USER 10001:10001
 VOLUME /var/lib/tallyproof
 # A querier's HTTPS and UDP ports, and its link to the other queriers. A relay's port is chosen when
 # it enrols.
-EXPOSE 7441/tcp 7441/udp 7541/tcp
+EXPOSE 7441/tcp 7441/udp 7541/tcp 7541/udp
 ENTRYPOINT ["/usr/bin/tallyproof"]
 CMD ["--help"]

@@ -149,7 +149,7 @@ fn attack(victims: Range<usize>, input: &[u8]) {
                 assert!(compromised.contains(&port), "an honest relay was convicted");
             }
             Event::Collected(_, collected) => check(collected.conclude(), &compromised),
-            Event::Refused(_) | Event::BackOn(..) => {}
+            Event::Refused(_) | Event::BackOn(..) | Event::Late(_) => {}
         }
     }
 }

@@ -147,7 +147,8 @@ impl Forger<'_> {
                 encode(ToCollector { receipt, ..reply })
             }
             Kind::FromAgent => encode(match decode(body)? {
-                other @ (FromAgent::Hello { .. } | FromAgent::Greeting(_)) => other,
+                other
+                @ (FromAgent::Hello { .. } | FromAgent::Greeting(_) | FromAgent::Knock(_)) => other,
                 FromAgent::Receipt { sweep, receipt: Receipt { ciphertext, .. }, echo } => {
                     FromAgent::Receipt {
                         sweep,

@@ -1,6 +1,6 @@
 # Matches that all their relays hide look like crashed hosts
 
-**State:** open
+**State:** fixed, where the path with no relay gets through
 
 **How it showed.** Four `limit_` tests demanded a `verified` count that was over 15% too low: 0 of 3, 1 of 20, 20 of 40 and 82 of 100. The threat model has always had these attacks.
 
@@ -17,4 +17,6 @@
 
 **Checked.** Somebody else found that the argument holds. The querier has no way to a host but its relays within a question's time, and an attacker that can drop those datagrams need not let anything else through. A host's own check-in can tell later that it is cut off, but not before the answer is due. With an interval that missed the truth, each of the four tests failed in spite of its mark.
 
-**Still open.** Relays that own every path to some matching hosts can make them look crashed, and leave a `verified` count that is too low, even 0. The hosts are listed as unheard, and the interval holds the truth. No fix is possible, since real crashes send the querier the same bytes.
+**Later.** The argument assumed that relays are the only way to a host. [A path with no relay](../direct-path.md) ends that.
+
+**Still open.** Where that path is blocked or flooded, relays that own every other path to some matching hosts can make them look crashed, and leave a `verified` count that is too low, even 0. The hosts are listed as unheard, and the interval holds the truth.

@@ -2,6 +2,7 @@
 
 mod driver;
 mod platform;
+mod querier_link;
 mod udp;
 mod waker;
 
@@ -14,6 +15,7 @@ pub use rustix::fd::AsFd;
 
 pub use crate::{
     driver::{Clock, Driver},
+    querier_link::QuerierLink,
     udp::{Arrival, DEFAULT_OFFLOAD, UdpLink},
     waker::Waker,
 };

@@ -95,7 +95,9 @@ impl Silences {
             store.outside += u32::from(latest.is_outside);
             store.inside += u32::from(!latest.is_outside && latest.at_s + period.0 > now_s);
             while last_heard.next_if(|&(&it, _)| it < agent).is_some() {}
-            if let Some((_, heard_at)) = last_heard.next_if(|&(&it, _)| it == agent) {
+            // A host that only the direct path brings is as cut off from its relays as a silent one.
+            let missed = last_heard.next_if(|&(&it, _)| it == agent).map(|it| *it.1);
+            if let Some(heard_at) = missed.or(sweep.is_bypassed(agent).then_some(None)) {
                 if switched_off.binary_search(&agent).is_err() {
                     let unbroken = |it: &Silence| heard_at.map(seconds) <= Some(it.missed_s);
                     let silence = earlier(agent).filter(unbroken);
@@ -120,7 +122,10 @@ impl Silences {
             if latest.at_s > silence.last_seen_s() {
                 silence.check_in(latest, store.has_its_usual_address());
             }
-            if silence.state != State::Away && silence.last_seen_s() <= since_s {
+            if silence.state != State::Away
+                && silence.last_seen_s() <= since_s
+                && !sweep.is_bypassed(*agent)
+            {
                 silence.state = if store.is_checking_in() { State::Away } else { State::Unheard };
                 silence.cut_off_s = None;
             }

@@ -80,7 +80,7 @@ impl Fleet {
             silent.map(|it| (it, old.silent.get(&it).copied().unwrap_or(old.swept_at))).collect();
         let (swept_at, registry_version) =
             (Some(u64::from(self.now_s) * 1000), self.registry.version);
-        self.sweep = LastHeard { swept_at, registry_version, silent };
+        self.sweep = LastHeard { swept_at, registry_version, silent, ..LastHeard::default() };
     }
 
     fn review(&mut self, off: &[AgentId]) {

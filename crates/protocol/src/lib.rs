@@ -18,8 +18,9 @@ pub mod wire;
 pub use agent::{Agent, Leave, MissingKeys, Silent, Subnet, SweepCache, crowd_delay};
 pub use node::{Datagram, MAX_DATAGRAM_BYTES, Node, Outbox, Time};
 pub use querier::{
-    Collected, Cores, EarlierMatches, Event, FlowHealth, Gaps, Health, LastHeard, Load, Overloaded,
-    Pace, Querier, ReachDoubt, Scope, Scoping, Strangers, Ticket, TooCostly, Topology,
+    Collected, Cores, EarlierMatches, Event, FlowHealth, Gaps, Health, LATE_WITHIN, LastHeard,
+    Late, Load, Overloaded, Pace, PathState, Progress, Querier, ReachDoubt, Scope, Scoping,
+    Strangers, Ticket, TooCostly, Topology,
 };
 pub use relay::{Contact, Relay};
 pub use replay_window::is_same_run;

@@ -5,6 +5,8 @@ use std::time::Duration;
 pub struct Tuning {
     /// How long agents and relays remember a sweep. No querier waits longer.
     pub sweep_lifetime: Duration,
+    /// How long relays and queriers still take its receipts, for the late record.
+    pub listen_for: Duration,
     /// While nobody asks, the leader sweeps the fleet about this often.
     pub idle_sweep_every: Duration,
     /// The round trip that is assumed until one has been measured.
@@ -65,6 +67,7 @@ impl Tuning {
 
 pub const TUNING: Tuning = Tuning {
     sweep_lifetime: Duration::from_secs(6),
+    listen_for: Duration::from_millis(12_500),
     idle_sweep_every: Duration::from_secs(14),
     initial_rtt: Duration::from_millis(200),
     hosts_per_s: 1.5e6,

@@ -30,6 +30,7 @@ mod refusal;
 mod scopes;
 mod service;
 pub mod setup;
+mod sockets;
 mod streams;
 mod tables;
 

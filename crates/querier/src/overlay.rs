@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rayon::ThreadPoolBuilder;
-use tallyproof_net::{Driver, Link, UdpLink, Waker};
+use tallyproof_net::{Driver, Link, QuerierLink, Waker};
 use tallyproof_protocol::{
     Collected, Cores, Event, Health, LastHeard, Outbox, Prompt, Querier, Scope, Ticket, Time,
     Topology,
@@ -73,13 +73,13 @@ impl Overlay {
     pub fn start<L: Link>(
         (id, threads): (QuerierId, NonZeroUsize),
         topology: Arc<Topology>,
-        link: UdpLink,
-        wrap_link: impl FnOnce(UdpLink) -> L + Send + 'static,
+        link: QuerierLink,
+        wrap_link: impl FnOnce(QuerierLink) -> L + Send + 'static,
     ) -> io::Result<(Self, Findings)> {
         let (commands, inbox) = mpsc::channel(MAX_WAITING_COMMANDS);
         let (proven, proofs) = mpsc::channel(MAX_WAITING_FINDINGS);
         let (heard, back_on) = mpsc::channel(MAX_WAITING_FINDINGS);
-        let waker = link.waker();
+        let waker = link.relays.waker();
         std::thread::Builder::new().name("protocol".into()).spawn(move || {
             let driver = Driver::new(wrap_link(link));
             let mut querier = Querier::new(id, topology, rand::random());
@@ -294,6 +294,7 @@ impl<L: Link> Thread<L> {
         let (ticket, outcome) = match event {
             Event::Collected(ticket, collected) => (ticket, Ok(collected)),
             Event::Refused(ticket) => (ticket, Err(Refusal::overloaded())),
+            Event::Late(_) => return,
             Event::Proven(proof) => return drop(self.proven.try_send(proof)),
             Event::BackOn(began, agents) => {
                 let began = Instant::now() - (self.driver.now() - began);
@@ -317,7 +318,7 @@ mod tests {
     use super::*;
 
     /// Counts the times that the socket is read.
-    struct Counting(UdpLink, Arc<AtomicUsize>);
+    struct Counting(QuerierLink, Arc<AtomicUsize>);
 
     impl Link for Counting {
         fn send(&mut self, _: &Outbox) {}
@@ -340,7 +341,8 @@ mod tests {
             registry.add_agent(format!("h{n}"), "west".into(), store, key.public());
         }
         let topology = Topology::new(&key, registry.into(), None).into();
-        let link = UdpLink::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let link = tallyproof_net::UdpLink::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let link = QuerierLink::new(link, None);
         let reads = Arc::new(AtomicUsize::new(0));
         let counted = reads.clone();
         let own = (QuerierId(0), NonZeroUsize::MIN);

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::fs::Mode;
 use tallyproof_files as files;
 use tallyproof_ledger::{Ledger, PeerTls};
-use tallyproof_net::{Link, UdpLink};
+use tallyproof_net::{Link, QuerierLink};
 use tallyproof_protocol::Topology;
 use tallyproof_registry::{MAX_TOLERATED_OFFLINE, QuerierId, Registry, SecretKey};
 use tokio::runtime::{Builder, Handle};
@@ -62,7 +62,7 @@ const LEDGER_THREADS: usize = 2;
 /// Serves until SIGTERM or SIGINT, and then finishes the questions in flight.
 pub fn run<L: Link>(
     config: QuerierConfig,
-    wrap_link: impl FnOnce(UdpLink) -> L + Send + 'static,
+    wrap_link: impl FnOnce(QuerierLink) -> L + Send + 'static,
     adjust_ledger: impl FnOnce(tallyproof_ledger::Config) -> tallyproof_ledger::Config,
 ) -> Result<()> {
     keep_private(&config.data_dir);
@@ -91,7 +91,7 @@ fn keep_private(data_dir: &Path) {
 
 async fn serve<L: Link>(
     config: QuerierConfig,
-    wrap_link: impl FnOnce(UdpLink) -> L + Send + 'static,
+    wrap_link: impl FnOnce(QuerierLink) -> L + Send + 'static,
     adjust_ledger: impl FnOnce(tallyproof_ledger::Config) -> tallyproof_ledger::Config,
     ledger_runtime: &Handle,
 ) -> Result<()> {
@@ -105,9 +105,7 @@ async fn serve<L: Link>(
     });
     let keys = KeyFiles::read(&config)?;
     let (id, registry) = first_registry(&config, &keys.first_fleet_key)?;
-    let mut link = UdpLink::bind(config.listen_udp)
-        .with_context(|| format!("cannot listen on UDP {}", config.listen_udp))?;
-    link.set_offload(config.udp_offload);
+    let link = crate::sockets::bind(&config)?;
     let server = Server::bind(&config)?;
     let outbound = Outbound::new(&config)?;
     let sign_on = SignOn::new(&config, &outbound)?;

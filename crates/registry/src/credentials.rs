@@ -1,3 +1,5 @@
+use std::net::SocketAddr;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{AgentId, Bytes, Neighbour, PublicKey, Registry, Secret, SecretKey, Settings, StoreId};
@@ -53,6 +55,15 @@ pub struct StoreConfig {
     /// Whether the store's agents may talk to each other.
     #[serde(default = "lan_by_default")]
     pub lan: bool,
+    /// Where each querier takes the path with no relay.
+    #[serde(default)]
+    pub direct: Vec<SocketAddr>,
+}
+
+/// The address of the path with no relay, for a querier that the relays reach at this one. Its port has
+/// the number of the ledger's.
+pub fn direct_address(querier: SocketAddr) -> Option<SocketAddr> {
+    Some(SocketAddr::new(querier.ip(), querier.port().checked_add(100)?))
 }
 
 fn lan_by_default() -> bool {
@@ -102,6 +113,7 @@ impl Registry {
             keepalive_s: self.settings.keepalive_s,
             relays: self.neighbours(&entry.relays),
             lan: self.uses_lan(store),
+            direct: self.queriers.iter().filter_map(|it| direct_address(it.address)).collect(),
         }
     }
 }

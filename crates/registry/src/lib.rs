@@ -21,7 +21,7 @@ mod settings;
 
 pub use amendment::{Amendment, Edit};
 pub use bytes::Bytes;
-pub use credentials::{AgentKeys, Credentials, StoreConfig};
+pub use credentials::{AgentKeys, Credentials, StoreConfig, direct_address};
 pub use delta::{DeltaError, RelayViewDelta};
 pub use ids::{AgentId, QuerierId, RelayId, StoreId};
 pub use keys::{PublicKey, Secret, SecretKey, Signature, verify_all, verify_each};

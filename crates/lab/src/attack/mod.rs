@@ -130,7 +130,7 @@ impl Settings {
             let link_model = self.link_model(seed);
             let plan =
                 FleetSpec::larkspur(self.agents as usize, None, self.paths, link_model, seed);
-            let plan = FleetSpec { churn: CHURN, ..plan }.with_check_in_s(self.profile.check_in_s);
+            let plan = FleetSpec { churn: CHURN, ..plan }.with_options(&self.profile);
             World::run(&plan, threads.div_ceil(self.fleets.get()), |world| {
                 self.run_on(&mut Simulated::new(world), trial, seed)
             })
@@ -167,11 +167,13 @@ mod tests {
     #[test]
     fn a_small_simulated_fleet_flags_hiding_and_names_its_liars() {
         let arguments = "--agents 5000 --questions 4 all-modes subtree dark-stores";
+        assert_eq!(attack(&format!("--no-direct-path {arguments}")), ExitCode::SUCCESS);
         assert_eq!(attack(arguments), ExitCode::SUCCESS);
     }
 
     #[test]
     fn no_mode_takes_matches_away_without_a_trace() {
+        assert_eq!(attack("--agents 2000 --questions 4 --no-direct-path grid"), ExitCode::SUCCESS);
         assert_eq!(attack("--agents 2000 --questions 4 grid"), ExitCode::SUCCESS);
     }
 }

@@ -171,7 +171,9 @@ impl HostileAgent {
         let id = match frame.kind {
             Kind::ToAgent => match frame.peek()? {
                 ToAgent::Ask { sweep, .. } => sweep,
-                ToAgent::Welcome { .. } | ToAgent::Greeting { .. } => return None,
+                ToAgent::Welcome { .. } | ToAgent::Greeting { .. } | ToAgent::Knocked { .. } => {
+                    return None;
+                }
                 ToAgent::Challenge { nonce, cookie, .. } => {
                     self.flood_at?;
                     // Each of these may be challenged again by every relay, and so multiply.
@@ -209,6 +211,8 @@ impl HostileAgent {
         let frame = Frame::parse(bytes).expect("the shipped agent's datagrams parse");
         let path = self.links.iter().position(|&(address, _)| address == to);
         match (frame.kind, path, frame.peek()) {
+            // Its honest self would give its lies away.
+            _ if self.credentials.store_config.direct.contains(&to) => {}
             (Kind::FromAgent, _, Some(FromAgent::Collected { .. }))
                 if self.mode == AgentMode::DelaySegment =>
             {
@@ -235,7 +239,7 @@ impl HostileAgent {
     /// The message to send over a path in place of `honest`, if any.
     fn rewrite(&mut self, path: usize, honest: FromAgent) -> Option<FromAgent> {
         Some(match honest {
-            FromAgent::Hello { .. } | FromAgent::Greeting(_) => honest,
+            FromAgent::Hello { .. } | FromAgent::Greeting(_) | FromAgent::Knock(_) => honest,
             FromAgent::Receipt { sweep, receipt, echo } => {
                 FromAgent::Receipt { sweep, receipt: self.receipt(sweep, path, receipt)?, echo }
             }

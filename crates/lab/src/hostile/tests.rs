@@ -18,11 +18,13 @@ const OUTBREAK: u64 = 16;
 const TOP: u8 = 0;
 const LOWEST: u8 = 1;
 
-/// Corrupts a whole layer of relays, and asks four times about an outbreak in one store.
+/// Corrupts a whole layer of relays, and asks four times about an outbreak in one store. Only the relays
+/// lead to it.
 fn attack(mode: Mode, layer: u8, hosts: u64) -> Vec<(Duration, Answer)> {
     let stores = Vec::from_iter((0..hosts).map(|n| StoreId((n / HOSTS_PER_STORE) as u32)));
     let shape = Shape { relays: 24, queriers: 1, paths: 3, max_children: 512 };
     let plan = FleetSpec::new(&stores, shape, LinkModel::LARKSPUR, Seed(1));
+    let plan = FleetSpec { has_direct_path: false, ..plan };
     World::run(&plan, 1, |world| {
         ask(world, &Lots(0..0));
         let relays = plan.registry.serving().filter(|(_, it)| it.layer == layer);

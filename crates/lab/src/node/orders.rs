@@ -37,6 +37,7 @@ pub enum Job {
         config: PathBuf,
         addresses: Vec<SocketAddr>,
         links: QuerierLinks,
+        has_direct_path: bool,
     },
     Relay {
         config: PathBuf,

@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::Result;
 use tallyproof_ledger::{Config, NodeId, test_hooks::LinkFilter};
+use tallyproof_net::QuerierLink;
 use tallyproof_querier::config::QuerierConfig;
 
 use super::{Faults, Wiring};
@@ -16,6 +17,7 @@ pub(super) fn run(
     config: &Path,
     addresses: Vec<SocketAddr>,
     links: QuerierLinks,
+    has_direct_path: bool,
     wiring: Wiring,
 ) -> Result<()> {
     crate::clock::tidy();
@@ -36,7 +38,13 @@ pub(super) fn run(
         }
     };
     let with_link_filter = |ledger| Config { link_filter: Some(link_filter), ..ledger };
-    tallyproof_querier::run(config, move |socket| wiring.wrap(socket, on_faults), with_link_filter)
+    let wrap = move |QuerierLink { relays, direct, .. }| {
+        wiring.wrap(
+            [relays].into_iter().chain(direct.filter(|_| has_direct_path)).collect(),
+            on_faults,
+        )
+    };
+    tallyproof_querier::run(config, wrap, with_link_filter)
 }
 
 /// Applies a querier's cuts to the ledger's traffic too, and delays it.

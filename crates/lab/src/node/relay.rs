@@ -14,7 +14,7 @@ pub(super) fn run(config: &Path, is_crowded: bool, wiring: Wiring) -> Result<()>
     tallyproof_relay::run(
         config,
         |socket| {
-            wiring.wrap(socket, |faults| {
+            wiring.wrap(vec![socket], |faults| {
                 ordered.set(faults.hostile.map(|mode| (mode, faults.flood_mbit_s)))
             })
         },

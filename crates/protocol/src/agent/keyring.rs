@@ -25,6 +25,7 @@ pub struct Held {
     pub keys: AgentKeys,
     pub receipt: ReceiptKey,
     pub lan: LinkKey,
+    pub direct: LinkKey,
 }
 
 /// Which keys the agent lacks, according to a relay, least urgent first. Only the queriers can hand
@@ -48,6 +49,7 @@ impl Keyring {
         let hold = |keys: AgentKeys| Held {
             keys,
             receipt: ReceiptKey::new(&keys.agent_secret),
+            direct: LinkKey::direct(&keys.agent_secret),
             lan: LinkKey::of_store(&keys.question_secret, credentials.store_config.store),
         };
         let (oldest, newer) = (hold(credentials.keys), credentials.newer_keys.map(hold));

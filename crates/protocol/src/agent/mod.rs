@@ -3,6 +3,7 @@
 
 mod allowance;
 mod cache;
+mod direct;
 mod keyring;
 mod run;
 mod segment;
@@ -22,6 +23,7 @@ pub use self::uplink::crowd_delay;
 use self::{
     allowance::Allowance,
     cache::OpenedSweep,
+    direct::DirectPaths,
     keyring::{Held, Keyring},
     run::Run,
     segment::{Collection, Segment, Step},
@@ -39,9 +41,9 @@ use crate::{
     replay_window::{ReplayWindow, least_needed},
     tuning::TUNING,
     wire::{
-        Aggregate, Definitions, Errand, Frame, FromAgent, IndicatorHint, Kind, Mac, MovedStore,
-        PartId, Poll, QuestionText, Request, Seats, Stamp, SweepId, ToAgent, ToCollector,
-        WitnessRequest,
+        Aggregate, DIRECT, Definitions, Errand, Frame, FromAgent, IndicatorHint, Kind, LinkKey,
+        Mac, MovedStore, PartId, Poll, QuestionText, Request, Seats, Stamp, SweepId, ToAgent,
+        ToCollector, WitnessRequest,
     },
 };
 
@@ -78,6 +80,7 @@ pub struct Agent {
     segment: Option<Segment>,
     collections: Vec<Collection>,
     uplinks: Vec<Uplink>,
+    direct: DirectPaths,
     /// If no sweep has come by this time, the agent sends hellos, in case its relays have lost its
     /// address.
     idle_at: Time,
@@ -113,21 +116,40 @@ struct OpenSweep {
     /// The facts that were evaluated, kept only if the sweep has a `group_by`. Few hosts are asked
     /// for a witness, so group values are computed on demand.
     host: Option<(Arc<Host>, Option<Arc<Definitions>>)>,
-    /// By uplink, a bit for each poll that it has answered, chosen by the collector and the attempt.
+    /// By slot, a bit for each poll that it has answered, chosen by the collector and the attempt.
     /// If two collectors share their bits, the relay asks the hosts itself.
-    polls: [u64; MAX_PATHS],
+    polls: [u64; SLOTS],
     /// What it has signed, by query. Each of its relays asks for the same witness.
     signed: Vec<(u8, Witness)>,
-    /// By uplink.
-    receipts: [Allowance; MAX_PATHS],
-    witnesses: [Allowance; MAX_PATHS],
+    /// By slot.
+    receipts: [Allowance; SLOTS],
+    witnesses: [Allowance; SLOTS],
 }
 
-/// A relay that is waiting for a reply.
+/// A slot for each relay, and a last one for the queriers, of which only one asks in any sweep.
+const SLOTS: usize = MAX_PATHS + 1;
+
+/// The way that a request came, and that its reply goes.
+#[derive(Clone, Copy)]
+enum Via {
+    /// The relay's position in `Agent::uplinks`.
+    Relay(usize),
+    Querier(SocketAddr, LinkKey),
+}
+
+impl Via {
+    fn slot(self) -> usize {
+        match self {
+            Self::Relay(uplink) => uplink,
+            Self::Querier(..) => MAX_PATHS,
+        }
+    }
+}
+
+/// A relay or querier that is waiting for a reply.
 #[derive(Clone, Copy)]
 struct Asker {
-    /// The position in `Agent::uplinks` of the relay that asked.
-    uplink: usize,
+    via: Via,
     stamp: Stamp,
     copies: u8,
 }
@@ -151,6 +173,7 @@ impl Agent {
             segment: None,
             collections: Vec::new(),
             uplinks: Vec::new(),
+            direct: DirectPaths::new(seed),
             idle_at: next_idle(now),
             is_idle: false,
             has_old_relays: false,
@@ -206,6 +229,7 @@ impl Agent {
     pub fn set_subnet(&mut self, now: Time, subnet: Option<Subnet>) {
         if subnet != self.segment.as_ref().map(|segment| segment.subnet) {
             self.segment = subnet.map(|subnet| Segment { subnet, checks: SweepChecks::default() });
+            self.direct.reopen_soon(now);
             self.hello_soon(now);
         }
     }
@@ -264,6 +288,11 @@ impl Agent {
         !self.uplinks.is_empty() && self.uplinks.iter().all(Uplink::is_up)
     }
 
+    /// Whether the paths with no relay are open, or have had the time to open.
+    pub fn has_knocked(&self) -> bool {
+        self.direct.have_been_tried()
+    }
+
     /// The record of which sweeps have been evaluated, and of the last one's date. Save it across
     /// restarts, so that old sweeps cost nothing, and a restart can be told from an older copy.
     pub fn replay_window(&self) -> Vec<u8> {
@@ -288,6 +317,7 @@ impl Agent {
         };
         self.open.iter().all(|open| open.id != id).then_some(())?;
         let is_authentic = match relay {
+            Some(DIRECT) => self.keyring.iter().any(|held| held.direct.verifies(frame)),
             Some(relay) => {
                 self.uplinks.iter().any(|it| it.relay.relay == relay && it.key.verifies(frame))
             }
@@ -307,7 +337,30 @@ impl Agent {
                 self.uplinks.extend(Uplink::new(&self.key, *relay, now, &mut self.rng));
             }
         }
+        self.direct.set(now, &self.credentials.store_config);
         self.set_timer();
+    }
+
+    fn take_from_querier(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        frame: Frame<'_>,
+        out: &mut Outbox,
+    ) -> Option<()> {
+        let key = self.keyring.iter().find(|held| held.direct.verifies(frame))?.direct;
+        match frame.peek()? {
+            ToAgent::Knocked { nonce, cookie } => {
+                self.direct.take_reply(now, from, nonce, cookie);
+                self.set_timer();
+                Some(())
+            }
+            ToAgent::Ask { sweep, stamp, copies, request, .. } => {
+                let asker = Asker { via: Via::Querier(from, key), stamp, copies };
+                self.answer(now, (sweep, frame.sweep), asker, request, out)
+            }
+            _ => None,
+        }
     }
 
     fn take_from_relay(&mut self, now: Time, frame: Frame<'_>, out: &mut Outbox) -> Option<()> {
@@ -315,12 +368,16 @@ impl Agent {
         let (ToAgent::Welcome { relay, .. }
         | ToAgent::Ask { relay, .. }
         | ToAgent::Challenge { relay, .. }
-        | ToAgent::Greeting { relay, .. }) = message;
+        | ToAgent::Greeting { relay, .. }) = message
+        else {
+            return None;
+        };
         let from = self.uplinks.iter().position(|uplink| uplink.relay.relay == relay)?;
         let uplink = &mut self.uplinks[from];
         uplink.key.verifies(frame).then_some(())?;
         let (sweep, stamp, copies, request) = match message {
             ToAgent::Ask { sweep, stamp, copies, request, .. } => (sweep, stamp, copies, request),
+            ToAgent::Knocked { .. } => return None,
             ToAgent::Challenge { nonce, cookie, .. } => {
                 uplink.take_challenge(now, nonce, cookie);
                 self.set_timer();
@@ -339,12 +396,14 @@ impl Agent {
                 let is_answer = uplink.take_welcome(now, (nonce, next_hello_ms), keepalive_s);
                 self.is_rekeyed &= !is_answer;
                 if is_answer && has_moved && self.may_move_at <= now {
+                    self.direct.reopen_soon(now);
                     // The other relays still have the old address, and would be blamed.
                     self.may_move_at = now + MOVE_GAP;
                     let others = self.uplinks.iter_mut().filter(|it| it.relay.relay != relay);
                     others.for_each(|uplink| uplink.hello_at = now);
                     self.greet_at_once(now);
                 } else if is_answer && was_cut_off {
+                    self.direct.reopen_soon(now);
                     // The network is back, so greet the other relays now. Waiting out the backoff
                     // would leave them without our address for seconds, and they would be blamed.
                     let others = self.uplinks.iter_mut().filter(|uplink| !uplink.is_up());
@@ -355,14 +414,32 @@ impl Agent {
                 return moved.then_some(());
             }
         };
-        let at = self.evaluate(now, (sweep, frame.sweep), Some(from))?;
+        self.answer(
+            now,
+            (sweep, frame.sweep),
+            Asker { via: Via::Relay(from), stamp, copies },
+            request,
+            out,
+        )
+    }
+
+    fn answer(
+        &mut self,
+        now: Time,
+        (sweep, bytes): (SweepId, &[u8]),
+        asker: Asker,
+        request: Request,
+        out: &mut Outbox,
+    ) -> Option<()> {
+        let (Asker { stamp, copies, .. }, from) = (asker, asker.via.slot());
+        let at = self.evaluate(now, (sweep, bytes), (from, false))?;
         let open = &mut self.open[at];
         let allowance = match request {
             Request::Witness(_) => &mut open.witnesses[from],
             _ => &mut open.receipts[from],
         };
         let copies = allowance.take(now - open.opened_at, stamp, copies)?;
-        let asker = Asker { uplink: from, stamp, copies };
+        let asker = Asker { copies, ..asker };
         match request {
             // A host that has used up its polls takes it that its neighbours have too. Without
             // that, a relay could make every host in turn poll all the others.
@@ -400,8 +477,9 @@ impl Agent {
         }
         poll.wanted.contains(seat).then_some(())?;
         let key = self.keyring.iter().find(|held| held.lan.verifies(frame))?.lan;
-        let uplink = self.uplinks.iter().position(|it| it.relay.relay == poll.relay)?;
-        let at = self.evaluate(now, (poll.sweep, frame.sweep), None)?;
+        let uplink = self.uplinks.iter().position(|it| it.relay.relay == poll.relay);
+        let uplink = uplink.or((poll.relay == DIRECT).then_some(MAX_PATHS))?;
+        let at = self.evaluate(now, (poll.sweep, frame.sweep), (uplink, true))?;
         let number =
             u64::from(frame.id) * u64::from(TUNING.poll_attempts) + u64::from(poll.attempt);
         let (bit, polls) = (1 << (number % 64), &mut self.open[at].polls[uplink]);
@@ -444,21 +522,22 @@ impl Agent {
     }
 
     /// The sweep's index in `open`. A new sweep is first verified and evaluated. A false one counts
-    /// against the `uplink` that brought it, or else the segment.
+    /// against the segment if it came in a poll, and otherwise against the path in this `slot`.
     fn evaluate(
         &mut self,
         now: Time,
         (id, bytes): (SweepId, &[u8]),
-        uplink: Option<usize>,
+        (slot, is_poll): (usize, bool),
     ) -> Option<usize> {
         if let Some(at) = self.open.iter().rposition(|open| open.id == id) {
             return Some(at);
         }
         self.keyring.retire_if_due(now);
         let (serial, registry_version) = self.cache.peek(id, bytes)?;
-        let checks = match uplink {
-            Some(uplink) => &mut self.uplinks[uplink].checks,
-            None => &mut self.segment.as_mut()?.checks,
+        let checks = match self.uplinks.get_mut(slot) {
+            _ if is_poll => &mut self.segment.as_mut()?.checks,
+            Some(uplink) => &mut uplink.checks,
+            None => &mut self.direct.checks,
         };
         // Whether the sweep is too late for a retired key. A store config may be ahead of the sweeps.
         let has_same_key = self.keyring.iter().last().map(|it| it.keys.fleet_key) == self.swept_by;
@@ -467,7 +546,7 @@ impl Agent {
         (self.evaluated.is_new(serial) && checks.allows(now, is_current)).then_some(())?;
         let Some(opened) = self.cache.open(id, bytes, &self.keyring) else {
             checks.note_failure(now, is_current);
-            if uplink.is_some() && self.is_newer(registry_version) {
+            if !is_poll && self.is_newer(registry_version) {
                 self.keyring.missing_keys = self.keyring.missing_keys.max(Some(MissingKeys::Swept));
             }
             return None;
@@ -478,7 +557,10 @@ impl Agent {
         }
         self.evaluated.mark(serial);
         (self.swept_version, self.swept_by) = (registry_version, Some(opened.signed_by));
-        (self.idle_at, self.is_idle) = (next_idle(now), false);
+        // A sweep that came round the relays does not show that they work.
+        if slot < MAX_PATHS {
+            (self.idle_at, self.is_idle) = (next_idle(now), false);
+        }
         self.hint = std::cmp::max_by_key(self.hint, opened.hint, |hint| hint.version);
         // A querier that has only just started announces no list.
         let is_other = |text: &QuestionText| text.means(self.definitions.as_deref()) != [true; 2];
@@ -598,7 +680,10 @@ impl Agent {
 
     fn poll(&self, collection: usize, attempt: u8, wanted: Seats, out: &mut Outbox) -> Option<()> {
         let Collection { sweep, ref askers, .. } = self.collections[collection];
-        let relay = self.uplinks.get(askers.last()?.uplink)?.relay.relay;
+        let relay = match askers.last()?.via {
+            Via::Relay(uplink) => self.uplinks.get(uplink)?.relay.relay,
+            Via::Querier(..) => DIRECT,
+        };
         let (segment, open) =
             (self.segment.as_ref()?, self.open.iter().rfind(|it| it.id == sweep)?);
         let (agent, poll) =
@@ -617,8 +702,18 @@ impl Agent {
     }
 
     fn reply(&self, asker: Asker, message: &FromAgent, out: &mut Outbox) {
-        if let Some(uplink) = self.uplinks.get(asker.uplink) {
-            uplink.send(self.credentials.agent, message, asker.copies, out);
+        let agent = self.credentials.agent;
+        match asker.via {
+            Via::Relay(at) => self
+                .uplinks
+                .get(at)
+                .into_iter()
+                .for_each(|it| it.send(agent, message, asker.copies, out)),
+            Via::Querier(address, key) => {
+                out.write(address, asker.copies, |to| {
+                    key.write(to, Kind::FromAgent, agent.0, message, &[])
+                });
+            }
         }
     }
 
@@ -634,8 +729,11 @@ impl Agent {
     fn set_timer(&mut self) {
         let hellos = self.uplinks.iter().map(|uplink| uplink.hello_at);
         let collections = self.collections.iter().filter_map(|collection| collection.due);
-        self.wake_at =
-            hellos.chain(collections).chain(self.run.greet_at()).fold(self.idle_at, Time::min);
+        self.wake_at = hellos
+            .chain(collections)
+            .chain(self.run.greet_at())
+            .chain(self.direct.wake_at())
+            .fold(self.idle_at, Time::min);
     }
 }
 
@@ -651,6 +749,9 @@ impl Node for Agent {
             return;
         };
         let acted = match frame.kind {
+            Kind::ToAgent if self.direct.leads_to(from) => {
+                self.take_from_querier(now, from, frame, out)
+            }
             Kind::ToAgent => self.take_from_relay(now, frame, out),
             Kind::Poll => self.take_poll(now, from, frame, out),
             Kind::ToCollector => self.take_for_collection(now, frame, out),
@@ -684,6 +785,13 @@ impl Node for Agent {
         for uplink in self.uplinks.iter_mut().filter(|uplink| uplink.hello_at <= now) {
             let about = (store_config.keepalive_s, segment, store_config.seats);
             uplink.say_hello(now, *agent, about, &mut self.rng, out);
+        }
+        // During a rotation, the agent does not know which key each querier has in force.
+        for (address, knock) in self.direct.knock(now, segment) {
+            for Held { direct, .. } in self.keyring.iter() {
+                let knock = FromAgent::Knock(knock);
+                out.write(address, 1, |to| direct.write(to, Kind::FromAgent, agent.0, &knock, &[]));
+            }
         }
         self.greet(now, out);
         self.set_timer();

@@ -65,7 +65,7 @@ impl Collection {
     /// Each relay gets polls of its own for the hosts that are still missing, so that no relay can
     /// spoil another's collection by asking first.
     pub(super) fn ask(&mut self, now: Time, asker: Asker, (expected, absent): (Seats, Seats)) {
-        if let Some(known) = self.askers.iter_mut().find(|it| it.uplink == asker.uplink) {
+        if let Some(known) = self.askers.iter_mut().find(|it| it.via.slot() == asker.via.slot()) {
             *known = asker;
             return;
         }

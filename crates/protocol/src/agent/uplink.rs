@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// Spreads out the hellos of hosts that start, or lose touch, all at once.
-const HELLO_SPREAD: Duration = Duration::from_secs(1);
+pub const HELLO_SPREAD: Duration = Duration::from_secs(1);
 const FIRST_RETRY: Duration = Duration::from_millis(300);
 const SLOWEST_RETRY: Duration = Duration::from_secs(10);
 

@@ -132,6 +132,9 @@ pub struct LastHeard {
     pub registry_version: u32,
     /// When each silent host was last heard, or `None` if this querier has never heard it.
     pub silent: BTreeMap<AgentId, Option<u64>>,
+    /// The hosts that the latest sweep heard only over the path with no relay, each with how many sweeps
+    /// in a row have.
+    pub bypassed: BTreeMap<AgentId, u8>,
 }
 
 impl LastHeard {
@@ -148,7 +151,13 @@ impl LastHeard {
             silent: silent.map(since).collect(),
             swept_at: Some(swept_at),
             registry_version,
+            bypassed: std::mem::take(&mut self.bypassed),
         };
+    }
+
+    /// Whether the host runs, and its relays keep failing to bring it. One sweep may be chance.
+    pub fn is_bypassed(&self, agent: AgentId) -> bool {
+        self.bypassed.get(&agent).is_some_and(|&sweeps| sweeps > 1)
     }
 }
 
@@ -321,7 +330,10 @@ impl FleetState {
 
     /// Takes hosts whose receipts came late off the silent list, unless a later sweep has replaced
     /// the list.
-    pub fn note_late_receipts(&mut self, sweep: &OpenSweep) {
+    pub fn note_late_receipts(&mut self, sweep: &OpenSweep, bypassed: Vec<AgentId>) {
+        let earlier = std::mem::take(&mut self.last_heard.bypassed);
+        let sweeps = |agent| (agent, earlier.get(&agent).map_or(1, |it| it.saturating_add(1)));
+        self.last_heard.bypassed = bypassed.into_iter().map(sweeps).collect();
         if self.own_sweep == Some(sweep.started_at) {
             self.runs.learn(sweep.signed.sweep.began_s(), &sweep.receipts);
             self.last_heard

@@ -9,8 +9,11 @@ mod cores;
 mod coverage;
 mod fleet_state;
 mod health;
+mod late;
 mod pace;
+mod paths;
 mod pings;
+mod progress;
 mod queue;
 mod runs;
 mod schedule;
@@ -27,6 +30,8 @@ use tallyproof_sketch::{AskOptions, Proof, Serial, Statement};
 use self::{
     blame::Accusations,
     fleet_state::FleetState,
+    late::Listener,
+    paths::Paths,
     pings::Pings,
     queue::{Queue, Request},
     schedule::Schedule,
@@ -38,8 +43,11 @@ pub use self::{
     coverage::Collected,
     fleet_state::LastHeard,
     health::{FlowHealth, Health, Load},
+    late::Late,
     pace::Pace,
+    paths::PathState,
     pings::{Gaps, ReachDoubt},
+    progress::Progress,
     queue::Ticket,
     scope::{Scope, Scoping, TooCostly},
     topology::Topology,
@@ -47,11 +55,13 @@ pub use self::{
 use crate::{
     Node, Outbox, Time,
     tuning::TUNING,
-    wire::{Announcement, Definitions, Down, Frame, IndicatorHint, Kind, Prompt, Sweep, Up},
+    wire::{
+        Announcement, Definitions, Down, Frame, FromAgent, IndicatorHint, Kind, Prompt, Sweep, Up,
+    },
 };
 
-/// A host that is later than this could be in no answer, so nothing is learned from its receipt.
-const LISTENS_FOR: Duration = Duration::from_millis(3700);
+/// How long after its start a sweep still takes receipts.
+pub const LATE_WITHIN: Duration = TUNING.listen_for;
 
 pub struct Querier {
     next_ticket: Ticket,
@@ -59,12 +69,13 @@ pub struct Querier {
     queue: Queue,
     /// Oldest first.
     sweeps: Vec<OpenSweep>,
-    /// The sweeps that are over, but still listen for slow hosts.
+    /// The sweeps that are over, but still listen for late hosts.
     closed: Vec<OpenSweep>,
     next_serial: Serial,
     schedule: Schedule,
     fleet: FleetState,
     earlier: EarlierMatches,
+    paths: Paths,
     /// When the next idle sweep is due, and then one instant on both the monotonic and the Unix
     /// clock, for dating that sweep. `None` if idle sweeps are off.
     idle_sweep: Option<(Time, (Time, u64))>,
@@ -80,6 +91,8 @@ pub enum Event {
     /// The question was queued for so long that too little time was left to run it, or the fleet had
     /// been given too much to answer it in time.
     Refused(Ticket),
+    /// One follows each `Collected` that has no errand, within [`LATE_WITHIN`] of the start of its sweep.
+    Late(Box<Late>),
     /// Proof against a relay that is not yet in quarantine.
     Proven(Proof),
     /// A sweep that began at this time heard these hosts, which had given notice of being off.
@@ -106,6 +119,9 @@ impl Querier {
             closed: Vec::new(),
             fleet,
             earlier: EarlierMatches::default(),
+            paths: Paths::new(u64::from_be_bytes(
+                Bytes::truncated(&blake3::derive_key("tallyproof knock cookies v1", &seed)).0,
+            )),
             idle_sweep: None,
             recheck: None,
             events: VecDeque::new(),
@@ -374,6 +390,7 @@ impl Querier {
         self.fleet.forgers.update(now, std::mem::take(&mut sweep.reports.forgeries));
         self.fleet.strangers.take_from(&mut sweep.reports.strangers);
         sweep.tick(now, (&self.fleet, &self.sweeps), (&mut self.rng, &self.cores), out);
+        sweep.ask_directly(now, &mut self.paths, &mut self.rng, out);
         self.events.extend(sweep.reports.proofs[known..].iter().cloned().map(Event::Proven));
         if sweep.shortfall.is_some() {
             self.fleet.shortfalls.note_trouble(now);
@@ -389,12 +406,13 @@ impl Querier {
         }
         sweep.shortfall.take_if(|_| sweep.queries.iter().all(|it| it.is_answered));
         self.schedule.follow(now, sweep, &mut self.fleet.pace);
+        self.events.extend(sweep.close_records(now));
         if !sweep.is_over(now) {
             return true;
         }
         self.fleet.changed_paths.date(now);
         self.fleet.droppers.update(now, sweep, &self.fleet.quarantined, &self.fleet.changed_paths);
-        self.fleet.note_late_receipts(sweep);
+        self.fleet.note_late_receipts(sweep, sweep.end_direct(now, &mut self.paths));
         let back_on = sweep.back_on();
         self.events
             .extend((!back_on.is_empty()).then_some(Event::BackOn(sweep.started_at, back_on)));
@@ -425,6 +443,7 @@ impl Querier {
         let mut collected =
             Collected::new(asked, sampled, Arc::clone(&sweep.receipts), self.earlier.clone());
         (collected.complete, collected.was_interrupted) = (complete, sweep.is_cut_short);
+        collected.direct_path = sweep.direct.account(now, query, &sweep.receipts);
         let unsigned = if complete { withheld.len() } else { query.unsigned_matches() };
         collected.parts_not_awaited =
             sweep.awaited().iter().copied().filter(|&it| !query.waits_for(it)).collect();
@@ -462,6 +481,14 @@ impl Querier {
         // No relay is then to blame for the witnesses that are missing.
         let withheld = if is_refused { Vec::new() } else { withheld };
         self.earlier.remember_open(&mut sweep.queries[index], withheld, &sweep.receipts);
+        let query = &sweep.queries[index];
+        if !is_refused && query.request.prompt.errand.is_none() {
+            sweep.listeners.push(Listener::new(
+                query,
+                &sweep.receipts,
+                &collected.parts_not_awaited,
+            ));
+        }
         for (caller, &(ticket, asked_ms)) in (0..).zip(&sweep.queries[index].request.callers) {
             self.events.push_back(match is_refused {
                 true => Event::Refused(ticket),
@@ -473,7 +500,6 @@ impl Querier {
     /// Authenticates a datagram from a top relay, and hands its replies to their sweep.
     fn take_up(&mut self, now: Time, frame: Frame<'_>) -> Option<()> {
         let (top, id) = (RelayId(frame.id), frame.peek()?);
-        self.closed.retain(|it| now - it.started_at < LISTENS_FOR);
         let is_closed = self.closed.iter().any(|it| it.signed.id() == id);
         let sweep =
             self.sweeps.iter_mut().chain(&mut self.closed).find(|it| it.signed.id() == id)?;
@@ -488,18 +514,43 @@ impl Querier {
         sweep.seen.insert((top, frame.mac));
         if is_closed {
             sweep.take_late(now, (top, replies.into_owned()), &mut self.fleet);
+            self.events.extend(sweep.close_records(now));
             return Some(());
         }
         sweep.take(now, top, replies.into_owned());
         self.fleet.pings.heard(top, now - sweep.started_at);
         Some(())
     }
+
+    /// Takes a datagram of the path with no relay.
+    fn take_direct(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        frame: Frame<'_>,
+        out: &mut Outbox,
+    ) -> Option<()> {
+        let (agent, message) = (AgentId(frame.id), frame.peek::<FromAgent>()?);
+        if let FromAgent::Knock(knock) = message {
+            let key = self.topology.direct_key(agent).filter(|it| it.verifies(frame))?;
+            self.paths.take_knock(now, (agent, &key, from), knock, out);
+            return Some(());
+        }
+        let (id, _) = message.answers()?;
+        let sweep =
+            self.sweeps.iter_mut().chain(&mut self.closed).find(|it| it.signed.id() == id)?;
+        sweep.receipts.topology.direct_key(agent).filter(|it| it.verifies(frame))?;
+        sweep.take_direct(now, agent, &message, &mut self.paths)?;
+        self.events.extend(sweep.close_records(now));
+        Some(())
+    }
 }
 
 impl Node for Querier {
-    fn receive(&mut self, now: Time, _from: SocketAddr, datagram: &[u8], _out: &mut Outbox) {
+    fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8], out: &mut Outbox) {
         Frame::parse(datagram).and_then(|frame| match frame.kind {
             Kind::FromChild => self.take_up(now, frame),
+            Kind::FromAgent => self.take_direct(now, from, frame, out),
             Kind::Pong => self.fleet.pings.take_pong(&self.topology, frame),
             _ => None,
         });
@@ -520,9 +571,11 @@ impl Node for Querier {
                 if sweep.wake_at() > now || self.advance(now, &mut sweep, out) {
                     self.sweeps.push(sweep);
                 } else {
-                    self.closed.retain(|it| now - it.started_at < LISTENS_FOR);
                     self.closed.extend(sweep.close());
                 }
+            }
+            for mut over in self.closed.extract_if(.., |it| it.listens_until() <= now) {
+                self.events.extend(over.close_records(now));
             }
         }
     }
@@ -530,6 +583,7 @@ impl Node for Querier {
     fn wake_at(&self) -> Option<Time> {
         (self.sweeps.iter().map(OpenSweep::wake_at))
             .chain(self.queue.next_late(self.time_needed()))
+            .chain(self.closed.iter().map(OpenSweep::listens_until))
             .chain(self.next_start())
             .min()
     }

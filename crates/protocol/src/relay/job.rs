@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use tallyproof_registry::{MAX_PATHS, RelayView, SecretKey};
+use tallyproof_registry::{MAX_PATHS, RelayId, RelayView, SecretKey};
 
 use super::{
     budget::{Budget, age, has_left_since},
@@ -101,8 +101,9 @@ pub struct Wanted {
 /// What a job needs of its relay.
 pub struct Context<'a> {
     pub now: Time,
-    pub key: &'a SecretKey,
-    pub view: &'a RelayView,
+    pub relay: RelayId,
+    /// What it takes to check witnesses and report them. A querier's own jobs report nothing.
+    pub signer: Option<(&'a SecretKey, &'a RelayView)>,
     pub sweep: &'a SignedSweep,
     pub part: &'a mut Part,
     pub budget: &'a mut Budget,
@@ -229,6 +230,12 @@ impl Job {
         if self.unanswered > 0 && has_left_since(self.full_pass_at, now, age) {
             (self.unanswered, self.answered_at) = (0, now);
         }
+    }
+
+    /// Returns whether it still lacks any receipt.
+    pub fn stop_asking(&mut self) -> bool {
+        (self.expires_at, self.ask_at) = (Time::default(), None);
+        matches!(&self.goods, Goods::Receipts(it) if !it.missing().is_empty())
     }
 
     pub fn wake_at(&self) -> Option<Time> {
@@ -471,7 +478,7 @@ impl Job {
         let stamp =
             cx.budget.stamp(cx.now, if is_counted && self.passes == 1 { copies } else { 0 });
         let message =
-            ToAgent::Ask { relay: cx.view.relay, sweep: cx.sweep.id(), stamp, copies, request };
+            ToAgent::Ask { relay: cx.relay, sweep: cx.sweep.id(), stamp, copies, request };
         if let Some(contact) = link.contact {
             out.write(contact.address, copies, |buffer| {
                 key.write(buffer, Kind::ToAgent, link.agent.0, &message, sweep)

@@ -16,9 +16,13 @@ use tallyproof_registry::{AgentId, RelayId, RelayView, SecretKey};
 use tallyproof_sketch::Serial;
 
 pub use self::stores::Contact;
+pub(crate) use self::{
+    budget::Budget,
+    job::{Context, Job},
+    stores::Part,
+};
 use self::{
     budget::{age, has_left_since},
-    job::{Context, Job},
     neighbours::{Above, Neighbours},
     stores::{Hello, Stores},
     sweep::RelayedSweep,
@@ -28,7 +32,8 @@ use crate::{
     replay_window::{ReplayWindow, is_same_run, least_needed},
     tuning::TUNING,
     wire::{
-        Announcement, Down, Frame, FromAgent, Kind, Order, Pong, SignedSweep, SweepId, Up, fits,
+        Announcement, Down, Frame, FromAgent, Kind, Order, PartId, Pong, SignedSweep, SweepId, Up,
+        fits,
     },
 };
 
@@ -55,6 +60,8 @@ pub struct Relay {
     stores: Stores,
     /// Oldest first.
     sweeps: VecDeque<RelayedSweep>,
+    /// The sweeps that are over, and whose late receipts still go up. Oldest first.
+    listening: VecDeque<RelayedSweep>,
     seen: ReplayWindow,
     /// The sweep that a host answered last. Recordings of other runs cast no doubt on its run.
     last_answered: Option<Serial>,
@@ -81,6 +88,7 @@ impl Relay {
             view,
             stores,
             sweeps: VecDeque::new(),
+            listening: VecDeque::new(),
             seen: ReplayWindow::default(),
             last_answered: None,
             announced_version: 0,
@@ -240,7 +248,12 @@ impl Relay {
         let (_, order_key) = found?;
         self.seen.mark(signed.sweep.serial);
         self.used_version = self.used_version.max(signed.sweep.registry_version);
-        self.sweeps.retain(|sweep| now - sweep.arrived_at < TUNING.sweep_lifetime);
+        while let Some(over) =
+            self.sweeps.pop_front_if(|it| now - it.arrived_at >= TUNING.sweep_lifetime)
+        {
+            self.listening.extend(over.into_listener());
+        }
+        self.listening.retain(|it| now - it.arrived_at < TUNING.listen_for);
         if self.sweeps.len() >= MAX_SWEEPS
             && let Some(at) = least_needed(self.sweeps.iter().map(|it| it.signed.sweep.serial))
         {
@@ -301,8 +314,14 @@ impl Relay {
     fn carry_out(&mut self, now: Time, at: usize, order: Order) -> Option<()> {
         let (sweep, Order { route, task, .. }) = (&mut self.sweeps[at], order);
         let (part, budget) = self.stores.part(task.part)?;
-        let cx =
-            Context { now, key: &self.key, view: &self.view, sweep: &sweep.signed, part, budget };
+        let cx = Context {
+            now,
+            relay: self.view.relay,
+            signer: Some((&self.key, &self.view)),
+            sweep: &sweep.signed,
+            part,
+            budget,
+        };
         let job = match sweep.jobs.iter().position(|job| job.is_for(&task)) {
             Some(known) => &mut sweep.jobs[known],
             None => sweep.jobs.push_mut(Job::new(&task, &cx)),
@@ -328,8 +347,9 @@ impl Relay {
 
     fn take_up(&mut self, now: Time, frame: Frame<'_>) -> Option<()> {
         let (child, link) = (RelayId(frame.id), self.neighbours.sender(frame)?);
-        let at = find(&self.sweeps, frame.peek()?)?;
-        let sweep = &mut self.sweeps[at];
+        let id = frame.peek()?;
+        let sweep =
+            self.listening.iter_mut().chain(&mut self.sweeps).rfind(|it| it.signed.id() == id)?;
         (sweep.has_quota(child) && !sweep.seen.contains(&frame.mac)).then_some(())?;
         let Up { replies, .. } = link.key.open(frame)?;
         link.last_mac = frame.mac;
@@ -365,17 +385,16 @@ impl Relay {
                 self.has_new_contact |= link.contact != before;
                 return Some(());
             }
-            FromAgent::Receipt { sweep, echo, .. } | FromAgent::Witness { sweep, echo, .. } => {
-                (sweep, Some(echo))
-            }
-            FromAgent::Collected { sweep, echo, .. } => (sweep, echo),
+            _ => message.answers()?,
         };
         // A store that is far behind answers only sweeps that have been forgotten.
         if let Some(stamp) = echo {
             self.stores.part(part)?.1.backlog.take_echo(now, (part, seat), budget::age(now, stamp));
         }
 
-        let at = find(&self.sweeps, id)?;
+        let Some(at) = find(&self.sweeps, id) else {
+            return self.take_late(now, (id, part, seat), &message);
+        };
         let RelayedSweep { signed, jobs, arrived_at, is_answered, is_doubted, .. } =
             &mut self.sweeps[at];
         // A recorded reply echoes a request from before the sweep came.
@@ -386,9 +405,36 @@ impl Relay {
         (!*is_doubted).then_some(())?;
         let jobs = jobs.iter_mut().filter(|job| job.part == part);
         let (part, budget) = self.stores.part(part)?;
-        let mut cx = Context { now, key: &self.key, view: &self.view, sweep: signed, part, budget };
+        let mut cx = Context {
+            now,
+            relay: self.view.relay,
+            signer: Some((&self.key, &self.view)),
+            sweep: signed,
+            part,
+            budget,
+        };
         jobs.for_each(|job| job.take_reply(seat, &message, &mut cx));
         self.sweeps[at].set_timer();
+        Some(())
+    }
+
+    /// A reply that is so late says nothing of the store's link, so its budget is not told.
+    fn take_late(
+        &mut self,
+        now: Time,
+        (id, part, seat): (SweepId, PartId, u8),
+        reply: &FromAgent,
+    ) -> Option<()> {
+        let sweep = self.listening.iter_mut().rfind(|it| it.signed.id() == id)?;
+        let job = sweep.jobs.iter_mut().find(|it| it.part == part)?;
+        let (relay, (part, _), budget) =
+            (self.view.relay, self.stores.part(part)?, &mut Budget::default());
+        job.take_reply(
+            seat,
+            reply,
+            &mut Context { now, relay, signer: None, sweep: &sweep.signed, part, budget },
+        );
+        sweep.set_timer();
         Some(())
     }
 }
@@ -416,7 +462,10 @@ impl Node for Relay {
         let relay = self.view.relay;
         let is_due = |due: Option<Time>| due.is_some_and(|due| due <= now);
         let mut due = Vec::from_iter(
-            self.sweeps.iter_mut().filter(|it| is_due(it.jobs_at) || is_due(it.send_at)),
+            self.sweeps
+                .iter_mut()
+                .chain(&mut self.listening)
+                .filter(|it| is_due(it.jobs_at) || is_due(it.send_at)),
         );
         // Those that may be recordings go last, and take turns, so that a real one is soon answered.
         due.sort_by_key(|it| {
@@ -431,8 +480,10 @@ impl Node for Relay {
                 }
                 let Some((part, budget)) = self.stores.part(job.part) else { return false };
                 job.is_doubted |= sweep.is_past;
-                let (key, view, sweep) = (&self.key, &self.view, &sweep.signed);
-                replies.extend(job.wake(&mut Context { now, key, view, sweep, part, budget }, out));
+                let (signer, sweep) = (Some((&self.key, &self.view)), &sweep.signed);
+                replies.extend(
+                    job.wake(&mut Context { now, relay, signer, sweep, part, budget }, out),
+                );
                 true
             });
             sweep.requests += out.iter().len() - before;
@@ -445,7 +496,8 @@ impl Node for Relay {
     }
 
     fn wake_at(&self) -> Option<Time> {
-        let sweeps = self.sweeps.iter().flat_map(|it| [it.jobs_at, it.send_at]);
+        let sweeps =
+            self.sweeps.iter().chain(&self.listening).flat_map(|it| [it.jobs_at, it.send_at]);
         sweeps.flatten().chain(self.has_new_keys.then_some(Time::default())).min()
     }
 }

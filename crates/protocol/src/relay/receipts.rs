@@ -270,7 +270,7 @@ impl Receipts {
     }
 
     /// The querier's list overrides what a collector has said, once a tag has been wrong.
-    fn missing(&self) -> Seats {
+    pub fn missing(&self) -> Seats {
         let trusted = if self.method == Method::Singly { Seats::default() } else { self.over_lan };
         (self.expected | self.absent) - self.direct - trusted
     }

@@ -134,6 +134,16 @@ impl Stores {
 }
 
 impl Part {
+    /// For a querier's own jobs, which link only the hosts that they ask.
+    pub fn add(&mut self, seat: u8, agent: AgentId, contact: Contact, key: LinkKey) {
+        if !self.seats.contains(seat) {
+            let link =
+                AgentLink { key: Some(key), contact: Some(contact), ..AgentLink::new(agent) };
+            self.links.insert(self.seats.position(seat), link);
+            self.seats.insert(seat);
+        }
+    }
+
     pub fn link(&self, seat: u8) -> Option<&AgentLink> {
         self.seats.contains(seat).then(|| &self.links[self.seats.position(seat)])
     }

@@ -98,6 +98,14 @@ impl RelayedSweep {
         own.term != newest.term || (has_ended && is_same_run(own.serial, newest.serial))
     }
 
+    /// Keeps only what it takes to pass up late receipts. `None` if none can come this way.
+    pub fn into_listener(mut self) -> Option<Self> {
+        self.jobs.retain_mut(Job::stop_asking);
+        (self.orders, self.seen, self.verified) = Default::default();
+        self.set_timer();
+        Some(self).filter(|it| !it.is_doubted && (!it.jobs.is_empty() || !it.quotas.is_empty()))
+    }
+
     /// Call it whenever a job has changed.
     pub fn set_timer(&mut self) {
         self.jobs_at = self.jobs.iter().filter_map(Job::wake_at).min();

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use tallyproof_registry::{Signature, verify_each};
+use tallyproof_registry::{RelayView, Signature, verify_each};
 use tallyproof_sketch::{QueryMask, Report, Seal, Witness};
 
 use super::job::{Context, Wanted};
-use crate::wire::{Content, Request, Seats, WitnessRequest, witnesses_per_report};
+use crate::wire::{Content, Request, Seats, SignedSweep, WitnessRequest, witnesses_per_report};
 
 #[derive(Default)]
 pub struct Witnesses {
@@ -74,14 +74,16 @@ impl Witnesses {
 
     /// Signs reports of the witnesses that have come since the last call.
     pub fn news(&mut self, cx: &Context<'_>) -> Vec<Content> {
-        let (mut news, known) = (valid(std::mem::take(&mut self.news), cx), self.reports.len());
+        let Some((key, view)) = cx.signer else { return Vec::new() };
+        let (mut news, known) =
+            (valid(std::mem::take(&mut self.news), cx.sweep, view), self.reports.len());
         news.sort_unstable();
         for of_query in news.chunk_by(|a, b| a.0 == b.0) {
             for some in of_query.chunks(witnesses_per_report(of_query.iter().map(|it| &it.2))) {
                 let (query, witnesses) = (some[0].0, some.iter().map(|it| it.2).collect());
                 let report = cx.sweep.query(query).and_then(|it| {
-                    let agent_key = |agent| cx.view.agent_key(agent);
-                    Report::sign(cx.key, &it.digest(), cx.view.relay, witnesses, agent_key)
+                    let agent_key = |agent| view.agent_key(agent);
+                    Report::sign(key, &it.digest(), cx.relay, witnesses, agent_key)
                 });
                 let seats = some.iter().map(|it| it.1).collect();
                 self.reports.extend(report.map(|report| (query, seats, report)));
@@ -97,10 +99,14 @@ impl Witnesses {
 }
 
 /// A relay verifies witnesses before it signs for them, so that an agent cannot frame it.
-fn valid(news: Vec<(u8, u8, Witness)>, cx: &Context<'_>) -> Vec<(u8, u8, Witness)> {
+fn valid(
+    news: Vec<(u8, u8, Witness)>,
+    sweep: &SignedSweep,
+    view: &RelayView,
+) -> Vec<(u8, u8, Witness)> {
     let with_claim = |new @ (query, _, Witness { agent, seal, signature })| {
-        let text = Witness::signed_bytes(&cx.sweep.query(query)?.digest(), agent, &seal);
-        Some((new, (cx.view.agent_key(agent)?, text, signature)))
+        let text = Witness::signed_bytes(&sweep.query(query)?.digest(), agent, &seal);
+        Some((new, (view.agent_key(agent)?, text, signature)))
     };
     let (news, claims): (Vec<_>, Vec<_>) = news.into_iter().filter_map(with_claim).unzip();
     news.into_iter().zip(verify_each(&claims)).filter(|it| it.1).map(|it| it.0).collect()

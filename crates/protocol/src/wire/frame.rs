@@ -24,9 +24,9 @@ pub type Mac = [u8; 8];
 /// Each direction has a kind of its own, so that a datagram cannot be reflected to its sender.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
-    /// [`ToAgent`](super::ToAgent), from a relay to the agent with this ID.
+    /// [`ToAgent`](super::ToAgent), from a relay or querier to the agent with this ID.
     ToAgent,
-    /// [`FromAgent`](super::FromAgent), from the agent with this ID to a relay.
+    /// [`FromAgent`](super::FromAgent), from the agent with this ID to a relay or querier.
     FromAgent,
     /// [`Down`](super::Down), from the relay with this ID.
     FromParent,
@@ -84,6 +84,11 @@ pub fn addressee(datagram: &[u8]) -> Option<AgentId> {
     matches!(frame.kind, Kind::ToAgent | Kind::ToCollector).then_some(AgentId(frame.id))
 }
 
+/// Whether a datagram is between an agent and a relay or querier.
+pub fn is_on_uplink(datagram: &[u8]) -> bool {
+    Frame::parse(datagram).is_some_and(|it| matches!(it.kind, Kind::ToAgent | Kind::FromAgent))
+}
+
 /// Splits `items` into runs that each fit one datagram, beside a sweep of this many bytes.
 pub fn split_to_fit<T: Serialize>(items: &[T], sweep_bytes: usize) -> impl Iterator<Item = &[T]> {
     let mut rest = items;
@@ -120,6 +125,11 @@ impl LinkKey {
     pub fn of_store(question_secret: &Secret, store: StoreId) -> Self {
         let material = [&question_secret.0[..], &store.0.to_be_bytes()].concat();
         Self(Bytes(blake3::derive_key("tallyproof store LAN key v1", &material)))
+    }
+
+    /// For an agent's paths to the queriers. Nobody else has it.
+    pub fn direct(agent_secret: &Secret) -> Self {
+        Self(Bytes(blake3::keyed_hash(&agent_secret.0, b"direct path").into()))
     }
 
     /// Appends a datagram.

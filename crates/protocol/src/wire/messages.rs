@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tallyproof_registry::{FleetKeys, PublicKey, RelayId, SecretKey, Signature};
 use tallyproof_sketch::{Digest, QueryMask, Receipt, Report, Seal, Token, Witness};
 
-use super::{Aggregate, LinkKey, Mac, PartId, Seats, SignedSweep, SweepId, split_to_fit};
+use super::{Aggregate, Knock, LinkKey, Mac, PartId, Seats, SignedSweep, SweepId, split_to_fit};
 
 /// The most witnesses that fit in one datagram.
 pub const WITNESSES_PER_REPORT: usize = 12;
@@ -156,6 +156,8 @@ pub enum ToAgent {
     /// The reply to a hello that would change the link. The agent repeats it with this cookie,
     /// which a recording cannot do.
     Challenge { relay: RelayId, nonce: u64, cookie: Mac },
+    /// From a querier, in reply to a knock. With a cookie, it wants that knock again.
+    Knocked { nonce: u32, cookie: Option<Mac> },
     /// It came with this agent's key, from another address.
     Greeting { relay: RelayId, greeting: Greeting },
 }
@@ -265,6 +267,8 @@ pub enum FromAgent {
         echo: Stamp,
     },
     Greeting(Greeting),
+    /// Only to a querier.
+    Knock(Knock),
 }
 
 /// From a relay to the relay or querier above it. A querier reads its aggregates as `Packed`.
@@ -315,6 +319,19 @@ pub struct Readings {
     pub loss_percent: u8,
     /// The rate at which the relay lets itself ask.
     pub budget_kbit_s: u16,
+}
+
+impl FromAgent {
+    /// The sweep that it answers, and the stamp that it echoes.
+    pub fn answers(&self) -> Option<(SweepId, Option<Stamp>)> {
+        match *self {
+            Self::Receipt { sweep, echo, .. } | Self::Witness { sweep, echo, .. } => {
+                Some((sweep, Some(echo)))
+            }
+            Self::Collected { sweep, echo, .. } => Some((sweep, echo)),
+            _ => None,
+        }
+    }
 }
 
 impl Turn {

@@ -2,6 +2,7 @@
 
 mod aggregate;
 mod definitions;
+mod direct;
 mod frame;
 mod messages;
 mod moved;
@@ -12,7 +13,8 @@ mod sweep;
 
 pub use aggregate::{Aggregate, Packed};
 pub use definitions::Definitions;
-pub use frame::{Frame, Kind, LinkKey, Mac, VERSION, addressee, fits, split_to_fit};
+pub use direct::{DIRECT, Knock, knock_every};
+pub use frame::{Frame, Kind, LinkKey, Mac, VERSION, addressee, fits, is_on_uplink, split_to_fit};
 pub use messages::{
     Announcement, Content, Down, Freshness, FromAgent, Greeting, KeyVersions, MAX_COPIES, Method,
     More, Order, Poll, Pong, Readings, Reply, Request, Route, Stamp, Task, ToAgent, ToCollector,

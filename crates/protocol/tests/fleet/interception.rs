@@ -207,7 +207,10 @@ impl World {
         let own = self.agent_port(n);
         self.meddle(move |sent, out| {
             match sent.message(Kind::FromAgent).filter(|_| sent.from == own) {
-                None | Some(FromAgent::Hello { .. } | FromAgent::Greeting(_)) => sent.pass(out),
+                None
+                | Some(FromAgent::Knock(_) | FromAgent::Hello { .. } | FromAgent::Greeting(_)) => {
+                    sent.pass(out)
+                }
                 Some(
                     message @ (FromAgent::Receipt { sweep, .. }
                     | FromAgent::Collected { sweep, .. }

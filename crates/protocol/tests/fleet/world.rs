@@ -1,17 +1,23 @@
 //! A whole fleet in memory, on virtual time, over links that lose, repeat and reorder.
 
-use std::{collections::BTreeMap, net::SocketAddr, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyproof_protocol::{
-    Agent, Event, MAX_DATAGRAM_BYTES, Node, Outbox, Prompt, Querier, Relay, Subnet, SweepCache,
-    Ticket, Time, Topology,
-    wire::{Down, Frame, SignedSweep},
+    Agent, Event, Late, MAX_DATAGRAM_BYTES, Node, Outbox, PathState, Prompt, Querier, Relay,
+    Subnet, SweepCache, Ticket, Time, Topology,
+    wire::{Down, Frame, SignedSweep, is_on_uplink},
 };
 use tallyproof_question::Host;
 use tallyproof_registry::{
     AgentId, Credentials, Edit, QuerierEntry, QuerierId, Registry, RelayId, RelayViews, SecretKey,
-    Settings,
+    Settings, direct_address,
 };
 use tallyproof_sketch::{Answer, AskOptions, Evidence, Proof, Status};
 
@@ -20,6 +26,8 @@ use crate::interception::{Meddler, Sent};
 pub const BUDGET: Duration = Duration::from_millis(3900);
 pub const STORES: usize = 12;
 pub const BROADCAST: usize = u16::MAX as usize;
+/// Another IP address tells the port of its direct path from the node that has that number.
+const QUERIER: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(127, 0, 0, 2)), 0);
 const TICK: Duration = Duration::from_millis(1);
 
 /// A node is known by its port: the querier is 0, then come the relays, then the agents.
@@ -41,6 +49,9 @@ pub struct World {
     pub sweeps: Vec<SignedSweep>,
     pub proofs: Vec<Proof>,
     pub back_on: Vec<AgentId>,
+    pub late: Vec<Late>,
+    /// Until [`Self::open_direct_paths`], a firewall blocks the path with no relay.
+    has_direct_path: bool,
     /// The evidence of the last answer.
     pub evidence: Option<Evidence>,
     /// `None` stands for a refusal.
@@ -91,7 +102,7 @@ impl World {
         // `max_children: 0` gives three layers whenever there are enough relays.
         let settings = Settings { paths, max_children: 0, ..Settings::default() };
         let mut registry = Registry::new(key(0).public(), settings);
-        registry.queriers.push(QuerierEntry { name: "q1".into(), address: address(0) });
+        registry.queriers.push(QuerierEntry { name: "q1".into(), address: QUERIER });
         for n in 0..relays {
             registry.add_relay(format!("r{n}"), key(1 + n).public(), address(1 + n));
         }
@@ -120,6 +131,8 @@ impl World {
             sweeps: Vec::new(),
             proofs: Vec::new(),
             back_on: Vec::new(),
+            late: Vec::new(),
+            has_direct_path: false,
             evidence: None,
             replies: BTreeMap::new(),
             segments: BTreeMap::new(),
@@ -199,6 +212,16 @@ impl World {
 
     pub fn switch_off(&mut self, agents: impl Iterator<Item = u32>) {
         self.querier.set_switched_off(Arc::new(agents.map(AgentId).collect()));
+    }
+
+    /// Ends the firewall's block, and waits until every host has knocked.
+    pub fn open_direct_paths(&mut self) {
+        self.has_direct_path = true;
+        let is_open =
+            |world: &Self, n| world.querier.direct_path(world.now, AgentId(n)) == PathState::Open;
+        while !(0..self.agents.len() as u32).all(|n| is_open(self, n)) {
+            self.wait(5);
+        }
     }
 
     /// Has the querier sweep the fleet when nobody asks.
@@ -281,7 +304,8 @@ impl World {
             (self.now, Outbox::default(), self.agent_port(self.agents.len()));
         for (from, to, bytes) in self.in_flight.remove(&now).unwrap_or_default() {
             if to < ports {
-                self.node(to).receive(now, address(from), &bytes, &mut out);
+                let direct = direct_address(QUERIER).filter(|_| from == 0 && is_on_uplink(&bytes));
+                self.node(to).receive(now, direct.unwrap_or(address(from)), &bytes, &mut out);
                 self.send(to, &mut out);
             }
         }
@@ -297,6 +321,7 @@ impl World {
             match event {
                 Event::Proven(proof) => self.proofs.push(proof),
                 Event::BackOn(_, agents) => self.back_on.extend(agents),
+                Event::Late(late) => self.late.push(*late),
                 Event::Refused(ticket) => assert!(self.replies.insert(ticket, None).is_none()),
                 Event::Collected(ticket, collected) => {
                     let impostors = collected.warn_of_impostors();
@@ -334,6 +359,14 @@ impl World {
     }
 
     pub fn send(&mut self, from: usize, out: &mut Outbox) {
+        let is_direct = |to| Some(to) == direct_address(QUERIER);
+        if out.iter().any(|it| is_direct(it.to)) {
+            for it in
+                std::mem::take(out).iter().filter(|it| self.has_direct_path || !is_direct(it.to))
+            {
+                out.push(if is_direct(it.to) { address(0) } else { it.to }, it.bytes, it.copies);
+            }
+        }
         for frame in out.iter().filter(|_| from == 0).filter_map(|it| Frame::parse(it.bytes)) {
             if let Some(Down::Orders { sweep, .. }) = frame.peek()
                 && self.sweeps.iter().rev().all(|known| known.id() != sweep)

@@ -285,7 +285,7 @@ pub fn free_port() -> u16 {
             let first = 24_000 + 200 * rand::random_range(0..40) + 10 * rand::random_range(0..10);
             if let Ok(claim) = udp(first + 100) {
                 claims.push(claim);
-                ports.extend(first..first + 10);
+                ports.extend(first + 1..first + 10);
             }
         }
     }

@@ -161,7 +161,10 @@ impl Range<'_> {
         let (mesh, at_once) = (Mesh(&registry), registry.stores.len().div_ceil(50));
         for turn in 0..2 * self.questions.div_ceil(at_once) {
             let stores = mesh.stores(&mut self.rng)[..at_once].to_vec();
-            let (hidden, cut_off) = stores.split_at((at_once + turn / 2 % 2) / 2);
+            // Relays can make a store dark only if its direct path is blocked too.
+            let is_blocked = self.settings.profile.no_direct_path;
+            let (hidden, cut_off) =
+                stores.split_at(if is_blocked { (at_once + turn / 2 % 2) / 2 } else { 0 });
             self.rig.inject(FaultKind::Unplug(mesh.agents_in(cut_off)))?;
             self.corrupt(Mode::Drop, &mesh.relays_of(hidden.iter().copied()))?;
             let names = stores.iter().map(|store| registry.stores[store.index()].name.clone());

@@ -105,8 +105,10 @@ impl Account<'_> {
         let is_down = |node| self.faults.is_stopped_since(node, self.asked.at);
         for (store, entry) in (0..).map(StoreId).zip(&plan.registry.stores) {
             let is_cut_off = entry.relays.iter().all(|&relay| is_down(NodeId::Relay(relay)));
-            let (down, up): (Vec<_>, Vec<_>) =
-                plan.agents_in(store).partition(|&it| is_cut_off || is_down(NodeId::Agent(it)));
+            let is_heard_directly =
+                |it| plan.has_direct_path && self.statement.hosts.verdict(it).is_some();
+            let is_lost = |it| (is_cut_off && !is_heard_directly(it)) || is_down(NodeId::Agent(it));
+            let (down, up): (Vec<_>, Vec<_>) = plan.agents_in(store).partition(|&it| is_lost(it));
             // A store that has closed for the night is not listed for hosts that have long been away.
             let hosts = &self.statement.hosts;
             let off = down.iter().filter(|&&it| hosts.switched_off.contains(it)).count();

@@ -54,23 +54,30 @@ mod tests {
     use super::*;
     use crate::FleetProfile;
 
+    /// Each of the chosen seeds showed a fault of the relays' paths, which the direct one could mask.
+    fn through_relays() -> ProfileOptions {
+        ProfileOptions { no_direct_path: true, ..ProfileOptions::default() }
+    }
+
     fn assert_kept(profile: FleetProfile, seed: u64) {
-        let profile = ProfileOptions { profile: Some(profile), ..ProfileOptions::default() };
+        let profile = ProfileOptions { profile: Some(profile), ..through_relays() };
         assert_eq!(play(seed, &profile, false).err(), None);
     }
 
     #[test]
     fn the_first_seeds_keep_every_promise() {
-        let (tally, failures) = play_all(0..130, &ProfileOptions::default(), 2);
-        assert_eq!(failures, []);
-        assert!(tally.promised_verified > 0 && tally.suspect > 0 && tally.forgers_proven > 0);
+        for options in [through_relays(), ProfileOptions::default()] {
+            let (tally, failures) = play_all(0..130, &options, 2);
+            assert_eq!(failures, []);
+            assert!(tally.promised_verified > 0 && tally.suspect > 0 && tally.forgers_proven > 0);
+        }
     }
 
     /// A store closes but for its away hosts, an agent stops flooding, and a host is slow.
     #[test]
     fn seeds_that_once_failed_keep_every_promise() {
         let profile = Some(FleetProfile::Uneven);
-        let profile = ProfileOptions { profile, ..ProfileOptions::default() };
+        let profile = ProfileOptions { profile, ..through_relays() };
         for seed in [3_000_491, 3_000_306, 3_001_843] {
             assert_eq!(play_all(seed..seed + 1, &profile, 1).1, []);
         }
@@ -80,7 +87,7 @@ mod tests {
     #[test]
     fn so_do_seeds_in_which_a_host_or_its_witness_had_a_single_chance() {
         let profile = Some(FleetProfile::Uneven);
-        let profile = ProfileOptions { profile, ..ProfileOptions::default() };
+        let profile = ProfileOptions { profile, ..through_relays() };
         for seed in [9_504_668, 9_504_365] {
             assert_eq!(play_all(seed..seed + 1, &profile, 1).1, []);
         }
@@ -90,7 +97,7 @@ mod tests {
     #[test]
     fn so_does_one_in_which_many_hosts_resume_at_once_on_a_slow_link() {
         let profile = Some(FleetProfile::Uneven);
-        let profile = ProfileOptions { profile, ..ProfileOptions::default() };
+        let profile = ProfileOptions { profile, ..through_relays() };
         assert_eq!(play_all(9_704_651..9_704_652, &profile, 1).1, []);
     }
 
@@ -98,7 +105,7 @@ mod tests {
     #[test]
     fn so_does_one_in_which_a_large_store_is_in_two_sweeps_at_once() {
         let profile = Some(FleetProfile::Uneven);
-        let profile = ProfileOptions { profile, ..ProfileOptions::default() };
+        let profile = ProfileOptions { profile, ..through_relays() };
         assert_eq!(play_all(9_801_022..9_801_023, &profile, 1).1, []);
     }
 
@@ -107,7 +114,7 @@ mod tests {
     #[should_panic(expected = "is in reach over links that lose nothing, and is unheard")]
     fn so_does_one_in_which_a_single_sweep_nearly_fills_a_link() {
         let profile = Some(FleetProfile::Uneven);
-        let profile = ProfileOptions { profile, ..ProfileOptions::default() };
+        let profile = ProfileOptions { profile, ..through_relays() };
         assert_eq!(play_all(9_800_917..9_800_918, &profile, 1).1, []);
     }
 

@@ -223,8 +223,11 @@ impl Tally {
             let (off, silent): (Vec<AgentId>, Vec<_>) = agents.iter().partition(is_off);
             // A store that has closed for the night is not listed for hosts that have long been away.
             let is_closed = off.len() >= silent.len() && silent.iter().all(|it| away.contains(it));
+            let is_bypassed =
+                |&it: &AgentId| world.plan.has_direct_path && faults.is_up(NodeId::Agent(it));
             let is_dark = (agents.iter().all(|&it| !faults.is_up(NodeId::Agent(it)))
-                || entry.relays.iter().all(|&it| !faults.is_up(NodeId::Relay(it))))
+                || (entry.relays.iter().all(|&it| !faults.is_up(NodeId::Relay(it)))
+                    && !agents.iter().any(is_bypassed)))
                 && !is_closed;
             let is_in_reach =
                 agents.iter().all(|&it| faults.is_well(it)) && faults.has_path(world, store, since);

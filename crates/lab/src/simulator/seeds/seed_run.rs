@@ -47,7 +47,7 @@ struct SeedRun<'w, 'p> {
 pub fn tell(seed: Seed, profile: &ProfileOptions, verbose: bool) -> Result<Tally> {
     let plan =
         draw_fleet(seed, profile.resolve(seed).unwrap_or_else(|| Uneven::draw(seed)), verbose)
-            .with_check_in_s(profile.check_in_s);
+            .with_options(profile);
     World::run(&plan, 1, |world| {
         let (rng, tally) = (seed.rng("story", 0), Tally { seeds: 1, ..Tally::default() });
         let (faults, open, last_question, last_witnesses, old_sweeps) = Default::default();

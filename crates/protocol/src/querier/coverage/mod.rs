@@ -14,7 +14,7 @@ use std::{
 use tallyproof_question::Question;
 use tallyproof_registry::{AgentId, StoreId};
 use tallyproof_sketch::{
-    AgentSet, Answer, AskOptions, Checked, Coverage, Evidence, HostCounts, HostSets,
+    AgentSet, Answer, AskOptions, Checked, Coverage, DirectPath, Evidence, HostCounts, HostSets,
     MAX_LISTED_HOSTS, Missed, OpenedWitness, Opening, Proof, Query, Sketch, Statement,
     StoreMatches, Verdict,
 };
@@ -48,6 +48,7 @@ pub struct Collected {
     /// and were not heard, count as not asked. Those in its scope are unheard all the same.
     pub(super) parts_not_awaited: Vec<usize>,
     pub(super) complete: bool,
+    pub(super) direct_path: DirectPath,
     /// Whether the querier was frozen in the sweep, or ended it early.
     pub was_interrupted: bool,
     pub(super) proofs: Vec<Proof>,
@@ -120,6 +121,7 @@ impl Collected {
             is_registry_incomplete: false,
             parts_not_awaited: Vec::new(),
             complete: false,
+            direct_path: DirectPath::default(),
             was_interrupted: false,
             proofs: Vec::new(),
             suspected_relays: Vec::new(),
@@ -142,7 +144,8 @@ impl Collected {
         let tolerated =
             topology.registry.settings.tolerance() * f64::from(fleet.heard + fleet.unheard);
         let are_withheld = self.sampled.withheld().len() * 10 > self.sampled.matches.iter().count();
-        (f64::from(fleet.unheard) > tolerated, !self.complete || are_withheld)
+        let bypassed = if self.direct_path.left_out > 0 { self.direct_path.heard } else { 0 };
+        (f64::from(fleet.unheard + bypassed) > tolerated, !self.complete || are_withheld)
     }
 
     /// The counts of heard and unheard hosts, and the heard hosts on which the question failed.
@@ -240,6 +243,8 @@ impl Collected {
             [&sets.not_asked, &sets.matched, &sets.failed].map(|set| set.len() as u32);
         let (fleet, baseline) = (receipts.counts(), receipts.baseline());
         let mut coverage = Coverage { fleet, not_asked, matched, failed, ..Coverage::default() };
+        coverage.direct_path =
+            DirectPath { heard: self.direct_path.heard.min(fleet.heard), ..self.direct_path };
         let mut stores = Vec::new();
         for (_, parts) in topology.stores() {
             let mut hosts = HostCounts::default();

@@ -509,6 +509,20 @@ impl Flow {
         !self.witnesses.is_empty() && self.testified.is_empty() && self.witnesses_late_at <= now
     }
 
+    /// Whether its relays have had the time for several tries at the witnesses that it lacks.
+    pub fn are_witnesses_overdue(&self, now: Time) -> bool {
+        self.witnesses_late_at + self.round_trip.clamp(2 * TUNING.longest_pause, TUNING.slow_host)
+            <= now
+    }
+
+    /// Whether it is late, and its relays have stopped bringing the hosts that are `missing`. Many
+    /// cost more to ask for again, and so get a round trip longer.
+    pub fn is_quiet(&self, now: Time, missing: usize) -> bool {
+        let wait =
+            if missing > TUNING.few_hosts { self.round_trip } else { TUNING.shortest_pause / 2 };
+        self.heard_at.max(self.asked_at + self.round_trip) + wait <= now
+    }
+
     pub fn needs_control(&self, now: Time) -> bool {
         let wait = (2 * self.round_trip).min(TUNING.longest_outage / 2);
         self.control.is_none() && self.witness_news_at + wait <= now
@@ -519,6 +533,11 @@ impl Flow {
         if self.testified.len() < FAILURES_TO_NAME || self.control == Some(seat) {
             self.testified.entry(seat).or_insert(query as u8);
         }
+        self.strike_off(seat, query);
+    }
+
+    /// Takes a witness that has come some other way, and so says nothing of the relays.
+    pub fn strike_off(&mut self, seat: u8, query: usize) {
         self.witnesses.entry(seat).and_modify(|queries| *queries &= !(1 << query));
         self.witnesses.retain(|_, queries| *queries != 0);
     }

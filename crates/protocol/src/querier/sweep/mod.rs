@@ -4,6 +4,7 @@
 //! that are due, and repeats the orders of the flows that lack something. A query is ready once no flow
 //! in its scope is worth waiting for, and it has its witnesses.
 
+mod direct;
 mod flow;
 mod orders;
 mod query;
@@ -25,6 +26,7 @@ use tallyproof_registry::{AgentId, RelayId, StoreId};
 use tallyproof_sketch::Serial;
 
 use self::{
+    direct::Direct,
     flow::Flow,
     orders::{Orders, ROUTES_TO_RELAY},
     replies::Arrival,
@@ -37,7 +39,9 @@ pub use self::{
     receipts::{Absences, Presence, Presences, Receipts},
     strain::Strain,
 };
-use super::{Cores, Topology, fleet_state::FleetState, pings::weigh, queue::Request};
+use super::{
+    Cores, Topology, fleet_state::FleetState, late::Listener, pings::weigh, queue::Request,
+};
 use crate::{
     Outbox, Time,
     tuning::TUNING,
@@ -82,6 +86,9 @@ pub struct OpenSweep {
     /// By part.
     arrivals: BTreeMap<usize, Vec<Arrival>>,
     pub reports: Reports,
+    pub direct: Direct,
+    /// One for each answered query whose late record is still open.
+    pub listeners: Vec<Listener>,
     /// By part.
     flows: Vec<Flow>,
     /// The parts that some query could still have to wait for.
@@ -175,6 +182,8 @@ impl OpenSweep {
             signed,
             started_at: now,
             unix_ms,
+            direct: Direct::new(now, spread, &receipts),
+            listeners: Vec::new(),
             receipts: Arc::new(receipts),
             queries,
             seen: HashSet::new(),
@@ -408,7 +417,10 @@ impl OpenSweep {
 
     /// Whether the query at `index` has all that is worth waiting for.
     pub fn is_ready(&self, now: Time, index: usize) -> bool {
-        self.has_enough(now, index) && !self.depends_on_late_hosts(now, &self.queries[index])
+        let query = &self.queries[index];
+        self.has_enough(now, index)
+            && !self.direct.holds_up(query)
+            && !self.depends_on_late_hosts(now, query)
     }
 
     /// A missing host has most likely crashed, and few answers wait long for it. But a count so

@@ -14,8 +14,8 @@ use crate::{
     querier::{Topology, fleet_state::FleetState},
     tuning::TUNING,
     wire::{
-        Down, Kind, MAX_COPIES, Method, Order, Route, Seats, SignedSweep, Task, Turn,
-        WitnessRequest, Work, split_requests, split_to_fit,
+        Down, Kind, MAX_COPIES, Method, Order, Route, Seats, SignedSweep, Task, Turn, Work,
+        split_requests, split_to_fit,
     },
 };
 
@@ -164,10 +164,7 @@ impl OpenSweep {
             return true;
         };
         let request = |(seat, queries)| {
-            let (agent, key) = topology.host(part, seat);
-            let token =
-                key.of_run(self.receipts.run(*agent)).token(&self.signed.digest, *agent, queries);
-            (seat, WitnessRequest { queries, token })
+            (seat, self.receipts.witness_request(&self.signed, (part, seat), queries))
         };
         let lacking = flow.witnesses.iter().map(|(&seat, &queries)| (seat, queries));
         let is_repeat = flow.witness_orders.is_repeat();

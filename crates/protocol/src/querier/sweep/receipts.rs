@@ -3,12 +3,12 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use tallyproof_registry::{AgentId, StoreId};
-use tallyproof_sketch::{HostCounts, HostSets, Verdict, Verdicts};
+use tallyproof_sketch::{HostCounts, HostSets, QueryMask, Verdict, Verdicts};
 
 use crate::{
     Time,
     querier::{Topology, topology::Place},
-    wire::{Aggregate, Seats, SignedSweep},
+    wire::{Aggregate, Seats, SignedSweep, WitnessRequest},
 };
 
 #[derive(Clone)]
@@ -16,11 +16,13 @@ pub struct Receipts {
     pub topology: Arc<Topology>,
     /// The hosts whose receipt has arrived, indexed by part.
     heard: Vec<Seats>,
+    /// Those of them that have come only over the path with no relay.
+    pub bypassed: Vec<Seats>,
     /// The hosts that have given notice of being off, before the sweep or while unheard in it, by part.
     pub noticed: Vec<Seats>,
     /// The hosts that were away, and those that were cut off, when the sweep began, indexed by part.
     away: Vec<Seats>,
-    cut_off: Vec<Seats>,
+    pub cut_off: Vec<Seats>,
     /// Those of `away` that are dormant.
     dormant: Vec<Seats>,
     /// The hosts that had lately come back from being away, indexed by part.
@@ -165,6 +167,7 @@ impl Receipts {
         });
         Self {
             heard: nobody.clone(),
+            bypassed: nobody.clone(),
             noticed: topology.seats_of(absences.switched_off.iter().copied()),
             away,
             dormant,
@@ -210,6 +213,18 @@ impl Receipts {
         if !new.other_runs.is_empty() {
             Arc::make_mut(&mut self.other_runs).extend(new.other_runs.iter().copied());
         }
+    }
+
+    /// What has a host testify in these queries.
+    pub fn witness_request(
+        &self,
+        sweep: &SignedSweep,
+        (part, seat): (usize, u8),
+        queries: QueryMask,
+    ) -> WitnessRequest {
+        let (agent, key) = self.topology.host(part, seat);
+        let token = key.of_run(self.run(*agent)).token(&sweep.digest, *agent, queries);
+        WitnessRequest { queries, token }
     }
 
     /// Makes these seats [`Presence::NotAsked`] where they would be unheard. Only for one query's

@@ -1,7 +1,7 @@
 //! Takes in the replies from top relays. They wait for the next tick, and are then checked on all
 //! the cores: receipts part by part, and witnesses query by query.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tallyproof_registry::RelayId;
 
@@ -12,6 +12,9 @@ use crate::{
     tuning::TUNING,
     wire::{Aggregate, Content, MAX_COPIES, Packed, Readings, Reply, Route, SignedSweep},
 };
+
+/// A host that is later than this could be in no answer, so it is not waited for in the next.
+const TEACHES_FOR: Duration = Duration::from_millis(3700);
 
 /// An aggregate that has yet to be checked.
 pub struct Arrival {
@@ -53,29 +56,32 @@ impl OpenSweep {
         }
     }
 
-    /// Ends the sweep. Returns it if some host's receipt may yet show that host to be slow.
+    /// Ends the sweep. Returns it if some host's receipt may yet come for an answer, or show that host to
+    /// be slow.
     pub fn close(mut self) -> Option<Self> {
         (self.queries, self.seen) = Default::default();
-        self.flows.iter().any(Flow::has_stragglers).then_some(self)
+        (!self.listeners.is_empty() || self.flows.iter().any(Flow::has_stragglers)).then_some(self)
     }
 
-    /// Like [`Self::take`] once the sweep is closed, but only to learn which hosts are slow.
+    /// Like [`Self::take`] once the sweep is closed, for the late record and to learn which hosts are slow.
     pub fn take_late(
         &mut self,
         at: Time,
         (top, mut replies): (RelayId, Vec<Reply<Packed>>),
         fleet: &mut FleetState,
     ) {
-        replies.retain(|reply| {
-            let Content::Receipts { part, .. } = reply.content else { return false };
-            let part = self.receipts.topology.part_index(part);
-            part.is_some_and(|it| self.flows[it].has_stragglers())
-        });
+        replies.retain(|reply| matches!(reply.content, Content::Receipts { .. }));
         self.take(at, top, replies);
         for (part, arrivals) in std::mem::take(&mut self.arrivals) {
-            let opened =
-                open(arrivals, (part, &mut self.flows[part]), &self.receipts, &self.signed);
-            opened.iter().for_each(|(arrival, new)| self.hear(arrival, new, fleet));
+            let teaches = at - self.started_at < TEACHES_FOR && self.flows[part].has_stragglers();
+            for (arrival, new) in
+                open(arrivals, (part, &mut self.flows[part]), &self.receipts, &self.signed)
+            {
+                match teaches {
+                    true => self.hear(&arrival, &new, fleet),
+                    false => Arc::make_mut(&mut self.receipts).insert(&new),
+                }
+            }
         }
     }
 
@@ -108,11 +114,14 @@ impl OpenSweep {
     }
 
     fn hear(&mut self, arrival: &Arrival, new: &Opened, fleet: &mut FleetState) {
-        let (&Opened { part, seats, .. }, flow) = (new, &mut self.flows[new.part]);
+        let (part, flow) = (new.part, &mut self.flows[new.part]);
+        let seats = new.seats | (arrival.aggregate.seats & self.receipts.bypassed[part]);
         let back = seats & self.receipts.seats(part, Presence::Away);
         let back = self.receipts.topology.agents(part, back);
         fleet.absences.returned.extend(back.map(|it| (it, arrival.at)));
-        Arc::make_mut(&mut self.receipts).insert(new);
+        let receipts = Arc::make_mut(&mut self.receipts);
+        receipts.insert(new);
+        receipts.bypassed[part] -= seats;
         flow.credit(arrival.at, &arrival.route, seats);
         let is_very_late = flow.is_very_late(arrival.at);
         let is_working =
@@ -155,15 +164,17 @@ fn open(
     sweep: &SignedSweep,
 ) -> Vec<(Arrival, Opened)> {
     let mut heard = receipts.seats(part, Presence::Heard);
+    let mut brought = heard - receipts.bypassed[part];
     let open_one = |arrival: Arrival| {
         let (seats, route) = (arrival.aggregate.seats, &arrival.route);
-        (!(seats - heard).is_empty() && (seats.len() == 1 || flow.may_fold(route))).then_some(())?;
+        (!(seats - brought).is_empty() && (seats.len() == 1 || flow.may_fold(route)))
+            .then_some(())?;
         let aggregate = Aggregate::try_from(arrival.aggregate.clone()).ok()?;
         let Some(new) = Opened::new(receipts, sweep, (part, heard), &aggregate) else {
             flow.spoil(route);
             return None;
         };
-        heard |= seats;
+        (heard, brought) = (heard | seats, brought | seats);
         Some((arrival, new))
     };
     arrivals.into_iter().filter_map(open_one).collect()

@@ -1,0 +1,174 @@
+//! An agent's paths to the queriers, which cross no relay.
+//!
+//! A NAT lets in only what answers a datagram, and forgets that within 30 to 60 s. So the agent knocks
+//! at each querier more often than that. What it sends refreshes its NAT even if it is then lost, so
+//! most knocks go once, and get no reply.
+
+use std::{net::SocketAddr, time::Duration};
+
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+
+use tallyproof_registry::StoreConfig;
+
+use super::uplink::HELLO_SPREAD;
+use crate::{
+    Time,
+    rate_limiter::SweepChecks,
+    wire::{Knock, Mac, knock_every},
+};
+
+/// One knock in this many wants a reply, which measures the path and shows that it still works.
+const KNOCKS_PER_REPLY: u8 = 8;
+
+/// A knock that wants a reply is repeated after this long, and then after twice as long, and so on.
+const FIRST_RETRY: Duration = Duration::from_millis(300);
+const RETRIES: u8 = 5;
+
+/// Five knocks take a DSL line a quarter of this.
+const SPREAD_PER_SEAT: Duration = Duration::from_millis(10);
+
+pub struct DirectPaths {
+    paths: Vec<Path>,
+    /// When all of them are next refreshed, and how many times they have been.
+    refresh_at: Time,
+    refreshes: u8,
+    /// Of its store.
+    seats: u32,
+    pub checks: SweepChecks,
+    rng: SmallRng,
+}
+
+struct Path {
+    address: SocketAddr,
+    /// It changes with each reply, so that a recorded one does nothing.
+    nonce: u32,
+    cookie: Option<Mac>,
+    /// `None` until the querier has replied, and once it has stopped.
+    round_trip_ms: Option<u16>,
+    opening: Option<Opening>,
+}
+
+/// A wait for the querier's reply.
+#[derive(Clone, Copy)]
+struct Opening {
+    tries: u8,
+    sent_at: Time,
+    retry_at: Time,
+}
+
+impl Opening {
+    fn at(time: Time) -> Option<Self> {
+        Some(Self { tries: 0, sent_at: time, retry_at: time })
+    }
+}
+
+impl DirectPaths {
+    pub fn new(seed: u64) -> Self {
+        let (paths, refresh_at, refreshes, seats, checks) = Default::default();
+        Self { paths, refresh_at, refreshes, seats, checks, rng: SmallRng::seed_from_u64(!seed) }
+    }
+
+    /// Keeps the paths to the addresses that it had already.
+    pub fn set(&mut self, now: Time, StoreConfig { direct: addresses, seats, .. }: &StoreConfig) {
+        self.seats = *seats;
+        let (spread, rng) = (self.spread(), &mut self.rng);
+        if self.paths.iter().map(|it| &it.address).eq(addresses) {
+            return;
+        }
+        let (mut old, first_at) =
+            (std::mem::take(&mut self.paths), now + spread.mul_f64(rng.random()));
+        let path = |&address: &SocketAddr| match old.iter().position(|it| it.address == address) {
+            Some(known) => old.swap_remove(known),
+            None => {
+                let (nonce, opening) = (rng.random(), Opening::at(first_at));
+                Path { address, nonce, cookie: None, round_trip_ms: None, opening }
+            }
+        };
+        self.paths = addresses.iter().map(path).collect();
+        // Hosts that start together must not knock together for ever.
+        self.refresh_at = first_at + knock_every(self.seats).mul_f64(rng.random());
+        self.refreshes = rng.random();
+    }
+
+    /// The time over which a store's hosts open their paths, if they all start at once.
+    fn spread(&self) -> Duration {
+        (SPREAD_PER_SEAT * self.seats).clamp(HELLO_SPREAD, knock_every(0))
+    }
+
+    pub fn leads_to(&self, address: SocketAddr) -> bool {
+        self.paths.iter().any(|it| is_same(it.address, address))
+    }
+
+    /// Whether every querier has replied, or has been sent enough knocks to have had one.
+    pub fn have_been_tried(&self) -> bool {
+        let is_tried = |it: &Path| {
+            it.round_trip_ms.is_some() || it.opening.is_some_and(|it| it.tries >= RETRIES)
+        };
+        self.paths.iter().all(is_tried)
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        let retries = self.paths.iter().filter_map(|it| Some(it.opening?.retry_at));
+        retries.chain(self.paths.first().map(|_| self.refresh_at)).min()
+    }
+
+    /// The knocks that are due, each with where it goes.
+    pub fn knock(
+        &mut self,
+        now: Time,
+        segment: Option<u32>,
+    ) -> impl Iterator<Item = (SocketAddr, Knock)> {
+        let is_refresh = self.refresh_at <= now;
+        if is_refresh {
+            (self.refresh_at, self.refreshes) =
+                (now + knock_every(self.seats), self.refreshes.wrapping_add(1));
+        }
+        let is_check = is_refresh && self.refreshes.is_multiple_of(KNOCKS_PER_REPLY);
+        self.paths.iter_mut().filter_map(move |path| {
+            path.opening = path.opening.or(Opening::at(now).filter(|_| is_check));
+            (is_refresh || path.opening?.retry_at <= now).then_some(())?;
+            if let Some(Opening { tries, .. }) = path.opening {
+                let has_retry = tries < RETRIES;
+                let retry_at =
+                    if has_retry { now + FIRST_RETRY * (1 << tries) } else { Time::NEVER };
+                path.opening =
+                    Some(Opening { tries: tries.saturating_add(1), sent_at: now, retry_at });
+                path.round_trip_ms = path.round_trip_ms.filter(|_| has_retry);
+            }
+            let Path { address, nonce, cookie, round_trip_ms, opening } = *path;
+            Some((
+                address,
+                Knock { nonce, cookie, segment, round_trip_ms, wants_reply: opening.is_some() },
+            ))
+        })
+    }
+
+    /// Takes a querier's reply. One with a cookie says that it has another address for this agent, and
+    /// wants the knock again.
+    pub fn take_reply(&mut self, now: Time, from: SocketAddr, nonce: u32, cookie: Option<Mac>) {
+        let is_for = |it: &&mut Path| is_same(it.address, from) && it.nonce == nonce;
+        let Some(path) = self.paths.iter_mut().find(is_for) else { return };
+        match (cookie, path.opening) {
+            (Some(_), _) if cookie == path.cookie => {}
+            (Some(_), _) => (path.cookie, path.opening) = (cookie, Opening::at(now)),
+            (None, Some(Opening { sent_at, .. })) => {
+                path.round_trip_ms =
+                    Some((now - sent_at).as_millis().try_into().unwrap_or(u16::MAX));
+                (path.nonce, path.cookie, path.opening) = (nonce.wrapping_add(1), None, None);
+            }
+            (None, None) => {}
+        }
+    }
+
+    /// The host may have another address now, or be on another segment.
+    pub fn reopen_soon(&mut self, now: Time) {
+        let at = now + self.spread().mul_f64(self.rng.random());
+        let is_busy = |it: &Path| it.opening.is_some_and(|it| it.retry_at <= now + HELLO_SPREAD);
+        self.paths.iter_mut().filter(|it| !is_busy(it)).for_each(|it| it.opening = Opening::at(at));
+    }
+}
+
+/// A socket for both kinds of address gives those of IPv4 in the form of IPv6.
+fn is_same(a: SocketAddr, b: SocketAddr) -> bool {
+    (a.ip().to_canonical(), a.port()) == (b.ip().to_canonical(), b.port())
+}

@@ -1,0 +1,139 @@
+//! Where each host can be reached without a relay, going by its knocks.
+
+use std::{collections::HashMap, net::SocketAddr, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tallyproof_registry::{AgentId, StoreId};
+
+use super::{Querier, Topology};
+use crate::{
+    Outbox, Time,
+    relay::{Budget, Contact},
+    wire::{Kind, Knock, LinkKey, ToAgent, knock_every},
+};
+
+/// A host that has missed this many sweeps on every path is not asked again until it knocks.
+const MISSES_WHEN_DOWN: u8 = 2;
+
+/// A store's round trip is the median of what this many of its hosts say, so no few can move it.
+const HOSTS_PER_TRIP: usize = 15;
+
+/// At 20% loss, this many knocks in a row are lost about once in 400,000.
+const LOST_WHEN_CLOSED: u32 = 8;
+
+pub struct Paths {
+    /// By agent ID.
+    hosts: Vec<Option<Path>>,
+    /// How fast each store is asked.
+    pub budgets: HashMap<StoreId, Budget>,
+    /// Makes this run's cookies its own.
+    secret: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Path {
+    contact: Contact,
+    /// `None` until the host has said that replies reach it.
+    round_trip_ms: Option<u16>,
+    knocked_at: Time,
+    /// How many times the address has changed. Each spoils all earlier cookies.
+    changes: u16,
+    misses: u8,
+}
+
+/// How a host's direct path to one querier stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PathState {
+    Open,
+    /// Its knocks arrive, but it has yet to say that the replies reach it.
+    Unconfirmed,
+    /// No knock has come lately: a firewall blocks them, or the host is down.
+    Closed,
+}
+
+impl Paths {
+    pub fn new(secret: u64) -> Self {
+        Self { hosts: Vec::new(), budgets: HashMap::new(), secret }
+    }
+
+    /// Anyone who can record a knock can send it again. So one from a new address must first come again
+    /// with a cookie that was sent there.
+    pub fn take_knock(
+        &mut self,
+        now: Time,
+        (agent, key, address): (AgentId, &LinkKey, SocketAddr),
+        Knock { nonce, cookie, segment, round_trip_ms, wants_reply }: Knock,
+        out: &mut Outbox,
+    ) {
+        let mut reply = |cookie| {
+            let message = ToAgent::Knocked { nonce, cookie };
+            out.write(address, 1, |to| key.write(to, Kind::ToAgent, agent.0, &message, &[]));
+        };
+        if self.hosts.len() <= agent.index() {
+            self.hosts.resize(agent.index() + 1, None);
+        }
+        let contact = Contact { address, segment };
+        let new = Path { contact, round_trip_ms, knocked_at: now, changes: 0, misses: 0 };
+        let path = self.hosts[agent.index()].get_or_insert(new);
+        if path.contact.address != address {
+            let needed = Some(key.cookie(&(self.secret, path.changes, address, nonce)));
+            if cookie != needed {
+                return reply(needed);
+            }
+            path.changes = path.changes.wrapping_add(1);
+        }
+        *path = Path { changes: path.changes, ..new };
+        if wants_reply {
+            reply(None);
+        }
+    }
+
+    /// Where to ask a host, if that is worth trying.
+    pub fn contact(&self, agent: AgentId) -> Option<Contact> {
+        self.of(agent).filter(|it| it.misses < MISSES_WHEN_DOWN).map(|it| it.contact)
+    }
+
+    /// The median round trip of some of these hosts. No relay has a part in it.
+    pub fn round_trip(&self, hosts: impl Iterator<Item = AgentId>) -> Option<Duration> {
+        let trips = hosts.filter_map(|it| self.of(it)?.round_trip_ms);
+        let mut trips = Vec::from_iter(trips.take(HOSTS_PER_TRIP));
+        trips.sort_unstable();
+        trips.get(trips.len() / 2).map(|&it| Duration::from_millis(it.into()))
+    }
+
+    /// Takes a host that a sweep has asked here, and whether any path brought it.
+    pub fn note(&mut self, agent: AgentId, was_heard: bool) {
+        if let Some(Some(path)) = self.hosts.get_mut(agent.index()) {
+            path.misses = if was_heard { 0 } else { path.misses.saturating_add(1) };
+        }
+    }
+
+    fn of(&self, agent: AgentId) -> Option<Path> {
+        *self.hosts.get(agent.index())?
+    }
+}
+
+impl Topology {
+    /// The key of a member's direct paths. It is cheaper to derive than to keep.
+    pub(super) fn direct_key(&self, agent: AgentId) -> Option<LinkKey> {
+        self.place(agent)?;
+        Some(LinkKey::direct(&self.registry.agent_secret(&self.key, agent)))
+    }
+}
+
+impl Querier {
+    pub fn direct_path(&self, now: Time, agent: AgentId) -> PathState {
+        let registry = &self.topology.registry;
+        let seats = registry
+            .agents
+            .get(agent.index())
+            .map_or(0, |it| registry.stores[it.store.index()].seats);
+        let is_recent = |it: &Path| now - it.knocked_at < knock_every(seats) * LOST_WHEN_CLOSED;
+        match self.paths.of(agent).filter(is_recent) {
+            Some(Path { round_trip_ms: Some(_), .. }) => PathState::Open,
+            Some(_) => PathState::Unconfirmed,
+            None => PathState::Closed,
+        }
+    }
+}

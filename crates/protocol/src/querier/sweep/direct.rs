@@ -1,0 +1,436 @@
+//! Asks the hosts that the relays have not brought, over paths that cross no relay.
+//!
+//! The querier does for them what a relay would, with the same jobs, collectors and kind of budget. It is
+//! a fallback with a bound: it asks no more hosts at a time than may be unheard in a verified answer. So
+//! relays that hide few hosts fail, and relays that hide many are flagged.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use rand::{Rng, RngExt, seq::SliceRandom};
+use tallyproof_registry::AgentId;
+use tallyproof_sketch::{DirectPath, Sketch, Witness};
+
+use super::{Flow, OpenQuery, OpenSweep, Presence, Receipts, Strain, receipts::Opened};
+use crate::{
+    Outbox, Time,
+    querier::{Topology, paths::Paths, topology::Place},
+    relay::{Budget, Context, Job, Part},
+    tuning::TUNING,
+    wire::{
+        Aggregate, DIRECT, FromAgent, Kind, Method, Request, Route, Seats, SignedSweep, Stamp,
+        Task, ToAgent, Turn, Work,
+    },
+};
+
+/// This long after its last flow has started, a sweep asks for all that is missing, whatever relays do.
+const AT_THE_LATEST: Duration = Duration::from_secs(1);
+
+/// A host is given up this long after its reply was due, which is time for about three tries.
+const TRIES: Duration = Duration::from_millis(320);
+
+/// Stolen agents cannot make a store seem further away than this.
+const LONGEST_TRIP: Duration = Duration::from_millis(900);
+
+/// So many hosts that have been heard are asked too, to show whether the path works.
+const CANARIES: usize = 100;
+const FEWEST_CANARIES: usize = 5;
+
+/// The most hosts of a sweep that are asked here only because their witnesses are overdue.
+const MAX_OVERDUE: usize = Sketch::MATCHES + Sketch::NON_MATCHES;
+
+pub struct Direct {
+    /// The most hosts to be asking for, or to have heard, that no relay has brought.
+    bound: usize,
+    /// How many more may be asked while the relays could still bring them.
+    early: usize,
+    overdue_witnesses: usize,
+    latest_at: Time,
+    /// By part, its unheard hosts that have a path, once that has been looked up.
+    reachable: Vec<Option<Seats>>,
+    asked: BTreeMap<usize, Asked>,
+    /// The parts that an answer must still wait for, as of the last tick.
+    awaited: Vec<usize>,
+    /// How many hosts of each part the bound has left unasked.
+    left_out: Vec<(usize, usize)>,
+    canaries: Option<Canaries>,
+}
+
+/// One part's share.
+struct Asked {
+    links: Part,
+    receipts: Chore,
+    witnesses: Chore,
+    method: Method,
+    round_trip: Duration,
+    /// When its latest hosts were first asked, and when any was last heard here.
+    asked_at: Time,
+    heard_at: Time,
+    /// The witnesses that have been checked, by seat and query, so that a false one costs only once.
+    checked: HashSet<(u8, u8)>,
+}
+
+#[derive(Default)]
+struct Chore {
+    seats: Seats,
+    job: Option<Job>,
+    rounds: u8,
+    order_at: Time,
+}
+
+struct Canaries {
+    unanswered: HashSet<AgentId>,
+    sent: usize,
+    due_at: Time,
+}
+
+impl Direct {
+    pub fn new(started_at: Time, spread: Duration, receipts: &Receipts) -> Self {
+        let tolerance = receipts.topology.registry.settings.into();
+        let bound = receipts.counts().most_tolerated(tolerance) as usize;
+        Self {
+            bound,
+            early: (bound / 4).max(bound.min(usize::from(u8::MAX))),
+            overdue_witnesses: 0,
+            latest_at: started_at + spread + AT_THE_LATEST,
+            reachable: vec![None; receipts.topology.parts.len()],
+            asked: BTreeMap::new(),
+            awaited: Vec::new(),
+            left_out: Vec::new(),
+            canaries: None,
+        }
+    }
+
+    pub fn holds_up(&self, query: &OpenQuery) -> bool {
+        self.awaited.iter().any(|&part| query.waits_for(part))
+    }
+
+    /// For the query's evidence.
+    pub fn account(&self, now: Time, query: &OpenQuery, receipts: &Receipts) -> DirectPath {
+        let left_out =
+            self.left_out.iter().filter(|it| query.waits_for(it.0)).map(|it| it.1 as u32);
+        DirectPath {
+            heard: self.asked.keys().map(|&part| receipts.bypassed[part].len() as u32).sum(),
+            left_out: left_out.sum(),
+            was_down: self.is_down(now),
+        }
+    }
+
+    fn is_down(&self, now: Time) -> bool {
+        self.canaries.as_ref().is_some_and(|it| {
+            it.due_at <= now && it.sent >= FEWEST_CANARIES && it.unanswered.len() * 2 > it.sent
+        })
+    }
+
+    /// Until hosts have said how far away they are, the `flow`'s round trip stands in.
+    fn part(
+        &mut self,
+        (part, flow): (usize, &Flow),
+        topology: &Topology,
+        paths: &Paths,
+    ) -> &mut Asked {
+        self.asked.entry(part).or_insert_with(|| Asked {
+            links: Part::default(),
+            receipts: Chore::default(),
+            witnesses: Chore::default(),
+            method: topology.method(part),
+            round_trip: paths
+                .round_trip(topology.agents(part, topology.parts[part].seats))
+                .unwrap_or(flow.round_trip)
+                .min(LONGEST_TRIP),
+            asked_at: Time::default(),
+            heard_at: Time::default(),
+            checked: HashSet::new(),
+        })
+    }
+}
+
+impl Asked {
+    fn link(&mut self, (part, seats): (usize, Seats), topology: &Topology, paths: &Paths) {
+        for (seat, agent) in seats.iter().zip(topology.agents(part, seats)) {
+            if let Some((contact, key)) = paths.contact(agent).zip(topology.direct_key(agent)) {
+                self.links.add(seat, agent, contact, key);
+            }
+        }
+    }
+
+    /// Each reply shows that more may come, but only a far part's first try outlasts `last_moment`.
+    fn waits_until(&self, last_moment: Time) -> Time {
+        let until = self.asked_at.max(self.heard_at) + self.round_trip + TRIES;
+        until.min(last_moment.max(self.asked_at + self.round_trip + TRIES / 2))
+    }
+}
+
+impl Chore {
+    /// Gives the job its work anew at each pause, as orders would, and lets it ask.
+    fn run(&mut self, task: impl FnOnce(u8) -> Task, cx: &mut Context<'_>, out: &mut Outbox) {
+        if self.order_at <= cx.now {
+            let task = task(self.rounds);
+            let job = self.job.get_or_insert_with(|| Job::new(&task, cx));
+            job.take_order(Route::new(), task, cx);
+            (self.rounds, self.order_at) =
+                (self.rounds.saturating_add(1), cx.now + TUNING.longest_pause);
+        }
+        if let Some(job) =
+            self.job.as_mut().filter(|it| it.wake_at().is_some_and(|at| at <= cx.now))
+        {
+            job.wake(cx, out);
+        }
+    }
+}
+
+impl OpenSweep {
+    /// Call it after each tick.
+    pub fn ask_directly(
+        &mut self,
+        now: Time,
+        paths: &mut Paths,
+        rng: &mut impl Rng,
+        out: &mut Outbox,
+    ) {
+        if self.is_answered() {
+            return;
+        }
+        self.choose_hosts(now, paths, rng);
+        self.choose_witnesses(now, paths);
+        if self.direct.canaries.is_none() && !self.direct.asked.is_empty() {
+            self.direct.canaries = Some(self.send_canaries(now, paths, rng, out));
+        }
+        let (receipts, topology) = (&*self.receipts, &*self.receipts.topology);
+        for (&part, asked) in &mut self.direct.asked {
+            let (id, method) = (topology.parts[part].id, asked.method);
+            let expected = asked.receipts.seats - receipts.seats(part, Presence::Heard);
+            if !expected.is_empty() && now < asked.waits_until(self.last_moment) {
+                self.direct.awaited.push(part);
+            }
+            let budget = paths.budgets.entry(id.store).or_default();
+            let cx = &mut context(now, &self.signed, &mut asked.links, budget);
+            let task = |round, work| Task {
+                round,
+                part: id,
+                turn: Turn::ALONE,
+                copies: 1,
+                last_copies: 1,
+                work,
+            };
+            if !expected.is_empty() {
+                let work = Work::Receipts { expected, absent: Seats::default(), method };
+                asked.receipts.run(|round| task(round, work), cx, out);
+            }
+            let seats = asked.witnesses.seats;
+            let mut owed =
+                self.flows[part].witnesses.iter().filter(|it| seats.contains(*it.0)).peekable();
+            if owed.peek().is_some() {
+                let requests = owed.map(|(&seat, &it)| {
+                    (seat, receipts.witness_request(&self.signed, (part, seat), it))
+                });
+                asked.witnesses.run(
+                    |round| task(round, Work::Witnesses(requests.collect())),
+                    cx,
+                    out,
+                );
+            }
+        }
+    }
+
+    /// Hosts are asked once their relays have gone quiet, while that costs little of the bound. The rest
+    /// are asked when the relays are given up, or at the latest time.
+    fn choose_hosts(&mut self, now: Time, paths: &Paths, rng: &mut impl Rng) {
+        let (direct, receipts) = (&mut self.direct, &*self.receipts);
+        let topology = &*receipts.topology;
+        let is_final = direct.latest_at <= now || self.awaited.is_empty();
+        let (mut due, mut in_use) = (Vec::new(), 0);
+        for (part, flow) in self.flows.iter().enumerate() {
+            let unheard = receipts.seats(part, Presence::Unheard);
+            let asked = direct.asked.get(&part).map(|it| it.receipts.seats).unwrap_or_default();
+            in_use += (asked & (unheard | receipts.bypassed[part])).len();
+            let is_needed = is_final || self.awaited.binary_search(&part).is_err();
+            if !(unheard - asked).is_empty() && (is_needed || flow.is_quiet(now, unheard.len())) {
+                let has_path = |&seat: &u8| paths.contact(topology.host(part, seat).0).is_some();
+                let reachable = direct.reachable[part]
+                    .get_or_insert_with(|| unheard.iter().filter(has_path).collect());
+                let seats = (*reachable & unheard) - asked;
+                due.extend((!seats.is_empty()).then_some((part, seats, is_needed)));
+            }
+        }
+        let mut room = direct.bound.saturating_sub(in_use);
+        let fits = due.iter().map(|it| it.1.len()).sum::<usize>() <= room;
+        // More asking would only add to the load that has made so many hosts late.
+        let is_strained = self.strain > Strain::None || self.heard == 0;
+        if !fits {
+            // No relay can tell whom it may still hide. Hosts that relays have cut off before go first.
+            due.shuffle(rng);
+            due.sort_by_key(|&(part, seats, _)| (seats & receipts.cut_off[part]).is_empty());
+            room = if is_final && !is_strained { room } else { 0 };
+        }
+        (direct.awaited, direct.left_out) = (Vec::new(), Vec::new());
+        for (part, seats, is_needed) in due {
+            let is_early = !is_needed && !is_strained && seats.len() <= direct.early;
+            let taken: Seats =
+                seats.iter().take(if is_needed || is_early { room } else { 0 }).collect();
+            room -= taken.len();
+            direct.early -= if is_early { taken.len() } else { 0 };
+            if taken != seats {
+                direct.left_out.push((part, (seats - taken).len()));
+                direct.awaited.extend((!is_final).then_some(part));
+            }
+            if !taken.is_empty() {
+                let asked = direct.part((part, &self.flows[part]), topology, paths);
+                asked.link((part, taken), topology, paths);
+                // A job makes its plan once.
+                asked.receipts = Chore { seats: asked.receipts.seats | taken, ..Chore::default() };
+                asked.asked_at = now;
+            }
+        }
+    }
+
+    /// A host that only this path has brought testifies over it too. So does one whose witness is long overdue.
+    fn choose_witnesses(&mut self, now: Time, paths: &Paths) {
+        let (direct, topology) = (&mut self.direct, &*self.receipts.topology);
+        for (part, flow) in self.flows.iter().enumerate().filter(|it| !it.1.witnesses.is_empty()) {
+            let asked = direct.asked.get(&part).map(|it| it.witnesses.seats).unwrap_or_default();
+            let owed = flow.witnesses.keys().copied().collect::<Seats>() - asked;
+            let is_overdue = self.strain == Strain::None && flow.are_witnesses_overdue(now);
+            let has_path = |&seat: &u8| paths.contact(topology.host(part, seat).0).is_some();
+            let room = if is_overdue { MAX_OVERDUE - direct.overdue_witnesses } else { 0 };
+            let bypassed = self.receipts.bypassed[part];
+            let overdue: Seats = (owed - bypassed).iter().filter(has_path).take(room).collect();
+            direct.overdue_witnesses += overdue.len();
+            let seats = overdue | (owed & bypassed);
+            if !seats.is_empty() {
+                let asked = direct.part((part, flow), topology, paths);
+                asked.link((part, seats), topology, paths);
+                asked.witnesses.seats |= seats;
+                asked.witnesses.order_at = now;
+            }
+        }
+    }
+
+    fn send_canaries(
+        &self,
+        now: Time,
+        paths: &Paths,
+        rng: &mut impl Rng,
+        out: &mut Outbox,
+    ) -> Canaries {
+        let (topology, mut hosts) = (&self.receipts.topology, Vec::new());
+        for _ in 0..2 * CANARIES {
+            let agent = topology.hosts[rng.random_range(0..topology.hosts.len())].0;
+            let is_due = hosts.len() < CANARIES
+                && self.receipts.presence(agent) == Some(Presence::Heard)
+                && !hosts.contains(&agent);
+            let path = paths.contact(agent).filter(|_| is_due);
+            if let Some((contact, key)) =
+                path.and_then(|it| Some((it, topology.direct_key(agent)?)))
+            {
+                let (sweep, stamp, request) =
+                    (self.signed.id(), Stamp::default(), Request::Receipt);
+                let ask = ToAgent::Ask { relay: DIRECT, sweep, stamp, copies: 2, request };
+                out.write(contact.address, 2, |to| {
+                    key.write(to, Kind::ToAgent, agent.0, &ask, &[])
+                });
+                hosts.push(agent);
+            }
+        }
+        let due_at =
+            now + paths.round_trip(hosts.iter().copied()).unwrap_or(self.median_trip) + TRIES / 2;
+        Canaries { sent: hosts.len(), unanswered: hosts.into_iter().collect(), due_at }
+    }
+
+    /// Takes a reply that this agent is known to have sent.
+    pub fn take_direct(
+        &mut self,
+        now: Time,
+        agent: AgentId,
+        reply: &FromAgent,
+        paths: &mut Paths,
+    ) -> Option<()> {
+        if let Some(canaries) = &mut self.direct.canaries {
+            canaries.unanswered.remove(&agent);
+        }
+        let topology = Arc::clone(&self.receipts.topology);
+        let Place { part, seat } = topology.place(agent)?;
+        let (part, asked) = (part as usize, self.direct.asked.get_mut(&(part as usize))?);
+        let is_witness = matches!(reply, FromAgent::Witness { .. });
+        let chore = if is_witness { &mut asked.witnesses } else { &mut asked.receipts };
+        chore.seats.contains(seat).then_some(())?;
+        let budget = paths.budgets.entry(topology.parts[part].id.store).or_default();
+        let cx = &mut context(now, &self.signed, &mut asked.links, budget);
+        chore.job.iter_mut().for_each(|job| job.take_reply(seat, reply, cx));
+        match reply {
+            &FromAgent::Receipt { receipt, .. } => {
+                self.take_direct_receipts(now, part, &Aggregate::single(seat, receipt))
+            }
+            FromAgent::Collected { receipts, .. } if asked.method == Method::OverLan => {
+                self.take_direct_receipts(now, part, receipts)
+            }
+            &FromAgent::Witness { query: index, seal, signature, .. } => {
+                let query = self
+                    .queries
+                    .get_mut(usize::from(index))
+                    .filter(|it| it.was_requested(agent))?;
+                asked.checked.insert((seat, index)).then_some(())?;
+                let witness = Witness { agent, seal, signature };
+                let witness = witness.check(&query.digest, &topology.registry.agent_key(agent)?)?;
+                query
+                    .insert(now, witness, &topology)
+                    .then(|| self.flows[part].strike_off(seat, index.into()))
+            }
+            _ => None,
+        }
+    }
+
+    /// The part's flow is not told, and so goes on finding out whether its relays bring these hosts.
+    fn take_direct_receipts(
+        &mut self,
+        now: Time,
+        part: usize,
+        aggregate: &Aggregate,
+    ) -> Option<()> {
+        let (asked, heard) =
+            (self.direct.asked.get_mut(&part)?, self.receipts.seats(part, Presence::Heard));
+        (!(aggregate.seats() - heard).is_empty()
+            && (aggregate.seats() - asked.receipts.seats).is_empty())
+        .then_some(())?;
+        let Some(mut new) = Opened::new(&self.receipts, &self.signed, (part, heard), aggregate)
+        else {
+            asked.method = Method::Singly;
+            return None;
+        };
+        asked.heard_at = now;
+        self.queries.iter_mut().for_each(|query| query.vet(&mut new));
+        let receipts = Arc::make_mut(&mut self.receipts);
+        receipts.insert(&new);
+        receipts.bypassed[part] |= new.seats;
+        self.queries.iter_mut().filter(|it| !it.is_answered).for_each(|it| it.take_receipts(&new));
+        Some(())
+    }
+
+    /// Tells the paths who was down. Returns the hosts that only this path has brought.
+    pub fn end_direct(&self, now: Time, paths: &mut Paths) -> Vec<AgentId> {
+        let (receipts, topology) = (&self.receipts, &self.receipts.topology);
+        for (&part, asked) in self.direct.asked.iter().filter(|_| !self.direct.is_down(now)) {
+            for agent in topology.agents(part, asked.receipts.seats) {
+                paths.note(agent, receipts.presence(agent) == Some(Presence::Heard));
+            }
+        }
+        self.direct
+            .asked
+            .keys()
+            .flat_map(|&part| topology.agents(part, receipts.bypassed[part]))
+            .collect()
+    }
+}
+
+/// The querier reads the hosts' replies itself, so its jobs sign no reports.
+fn context<'a>(
+    now: Time,
+    sweep: &'a SignedSweep,
+    part: &'a mut Part,
+    budget: &'a mut Budget,
+) -> Context<'a> {
+    Context { now, relay: DIRECT, signer: None, sweep, part, budget }
+}

@@ -1,0 +1,33 @@
+# Datagram version 5
+
+One break, which drops all that served programs of 0.2.0, types the control messages, and leaves room to grow. It showed that four tests of timing had passed by luck.
+
+## What changed
+
+- **Errands.** A key check, a request for a host's files and a trial were the text of questions, and an analyst who asked `true // on trial` was never shed. They are now an enum beside the text. Each is encoded apart, so an agent fails only the question whose errand it does not know.
+- **Room.** Messages and sweeps can be appended to. Items of a list cannot, so orders and replies have a field of opaque bytes, at one byte each, which an order's MACs cover.
+- **Gone.** Passes that travelled apart from their orders, hellos and welcomes with no nonce, and the optional fields of a sweep. With those hellos went the second address that a relay kept for each host, and the replays of [bug 13](bugs/13-replayed-datagrams.md) that needed 0.2.0.
+
+A length before each item of a list was the other way to let it grow. A relay in the middle decodes orders and encodes them again, so it would still have had to keep the bytes that it did not know.
+
+An adapter for version 4 would have let a fleet be upgraded with no `suspect` answers on the way. It would also have kept every hole that the old hellos have, so there is none.
+
+## Tests that passed by luck
+
+Orders and replies grew by a byte, so they packed differently and every loss was drawn afresh. Three tests then failed, and one that shows a known fault stopped showing it.
+`RESEED=N` now runs the fleet's tests on other losses. These are the failures among the runs whose results could be read:
+
+| Test | At `23f36eb5` | Version 5 | With the rule mended |
+|---|--:|--:|--:|
+| `a_question_that_has_queued_still_has_time_for_its_whole_sweep` | 4 of 24 | 6 of 24 | 0 of 10 |
+| `a_busy_querier_whose_link_narrows_doubts_its_reach_in_time_to_ask_again` | 7 of 23 | 15 of 24 | 0 of 8 |
+| `a_top_relay_cannot_mask_a_full_link_with_copies_in_the_names_of_the_others` | 5 of 24 | 3 of 24 | 0 of 16 |
+
+Making the datagrams the old size again would have hidden the faults, so the rules were mended and the tests left as they were.
+
+| Change | By itself |
+|---|---|
+| A sweep that starts late shortens its spread | Nothing: 4 of 12 still failed. The sweep did not know that it was late. |
+| The time that a question needs goes by the latest round trip, which could be from before the first measure | With the change above, 0 of 10 |
+| The spare copies of all open sweeps are judged together | 11 of 23 and 2 of 24. The first datagrams of a burst pass an empty queue, so the share stayed near the limit of a third. |
+| That limit is a half. An honest link brings 70%. | With the change above, none |
