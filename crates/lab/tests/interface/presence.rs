@@ -42,7 +42,7 @@ fn dead_hosts_become_away_and_stay_so_when_every_querier_restarts() {
 
 #[test]
 fn a_silent_store_can_be_confirmed_as_down_and_a_hidden_one_cannot() {
-    let rig = Rig::with_inventory(&["--check-in-s", "10"]);
+    let rig = Rig::with_inventory(&["--check-in-s", "10", "--no-direct-path"]);
     let stores = rig.manifest()["stores"].clone();
     let (down, hidden) = (text(&stores[0]["name"]), text(&stores[1]["name"]));
     let relays = Vec::from_iter(list(&stores[1]["relays"]).iter().map(text));
@@ -67,6 +67,21 @@ fn a_silent_store_can_be_confirmed_as_down_and_a_hidden_one_cannot() {
     });
     let metrics = String::from_utf8(rig.client().get("/metrics").unwrap().body).unwrap();
     assert!(!metrics.contains("tallyproof_cut_off_stores 0"), "{metrics}");
+}
+
+#[test]
+fn a_hidden_store_is_counted_by_the_direct_path_and_still_listed_as_cut_off() {
+    let rig = Rig::with_inventory(&["--check-in-s", "10"]);
+    let hosts = rig.verified("true")["count"].clone();
+    let store = rig.manifest()["stores"][1].clone();
+    let relays = Vec::from_iter(list(&store["relays"]).iter().map(text));
+    rig.fault(&[&["corrupt", "drop"], &relays[..]].concat());
+    eventually("the hidden store is counted, and cut off", || {
+        let (answer, outages) = (rig.ask("true").1, get(&rig, "/v1/outages"));
+        let is_cut_off = |it: &Value| it["store"] == store["name"] && it["state"] == "cut_off";
+        answer["count"] == hosts && list(&outages["stores"]).iter().any(is_cut_off)
+    });
+    assert!(!rig.tallyproof(&["store", "confirm-outage", text(&store["name"])]).status.success());
 }
 
 #[test]

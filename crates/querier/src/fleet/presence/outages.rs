@@ -58,6 +58,8 @@ impl Presence {
                     (OutageState::Down, State::Away)
                 }
                 true => (OutageState::Silent, State::Unheard),
+                // The path with no relay brings it.
+                false if 2 * cut_off > sizes[id.index()] => (OutageState::CutOff, State::CutOff),
                 false if cut_off > 0 => (OutageState::PartlyCutOff, State::CutOff),
                 false => return None,
             };
