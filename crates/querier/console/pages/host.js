@@ -1,7 +1,7 @@
 // One host: its state and paths, what it found and matched, and a question for it alone.
 
-import { get, mayAsk } from "../api.js";
-import { button, fill, form, h, keepFresh, link, table } from "../dom.js";
+import { get, mayAsk, post } from "../api.js";
+import { button, fill, form, h, keepFresh, link, table, withCode } from "../dom.js";
 import { ask } from "../failover.js";
 import { moment, sentence } from "../format.js";
 import { failsTooOften, tone } from "../explain.js";
@@ -33,7 +33,7 @@ export function hostPage({ name = "" }, left) {
     if (!shown) {
       const canAsk = mayAsk() && host.state !== "revoked";
       const findings = findingsView(path, { canAsk, isOn: host.state === "on" }, left);
-      fill(rest, findings, matchesView(path), canAsk && askView(name));
+      fill(rest, findings, matchesView(path), canAsk && askView(name, path));
     }
     // Redrawing takes away the keyboard focus, so it waits for a change.
     const latest = JSON.stringify([host, relays]);
@@ -126,7 +126,7 @@ function matchesView(path) {
   return h("section.card.matches", h("h2", "Matched lately"), monitorList, answersTable, footer);
 }
 
-function askView(name) {
+function askView(name, path) {
   const result = h("div.stack", { "aria-live": "polite" });
   const input = (name, placeholder) =>
     h("input", { name, placeholder, spellcheck: "false", autocapitalize: "off" });
@@ -135,8 +135,13 @@ function askView(name) {
   async function submit({ where, by }) {
     fill(result, h("p.card.waiting", "Asking the host…"));
     const options = { host: name, group_by: by.trim() || null };
-    const asked = (latest = ask(where.trim() ? where : "true", options));
-    const view = await asked.then(verdictView, refusalView);
+    const question = where.trim() ? where : "true";
+    const asked = (latest = ask(question, options));
+    const askWhy = async (element) => {
+      const { sentence } = await post(`${path}/why`, { where: question });
+      element.replaceWith(h("p.why", withCode(sentence)));
+    };
+    const view = await asked.then((answer) => verdictView(answer, askWhy), refusalView);
     if (asked === latest) fill(result, view);
   }
 
@@ -150,12 +155,13 @@ function askView(name) {
   return [h("section.card", h("h2", "Ask this host alone"), fields), result];
 }
 
-function verdictView(answer) {
+function verdictView(answer, askWhy) {
   const whole = h("a.end", { href: link("ask", { answer: answer.id }) }, "The saved answer");
   return h(
     `article.card.answer.${tone(answer)}`,
     h("div.row", statusBadge(answer), h("h2", answer.explanation.verdict), answer.saved && whole),
     answer.groups?.map((group) => h("p", label(group))),
+    answer.failed_count > 0 && h("div.row", button("", "Ask it why", askWhy)),
     warningsView(answer),
     failsTooOften(answer) && likelyMistakes(answer.where),
     answer.groups?.some((group) => group.failed) && likelyMistakes(answer.group_by),

@@ -17,6 +17,7 @@ use super::terminal::{
 
 const NAMES_SHOWN: usize = 10;
 const BAR_CELLS: u64 = 60;
+const HOW_TO_ASK_WHY: &str = "  For why it failed on one host: tallyproof host why HOST QUESTION";
 
 #[derive(Clone, Copy, PartialEq)]
 enum UnheardHosts {
@@ -34,6 +35,7 @@ pub fn answer(answer: &Answer, client: Option<&Client>, in_full: bool) -> io::Re
     print(warnings(&answer.warnings))?;
     print(client.into_iter().flat_map(|client| likely_mistakes(client, answer)))?;
     print(bar(answer))?;
+    print(client.filter(|_| answer.failed_count > 0).map(|_| paint(DIM, HOW_TO_ASK_WHY)))?;
     print(groups::chart(answer, in_full))?;
     let has_more = has_more_matches(answer) || (answer.saved && answer.failed_count > 0);
     match client.filter(|_| has_more) {

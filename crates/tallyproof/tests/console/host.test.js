@@ -65,6 +65,11 @@ test("an alert leads to the host, its file and its rule, and to a scan that find
   await press("Ask");
   await see(".answer", /Yes, it matches.*clean/);
   await photograph(page, "host-asked");
+  await page.getByLabel("Question").fill("no_such_fact > 1");
+  await press("Ask");
+  await press("Ask it why");
+  await see(".answer .why", "no_such_fact");
+  await photograph(page, "host-why");
 
   // An unplugged host's files can still be read, at any querier.
   agent.kill("SIGKILL");
