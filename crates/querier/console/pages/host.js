@@ -31,7 +31,7 @@ export function hostPage({ name = "" }, left) {
     const { relays } = await get(`/v1/relays?${new URLSearchParams({ store: host.store })}`);
     fill(status);
     if (!shown) {
-      const canAsk = mayAsk() && host.state !== "revoked";
+      const canAsk = mayAsk() && !["revoked", "expired"].includes(host.state);
       const findings = findingsView(path, { canAsk, isOn: host.state === "on" }, left);
       fill(rest, findings, matchesView(path), canAsk && askView(name, path));
     }
