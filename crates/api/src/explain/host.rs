@@ -52,7 +52,7 @@ pub fn verdict(answer: &Answer) -> Option<&'static str> {
         _ if answer.failed_count > 0 => "The question failed on it, so it may match",
         (Some(0), Some([0, 0])) if answer.status == Status::Verified => "No, it does not match",
         _ if answer.in_scope.is_some_and(|it| it.switched_off > 0) => {
-            "It is switched off, so it may match"
+            "It is switched off, so its answer is not known, and it may match"
         }
         _ => "Its answer is not known, so it may match",
     })
