@@ -300,7 +300,9 @@ test("an indicator is published, followed and withdrawn, and the unscanned are n
   await see(".publishing .problem", "line 2, column 14");
   await photograph(page, "indicator-form");
   await page.getByLabel("YARA rules").fill('rule Skimmer { strings: $a = "2=" condition: $a }');
-  await page.getByLabel("File hashes").fill(`# A feed\n${"ab".repeat(32)}  dropper\n${"c".repeat(63)}`);
+  await page
+    .getByLabel("File hashes")
+    .fill(`# A feed\n${"ab".repeat(32)}  dropper\n${"c".repeat(63)}`);
   await press("Publish");
   await see(".publishing .problem", "(line 3) is not a hash");
   await page.getByLabel("File hashes").fill(`type,value\nsha256,${"ab".repeat(32)}\nip,192.0.2.7`);
