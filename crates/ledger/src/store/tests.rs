@@ -519,8 +519,12 @@ fn a_history_that_has_yet_to_commit_its_mark_is_seen_to_lack_an_answer() {
 /// Whether a store whose last entry is `change` is told from one that has made `later` other changes
 /// in its place, and has dropped its log. Neither has marks.
 fn shows_after(change: Change, later: u64) -> bool {
+    command_shows_after(Command::change(change).unwrap(), later)
+}
+
+fn command_shows_after(command: Command, later: u64) -> bool {
     let ((_dir, old), (_other_dir, new)) = (fresh(), fresh());
-    apply(&old, &Command::change(change).unwrap());
+    apply(&old, &command);
     // Those in between make no difference.
     for index in [1, later] {
         let head = Head { changes: index - 1, ..new.view().unwrap().head };
@@ -544,6 +548,13 @@ fn an_audited_change_of_another_history_shows_for_ever_and_any_other_while_recei
     let change = || Change::new().put("t", "k", "v");
     assert!(shows_after(change().append(crate::AUDIT, "ann"), rows::KEPT_RECEIPTS + 1));
     assert!(shows_after(change(), rows::KEPT_RECEIPTS));
+}
+
+#[test]
+fn an_answer_of_another_history_shows_for_ever_although_the_new_one_saves_none() {
+    let mut packed = Packed::lost();
+    packed.label.summary.id = "only there".into();
+    assert!(command_shows_after(Command::Save(packed.into()), rows::KEPT_RECEIPTS + 1));
 }
 
 #[test]
