@@ -4,6 +4,8 @@ Every sweep names the version of a signed list, and an agent that is behind fetc
 
 **Corrected.** Hosts were called clean that had not been fully scanned. The scanner passed over [files above 64 MiB](large-files.md) and [file systems mounted under a scanned path](false-clean-answers.md). And with eight hosts in ten not yet scanned, the answer was [a `verified` 0 with the interval 0 to 0](before-and-after.md).
 
+Hashes have since gone to [every local disk](hash-index.md), and [`yara-x` has been weighed again](yara-x.md).
+
 ## The problem
 
 A new YARA rule, hash or path meant editing every host's config. During an outbreak it must reach the fleet in about a minute, and the analyst must be able to tell "not found" from "not looked for".

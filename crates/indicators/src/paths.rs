@@ -56,6 +56,8 @@ static PLACEHOLDER: LazyLock<Regex> = LazyLock::new(|| {
 /// On Windows these are real names, such as `$RECYCLE.BIN`.
 static SHELL_VARIABLE: LazyLock<Regex> = LazyLock::new(|| regex(r"(?:^|[/._-])(\$[A-Z][A-Z_]+)\b"));
 
+static STARS: LazyLock<Regex> = LazyLock::new(|| regex(r"\*+"));
+
 /// A path to look for.
 pub struct Sought {
     /// `/` or a Windows drive.
@@ -79,7 +81,11 @@ pub struct Account {
 pub fn meanings(written: &str, accounts: &[Account]) -> Result<Vec<Sought>> {
     let shown = start_of(written);
     let tidy = written.replace(['\u{200b}', '\u{200e}', '\u{202a}', '\u{202c}', '\u{feff}'], "");
-    let tidy = tidy.trim().trim_matches(['"', '\'', '`', '“', '”']);
+    let tidy = tidy.trim_start().trim_end_matches(['\r', '\n']);
+    // Malware hides under names like ` ` and `.. `.
+    let is_name = tidy.trim_end().trim_end_matches('.').ends_with('/');
+    let tidy = if is_name { tidy } else { tidy.trim_end() };
+    let tidy = tidy.trim_matches(['"', '\'', '`', '“', '”']);
     ensure!(!tidy.contains('\0'), "{shown:?} holds a NUL, which no path can");
     ensure!(
         !tidy.contains(['\r', '\n']),
@@ -147,6 +153,11 @@ fn regex(pattern: &str) -> Regex {
 }
 
 impl Sought {
+    /// With no placeholder filled in.
+    pub fn as_written(path: &str) -> Option<Self> {
+        Self::new(path, "").ok()
+    }
+
     fn new(path: &str, shown: &str) -> Result<Self> {
         let has_drive = has_drive(path);
         let (top, rest) = match has_drive {
@@ -169,7 +180,7 @@ impl Sought {
 impl Name {
     fn new(text: &str) -> Self {
         // Two placeholders in a row leave two stars, which `glob` reserves.
-        let text = text.split("**").collect::<Vec<_>>().join("*");
+        let text = STARS.replace_all(text, "*").into_owned();
         let plain = String::from_iter(text.chars().map(|it| match it {
             '[' | ']' => format!("[{it}]"),
             _ => it.into(),
@@ -230,12 +241,16 @@ mod tests {
             ("/dev/shm/[kworker/0:1]", "/dev/shm/[kworker/0:1]"),
             ("/dev/shm/[ksmd]*", "/dev/shm/[ksmd]-2"),
             ("/dev/shm/[a-c]x", "/dev/shm/bx"),
+            ("/tmp/.. \r\n", "/tmp/.. "),
+            ("/tmp/*$USER*", "/tmp/.ann-1"),
             ("/usr/bin/[", "/usr/bin/["),
             ("/tmp/?name>", "/tmp/<name>"),
         ] {
             assert!(fits(written, path), "{written:?} does not fit {path:?}");
         }
-        for (written, path) in [("~ann/.k", "/home/bob/.k"), ("~/bin/sh", "/bin/sh")] {
+        for (written, path) in
+            [("/tmp/ ", "/tmp"), ("~ann/.k", "/home/bob/.k"), ("~/bin/sh", "/bin/sh")]
+        {
             assert!(!fits(written, path), "{written:?} fits {path:?}");
         }
     }

@@ -26,6 +26,12 @@ static FILE_HASH: LazyLock<Regex> = LazyLock::new(|| {
         .expect("it is a constant")
 });
 
+/// Keys under which feeds list other things to look for.
+static OTHER_KEY: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?i)^$|(?:^|_)(?:ip(?:v[46])?|address(?:e)?|domain|host(?:name)?|url|path|ioc)s?$")
+        .expect("it is a constant")
+});
+
 pub fn is_json(text: &str) -> bool {
     JSON_START.is_match(text)
 }
@@ -41,6 +47,9 @@ pub fn entries(text: &str) -> Result<Vec<Entry>> {
 
 fn collect(value: &Value, key: &str, entries: &mut Vec<Entry>) {
     match value {
+        Value::String(text) if OTHER_KEY.is_match(key) && digests_in(text, None).is_empty() => {
+            entries.push(Entry::new(Kind::Labelled(key.into()), text));
+        }
         Value::String(text) => {
             // Under other keys, a run of hex digits is as likely to be an ID.
             let is_sure = |it: &Entry| {

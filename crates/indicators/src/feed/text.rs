@@ -15,12 +15,21 @@ const LEAST_DAMAGED_DIGITS: usize = 24;
 const OTHER_DIGESTS: [(usize, &str); 4] =
     [(56, "SHA-224"), (70, "TLSH"), (96, "SHA-384"), (128, "SHA-512")];
 
-static OTHER_LABEL: LazyLock<Regex> = LazyLock::new(|| {
-    let labels = r"imp_?hash|impfuzzy|authentihash|pehash|telfhash|gimphash|cdhash|vhash|rich_?(?:pe_?)?(?:header_?)?hash|ja3s?|jarm|hassh|x509|thumbprint|sha3|tlsh|ssdeep";
-    Regex::new(&format!(r"(?i)(?:^|[^a-z0-9])({labels})(?:$|[^a-z0-9])")).expect("it is a constant")
+/// Names of digests that have the form of a file's hash, and are not one.
+const OTHER_LABELS: &str = r"imp_?hash|impfuzzy|authentihash|pehash|telfhash|gimphash|cdhash|vhash|rich_?(?:pe_?)?(?:header_?)?hash|ja3s?|jarm|hassh|x509|thumbprint|sha3|tlsh|ssdeep";
+/// A label is looked for no further before its digest.
+const LABEL_BYTES: usize = 60;
+
+static OTHER_LABEL: LazyLock<Regex> =
+    LazyLock::new(|| with_labels(r"(?:^|[^a-z0-9])(LABELS)(?:$|[^a-z0-9])"));
+static LABEL_BEFORE: LazyLock<Regex> =
+    LazyLock::new(|| with_labels(r"(?:^|[^a-z0-9])(LABELS)(?:[_-][\w-]*| hash| fingerprint)?\W*$"));
+/// In the next cell, with no digest of its own after it.
+static LABEL_AFTER: LazyLock<Regex> = LazyLock::new(|| {
+    with_labels(
+        r#"^"?\s*[,;|\t(]\s*"?(LABELS)[\w-]*["\s)]*(?:$|[,;|\t]["\s]*(?:$|[^[:xdigit:]"\s]|[[:xdigit:]]{1,15}(?:$|[[:^xdigit:]])))"#,
+    )
 });
-static OWN_LABEL: LazyLock<Regex> =
-    LazyLock::new(|| Regex::new(r"(?i)(?:md5|sha)[\w-]*\W*$").expect("it is a constant"));
 /// As `certutil` and `openssl` print a digest.
 static IN_PAIRS: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"\b(?:[[:xdigit:]]{2}[: -]){15,}[[:xdigit:]]{2}\b").expect("it is a constant")
@@ -76,18 +85,31 @@ pub fn digests_in(text: &str, label: Option<&str>) -> Vec<Entry> {
         let is_part_of_name = before.ends_with(['/', '\\', '.', '-', '_'])
             || after.starts_with(['/', '\\', '-', '_', '@'])
             || after.strip_prefix('.').is_some_and(|it| it.starts_with(char::is_alphanumeric));
-        let own = || other_label(before).filter(|_| !OWN_LABEL.is_match(before));
-        let kind = match (kind_of(digits), label.map(String::from).or_else(own)) {
-            (None, _) => continue,
+        let own = || {
+            let before =
+                &before[before.floor_char_boundary(before.len().saturating_sub(LABEL_BYTES))..];
+            let after = &after[..after.floor_char_boundary(LABEL_BYTES)];
+            Some(
+                LABEL_BEFORE.captures(before).or_else(|| LABEL_AFTER.captures(after))?[1]
+                    .to_lowercase(),
+            )
+        };
+        let Some(kind) = kind_of(digits) else { continue };
+        let kind = match (kind, label.map(String::from).or_else(own)) {
             (_, Some(label)) => Kind::Labelled(label),
-            (Some(Kind::DamagedHash), None) if is_part_of_name => continue,
-            (Some(kind), None) => kind,
+            (Kind::DamagedHash, None) if is_part_of_name => continue,
+            (kind, None) => kind,
         };
         let value = if kind == Kind::Hash { digits.to_lowercase() } else { digits.into() };
         entries.push(Entry::new(kind, &value));
         done = word.end();
     }
     entries
+}
+
+fn with_labels(pattern: &str) -> Regex {
+    Regex::new(&format!("(?i){}", pattern.replace("LABELS", OTHER_LABELS)))
+        .expect("it is a constant")
 }
 
 fn kind_of(word: &str) -> Option<Kind> {

@@ -67,11 +67,11 @@ fn search_with(
     let allowed: &Vec<_> = &scan.limits.name_paths.iter().map(resolve).collect();
     let (mut rules, mut unclear, accounts) = (Vec::new(), Outcome::Clean, accounts(scope));
     for path in &scan.definition.paths {
-        // An earlier release let such a path be published. The others can still match.
-        let Ok(all) = meanings(path, &accounts) else {
-            unclear = unclear.then(Outcome::OutsideLimits(start_of(path).into()));
-            continue;
-        };
+        // An earlier release let such a path be published. It can still match as it is written.
+        let all = meanings(path, &accounts).unwrap_or_else(|_| {
+            unclear = unclear.clone().then(Outcome::OutsideLimits(start_of(path).into()));
+            Vec::from_iter(Sought::as_written(path))
+        });
         // A path of another platform's form cannot exist here.
         rules.extend(all.into_iter().filter(|it| it.top.is_absolute()).map(|it| (&**path, it)));
     }

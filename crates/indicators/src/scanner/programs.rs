@@ -1,5 +1,6 @@
 //! Visits the programs and libraries that are running, through `/proc`, where a walk cannot reach
-//! them: one that has been deleted or replaced, or that only ever was in memory.
+//! them: one that has been deleted or replaced, or that only ever was in memory. A script counts while
+//! its interpreter holds it open.
 //!
 //! A host that has no `/proc`, as on Windows, has nothing to visit.
 
@@ -17,6 +18,8 @@ const DELETED: &str = " (deleted)";
 const IN_MEMORY: &str = "/memfd:";
 /// For the limits on rules, a program in memory counts as lying here.
 const MEMORY: &str = "/dev/shm";
+/// A larger file that does not start as a program does is taken for data.
+const MAX_SCRIPT_BYTES: u64 = 64 << 20;
 /// What reading a process's files gives once it has ended.
 const NO_SUCH_PROCESS: i32 = 3;
 
@@ -109,13 +112,25 @@ impl<V: Visitor> Programs<'_, V> {
                 continue;
             }
             let link = thread.join("map_files").join(range);
-            let visited = is_program(&link)
-                .and_then(|it| it.then(|| self.file(link.clone(), path)).transpose());
-            if let Some(error) = visited.err().filter(|it| !has_ended(it)) {
-                self.visitor.cannot_read(&link, error);
+            self.file_if(is_program(&link), link, path);
+        }
+        for link in numbers_in(&thread.join("fd"))?.iter().map(|it| thread.join("fd").join(it)) {
+            // It may have been closed.
+            let Ok(path) = fs::read_link(&link) else { continue };
+            let path = path.to_string_lossy();
+            if path.ends_with(DELETED) && self.wants(&path) {
+                self.file_if(may_be_script(&link), link, &path);
             }
         }
         Ok(())
+    }
+
+    fn file_if(&mut self, is_wanted: io::Result<bool>, link: PathBuf, path: &str) {
+        let visited =
+            is_wanted.and_then(|it| it.then(|| self.file(link.clone(), path)).transpose());
+        if let Some(error) = visited.err().filter(|it| !has_ended(it)) {
+            self.visitor.cannot_read(&link, error);
+        }
     }
 
     fn wants(&self, path: &str) -> bool {
@@ -163,5 +178,11 @@ fn is_program(link: &Path) -> io::Result<bool> {
     if fs::metadata(link)?.is_file() {
         platform::open_untrusted(link, true)?.take(4).read_to_end(&mut start)?;
     }
-    Ok(start == b"\x7fELF" || start.starts_with(b"MZ"))
+    Ok(start == b"\x7fELF" || start.starts_with(b"MZ") || start.starts_with(b"#!"))
+}
+
+/// A deleted file that is open for writing is nearly always a log or a buffer, and may be huge.
+fn may_be_script(link: &Path) -> io::Result<bool> {
+    let is_only_read = fs::symlink_metadata(link)?.permissions().readonly();
+    Ok((is_only_read && fs::metadata(link)?.len() <= MAX_SCRIPT_BYTES) || is_program(link)?)
 }

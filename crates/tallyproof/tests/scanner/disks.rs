@@ -113,6 +113,17 @@ fn a_program_that_runs_is_found_after_its_file_has_gone() {
 }
 
 #[test]
+fn a_script_that_deletes_itself_is_found_while_it_runs() {
+    let set_up = "mkdir -p tmp; echo 'rm tmp/s; sleep 600; echo track2=' >tmp/s; sh tmp/s & \
+        for _ in $(seq 3000); do [ -e tmp/s ] || break; sleep 0.01; done";
+    let Some(host) = Host::new("").after(set_up) else { return };
+    let mut host = Host { root: "/", ..host };
+    host.limits = "paths = ['tmp']".into();
+    let said = host.scan_with(RULE);
+    assert!(said.starts_with("found /proc/") && said.ends_with("/tmp/s (deleted)"), "{said}");
+}
+
+#[test]
 fn a_rule_reads_a_deleted_program_only_if_it_lay_within_the_rules_paths() {
     let Some((host, _)) = with_program("", "/bin/sleep", running!("tmp/x 600", "rm tmp/x")) else {
         return;
@@ -127,8 +138,9 @@ fn a_rule_reads_a_deleted_program_only_if_it_lay_within_the_rules_paths() {
 #[test]
 fn a_host_is_not_clean_of_a_program_or_a_deleted_library_that_it_may_not_read() {
     const MAPPED: &str = running!(
-        "python3 -c 'import mmap, time; f = open(\"tmp/x\"); m = mmap.mmap(f.fileno(), 0, prot=5); time.sleep(600)'",
-        "rm tmp/x"
+        "python3 -c 'import mmap, os, time; f = os.open(\"tmp/x\", 0); m = mmap.mmap(f, 0, prot=5); \
+         os.closerange(3, 20); os.remove(\"tmp/x\"); time.sleep(600)'",
+        "for _ in $(seq 3000); do [ -e tmp/x ] || break; sleep 0.01; done"
     );
     // Only the first user namespace's root may follow a mapping, and here nobody is that.
     if let Some((host, hash)) = with_program("", "/bin/sleep", MAPPED) {
