@@ -28,7 +28,7 @@ pub fn signatures_made() -> u64 {
 /// From now on, this thread knows the signatures that it makes, and takes them for valid without
 /// the arithmetic. Any other is checked in full, so no verdict changes.
 ///
-/// That halves the time of a simulation that runs all its nodes on one thread. It is off by default,
+/// That takes a quarter off a simulation that runs all its nodes on one thread. It is off by default,
 /// since it spoils measurements of CPU time. See `journal/scoreboard.md`.
 pub fn remember_own_signatures() {
     REMEMBERED.set(Some(HashSet::new()));
