@@ -483,3 +483,17 @@ Somebody who had not written the change read it, and ran the tests with early gr
 | `an_exact_copy_asks_the_next_querier_while_the_first_keeps_it_waiting` in `clones.rs` | It is expected to fail, and once passed in CI although nothing had been fixed. Its stand-in let a second call through while the first was open. The likely cause is that a program which another test was starting held a copy of the socket that the client had just closed. The second call must now also come within 2 s, and a client that waits in turn takes 3 s. It no longer passes that call on to a querier. |
 
 Somebody who had not written the change read it and ran it. The old test was wrong, since an open socket did not show that its caller was still waiting. The new one is stricter about the bug that it shows, and gives up only the check that the second call's reply is used. `a_clone_reports_to_the_next_querier_while_the_first_keeps_it_waiting` still requires that a querier takes such a call. The test fails for the right reason: the second call came after 3.3 s, with the first closed. Load can only make that later. With `post_urgently` in place of the notice's `post` it passed, with the second call after 0.5 s and the first still open. It cannot hang while the client tries both URLs, but its `accept` has no limit, so a client that never tried the second would hang it. Whoever mends the bug should add one.
+
+## A key for each run
+
+[runs.md](runs.md) changed what these tests stood for.
+
+| Test | Change |
+|---|---|
+| `an_agent_that_has_lost_its_disk_never_answers_an_old_sweep_again` in `path_attacks.rs` | It was expected to fail, and stood for a second verdict under one keystream. A new run still answers, but with its own. `runs_with_one_verdict_on_one_sweep_share_no_keystream_and_no_request_for_a_witness` in `runs.rs` checks that. |
+| `an_exact_copy_asks_the_next_querier_while_the_first_keeps_it_waiting` in `clones.rs` | It was expected to fail, and demanded one way of finding the copy. `the_match_of_an_exact_copy_is_not_missed_while_the_queriers_keep_it_waiting` demands the outcome, with every querier stalling. |
+| `a_copy_that_started_in_an_outage_is_found_after_it_and_hosts_that_restarted_are_counted` | Hosts that restart while there is no majority no longer say no during it, when no answer rules anything out. It now requires their matches during the outage, and a `verified` 0 after it. |
+| `a_querier_that_missed_a_clones_report_does_not_rule_its_match_out` | Its copy now reaches no relay, or the original would find it and the querier would have missed nothing. The checks are the same. |
+| `await_first_request` in `clones.rs` | It also takes a copy that was refused at its first request. |
+| `queriers_that_come_back_to_a_large_fleet_call_on_an_agent_that_started_without_leave` in the lab | It looked for a roll call in a log. Its successor requires that the host says no. |
+| The last line of the test of old relays in `layers.rs`, and the unit tests of solitude, roll calls and `note_move` | They went with the code that they tested. |

@@ -15,6 +15,7 @@ use tallyproof_daemon::saver::Saver;
 use tallyproof_files as files;
 use tallyproof_net::Waker;
 use tallyproof_presence::{Period, Routine};
+use tallyproof_protocol::wire::VERSION;
 use tallyproof_protocol::{Agent, Leave};
 use tallyproof_registry::{Credentials, SecretKey, Settings};
 
@@ -129,7 +130,7 @@ impl StoreConfigUpdater {
             self.reasons = Reasons { routine, unlinked, missed };
             self.keys.checking_in();
             let mut path = format!(
-                "/v1/card?have={have}&unlinked={unlinked}&routine={routine}&{}",
+                "/v1/card?have={have}&unlinked={unlinked}&routine={routine}&datagrams={VERSION}&{}",
                 own_build()
             );
             if was_missed {

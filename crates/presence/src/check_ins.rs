@@ -8,7 +8,7 @@ use tallyproof_registry::AgentId;
 /// Postcard numbers the variants by position, so add new ones at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Kind {
-    /// From an address that is not a store's.
+    /// From an address that is not a store's, or from an agent that is too old to be asked.
     Outside,
     /// Because the agent had no link or lacked keys, which relays can arrange.
     Extra,

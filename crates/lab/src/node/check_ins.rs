@@ -234,7 +234,10 @@ impl Worker {
         let client = client.signing(&SecretKey::from_seed(key_seed.0));
         client.prefer(querier);
         let [unlinked, routine] = [Reason::Unlinked, Reason::Routine].map(|it| it == *reason);
-        match client.get(&format!("/v1/card?have={have}&unlinked={unlinked}&routine={routine}")) {
+        let state = format!("have={have}&unlinked={unlinked}&routine={routine}");
+        match client
+            .get(&format!("/v1/card?{state}&datagrams={}", tallyproof_protocol::wire::VERSION))
+        {
             Ok(reply) if reply.status == 401 => Err(LONGEST_PAUSE),
             reply => reply.and_then(|it| it.success()?.json()).map_err(|_| RETRY_AFTER),
         }

@@ -144,6 +144,17 @@ fn an_away_host_that_checks_in_at_any_querier_is_expected_by_the_very_next_quest
 }
 
 #[test]
+fn an_agent_that_is_too_old_to_be_asked_is_not_expected_of_its_relays() {
+    let mut rig = Rig::start(3, 1, 6);
+    rig.run(&["settings", "--check-in-s", "900"]);
+    let [name, ..] = lose_a_store(&mut rig);
+    for (datagrams, away) in [("", 3), ("&datagrams=4", 3), ("&datagrams=5", 2)] {
+        rig.client_as(name).get(&format!("/v1/card?have=1{datagrams}")).unwrap().success().unwrap();
+        assert_eq!(rig.ask("false").1["away"], away, "{datagrams}");
+    }
+}
+
+#[test]
 fn a_new_leader_expects_an_away_host_that_checked_in_with_the_last() {
     let mut rig = Rig::start(3, 1, 6);
     rig.run(&["settings", "--check-in-s", "900"]);

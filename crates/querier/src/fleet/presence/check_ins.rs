@@ -23,12 +23,8 @@ impl Presence {
     }
 
     /// Returns false if this querier cannot pass the check-in on, so that the agent must try again.
-    pub fn record(&self, agent: AgentId, from: IpAddr, is_routine: bool) -> bool {
-        let kind = match is_routine {
-            _ if self.is_outside(from) => Kind::Outside,
-            true => Kind::Routine,
-            false => Kind::Extra,
-        };
+    pub fn record(&self, agent: AgentId, from: IpAddr, kind: Kind) -> bool {
+        let kind = if self.is_outside(from) { Kind::Outside } else { kind };
         if self.leases.latest(agent).is_some_and(|it| it.is_off_at(now_s().into())) {
             self.leases.heard(vec![agent], Instant::now() - IN_FLIGHT);
         }

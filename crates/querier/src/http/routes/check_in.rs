@@ -10,6 +10,8 @@ use tallyproof_api::enrolment::{Member, RelayViewUpdate};
 use tallyproof_api::identity::CheckIn;
 use tallyproof_api::signed_request::ENCRYPTED;
 use tallyproof_ledger::Ledger;
+use tallyproof_presence::Kind;
+use tallyproof_protocol::wire;
 use tallyproof_registry::RelayViewDelta;
 use utoipa::IntoParams;
 
@@ -56,6 +58,9 @@ pub struct AgentState {
     /// Whether the check-in is due by the agent's own timer.
     #[serde(default)]
     routine: bool,
+    /// The version of the agent's datagrams. Release 0.2.0 does not say.
+    #[param(maximum = 255)]
+    datagrams: Option<u8>,
     /// The agent's own version.
     version: Option<String>,
     /// Its operating system and processor, such as `windows-x86_64`.
@@ -129,10 +134,17 @@ pub async fn store_config(
     State(sweeper): State<Arc<Sweeper>>,
     Enrolled(member, key): Enrolled,
     Extension(connection): Extension<Arc<Connection>>,
-    Query(AgentState { have, unlinked, routine, version, platform, missed_run }): Query<AgentState>,
+    Query(state): Query<AgentState>,
 ) -> Result<Response, Refusal> {
     let Member::Agent(agent) = member else { return Err(not_yours()) };
-    let recorded = presence.record(agent, connection.source, routine);
+    let AgentState { have, unlinked, routine, datagrams, version, platform, missed_run } = state;
+    let kind = match routine {
+        // No relay can ask an agent that has a store config and other datagrams, so none is to blame.
+        _ if have > 0 && datagrams != Some(wire::VERSION) => Kind::Outside,
+        true => Kind::Routine,
+        false => Kind::Extra,
+    };
+    let recorded = presence.record(agent, connection.source, kind);
     if let Some((version, platform)) = version.zip(platform) {
         builds.record(agent, &version, &platform);
     }
@@ -141,7 +153,8 @@ pub async fn store_config(
         // leader, the caller still gets its config.
         leases.sync().await.ok();
     }
-    if missed_run.is_some() || presence.is_a_return(agent, connection.source) {
+    let is_a_return = kind != Kind::Outside && presence.is_a_return(agent, connection.source);
+    if missed_run.is_some() || is_a_return {
         let other = leases.latest(agent).filter(|it| it.lease_s == 0);
         let displaced_run = missed_run.filter(|&run| other.is_some_and(|it| it.run != run));
         sweeper.expect(Running { agent, displaced_run }).await;
