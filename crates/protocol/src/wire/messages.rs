@@ -194,7 +194,6 @@ pub struct Pong {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     /// The relay's clock, modulo 65.536 s.
-    #[serde(with = "postcard::fixint::be")]
     pub sent_ms: u16,
     /// Whether the request counts towards the measure of loss.
     pub is_counted: bool,

@@ -4,7 +4,8 @@
 //! The tags of different agents can be XORed into one, which the querier checks by recomputing them
 //! all (Katz and Lindell, "Aggregate message authentication codes", CT-RSA 2008).
 
-use serde::{Deserialize, Serialize};
+mod encoding;
+
 use siphasher::sip::SipHasher24;
 use tallyproof_registry::{AgentId, Bytes, Secret};
 
@@ -50,10 +51,9 @@ impl FromIterator<Verdict> for Verdicts {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Receipt {
     pub ciphertext: Ciphertext,
-    #[serde(with = "postcard::fixint::be")]
     pub tag: u64,
     /// The run of the agent that made it, unless the querier knows that.
     pub run: Option<u32>,
