@@ -53,6 +53,11 @@ impl Querier {
     /// Takes the run of each host's latest notice, by agent ID. Later sweeps take a receipt to be
     /// from that run unless it names another, whose "no" then counts as a failure.
     pub fn set_runs(&mut self, with_leave: Arc<Vec<u32>>) {
+        if !Arc::ptr_eq(&self.fleet.runs.with_leave, &with_leave) {
+            for sweep in self.sweeps.iter_mut().chain(&mut self.closed) {
+                Arc::make_mut(&mut sweep.receipts).with_leave_now = Arc::clone(&with_leave);
+            }
+        }
         self.fleet.runs.with_leave = with_leave;
     }
 

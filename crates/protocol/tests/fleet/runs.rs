@@ -76,6 +76,19 @@ fn runs_that_the_sweeper_does_not_know_spoil_no_tag_and_say_no_only_with_leave()
     }
 }
 
+#[test]
+fn a_run_that_is_given_leave_while_a_sweep_is_open_says_no_in_it() {
+    let mut world = warm_world(6);
+    restart(&mut world, &[0, 1], 7);
+    let (sweeps, mut is_given) = (world.sweeps.len(), false);
+    let answer = world.ask_while("n < 0", |world| {
+        if world.sweeps.len() > sweeps && !std::mem::replace(&mut is_given, true) {
+            give_leave(world);
+        }
+    });
+    assert_eq!((answer.interval, answer.failed_count), (Some([0, 0]), 0));
+}
+
 /// The ledger has been restored, or has given a copy leave while the host was out of reach.
 #[test]
 fn a_run_that_has_lost_its_leave_unawares_is_heard_but_cannot_say_no_and_calls_the_queriers() {

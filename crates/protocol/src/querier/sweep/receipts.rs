@@ -33,6 +33,8 @@ pub struct Receipts {
     findings: Vec<Arc<Vec<Findings>>>,
     /// By agent ID, the run that had leave when the sweep began.
     with_leave: Arc<Vec<u32>>,
+    /// The same as it is now. A run that has been given leave since still names itself.
+    pub with_leave_now: Arc<Vec<u32>>,
     /// The hosts that were heard from another run, and that run.
     other_runs: Arc<BTreeMap<AgentId, u32>>,
 }
@@ -80,9 +82,11 @@ impl Opened {
         {
             let mut verdicts = key.decrypt(&sweep.digest, agent, queries, text);
             if run != known.run_with_leave(agent) {
+                other_runs.push((agent, run));
+            }
+            if !known.is_with_leave(agent, run) {
                 let doubted = |it| if it == Verdict::Match { it } else { Verdict::Error };
                 verdicts = (0..queries).map(|query| doubted(verdicts.get(query))).collect();
-                other_runs.push((agent, run));
             }
             note(&mut findings, seat, verdicts);
             hosts.push((seat, agent));
@@ -176,6 +180,7 @@ impl Receipts {
             excused: nobody,
             findings: topology.parts.iter().map(|_| Arc::default()).collect(),
             with_leave: Arc::default(),
+            with_leave_now: Arc::default(),
             other_runs: Arc::default(),
             topology,
         }
@@ -189,17 +194,21 @@ impl Receipts {
         self.with_leave.get(agent.index()).copied().unwrap_or(0)
     }
 
+    fn is_with_leave(&self, agent: AgentId, run: u32) -> bool {
+        run == self.run_with_leave(agent) || self.with_leave_now.get(agent.index()) == Some(&run)
+    }
+
     /// The run that was heard, or else the one that has leave.
     pub fn run(&self, agent: AgentId) -> u32 {
         self.other_runs.get(&agent).copied().unwrap_or_else(|| self.run_with_leave(agent))
     }
 
     pub fn has_leave(&self, agent: AgentId) -> bool {
-        !self.other_runs.contains_key(&agent)
+        self.is_with_leave(agent, self.run(agent))
     }
 
     pub fn without_leave(&self) -> impl Iterator<Item = AgentId> {
-        self.other_runs.keys().copied()
+        self.other_runs.keys().copied().filter(|&it| !self.has_leave(it))
     }
 
     pub fn insert(&mut self, new: &Opened) {
