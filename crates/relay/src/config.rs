@@ -14,7 +14,7 @@ pub struct RelayConfig {
     pub key_file: PathBuf,
     /// The relay view from enrolment. Newer views are saved in `data_dir`.
     pub chart_file: PathBuf,
-    /// Holds only cached data, which makes a restart quicker.
+    /// Holds cached data, which makes a restart quicker, and perhaps a keepsake for the queriers.
     pub data_dir: PathBuf,
     pub listen_udp: SocketAddr,
     /// Sends all copies of a datagram as one packet: see `docs/operations.md`.

@@ -62,6 +62,11 @@ impl Barred<'_> {
         Ok(tallyproof_ledger::require(BARS, &self.row_key(), None)?)
     }
 
+    /// The key that a row bars, if it bars one.
+    pub fn key_in(row_key: &str) -> Option<PublicKey> {
+        row_key.strip_prefix("key/")?.parse().ok().map(PublicKey)
+    }
+
     pub fn row_key(self) -> String {
         match self {
             Self::Host(name) => format!("host/{name}"),

@@ -116,6 +116,25 @@ fn what_was_revoked_since_the_backup_stays_revoked_and_what_was_made_works() {
 }
 
 #[test]
+fn a_revocation_outlasts_a_restore_that_forgets_the_host_and_a_second_that_knows_it() {
+    let mut rig = Rig::start(3, 1, 0);
+    let rename = |rig: &Rig, from, to| std::fs::rename(rig.path(from), rig.path(to)).unwrap();
+    ledger(&rig, "backup");
+    rename(&rig, "backup", "older");
+    rig.enrol_all(&["h0".into()]);
+    ledger(&rig, "backup");
+    rename(&rig, "backup", "newer");
+    rig.run(&["host", "revoke", "h0"]);
+    for backup in ["older", "newer"] {
+        await_keepsakes(&rig, &["r0"]);
+        rename(&rig, backup, "backup");
+        restart_from_backup(&mut rig);
+        await_whole(&rig);
+    }
+    assert_eq!(rig.get("/v1/hosts/h0")["state"], "revoked");
+}
+
+#[test]
 fn without_keepsakes_only_the_first_admin_gets_in_and_nothing_is_verified_until_it_confirms() {
     let mut rig = Rig::start(3, 1, 0);
     rig.add(&["h2".into()]);

@@ -219,10 +219,14 @@ impl Recovery {
 
     fn removing(&self, mut change: Change, registry: &Registry, kept: &Contents) -> Change {
         let bar = |change: Change, it: Barred| change.put(BARS, &it.row_key(), tables::encode(&0));
-        for host in kept.hosts.iter().filter(|it| it.until.is_some()) {
-            let id = self.fleet.latest_with_key(registry, &host.key);
+        // A key that an earlier restore forgot, and then barred, may be enrolled in this backup.
+        let bars = kept.rows.iter().filter(|it| it.table == BARS);
+        let barred = bars.filter_map(|it| Barred::key_in(&it.key));
+        let revoked = kept.hosts.iter().filter(|it| it.until.is_some()).map(|it| it.key);
+        for key in revoked.chain(barred) {
+            let id = self.fleet.latest_with_key(registry, &key);
             match id.map(|id| (id, &registry.agents[id.index()])) {
-                None => change = bar(change, Barred::Key(host.key)),
+                None => change = bar(change, Barred::Key(key)),
                 Some((id, agent)) if agent.until.is_none() => {
                     let row = Queued::removal(id, agent, OPERATOR.into(), "host.revoke");
                     let subject = pending_key(HOST_REMOVAL, &agent.host);
