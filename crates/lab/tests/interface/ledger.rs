@@ -30,6 +30,8 @@ fn a_backup_brings_answers_and_settings_back_after_every_disk_is_lost() {
     ledger(&["restore", "all.backup"]);
     rig.fault(&[&["start"], &QUERIERS[..]].concat());
     eventually("all five are ready", || try_ledger(&["status"]).status.success());
+    let is_ready = |at| rig.client().get_at(at, "/readyz").is_ok_and(|it| it.status == 200);
+    eventually("the restore is finished", || (0..QUERIERS.len()).all(is_ready));
 
     for querier in 0..QUERIERS.len() {
         assert!(rig.client().get_at(querier, &path).unwrap().body == evidence);

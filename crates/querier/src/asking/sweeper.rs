@@ -152,7 +152,8 @@ impl Sweeper {
         times: (Instant, Instant),
     ) -> Result<Counted, Refusal> {
         let mut frozen = None;
-        let counted = self.try_leaders(prompt, asker, times, &mut frozen).await;
+        // It is large, and each caller's future would hold further copies, enough to overflow a stack.
+        let counted = Box::pin(self.try_leaders(prompt, asker, times, &mut frozen)).await;
         let mut counted = or_once_thawed(counted, frozen).await?;
         if !counted.is_current() {
             rule_nothing_out(&mut counted.answer);

@@ -148,7 +148,7 @@ fn without_keepsakes_only_the_first_admin_gets_in_and_nothing_is_verified_until_
     });
     drop(lost);
 
-    eventually("the old host is heard", || rig.ask(QUESTION).1["count"] == 0);
+    eventually("the old host says no", || rig.ask(QUESTION).1["complement"] == 1);
     let (code, answer) = rig.ask(QUESTION);
     assert!(code == 4 && answer["reason"].to_string().contains("restore"), "{answer}");
     assert_eq!(status(&rig, &ann), 503);
