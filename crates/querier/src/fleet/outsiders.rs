@@ -63,7 +63,11 @@ impl Outsiders {
 
     /// Take it before a sweep begins. A host that gets in meanwhile is then allowed for twice, and
     /// not left out.
-    pub async fn known(&self) -> Result<Known, Refusal> {
+    pub async fn known(self: &Arc<Self>) -> Result<Known, Refusal> {
+        // A querier is ready the moment that a restore is finished, and so must its answers be.
+        if self.known.borrow().as_ref().is_some_and(|it| it.is_restore_unfinished) {
+            self.refresh().await.ok();
+        }
         let mut known = self.known.subscribe();
         let known = tokio::time::timeout(LOOK_EVERY, known.wait_for(Option::is_some)).await;
         let known = known.ok().and_then(|it| it.ok()?.clone());
