@@ -19,7 +19,8 @@ use crate::wire;
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
 pub struct Connection {
-    stream: TlsStream<TcpStream>,
+    /// Boxed, as is its handshake, or every future that may call a peer would hold several of them.
+    stream: Box<TlsStream<TcpStream>>,
     /// `None` before the hellos, and for an operator.
     peer: Option<Machine>,
     #[cfg(feature = "test-hooks")]
@@ -31,7 +32,8 @@ impl Connection {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
         let name = tls::NAME.try_into().expect("the name is a constant");
-        Connection::over(tls.connector.connect(name, socket).await.map_err(explain)?.into())
+        let handshake = Box::pin(tls.connector.connect(name, socket));
+        Connection::over(handshake.await.map_err(explain)?.into())
     }
 
     pub async fn accept(socket: TcpStream, tls: &PeerTls) -> io::Result<Connection> {
@@ -107,7 +109,7 @@ impl Connection {
             return Err(io::Error::other(OtherFormat::Earlier));
         }
         Ok(Connection {
-            stream,
+            stream: Box::new(stream),
             peer: None,
             #[cfg(feature = "test-hooks")]
             filtered: None,
