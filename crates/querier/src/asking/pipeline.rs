@@ -165,7 +165,8 @@ impl Pipeline {
         let kept = KEPT_FOR_SAVING.min(allowed / 5);
         // A busy leader's reply may take most of the time for saving, since none is left to ask again.
         let times = (request.deadline - kept, request.deadline - kept / 4);
-        let asked = self.sweeper.count(&request.prompt, asker, times);
+        // On the heap, since it is large, and the futures that hold it are copied on the stack.
+        let asked = Box::pin(self.sweeper.count(&request.prompt, asker, times));
         let mut counted = timeout_at(request.deadline.into(), asked).await.map_err(|_| {
             Refusal::unavailable("this querier is too busy to answer: ask another")
         })??;
