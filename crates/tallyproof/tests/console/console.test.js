@@ -20,10 +20,13 @@ const HOSTS = Array.from({ length: 1200 }, (_, n) => ({
   facts: { n, patch: n % 100 === 7 ? "7.2" : "7.3", infected: n === 50 },
 }));
 
+/** With a path round them, hostile relays could not cause the answers that these tests read. */
+const RELAYS_ALONE = "--no-direct-path";
+
 let lab, browser, context, page, mishaps;
 
 before(async () => {
-  [lab, browser] = await Promise.all([startLab(HOSTS), startBrowser()]);
+  [lab, browser] = await Promise.all([startLab(HOSTS, RELAYS_ALONE), startBrowser()]);
 });
 
 after(() => Promise.all([browser?.close(), lab?.stop()]));
@@ -478,7 +481,7 @@ test("hosts that are switched off or unplugged are counted apart, and earlier ma
   // If a busy machine made an earlier test's witnesses late, the queriers would name those hosts too.
   await page.goto("about:blank");
   await lab.stop();
-  lab = await startLab(HOSTS);
+  lab = await startLab(HOSTS, RELAYS_ALONE);
   await openConsole();
 
   const question = "n >= 1000 && n < 1100";
