@@ -32,6 +32,10 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 |---|---|---|
 | [receipts](receipts.md) | Every host answers, over a roll call | Two attacks that left 0 and 1 of 40 matches now end `suspect` or right, 860 times in 860 each. |
 | [exact-count](exact-count.md) | Counting receipts and saving every host's state, over scaling up a sample | 4,081 matches had read as 3,897 to 4,303. A saved answer grew from 64 KB to 72. |
+| [direct-path](direct-path.md) | Asking missing hosts without relays, up to the tolerance | Relays that hid a few matches left a `verified` 0, and now fail. |
+| [dormant-hosts](dormant-hosts.md) | A table of dormant keys, over removing and enrolling again | A returning till was outside 28 of 28 answers, and is now in all. |
+| [opening-hours](opening-hours.md) | Learning each store's week, over shorter leases | 0 of 8,736 quarters of an hour were `suspect` in a modelled honest fleet of 400,000. |
+| [readers](readers.md) | Evidence version 4, in which failed and absent hosts never say no | Chosen by reasoning. |
 | [missed-matches](missed-matches.md) | Estimating unheard matches store by store, over two tests of silence | In a model, a hidden outbreak fell outside the interval up to 100% of the time, and now at most 2.8%. |
 | [notices](notices.md) | A signed notice of switching off, over a higher tolerance | With 30% of hosts off, every answer was `suspect`. Now [none of 800 is](hiding.md#the-other-figures). |
 | [check-ins](check-ins.md) | Taking a host for dead only while its neighbours check in, over a clock for the fleet | With 5% of hosts down for good, 330 of 330 answers were `verified`, and a hidden 3% stayed `suspect` for ten periods. The honest hour at full size still fails at reopening. |
@@ -51,6 +55,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | Entry | What won | By how much |
 |---|---|---|
 | [flows](flows.md) | A flow for each store with one primary relay, over three relays at once | On the uneven fleet, 900 of 900 verified against 0 of 60, with a p99 of 3.0 s. The uniform fleet is slower than it was. |
+| [datagrams-5](datagrams-5.md) | One break, over an adapter for version 4 | It showed that four tests of timing had passed by luck. |
 | [shards](shards.md) | Checking replies on the leader's cores, over dividing the stores among the queriers | At best 2,400 a minute on 100 machines, against 1,000 and a target of 3,000. Sweeps now wait for the slowest stores, so sudden load makes no answer `suspect`. |
 | [flows-trials](flows-trials.md) | The flows on 30 machines, and each rule switched off in turn | One capped machine made other stores wait 32% longer, and later 9%, against a target of 20%. Six rules gain nothing that we could measure. |
 | [rules-worth](rules-worth.md) | 66 rules of the flows switched off in turn, and the tuning numbers counted | Two rules gained nothing and were deleted. There are 84 named numbers against 92, where the aim was half. |
@@ -80,6 +85,9 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 |---|---|---|
 | [storage](storage.md) | One `fjall` database for the log and the answers | With 100,000 answers, a save takes 3.1 ms and a refill 28 s. |
 | [recovery](recovery.md) | Asking the others at every start, over trusting the disk | None of 65,928 answers was lost. A weaker rule fails four tests. |
+| [ledger-formats](ledger-formats.md) | One number for the store, the backup and the peers | The data of two earlier releases opens whole, in tests. |
+| [resumed-snapshots](resumed-snapshots.md) | A 404 only on the word of four disks of five | A resumed querier no longer denies a saved answer. |
+| [spare-versions](spare-versions.md) | Writing each version of the registry twice, over entries that stand alone | One destroyed change loses no later version. |
 | [idempotency](idempotency.md) | The saved answer or a 503, over an unsaved count with a warning | Repeats that got another answer: 9, then 0. |
 | [leader-calls](leader-calls.md) | Electing at once, over a random wait | Saves stall for 136 ms when the leader is killed, against 1,053. |
 | [failover](failover.md) | Handing the lead on, over each querier sweeping | With the leader killed, 1.1 to 1.2 s against 2.1 to 2.3 s. |
@@ -92,11 +100,13 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [changing-the-registry](changing-the-registry.md) | Batched versions, fetched as signed deltas | 50 of 50 answers right, at 1,000 changes a minute. |
 | [compacting-the-registry](compacting-the-registry.md) | A snapshot, over replaying every change | After a day, a backup of 65 MB against 366, and a start in under 1 s against 4. |
 | [restoring-the-registry](restoring-the-registry.md) | Secrets tied to keys, and versions to the clock | A restore no longer convicts honest relays. |
+| [keepsakes](keepsakes.md) | A sealed record at 16 relays, over an admin's word or a timer | A restored fleet is whole in seconds, with no revocation repeated. |
 | [moving-a-store](moving-a-store.md) | Check-ins at a pace that the queriers set | Every 30 s, against up to ten minutes. |
 | [new-relays](new-relays.md) | A place for a relay only once it answers pings | With nine that never started, 10 of 10 hosts were heard, against none. |
 | [connections](connections.md) | Four bounded pools, over quotas by address | 10,000 stalled connections take 62 MiB, against 4,120. |
 | [rotating-keys](rotating-keys.md) | One rotation for every secret, and a sweep that says when to switch | 258 of 258 verified through a rotation at 400,000 hosts. |
 | [clones](clones.md) | Listening for a twin before answering, over a token on disk | False `verified` zeros about a copy: 51 of 80, then 0. |
+| [runs](runs.md) | A key for each run of an agent, over roll calls | Only the run that the ledger names can say no. |
 | [enrolment](enrolment.md) | A store from a list of subnets, and a token's uses counted with the registry's version | 10,000 hosts enrolled in 22 to 31 s, with every answer `verified`. In two more runs on a busy machine, a quarter were not. |
 | [signed-requests](signed-requests.md) | A challenge for each request, and replies encrypted to the agent | Replays that fetched the secrets after a querier was shut out: 6 of 6, then 0. |
 | [sign-on](sign-on.md) | A session as a token in the ledger, over a cookie | Chosen by reasoning. |
@@ -109,6 +119,8 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | Entry | What won | By how much |
 |---|---|---|
 | [bounded-questions](bounded-questions.md) | Our own metered evaluator, over the library's | The worst question takes 4.6 ms. A simple one takes 426 ns, against 1,066. |
+| [values](values.md) | Reading a version, an address or a name as an advisory means it | The order agrees with real `dpkg` and `rpm` on 6,000 pairs each. |
+| [what-a-host-has-seen](what-a-host-has-seen.md) | Lists that are known in part, over dropping them whole | A host confirms what it has seen, and fails on the rest. |
 | [host-facts](host-facts.md) | A thread for each source, and packed facts | 21 MB among 3,000 processes, against 30. |
 | [fresh-facts](fresh-facts.md) | Reading again only the processes that have run | A new process is seen in 3.3 s, against 215 s, for 0.41% of a core. |
 | [monitors](monitors.md) | Firing on receipts, with a margin for recovery | A steady count near its threshold fires once in a week, against up to 2,569 times. |
@@ -116,6 +128,8 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [monitor-owners](monitor-owners.md) | The last to set a monitor owns it, and owners take turns | One analyst could take 200 places, and now 20. |
 | [census-and-groups](census-and-groups.md) † | Keeping a sweep's receipts, and a group value in each witness's seal | A census of 387,000 matches takes 0.6 s. 99.7% of the groups' intervals hold the truth. |
 | [indicators](indicators.md) | Agents fetch a signed list, and scan in a child process | All 400,000 were served in 40 s. |
+| [hash-index](hash-index.md) | One index of every local disk, for all hash indicators | On 209,000 files, 40 s of CPU at first and 3 s a scan. |
+| [yara-x](yara-x.md) | `boreal` with mended headers, over `yara-x` | Of 2,451 damaged files, a match was missed in none, against 905. |
 | [large-files](large-files.md) | Scanning in pieces, with rules that admit what they cannot tell | A marker in 65 MiB was called clean. One in 2 GiB is found within 18 MB. |
 | [host-page](host-page.md) | A host sends its files over HTTPS when a question asks, over group values in pieces | Chosen by reasoning. Ten indicators take one question and 0.4 s. |
 | [console](console.md) | A sentence before the count, and no framework | Chosen from screenshots. |
@@ -154,5 +168,6 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [rig](rig.md) | Delivering on 5 ms ticks, over 1 ms | About a sixth less CPU. |
 | [uneven-lab](uneven-lab.md) | An uplink for each store, with one queue and shared outages | The old protocol overfilled DSL queues until they dropped 56%. |
 | [simulator](simulator.md) | Seeded faults on virtual time, with real signatures | At first 92 of 200 seeds failed. The first 10,000 now pass, and later ones found six more faults. |
+| [scoreboard](scoreboard.md) | Fixed scenes on fresh seeds, with prices for computing, and one judge | It found two faults of `23f36eb5`. Near saturation it is kinder than real sockets. |
 | [checking](checking.md) | Recording first, and judging afterwards | It caught a querier that was weakened on purpose, within 75 faults. |
 | [judging-counts](judging-counts.md) | Holding every count against the truth | `bench` had passed exact counts that lacked 9 of 80. |
