@@ -494,6 +494,7 @@ Somebody who had not written the change read it and ran it. The old test was wro
 | `an_exact_copy_asks_the_next_querier_while_the_first_keeps_it_waiting` in `clones.rs` | It was expected to fail, and demanded one way of finding the copy. `the_match_of_an_exact_copy_is_not_missed_while_the_queriers_keep_it_waiting` demands the outcome, with every querier stalling. |
 | `a_copy_that_started_in_an_outage_is_found_after_it_and_hosts_that_restarted_are_counted` | Hosts that restart while there is no majority no longer say no during it, when no answer rules anything out. It now requires their matches during the outage, and a `verified` 0 after it. |
 | `a_querier_that_missed_a_clones_report_does_not_rule_its_match_out` | Its copy now reaches no relay, or the original would find it and the querier would have missed nothing. The checks are the same. |
+| `greeted` in `replay.rs` | It took any datagram for a hello, and so asked an agent that was only greeting while it waited for leave. It now waits for the hello. |
 | `await_first_request` in `clones.rs` | It also takes a copy that was refused at its first request. |
 | `queriers_that_come_back_to_a_large_fleet_call_on_an_agent_that_started_without_leave` in the lab | It looked for a roll call in a log. Its successor requires that the host says no. |
 | The last line of the test of old relays in `layers.rs`, and the unit tests of solitude, roll calls and `note_move` | They went with the code that they tested. |

@@ -54,7 +54,7 @@ impl ReplayWindow {
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut bytes = HEADER.to_vec();
         let date = |number| Serial { querier: DATE, boot: Bytes([0; 4]), number };
-        let date = self.swept_s.map(|it| Window { newest: date(it), seen: 1 });
+        let date = self.swept_s.map(|it| Window { newest: date(it), seen: 0 });
         for Window { newest: Serial { querier, boot, number }, seen } in
             date.iter().chain(&self.windows)
         {
@@ -78,7 +78,7 @@ impl ReplayWindow {
             Some(Window { newest, seen: u128::from_be_bytes(*rest.first_chunk()?) })
         };
         let windows = slots.as_chunks().0.iter().filter_map(window);
-        Self::from_windows(windows.filter(|it| it.seen != 0).collect())
+        Self::from_windows(windows.filter(|it| it.seen != 0 || it.newest.querier == DATE).collect())
     }
 
     fn from_windows(mut windows: SmallVec<[Window; 1]>) -> Self {

@@ -61,7 +61,8 @@ impl HostileRelay {
 
     /// The address of the next agent to say hello, unless that is `old`.
     fn greeted(&self, old: Option<SocketAddr>) -> SocketAddr {
-        std::iter::repeat_with(|| self.receive().0).find(|&from| Some(from) != old).unwrap()
+        let is_new = |it: &(_, _)| Some(it.0) != old && matches!(it.1, FromAgent::Hello { .. });
+        std::iter::repeat_with(|| self.receive()).find(is_new).unwrap().0
     }
 
     /// Asks for each sweep's receipt in turn, and says which is the first to be answered.
