@@ -12,7 +12,10 @@ const HOSTS = Array.from({ length: 600 }, (_, n) => ({
 }));
 
 test("a store that is down is told from one that is hidden, and can be confirmed", async (t) => {
-  const [lab, browser] = await Promise.all([startLab(HOSTS, "--check-in-s", "10"), startBrowser()]);
+  const [lab, browser] = await Promise.all([
+    startLab(HOSTS, "--check-in-s", "10", "--no-direct-path"),
+    startBrowser(),
+  ]);
   const page = await openPage(t, browser);
   t.after(() => Promise.all([browser.close(), lab.stop()]));
   page.on("dialog", (dialog) => dialog.accept());
@@ -27,7 +30,7 @@ test("a store that is down is told from one that is hidden, and can be confirmed
   await page.locator("#where").fill("n % 60 == 59");
   await page.keyboard.press("Enter");
   const headline = await page.locator(".headline").textContent();
-  assert.equal(headline, "10 hosts match, but 1 whole store was not heard");
+  assert.equal(headline, "At least 10 hosts match, but 1 whole store was not heard");
   await photograph(page, "lacking");
 
   await lab.fault("corrupt", "drop", ...hidden.relays);
