@@ -34,6 +34,6 @@ Editing the question of a firing monitor keeps the set. Otherwise adding a space
 |---|---|
 | the count at the last call | An outbreak of 900 that is cured but for one host would then mask the next, up to 1,800. |
 | the lowest count since | Every morning would call, as tills are switched on. |
-| **the lowest upper bound since, from two verified checks in a row** | It is the test for recovery, so hosts that are off or hidden do not lower it. |
+| **the lowest upper bound since, from two verified checks in a row** | It is the test for recovery, so hosts that are off or hidden do not lower it. The bound is now the count plus the unconfirmed matches, since [recovery has another test](monitor-clearing.md). |
 
 `monitor.spread` is a type of its own, so a receiver that opens a ticket for each `monitor.firing` still opens one for an outbreak.

@@ -1,7 +1,7 @@
 # Monitors live in the ledger, and go by receipts
 
 The leader checks the monitors that are due, and commits each check together with its state and the webhook calls that it owes. A monitor fires on the count of receipts,
-and recovers only when the missing hosts could not plausibly put it over the threshold.
+and recovers only when the missing hosts could not plausibly put it over the threshold. **Corrected:** that gave false recoveries, and [it now waits for their no](monitor-clearing.md).
 
 ## The problem
 

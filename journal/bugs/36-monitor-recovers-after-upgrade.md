@@ -6,7 +6,7 @@
 
 **Cause.** 0.1.0 kept no set of matches, and a missing set was read as an empty one.
 
-**Fix.** A firing monitor with no set takes its matches from the saved answer of its alarm, and its size from its checks. Every other host counts against recovery until it answers, expires or is revoked, and a warning names some.
+**Fix.** A firing monitor with no set takes its matches from the saved answer of its alarm, and its size from its checks. Every other host counts against recovery until it answers, expires or is revoked, and a warning names some. [Every alarm now ends in that way](../monitor-clearing.md).
 
 **Test.** `a_monitor_that_fired_before_matches_were_kept_takes_them_from_its_alarm` and `a_monitor_whose_alarm_lacks_some_of_its_matches_waits_to_hear_every_host` in `crates/tallyproof/tests/fleet/monitors.rs`.
 

@@ -72,9 +72,15 @@ pub struct Monitor {
     pub set_by: String,
     #[schema(value_type = String, format = DateTime)]
     pub set_at: Timestamp,
-    /// When the monitor began firing. Null unless it is firing.
+    #[serde(default)]
+    pub state: AlarmState,
+    /// When the monitor began firing. Null only once it has recovered, so not while it is `clearing`.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub firing_since: Option<Timestamp>,
+    /// Null unless it is `clearing`.
+    #[serde(default)]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub clearing_since: Option<Timestamp>,
     pub health: Health,
     /// It is not being checked, so `last_check` is older than it should be. `health` is then `stopped`.
     #[serde(default)]
@@ -92,6 +98,13 @@ pub struct Monitor {
     /// How many such hosts there are in all.
     #[serde(default)]
     pub unconfirmed_count: u64,
+    /// Up to 100 other hosts that could match, and have not said no since the count fell. Each
+    /// counts against recovery until it says no, or is revoked.
+    #[serde(default)]
+    pub awaited_hosts: Vec<String>,
+    /// How many such hosts there are in all.
+    #[serde(default)]
+    pub awaited_count: u64,
     /// The last answer's warnings, such as that the question failed on many hosts. The reply to a
     /// PUT has those of `/v1/check`, which also names any fact that is not known.
     pub warnings: Vec<String>,
@@ -99,6 +112,18 @@ pub struct Monitor {
     pub pending_calls: usize,
     /// Why the webhook has not accepted the oldest pending event.
     pub webhook_error: Option<String>,
+}
+
+/// Whether a monitor has an open alarm.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum AlarmState {
+    /// It has none. `health` says whether it would notice an outbreak.
+    #[default]
+    Ok,
+    Firing,
+    /// The known matches are too few to fire, but it has not recovered. It can fire again.
+    Clearing,
 }
 
 /// Whether a monitor's answers can be relied on.
@@ -114,7 +139,7 @@ pub enum Health {
 }
 
 /// The result of asking a monitor's question once.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Check {
     #[schema(value_type = String, format = DateTime)]
     pub at: Timestamp,
@@ -127,9 +152,23 @@ pub struct Check {
     /// How many hosts matched before, and have now said neither yes nor no.
     #[serde(default)]
     pub unconfirmed: u64,
-    /// An upper bound: `count`, plus as many of the hosts that said neither yes nor no as could
-    /// plausibly match.
+    /// How many of `count` were neither matches nor `unconfirmed` at the check before.
+    #[serde(default)]
+    pub new_matches: u64,
+    /// How many other hosts could match, and have not said no since the count fell. Null unless an
+    /// alarm was open, and `count` plus `unconfirmed` is at most `above`.
+    #[serde(default)]
+    pub awaited: Option<u64>,
+    /// How many hosts `awaited` leaves out, since they have been away or dormant from before the alarm.
+    #[serde(default)]
+    pub excused: u64,
+    /// The upper end of the answer's `interval`: `count`, plus every host that could match and said
+    /// neither yes nor no.
     pub at_most: Option<u64>,
+    /// Whether it is `incomplete` only because the hosts that could match are switched off. Stores
+    /// close every night, so that changes no monitor's `health`.
+    #[serde(default)]
+    pub all_switched_off: bool,
     /// The saved answer. Only a check that causes an event is saved with its evidence.
     pub answer_id: Option<String>,
 }
@@ -141,6 +180,9 @@ pub enum EventType {
     /// It was already firing, and the count has doubled.
     #[serde(rename = "monitor.spread")]
     Spread,
+    /// Hosts have started to match while its alarm is open.
+    #[serde(rename = "monitor.changed")]
+    Changed,
     #[serde(rename = "monitor.recovered")]
     Recovered,
     #[serde(rename = "monitor.suspect")]
@@ -175,8 +217,18 @@ pub struct EventData {
     pub count: Option<u64>,
     pub status: Option<Status>,
     pub answer_id: Option<String>,
-    /// Up to 10 of the matches. The saved answer has more.
+    /// Up to 10 of the matches, which for `monitor.changed` are new ones. The saved answer has more.
     pub hosts: Vec<String>,
+    /// How many hosts started to match at this check.
+    #[serde(default)]
+    pub new_matches: u64,
+    /// Up to 100 of them.
+    #[serde(default)]
+    pub new_hosts: Vec<String>,
+    /// Since when the monitor had been clearing before this check, if it had.
+    #[serde(default)]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub clearing_since: Option<Timestamp>,
     /// The event in a sentence.
     pub text: String,
     /// The monitor's page in the console.
@@ -226,6 +278,16 @@ pub struct MonitorHistory {
 }
 
 impl Check {
+    /// Unplugging the matches must not make room for as many new ones.
+    pub fn known_matches(&self) -> u64 {
+        self.count.unwrap_or(0) + self.unconfirmed
+    }
+
+    /// Whether `count` is the whole truth, and not only a floor.
+    pub fn is_whole(&self) -> bool {
+        self.health() == Health::Verified && self.at_most <= self.count
+    }
+
     pub fn health(&self) -> Health {
         match self.status {
             Status::Verified if self.reason.is_none() => Health::Verified,

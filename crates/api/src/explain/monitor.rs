@@ -1,7 +1,5 @@
 //! The words about a monitor's checks.
 
-use tallyproof_sketch::Status;
-
 use super::sentences::{NO_ANSWER, NO_MATCH_HEARD, hosts_match};
 use crate::figures::{floor_or_count, upper_first};
 use crate::monitor::Check;
@@ -11,16 +9,12 @@ pub fn check_headline(check: &Check) -> String {
     match check.count {
         None if has_failed => "The question failed on too many hosts".into(),
         None => NO_ANSWER.into(),
-        Some(0) if !is_whole(check) => NO_MATCH_HEARD.into(),
-        Some(count) => upper_first(&hosts_match(count, is_whole(check))),
+        Some(0) if !check.is_whole() => NO_MATCH_HEARD.into(),
+        Some(count) => upper_first(&hosts_match(count, check.is_whole())),
     }
 }
 
 /// The count in a table, where there is no room for words.
 pub fn check_figure(check: &Check) -> String {
-    floor_or_count(check.count, is_whole(check))
-}
-
-fn is_whole(check: &Check) -> bool {
-    check.status == Status::Verified && check.reason.is_none() && check.at_most <= check.count
+    floor_or_count(check.count, check.is_whole())
 }

@@ -2,6 +2,7 @@
 //! project's own library.
 
 use std::{
+    collections::BTreeSet,
     fs,
     io::{BufRead, BufReader, Read, Write},
     net::{TcpListener, TcpStream},
@@ -69,11 +70,13 @@ impl Receiver {
         self.state.lock().unwrap().calls.iter().map(verified).collect()
     }
 
-    /// The types of the calls, without repeats of an ID.
+    /// The types of the calls, without repeats of an ID. It leaves out `changed`, which comes if a
+    /// sweep sees only part of an outbreak.
     fn events(&self, secret: &str) -> Vec<String> {
         let mut calls = self.calls(secret);
         calls.dedup();
-        calls.iter().map(|(_, body)| text(&body["type"]).replace("monitor.", "")).collect()
+        let types = calls.iter().map(|(_, body)| text(&body["type"]).replace("monitor.", ""));
+        types.filter(|it| it != "changed").collect()
     }
 }
 
@@ -138,8 +141,11 @@ fn an_outbreak_fires_once_though_two_leaders_die_and_one_is_in_mid_call() {
     receiver.reply_with(204);
     eventually("the next leader repeats the call", || receiver.calls(&secret).len() > 1);
     eventually("it is accepted", || get(&rig, "/v1/monitors/outbreak")["pending_calls"] == 0);
+    await_checks(&rig, "outbreak", 2);
+    eventually("no call waits", || get(&rig, "/v1/monitors/outbreak")["pending_calls"] == 0);
     let calls = receiver.calls(&secret);
-    assert!(calls.iter().all(|call| *call == calls[0]), "{calls:?}");
+    let is_new_match = |call: &(String, Value)| call.1["type"] == "monitor.changed";
+    assert!(calls.iter().all(|call| *call == calls[0] || is_new_match(call)), "{calls:?}");
 
     rig.fault(&["kill", &leader(&rig)]);
     await_checks(&rig, "outbreak", 4);
@@ -157,7 +163,8 @@ fn an_outbreak_fires_once_though_two_leaders_die_and_one_is_in_mid_call() {
     eventually("it recovers", || receiver.events(&secret).len() > 1);
     await_checks(&rig, "outbreak", 3);
     assert_eq!(receiver.events(&secret), ["firing", "recovered"]);
-    assert_eq!(list(&get(&rig, "/v1/queries")["answers"]).len(), 2, "only events are saved");
+    let events = list(&get(&rig, "/v1/monitors/outbreak/history")["events"]).len();
+    assert_eq!(list(&get(&rig, "/v1/queries")["answers"]).len(), events, "only events are saved");
 }
 
 #[test]
@@ -200,6 +207,154 @@ fn await_check(rig: &Rig, field: &str, value: u64) {
     eventually("a check sees it", || get(rig, "/v1/monitors/m")["last_check"][field] == value);
 }
 
+/// Waits until the monitor is clearing, and names just these hosts. Then checks that it stays so.
+fn await_awaited(rig: &Rig, hosts: impl IntoIterator<Item = usize>) -> Value {
+    let expected = BTreeSet::from_iter(hosts.into_iter().map(|n| format!("h{n}")));
+    let is_so = |monitor: &Value| {
+        let named = list(&monitor["awaited_hosts"]).iter().map(|it| text(it).to_owned());
+        monitor["state"] == "clearing" && BTreeSet::from_iter(named) == expected
+    };
+    eventually(&format!("it awaits {expected:?}"), || is_so(&get(rig, "/v1/monitors/m")));
+    await_checks(rig, "m", 3);
+    let monitor = get(rig, "/v1/monitors/m");
+    assert!(is_so(&monitor) && monitor["firing_since"].is_string(), "{monitor}");
+    assert_eq!(monitor["awaited_count"], expected.len());
+    monitor
+}
+
+/// The events about the alarm, oldest first, once the monitor has recovered.
+fn await_recovery(rig: &Rig) -> Vec<Value> {
+    eventually("it recovers", || get(rig, "/v1/monitors/m")["state"] == "ok");
+    let mut events = list(&get(rig, "/v1/monitors/m/history")["events"]).to_vec();
+    events.retain(|it| !["suspect", "stopped", "resumed"].contains(&&text(&it["type"])[8..]));
+    events.reverse();
+    events
+}
+
+fn types(events: &[Value]) -> Vec<&str> {
+    events.iter().map(|it| &text(&it["type"])[8..]).collect()
+}
+
+#[test]
+fn an_alarm_awaits_unheard_switched_off_and_failing_hosts_through_a_restart_and_can_fire_again() {
+    let rig = Rig::with_inventory(&["--loss", "0"]);
+    let infected = |hosts, is: bool| strike(&rig, "facts", hosts, json!({ "infected": is }));
+    infect(&rig, 1);
+    put(&rig, "m", json!({ "where": "infected", "every_s": 1 }));
+    await_check(&rig, "count", 1);
+    strike(&rig, "unplug", 50..51, json!({}));
+    strike(&rig, "switch-off", 60..64, json!({}));
+    strike(&rig, "facts", 80..81, json!({}));
+    await_check(&rig, "at_most", 7);
+    infected(0..1, false);
+    let awaited = [50, 60, 61, 62, 63, 80];
+    assert_eq!(await_awaited(&rig, awaited)["last_check"]["at_most"], 6);
+    let shown = printed(&rig, &["monitor", "show", "m"]);
+    assert!(shown.starts_with("CLEARING") && shown.contains("h63"), "{shown}");
+
+    rig.fault(&["kill", &leader(&rig)]);
+    await_awaited(&rig, awaited);
+    for action in ["kill", "start"] {
+        rig.fault(&[action, "q1", "q2", "q3", "q4", "q5"]);
+    }
+    eventually("they are back", || rig.ask("true").1["saved"] == true);
+    await_awaited(&rig, awaited);
+
+    infected(80..81, true);
+    eventually("it fires again", || get(&rig, "/v1/monitors/m")["state"] == "firing");
+    infected(80..81, false);
+    await_awaited(&rig, [50, 60, 61, 62, 63]);
+    rig.fault(&["heal"]);
+    let events = await_recovery(&rig);
+    assert_eq!(types(&events), ["firing", "firing", "recovered"]);
+    assert_eq!(events[1]["data"]["new_hosts"], json!(["h80"]));
+    assert!(text(&events[1]["data"]["text"]).contains("firing again"));
+}
+
+#[test]
+fn a_no_is_remembered_until_the_question_changes_and_none_is_needed_from_out_of_scope() {
+    let rig = Rig::with_inventory(&["--loss", "0"]);
+    let set = |question: &str| put(&rig, "m", json!({ "where": question, "every_s": 1 }));
+    infect(&rig, 1);
+    set("infected && store != 's9' && host != 'h8'");
+    await_check(&rig, "count", 1);
+    strike(&rig, "switch-off", 8..10, json!({}));
+    strike(&rig, "facts", 80..81, json!({}));
+    await_check(&rig, "at_most", 2);
+    strike(&rig, "facts", 0..1, json!({ "infected": false }));
+    await_awaited(&rig, [80]);
+    strike(&rig, "switch-off", 20..22, json!({}));
+    await_check(&rig, "at_most", 3);
+    await_awaited(&rig, [80]);
+
+    set("infected && store != 's9'");
+    await_awaited(&rig, [8, 20, 21, 80]);
+    rig.fault(&["heal"]);
+    await_awaited(&rig, [80]);
+    strike(&rig, "switch-off", 30..32, json!({}));
+    await_check(&rig, "at_most", 3);
+    strike(&rig, "facts", 80..81, json!({ "infected": false }));
+    assert_eq!(types(&await_recovery(&rig)), ["firing", "recovered"]);
+}
+
+#[test]
+fn a_twentieth_that_was_away_before_the_alarm_is_excused_and_a_host_that_goes_later_is_not() {
+    let rig = Rig::with_inventory(&["--check-in-s", "10"]);
+    infect(&rig, 0);
+    rig.verified("infected");
+    strike(&rig, "unplug", 100..110, json!({}));
+    eventually("they are away", || rig.ask("infected").1["away"] == 10);
+    put(&rig, "m", json!({ "where": "infected", "every_s": 1 }));
+    let outbreak = || {
+        strike(&rig, "facts", 0..1, json!({ "infected": true }));
+        eventually("it fires", || get(&rig, "/v1/monitors/m")["state"] == "firing");
+    };
+    let cure = || strike(&rig, "facts", 0..1, json!({ "infected": false }));
+    outbreak();
+    cure();
+    let events = await_recovery(&rig);
+    assert!(text(&events[1]["data"]["text"]).contains("did not wait for 10 away"), "{events:?}");
+
+    outbreak();
+    strike(&rig, "unplug", 50..51, json!({}));
+    eventually("one more is away", || rig.ask("infected").1["away"] == 11);
+    cure();
+    await_awaited(&rig, [50]);
+    eventually("all have expired", || {
+        rig.tallyproof(&["host", "expire", "--unseen-for", "30s"]);
+        rig.ask("infected").1["dormant"] == 11
+    });
+    assert_eq!(await_awaited(&rig, [50])["last_check"]["excused"], 10);
+    assert!(rig.tallyproof(&["host", "revoke", "h50"]).status.success());
+    assert_eq!(types(&await_recovery(&rig)), ["firing", "recovered", "firing", "recovered"]);
+}
+
+#[test]
+fn a_webhook_hears_of_each_host_that_starts_to_match_and_not_of_one_that_comes_back() {
+    let (rig, receiver) = (Rig::with_inventory(&["--loss", "0"]), Receiver::start(Some(200)));
+    infect(&rig, 9);
+    eventually("the facts are read", || rig.ask("infected").1["count"] == 9);
+    let body =
+        json!({ "where": "infected", "every_s": 1, "webhook": receiver.url, "secret": SECRET });
+    put(&rig, "m", body);
+    await_check(&rig, "count", 9);
+    strike(&rig, "switch-off", 0..1, json!({}));
+    await_check(&rig, "unconfirmed", 1);
+    rig.fault(&["heal"]);
+    await_check(&rig, "count", 9);
+    strike(&rig, "facts", 4..9, json!({ "infected": false }));
+    strike(&rig, "facts", 70..72, json!({ "infected": true }));
+    await_check(&rig, "count", 6);
+    await_checks(&rig, "m", 3);
+    eventually("no call waits", || get(&rig, "/v1/monitors/m")["pending_calls"] == 0);
+    let mut calls = receiver.calls(SECRET);
+    calls.dedup();
+    let changed = calls.iter().map(|it| &it.1).filter(|it| it["type"] == "monitor.changed");
+    let mut hosts = Vec::from_iter(changed.flat_map(|it| list(&it["data"]["hosts"])).map(text));
+    hosts.sort();
+    assert_eq!(hosts, ["h70", "h71"]);
+}
+
 fn printed(rig: &Rig, words: &[&str]) -> String {
     String::from_utf8(rig.tallyproof(words).stdout).unwrap()
 }
@@ -217,8 +372,10 @@ fn a_monitor_does_not_recover_while_its_question_fails_on_many_hosts() {
     assert!(monitor["firing_since"].is_string(), "{monitor}");
     await_check(&rig, "at_most", 120);
 
-    // A few hosts that always fail do not keep it firing.
+    // Even a few hosts that fail have not said no.
     strike(&rig, "facts", 80..195, json!({ "infected": false }));
+    await_awaited(&rig, 195..200);
+    strike(&rig, "facts", 195..200, json!({ "infected": false }));
     eventually("it recovers", || get(&rig, "/v1/monitors/m")["firing_since"].is_null());
 }
 

@@ -14,6 +14,7 @@ const HEALTH = { suspect: "Suspect answers", stopped: "No answers" };
 const EVENTS = {
   "monitor.firing": ["bad", "Fired"],
   "monitor.spread": ["bad", "Spread"],
+  "monitor.changed": ["bad", "New matches"],
   "monitor.recovered": ["good", "Recovered"],
   "monitor.suspect": ["warn", "Suspect"],
   "monitor.stopped": ["warn", "Stopped"],
@@ -126,7 +127,7 @@ function detailView(monitor, { checks, events }, actions) {
     asked_at: check.at,
     interval: check.count == null ? null : [check.count, check.at_most],
   }));
-  const unnamed = monitor.unconfirmed_count - monitor.unconfirmed_hosts.length;
+  const began = monitor.clearing_since ? "Fired" : "Firing since";
   const waiting = `${plural(monitor.pending_calls, "call")} will be tried again.`;
   return [
     h(
@@ -141,20 +142,24 @@ function detailView(monitor, { checks, events }, actions) {
       h("h2.headline", monitor.headline ?? "Waiting for the first check"),
       h(
         "p.advice",
-        firing_since && h("strong", `Firing since ${moment(firing_since)}. `),
+        firing_since && h("strong", `${began} ${moment(firing_since)}. `),
+        monitor.clearing_since && h("strong", `Clearing since ${moment(monitor.clearing_since)}. `),
         `It is asked every ${period(monitor.every_s)}, and fires above ${number(above)}. `,
         `It belongs to ${owner}. `,
         webhook ? `It calls ${host(webhook)}. ` : "It has no webhook. ",
         firing_since && last_check?.count <= above && stillFiring(last_check, above),
       ),
       monitor.warnings.map((warning) => h("p.notable", withCode(sentence(warning)))),
-      monitor.unconfirmed_hosts.length > 0 &&
-        h(
-          "p.notable",
-          "These matched, and count until they say no or are revoked: ",
-          monitor.unconfirmed_hosts.map((name, n) => [n > 0 && ", ", hostLink(name)]),
-          unnamed > 0 && `, and ${number(unnamed)} more`,
-        ),
+      namedHosts(
+        "These matched, and count until they say no or are revoked: ",
+        monitor.unconfirmed_hosts,
+        monitor.unconfirmed_count,
+      ),
+      namedHosts(
+        "These could match, and hold up its recovery until they say no or are revoked: ",
+        monitor.awaited_hosts,
+        monitor.awaited_count,
+      ),
       last_check?.reason && h("p.notable", sentence(last_check.reason)),
       webhook_error && h("p.problem", `${sentence(webhook_error)} ${waiting}`),
       points.length > 0 && [
@@ -181,11 +186,23 @@ function detailView(monitor, { checks, events }, actions) {
   ];
 }
 
-function stillFiring({ status, reason, at_most }, above) {
+/**
+ * @param {string} title
+ * @param {string[]} first The first few of the hosts.
+ * @param {number} count
+ */
+function namedHosts(title, first, count) {
+  const links = first.map((name, n) => [n > 0 && ", ", hostLink(name)]);
+  const more = count > first.length && `, and ${number(count - first.length)} more`;
+  return first.length > 0 && h("p.notable", title, links, more);
+}
+
+function stillFiring({ status, reason, count, unconfirmed, awaited }, above) {
   if (status !== "verified") return "Only verified answers can show that it has recovered.";
   if (reason) return "It cannot recover while an outbreak could pass unseen.";
-  return at_most > above
-    ? `With the hosts that are missing or now fail, up to ${number(at_most)} could match.`
+  const open = unconfirmed + (awaited ?? 0);
+  return count + open > above
+    ? `It is waiting for a no from ${plural(open, "host")}.`
     : "One more check like this, and it has recovered.";
 }
 
@@ -224,9 +241,10 @@ function deliveryView(delivery) {
   return delivery.error ? h("span.problem", `${plural(delivery.attempts, "failure")}`) : "Waiting";
 }
 
-function stateBadges({ firing_since, health, overdue, last_check, warnings }) {
+function stateBadges({ state, health, overdue, last_check, warnings }) {
   const badges = [
-    firing_since && h("span.badge.bad", "Firing"),
+    state === "firing" && h("span.badge.bad", "Firing"),
+    state === "clearing" && h("span.badge.warn", "Clearing"),
     HEALTH[health] && h("span.badge.warn", overdue ? "Not being checked" : HEALTH[health]),
   ].filter(Boolean);
   if (badges.length > 0) return badges;
@@ -236,8 +254,8 @@ function stateBadges({ firing_since, health, overdue, last_check, warnings }) {
   return warnings.length > 0 ? h("span.badge.warn", "Has a warning") : h("span.badge.good", "OK");
 }
 
-function tone({ firing_since, health, last_check, warnings }) {
-  if (firing_since) return "bad";
+function tone({ state, health, last_check, warnings }) {
+  if (state !== "ok") return state === "firing" ? "bad" : "warn";
   const isWell = health === "verified" && last_check && !last_check.reason;
   return isWell && warnings.length === 0 ? "good" : "warn";
 }

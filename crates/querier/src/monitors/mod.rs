@@ -5,10 +5,12 @@
 //! leader carries on from there, and two queriers that both think they lead cannot make the same
 //! event twice.
 
+mod clearing;
 pub mod delivery;
 mod destination;
 pub mod event_log;
 mod matches;
+mod memory;
 pub mod outage;
 mod overlap;
 pub mod owners;
@@ -17,6 +19,7 @@ pub mod schedule;
 mod state;
 pub mod stored;
 mod upgrade;
+mod verdicts;
 pub mod webhook;
 
 use std::time::Instant;
@@ -28,8 +31,8 @@ use tallyproof_ledger::{Change, Ledger, Scan};
 use tallyproof_question::Question;
 
 use self::stored::{
-    CHECKS, DEFINITIONS, Definition, EVENTS, MATCHES, OUTBOX, STATES, Stored, find, missing, read,
-    read_all, rows_of,
+    CHECKS, CLEARED, DEFINITIONS, Definition, EVENTS, EXCUSED, MATCHES, OUTBOX, STATES, Stored,
+    find, missing, read, read_all, rows_of,
 };
 use crate::access::sensitive;
 use crate::access::tokens::TokenStore;
@@ -87,6 +90,8 @@ pub async fn set(
             if state.firing_since.is_none() {
                 change = change.delete(MATCHES, name);
             }
+            // A no to the old question is none to the new one.
+            change = change.delete(CLEARED, name);
             (state.last_check, change) = (None, clear(ledger, change, CHECKS, name)?);
             state.warnings.clear();
         } else if !is_moved {
@@ -105,7 +110,8 @@ pub async fn delete(ledger: &Ledger, by: &Token, name: &str) -> Result<(), Refus
     change(ledger, by, name, |old| {
         old.ok_or_else(|| missing(name))?;
         let change = tables::audited(&by.name, "monitor.delete", name);
-        let change = change.delete(DEFINITIONS, name).delete(STATES, name).delete(MATCHES, name);
+        let rows = [DEFINITIONS, STATES, MATCHES, EXCUSED, CLEARED];
+        let change = rows.into_iter().fold(change, |change, table| change.delete(table, name));
         let clear = |change, table| clear(ledger, change, table, name);
         [CHECKS, EVENTS, OUTBOX].into_iter().try_fold(change, clear)
     })

@@ -111,6 +111,6 @@ async fn tell(
     check: &Check,
 ) -> bool {
     let Some(to) = &monitor.definition.webhook else { return true };
-    let payload = webhooks.payload(&monitor.definition, kind, Some(check), &[]);
+    let payload = webhooks.payload(&monitor.definition, kind, Some(check), &<_>::default());
     webhooks.call(to, &id, &payload, webhook::TIMEOUT).await.is_ok()
 }

@@ -9,24 +9,26 @@ use futures_util::FutureExt;
 use jiff::Timestamp;
 use tallyproof_api::monitor::{Delivery, DeliveryState, Event, Health};
 use tallyproof_ledger::{Change, Changed, Ledger, Revision};
-use tallyproof_sketch::{AgentSet, Answer, Evidence, Query, Serial};
+use tallyproof_sketch::{Answer, Evidence, Query, Serial};
 use tokio::task::JoinSet;
 
 use super::event_log::{self, LoggedEvent};
-use super::matches::Matches;
+use super::memory::{Findings, Memory, Sighting};
 use super::overlap::ask_beside;
 use super::rest::Rest;
 use super::stored::{
-    CHECKS, DEFINITIONS, Definition, EVENTS, KEPT_CHECKS, KEPT_EVENTS, MATCHES, OUTBOX, STATES,
-    Stored, numbered, read, read_all,
+    CHECKS, DEFINITIONS, Definition, EVENTS, KEPT_CHECKS, OUTBOX, STATES, Stored, numbered,
+    prune_events, read, read_all,
 };
-use super::webhook::{self, Webhooks};
+use super::verdicts::Verdicts;
+use super::webhook::{self, Particulars, Webhooks};
 use super::{state, upgrade};
 use crate::asking::handover::{Handover, PING_EVERY};
 use crate::asking::pipeline::{self, Pipeline};
 use crate::asking::sweeper::Counted;
 use crate::blocking::run_blocking;
 use crate::deadlines::{REPLY_WITHIN, ledger_deadline};
+use crate::fleet::outsiders::Outsiders;
 use crate::fleet::registry::Fleet;
 use crate::overlay::Asker;
 use crate::refusal::Refusal;
@@ -48,6 +50,7 @@ const CONFIRM_AFTER: Duration = Duration::from_secs(1);
 pub struct Schedule {
     ledger: Ledger,
     fleet: Arc<Fleet>,
+    outsiders: Arc<Outsiders>,
     handover: Arc<Handover>,
     pipeline: Arc<Pipeline>,
     webhooks: Arc<Webhooks>,
@@ -91,11 +94,12 @@ impl Schedule {
     pub fn new(
         ledger: Ledger,
         fleet: Arc<Fleet>,
+        outsiders: Arc<Outsiders>,
         handover: Arc<Handover>,
         pipeline: Arc<Pipeline>,
         webhooks: Arc<Webhooks>,
     ) -> Self {
-        Self { ledger, fleet, handover, pipeline, webhooks, progress: Mutex::default() }
+        Self { ledger, fleet, outsiders, handover, pipeline, webhooks, progress: Mutex::default() }
     }
 
     pub async fn run(self: Arc<Self>) {
@@ -144,7 +148,9 @@ impl Schedule {
     async fn check_all(self: &Arc<Self>, group: Vec<Stored>, at: Timestamp) -> bool {
         let mut checks = JoinSet::new();
         for monitor in group {
-            let (name, check) = (monitor.definition.name.clone(), self.clone().check(monitor, at));
+            // The future is too large for a debug build's stack.
+            let name = monitor.definition.name.clone();
+            let check = Box::pin(self.clone().check(monitor, at));
             self.progress().running.insert(name.clone());
             checks.spawn(async { (name, check.await) });
         }
@@ -227,42 +233,40 @@ impl Schedule {
     ) -> Result<bool, Refusal> {
         let mut change = monitor.expected_by(Change::new());
         let (definition, name) = (&monitor.definition, &monitor.definition.name);
-        let saved: Option<AgentSet> = tables::get(&self.ledger, MATCHES, name)?;
-        let before = match &saved {
-            None if monitor.state.firing_since.is_some() => {
-                let registry = self.fleet.registry();
-                upgrade::inherit(&self.ledger, registry, name, &mut monitor.state).await?
-            }
-            saved => saved.clone().unwrap_or_default(),
-        };
+        let (saved, registry) = (Memory::read(&self.ledger, name)?, self.fleet.registry());
+        let before =
+            upgrade::inherit(&self.ledger, registry, name, &mut monitor.state, saved.clone());
+        let before = before.await?;
         let mut state = monitor.state.clone();
-        let asked = async { self.compare(counted.await?, &before, state.unknown.clone()).await };
-        let (mut check, counted, after) = match asked.await {
-            Ok((counted, matches)) => {
-                let check = state::answered(at, &counted.answer, matches.unconfirmed);
-                let check = matches.complete(check);
-                state.unconfirmed_count = matches.unconfirmed;
-                state.unconfirmed_hosts = matches.unconfirmed_hosts;
-                state.unknown = matches.unknown;
+        let mut about = Particulars { clearing_since: state.clearing_since, ..<_>::default() };
+        let asked =
+            async { self.compare(counted.await?, before.clone(), at, definition.above).await };
+        let (mut check, counted, mut after) = match asked.await {
+            Ok((counted, found)) => {
+                state.unconfirmed_count = found.check.unconfirmed;
+                state.unconfirmed_hosts = found.unconfirmed_hosts;
+                state.awaited_count = found.check.awaited.unwrap_or(0);
+                state.awaited_hosts = found.awaited_hosts;
                 state.warnings = counted.answer.warnings.clone();
-                state.warnings.extend(matches.warning);
-                (check, Some(counted), matches.all)
+                about.new_hosts = found.new_hosts;
+                (found.check, Some(counted), found.memory)
             }
             Err(refusal) => (state::refused(at, refusal.reason), None, before),
         };
-        if saved.as_ref() != Some(&after) {
-            change = change.put(MATCHES, name, tables::encode(&after));
-        }
         let has_told = monitor.has_told(&self.ledger, &check)?;
         if definition.webhook.is_some() && state.health != Health::Verified {
             let call = monitor.health_call(&self.ledger)?;
             state.owes_health |= matches!(call, None | Some(DeliveryState::Failed));
         }
         let events = state.update(check.clone(), definition.above, has_told);
+        if state.firing_since.is_none() {
+            after.end_alarm();
+            (state.awaited_count, state.awaited_hosts) = (0, Vec::new());
+        }
+        change = after.write(&saved, name, change);
 
-        let mut hosts = Vec::new();
         if let Some(counted) = counted.filter(|_| !events.is_empty()) {
-            hosts = counted.answer.hosts.clone();
+            about.hosts = counted.answer.hosts.clone();
             check.answer_id = self.save(&monitor, counted).await;
         }
 
@@ -273,7 +277,7 @@ impl Schedule {
         for &kind in &events {
             // The ID is random and not the event's number, which would be reused after a restore.
             let id = webhook::new_id();
-            let payload = self.webhooks.payload(definition, kind, Some(&check), &hosts);
+            let payload = self.webhooks.payload(definition, kind, Some(&check), &about);
             let logged = LoggedEvent { id: id.clone(), payload: payload.clone() };
             change = event_log::append(&self.ledger, change, &logged)?;
             let delivery = definition.webhook.as_ref().map(|_| Delivery::default());
@@ -282,13 +286,12 @@ impl Schedule {
                 change = change.put(OUTBOX, &key, Vec::new());
             }
             change = change.put(EVENTS, &key, tables::encode(&Event { id, payload, delivery }));
-            if let Some(oldest) = state.events.checked_sub(KEPT_EVENTS).map(|it| numbered(name, it))
-            {
-                change = change.delete(EVENTS, &oldest).delete(OUTBOX, &oldest);
-            }
             state.events += 1;
         }
-        let is_unconfirmed = check.health() != state.health;
+        if !events.is_empty() {
+            change = prune_events(&self.ledger, change, name, &state)?;
+        }
+        let is_unconfirmed = state.is_doubted_by(&check);
         (state.last_check, state.checked_revision) = (Some(check), monitor.revision);
         state.checks += 1;
         change = change.put(STATES, name, tables::encode(&state));
@@ -305,16 +308,20 @@ impl Schedule {
     async fn compare(
         &self,
         counted: Counted,
-        before: &AgentSet,
-        unknown: Option<AgentSet>,
-    ) -> Result<(Counted, Matches), Refusal> {
+        before: Memory,
+        at: Timestamp,
+        above: u32,
+    ) -> Result<(Counted, Findings), Refusal> {
         if !counted.is_current() {
             return Err(Refusal::unavailable("the querier that asked was out of touch"));
         }
-        let (fleet, before) = (self.fleet.clone(), before.clone());
+        let (fleet, turned_away) =
+            (self.fleet.clone(), self.outsiders.known().await?.turned_away());
         run_blocking(move || {
-            let matches = Matches::after(&before, unknown.as_ref(), &counted.evidence, &fleet)?;
-            Ok((counted, matches))
+            let verdicts = Verdicts::read(&counted.evidence, fleet.registry())?;
+            let sighting = Sighting { at, above, answer: &counted.answer, verdicts, turned_away };
+            let found = before.take_in(sighting, &fleet);
+            Ok((counted, found))
         })
         .await
     }

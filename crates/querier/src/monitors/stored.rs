@@ -4,7 +4,7 @@ use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tallyproof_api::explain;
 use tallyproof_api::monitor::{
-    Check, DeliveryState, Event, EventType, Health, Monitor, NewMonitor,
+    AlarmState, Check, DeliveryState, Event, EventType, Health, Monitor, NewMonitor,
 };
 use tallyproof_api::token::{Role, Token};
 use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan};
@@ -19,8 +19,11 @@ use crate::tables;
 pub const DEFINITIONS: &str = "monitors";
 /// A [`State`] by name.
 pub const STATES: &str = "monitor-states";
-/// The set of its matches by name. A row changes only together with that monitor's state.
+/// The sets of a [`Memory`](super::memory::Memory) by name. A row changes only together with that
+/// monitor's state.
 pub const MATCHES: &str = "monitor-matches";
+pub const EXCUSED: &str = "monitor-excused";
+pub const CLEARED: &str = "monitor-cleared";
 /// Checks and events are keyed by [`numbered`].
 pub const CHECKS: &str = "monitor-checks";
 pub const EVENTS: &str = "monitor-events";
@@ -29,7 +32,11 @@ pub const OUTBOX: &str = "monitor-outbox";
 
 /// The checks kept for each monitor. At one check a minute that is a day.
 pub const KEPT_CHECKS: u64 = 1440;
-pub const KEPT_EVENTS: u64 = 100;
+const KEPT_EVENTS: u64 = 100;
+/// How far back events are kept if the webhook has yet to accept them.
+const KEPT_PENDING: u64 = 1440;
+/// How many of the oldest events each new one looks at.
+const PRUNED_TOGETHER: usize = 8;
 
 /// A check may be late by `LEAST_GRACE` and one period, of which at most `MORE_GRACE` counts.
 const LEAST_GRACE: SignedDuration = SignedDuration::from_secs(30);
@@ -81,6 +88,29 @@ pub fn read_all(ledger: &Ledger) -> Result<Vec<Stored>, Refusal> {
 /// Keys that sort by monitor, and then by number. No name holds a slash.
 pub fn numbered(name: &str, number: u64) -> String {
     format!("{name}/{number:012}")
+}
+
+/// Makes `change` delete a few events that are too old. `monitor.changed` can come at every check, and
+/// must push out neither calls that are owed nor the record that the webhook has been told of an alarm.
+pub fn prune_events(
+    ledger: &Ledger,
+    mut change: Change,
+    name: &str,
+    state: &State,
+) -> Result<Change, Refusal> {
+    for Row { key, .. } in ledger.scan(EVENTS, Scan { limit: PRUNED_TOGETHER, ..rows_of(name) })? {
+        let kept = if ledger.get(OUTBOX, &key)?.is_some() { KEPT_PENDING } else { KEPT_EVENTS };
+        if is_spent(&key, name, state, kept) {
+            change = change.delete(EVENTS, &key).delete(OUTBOX, &key);
+        }
+    }
+    Ok(change)
+}
+
+fn is_spent(key: &str, name: &str, state: &State, kept: u64) -> bool {
+    let mut in_force = [Some(state.last_alarm), state.last_trouble].into_iter().flatten();
+    *key < *numbered(name, state.events.saturating_sub(kept))
+        && in_force.all(|it| numbered(name, it) != key)
 }
 
 pub fn rows_of(name: &str) -> Scan {
@@ -144,7 +174,7 @@ impl Stored {
         )
     }
 
-    /// The last `firing` or `spread` event, unless newer events have pushed it out.
+    /// The last `firing` or `spread` event.
     pub fn alarm(&self, ledger: &Ledger) -> Result<Option<Event>, Refusal> {
         tables::get(ledger, EVENTS, &numbered(&self.definition.name, self.state.last_alarm))
     }
@@ -208,17 +238,37 @@ impl Stored {
             secret: None,
             set_by: definition.set_by,
             set_at: definition.set_at,
+            state: match (state.firing_since, state.clearing_since) {
+                (None, _) => AlarmState::Ok,
+                (Some(_), None) => AlarmState::Firing,
+                (Some(_), Some(_)) => AlarmState::Clearing,
+            },
             firing_since: state.firing_since,
+            clearing_since: state.clearing_since,
             health: if overdue { Health::Stopped } else { state.shown_health() },
             overdue,
             warnings: overdue.then(|| OVERDUE.into()).into_iter().chain(state.warnings).collect(),
             unconfirmed_count: state.unconfirmed_count.max(state.unconfirmed_hosts.len() as u64),
             unconfirmed_hosts: state.unconfirmed_hosts,
+            awaited_count: state.awaited_count,
+            awaited_hosts: state.awaited_hosts,
             headline: state.last_check.as_ref().map(explain::check_headline),
             figure: state.last_check.as_ref().map(explain::check_figure),
             last_check: state.last_check,
             pending_calls: pending.len(),
             webhook_error: oldest.and_then(|event| event.delivery?.error),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn later_events_do_not_push_out_the_last_alarm_or_the_last_trouble() {
+        let state = State { events: 105, last_alarm: 1, last_trouble: Some(3), ..State::default() };
+        let spent = (0..105).filter(|&it| is_spent(&numbered("m", it), "m", &state, KEPT_EVENTS));
+        assert_eq!(Vec::from_iter(spent), [0, 2, 4]);
     }
 }

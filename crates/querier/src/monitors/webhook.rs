@@ -26,6 +26,15 @@ const TEST_TIMEOUT: Duration = Duration::from_secs(4);
 
 const HOSTS_SENT: usize = 10;
 
+/// What an event says beyond its check.
+#[derive(Default)]
+pub struct Particulars {
+    pub hosts: Vec<String>,
+    pub new_hosts: Vec<String>,
+    /// As it was before the check.
+    pub clearing_since: Option<Timestamp>,
+}
+
 pub struct Webhooks {
     outbound: Outbound,
     metrics: Arc<Metrics>,
@@ -44,7 +53,7 @@ impl Webhooks {
             return Err(Refusal::conflict(format!("{name} has no webhook")));
         };
         let check = monitor.state.last_check.as_ref();
-        let payload = self.payload(&monitor.definition, EventType::Test, check, &[]);
+        let payload = self.payload(&monitor.definition, EventType::Test, check, &<_>::default());
         tracing::info!(monitor = name, by, "testing a webhook");
         let outcome = self.call(webhook, &new_id(), &payload, TEST_TIMEOUT).await;
         outcome.map_err(|error| Refusal::new(StatusCode::FAILED_DEPENDENCY, error))
@@ -79,7 +88,7 @@ impl Webhooks {
         monitor: &Definition,
         kind: EventType,
         check: Option<&Check>,
-        hosts: &[String],
+        about: &Particulars,
     ) -> Payload {
         let Definition { name, above, .. } = monitor;
         let count = check.and_then(|check| check.count);
@@ -87,23 +96,47 @@ impl Webhooks {
             1 => "1 host matches".into(),
             count => format!("{count} hosts match"),
         };
+        let is_floor = check.is_some_and(|it| it.count > Some(0) && !it.is_whole());
+        let matching = match is_floor && kind != EventType::Recovered {
+            true => format!("at least {matching}"),
+            false => matching,
+        };
         let reason = check.and_then(|check| check.reason.as_deref()).unwrap_or_default();
         let more = match check.map_or(0, |check| check.unconfirmed) {
             0 => String::new(),
             hosts => format!(" and {hosts} more did when they last answered"),
         };
-        let size = check.map_or(0, |check| check.count.unwrap_or(0) + check.unconfirmed);
+        let size = check.map_or(0, Check::known_matches);
+        let new_matches = check.map_or(0, |check| check.new_matches);
+        let again = if about.clearing_since.is_some() { " again" } else { "" };
+        let left = match check.and_then(|check| check.awaited).unwrap_or(0) {
+            0 => String::new(),
+            hosts => format!(", and {hosts} more may"),
+        };
+        let excused = match check.map_or(0, |check| check.excused) {
+            0 => String::new(),
+            hosts => format!(". It did not wait for {hosts} away since before the alarm"),
+        };
+        let hosts = if kind == EventType::Changed { &about.new_hosts } else { &about.hosts };
         let text = match kind {
             EventType::Firing if size <= (*above).into() => {
                 format!("{name} is still firing: more than {above} may match")
             }
             EventType::Firing => {
-                format!("{name} is firing: {matching}{more}, which is above {above}")
+                format!("{name} is firing{again}: {matching}{more}, which is above {above}")
             }
             EventType::Spread => {
                 format!("{name} is spreading: {matching}{more}, at least twice as many as before")
             }
-            EventType::Recovered => format!("{name} has recovered: {matching}"),
+            EventType::Changed if new_matches == 1 => {
+                format!("{name} has a new match: {matching}{more}")
+            }
+            EventType::Changed => {
+                format!("{name} has {new_matches} new matches: {matching}{more}")
+            }
+            EventType::Recovered => {
+                format!("{name} has recovered: {matching}{more}{left}{excused}")
+            }
             EventType::Suspect => {
                 format!("{name} gets answers that may be low: {reason}")
             }
@@ -119,6 +152,9 @@ impl Webhooks {
             status: check.map(|check| check.status),
             answer_id: check.and_then(|check| check.answer_id.clone()),
             hosts: hosts.iter().take(HOSTS_SENT).cloned().collect(),
+            new_matches,
+            new_hosts: about.new_hosts.clone(),
+            clearing_since: about.clearing_since,
             text,
             url: format!("{}/#/monitors?name={name}", self.console_url),
         };

@@ -12,7 +12,8 @@ use tallyproof_api::client::Client;
 use tallyproof_api::explain;
 use tallyproof_api::figures::number;
 use tallyproof_api::monitor::{
-    self, Check, Delivery, DeliveryState, Format, Health, MonitorHistory, Monitors, NewMonitor,
+    self, AlarmState, Check, Delivery, DeliveryState, Format, Health, MonitorHistory, Monitors,
+    NewMonitor,
 };
 use tallyproof_daemon::cli::Connection;
 
@@ -215,13 +216,16 @@ fn show(client: &Client, name: &str, limit: usize, json: bool) -> Result<()> {
     lines.extend(monitor.webhook.as_ref().map(|url| format!("It calls {}", harmless(url))));
     lines.extend(extra_headers(&monitor));
     lines.extend(display::warnings(&monitor.warnings));
-    if !monitor.unconfirmed_hosts.is_empty() {
-        lines.push("These matched, and count until they say no or are revoked:".into());
-        let hosts: Vec<_> = monitor.unconfirmed_hosts.iter().map(|host| harmless(host)).collect();
-        lines.extend(wrap("  ", hosts.iter().map(String::as_str)));
-        let more = monitor.unconfirmed_count.saturating_sub(hosts.len() as u64);
-        lines.extend((more > 0).then(|| format!("  and {} more", number(more))));
-    }
+    lines.extend(named(
+        "These matched, and count until they say no or are revoked:",
+        &monitor.unconfirmed_hosts,
+        monitor.unconfirmed_count,
+    ));
+    lines.extend(named(
+        "These could match, and hold up its recovery until they say no or are revoked:",
+        &monitor.awaited_hosts,
+        monitor.awaited_count,
+    ));
 
     let mut events = vec![heading(["EVENT AT", "CALL", "WHAT HAPPENED"])];
     events.extend(history.events.into_iter().map(|event| {
@@ -245,23 +249,38 @@ fn show(client: &Client, name: &str, limit: usize, json: bool) -> Result<()> {
     Ok(print(lines)?)
 }
 
+/// The first few of `count` hosts under a title, or nothing if there are none.
+fn named(title: &str, first: &[String], count: u64) -> Vec<String> {
+    if first.is_empty() {
+        return Vec::new();
+    }
+    let hosts: Vec<_> = first.iter().map(|host| harmless(host)).collect();
+    let mut lines = vec![title.into()];
+    lines.extend(wrap("  ", hosts.iter().map(String::as_str)));
+    let more = count.saturating_sub(hosts.len() as u64);
+    lines.extend((more > 0).then(|| format!("  and {} more", number(more))));
+    lines
+}
+
 fn state(monitor: &monitor::Monitor) -> (Style, String) {
     // `health` waits for a second check, but the count beside it is from the last.
     let last = monitor.last_check.as_ref().filter(|_| monitor.health == Health::Verified);
     let health = last.map_or(monitor.health, Check::health);
-    let (style, words) = match (monitor.firing_since.is_some(), health) {
-        (true, _) if monitor.overdue => (RED, "firing, not being checked"),
-        (false, _) if monitor.overdue => (YELLOW, "not being checked"),
-        (true, Health::Verified) => (RED, "firing"),
-        (true, Health::Suspect) => (RED, "firing, suspect"),
-        (true, Health::Stopped) => (RED, "firing, no answers"),
-        (false, Health::Suspect) => (YELLOW, "suspect"),
-        (false, Health::Stopped) => (YELLOW, "no answers"),
-        (false, Health::Verified) if monitor.last_check.is_none() => (DIM, "not checked yet"),
-        (false, Health::Verified) if !monitor.warnings.is_empty() => (YELLOW, "has a warning"),
-        (false, Health::Verified) => (GREEN, "ok"),
+    let trouble = match health {
+        _ if monitor.overdue => Some("not being checked"),
+        Health::Suspect => Some("suspect"),
+        Health::Stopped => Some("no answers"),
+        Health::Verified => None,
     };
-    (style, words.into())
+    let (style, words) = match (monitor.state, trouble) {
+        (AlarmState::Clearing, _) => (YELLOW, "clearing"),
+        _ if monitor.firing_since.is_some() => (RED, "firing"),
+        (_, Some(trouble)) => return (YELLOW, trouble.into()),
+        _ if monitor.last_check.is_none() => (DIM, "not checked yet"),
+        _ if !monitor.warnings.is_empty() => (YELLOW, "has a warning"),
+        _ => (GREEN, "ok"),
+    };
+    (style, trouble.map_or(words.into(), |trouble| format!("{words}, {trouble}")))
 }
 
 fn delivery(delivery: Option<Delivery>) -> (Style, String) {

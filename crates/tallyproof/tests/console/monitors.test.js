@@ -78,10 +78,13 @@ test("a watch becomes a monitor, which fires and recovers with signed calls", as
   await photograph(page, "monitor-failing");
   status = 204;
   await see(".events tr", /Recovered.*Delivered/);
-  const types = events().map(({ type }) => type);
+  await see(".events tr", /New matches.*till-\d+.*Delivered/);
+  const others = events().filter(({ type }) => type !== "monitor.changed");
+  const types = others.map(({ type }) => type);
+  const changes = calls.length - others.length;
   assert.deepEqual(types.slice(0, 3), ["monitor.firing", "monitor.spread", "monitor.test"]);
   assert.deepEqual(new Set(types.slice(3)), new Set(["monitor.recovered"]));
-  assert.equal(new Set(calls.map(({ headers }) => headers["webhook-id"])).size, 4);
+  assert.equal(new Set(calls.map(({ headers }) => headers["webhook-id"])).size, 4 + changes);
   assert.deepEqual(new Set(calls.map(({ headers }) => headers["x-api-key"])), new Set(["a:b"]));
 
   await page.getByRole("link", { name: "Answer" }).last().click();
@@ -116,6 +119,25 @@ test("an analyst makes and deletes monitors, but cannot touch another's", async 
   await page.getByRole("button", { name: "Delete" }).click();
   await page.getByRole("link", { name: "misspelt" }).waitFor();
   assert.deepEqual(await page.locator("tbody th").allTextContents(), ["misspelt", "skimmer"]);
+});
+
+test("a monitor is clearing, and names the hosts that have yet to say no", async (t) => {
+  const page = await signedIn(t, lab.token, "monitors");
+  const see = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+  await lab.setFacts(hosts(1));
+  await lab.tallyproof("monitor", "set", "worm", QUESTION, "--every", "1s");
+  await see("tr", /worm.*Firing/);
+  await lab.stopHosts("switch-off", hosts(0).slice(100, 203));
+  await lab.setFacts(hosts(0));
+  await see("tr", /worm.*Clearing/);
+  await page.getByRole("link", { name: "worm", exact: true }).click();
+  await see("article.warn .badge", "Clearing");
+  await see(".advice", "It is waiting for a no from 103 hosts");
+  await see(".notable", /hold up its recovery.*till-1\d\d.*and 3 more/);
+  await photograph(page, "monitor-clearing");
+  await lab.fault("heal");
+  await see("article.good .badge", "OK");
+  await see(".events tr", "Recovered");
 });
 
 async function signedIn(t, token, path) {

@@ -88,7 +88,7 @@ fn await_count(rig: &Rig, count: u64) {
     eventually("the monitor has the count", || history(rig)["checks"][0]["count"] == count);
 }
 
-/// The events so far, oldest first, after three more checks that were verified.
+/// The alarms and recoveries so far, oldest first, after three more checks that were verified.
 fn settled_events(rig: &Rig) -> Vec<String> {
     let list = |name| history(rig)[name].as_array().cloned().unwrap_or_default();
     let verified = || list("checks").iter().filter(|it| it["status"] == "verified").count();
@@ -99,8 +99,8 @@ fn settled_events(rig: &Rig) -> Vec<String> {
     });
     eventually("the monitor is checked", || verified() >= before + 3);
     let types = list("events").into_iter().rev().map(|it| it["type"].as_str().unwrap().to_owned());
-    let of_health = ["suspect", "stopped", "resumed"];
-    types.map(|it| it.replace("monitor.", "")).filter(|it| !of_health.contains(&&**it)).collect()
+    let others = ["changed", "suspect", "stopped", "resumed"];
+    types.map(|it| it.replace("monitor.", "")).filter(|it| !others.contains(&&**it)).collect()
 }
 
 #[test]
@@ -131,7 +131,7 @@ fn an_unplugged_match_keeps_a_monitor_firing_through_failover_restart_and_reword
     eventually("it recovers", || settled_events(&rig) == ["firing", "recovered"]);
 }
 
-/// Deletes the set of matches, which 0.1.0 did not keep, by joining the ledger in the place of q3.
+/// Deletes the sets of hosts, which 0.1.0 did not keep, by joining the ledger in the place of q3.
 fn forget_matches(rig: &mut Rig) {
     rig.stop("q3", Signal::TERM);
     let config = QuerierConfig::load(&rig.path("fleet/q3/querier.toml")).unwrap();
@@ -140,7 +140,8 @@ fn forget_matches(rig: &mut Rig) {
     let ledger = Ledger::open(tallyproof_querier::ledger_config(&config).unwrap());
     let ledger = runtime.block_on(ledger).unwrap();
     eventually("the matches are deleted", || {
-        let change = Change::new().delete("monitor-matches", "m");
+        let tables = ["monitor-matches", "monitor-excused", "monitor-cleared"];
+        let change = tables.iter().fold(Change::new(), |change, table| change.delete(table, "m"));
         runtime.block_on(ledger.change(change, Instant::now() + Duration::from_secs(2))).is_ok()
     });
     runtime.block_on(ledger.shutdown());
@@ -172,7 +173,7 @@ fn a_monitor_whose_alarm_lacks_some_of_its_matches_waits_to_hear_every_host() {
     forget_matches(&mut rig);
     assert_eq!(settled_events(&rig), ["firing"]);
     let monitor = rig.get("/v1/monitors/m");
-    assert!(monitor["warnings"].to_string().contains("h2"), "{monitor}");
+    assert_eq!(monitor["awaited_hosts"], json!(["h2"]), "{monitor}");
     rig.run(&["host", "revoke", "h2"]);
     eventually("it recovers", || settled_events(&rig) == ["firing", "recovered"]);
 }

@@ -15,7 +15,7 @@ use crate::rig::{Rig, eventually};
 
 const QUERIERS: [&str; 3] = ["q1", "q2", "q3"];
 /// These fields of the lists tell of the present, and not of what was stored.
-const PASSING: [&str; 10] = [
+const PASSING: [&str; 11] = [
     "checked_in_at",
     "current",
     "health",
@@ -26,6 +26,7 @@ const PASSING: [&str; 10] = [
     "revoked_with_secret",
     "silent_since",
     "state",
+    "unconfirmed_count",
 ];
 
 #[derive(Clone, Copy)]
@@ -79,6 +80,11 @@ fn assert_opens_whole(release: &str, source: Source) {
 
     assert_answers_are_the_same(&rig);
     assert_lists_hold_all_that_they_held(&rig);
+    // The monitor is overdue, so it may already have found its matches silent. It keeps them anyway.
+    for host in ["h0", "h1"] {
+        let monitor = rig.get(&format!("/v1/hosts/{host}/matches"))["monitors"][0].take();
+        assert!(monitor["name"] == "unpatched" && monitor["firing_since"].is_string(), "{host}");
+    }
     assert_tokens_have_the_same_rights(&rig);
     let state = |host| rig.get(&format!("/v1/hosts/{host}"))["state"].take();
     assert_eq!(state("revoked"), "revoked");

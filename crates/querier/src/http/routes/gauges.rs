@@ -120,7 +120,8 @@ fn monitor_gauges(gauges: &Registry, monitors: &[Monitor]) {
         Some(it.last_check.as_ref()?.count? as i64)
     });
     gauge("threshold", "It fires above this many matches.", |it| Some(it.above.into()));
-    gauge("firing", "1 while it is firing.", |it| Some(it.firing_since.is_some().into()));
+    gauge("firing", "1 until it has recovered.", |it| Some(it.firing_since.is_some().into()));
+    gauge("clearing", "1 while it is clearing.", |it| Some(it.clearing_since.is_some().into()));
     gauge("healthy", "0 while its answers are suspect, or have stopped or are overdue.", |it| {
         Some((it.health == Health::Verified).into())
     });

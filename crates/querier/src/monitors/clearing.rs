@@ -1,0 +1,87 @@
+//! The hosts that must say no before an alarm ends.
+//!
+//! Any host that could match may have been caught by the outbreak unseen, so its no counts only once
+//! the known matches are down to the threshold. The no's add up over checks, since a large fleet is
+//! never heard all at once. Only a host that has been gone since before the alarm is *excused*.
+//! See journal/monitor-clearing.md.
+
+use std::collections::HashMap;
+
+use tallyproof_question::{Prospect, Question};
+use tallyproof_registry::{AgentId, Registry};
+use tallyproof_sketch::{AgentSet, HostSets, Verdict};
+
+use super::verdicts::Verdicts;
+
+/// For ruling hosts out by their labels, in one check. The rest are awaited until a later one.
+const SCOPE_STEPS: usize = 200_000_000;
+
+pub struct Clearing {
+    /// The hosts that have said no since the count fell, or whose labels rule out a match.
+    pub cleared: AgentSet,
+    /// The others, without the known matches and the excused.
+    pub awaited: Vec<AgentId>,
+    /// How many hosts that could match are not waited for.
+    pub excused: u64,
+}
+
+impl Clearing {
+    pub fn after(
+        cleared: &AgentSet,
+        excused: &AgentSet,
+        matches: &AgentSet,
+        verdicts: &Verdicts,
+    ) -> Self {
+        let (hosts, registry) = (&verdicts.statement.hosts, &*verdicts.registry);
+        let mut rules_out = ruling_out(&verdicts.statement.expression, registry);
+        let (mut now_cleared, mut awaited, mut now_excused) = (Vec::new(), Vec::new(), 0);
+        for agent in (0..registry.agents.len() as u32).map(AgentId) {
+            let has_said_no = match verdicts.of(agent) {
+                _ if matches.contains(agent) => continue,
+                Some(verdict) => verdict == Verdict::NoMatch,
+                None => cleared.contains(agent),
+            };
+            if has_said_no || verdicts.has_left(agent) || rules_out(agent) {
+                now_cleared.push(agent);
+            } else if excused.contains(agent) && is_gone(hosts, agent) {
+                now_excused += 1;
+            } else {
+                awaited.push(agent);
+            }
+        }
+        Self { cleared: now_cleared.into_iter().collect(), awaited, excused: now_excused }
+    }
+}
+
+/// The hosts that are excused from an alarm that begins with this answer.
+pub fn excused_from(hosts: &HostSets) -> AgentSet {
+    hosts.away.iter().chain(hosts.dormant.iter()).collect()
+}
+
+/// Those of `excused` that have still shown no sign of life. Being listed as unheard is none, or one
+/// answer from a querier that did not know of the away hosts would make all of them awaited for good.
+pub fn still_excused(excused: &AgentSet, hosts: &HostSets) -> AgentSet {
+    let has_called = |agent| hosts.cut_off.contains(agent) || hosts.switched_off.contains(agent);
+    excused.iter().filter(|&it| hosts.verdict(it).is_none() && !has_called(it)).collect()
+}
+
+fn is_gone(hosts: &HostSets, agent: AgentId) -> bool {
+    hosts.away.contains(agent) || hosts.dormant.contains(agent)
+}
+
+/// Tells whether a host's labels rule out a match. Evidence does not list the hosts in scope.
+fn ruling_out(expression: &str, registry: &Registry) -> impl FnMut(AgentId) -> bool {
+    let question = Question::compile(expression).ok();
+    let (mut steps, mut known) = (SCOPE_STEPS, HashMap::new());
+    move |agent| {
+        let (Some(question), host) = (&question, &registry.agents[agent.index()]) else {
+            return false;
+        };
+        let labels = [&*host.host, &registry.stores[host.store.index()].name, &host.region];
+        let mut work_out = || question.prospect(labels, &mut steps) == Prospect::RuledOut;
+        match question.reads_label("host") {
+            true => work_out(),
+            false => *known.entry((host.store.index(), labels[2])).or_insert_with(work_out),
+        }
+    }
+}

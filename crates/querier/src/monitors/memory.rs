@@ -1,0 +1,140 @@
+//! The sets of hosts that a monitor carries from one check to the next.
+//!
+//! They are saved in the same change as the check, so no restart or failover forgets a host. Each has
+//! a row of its own, which is written only when it changes, and not read to list the monitors.
+
+use jiff::Timestamp;
+use tallyproof_api::monitor::Check;
+use tallyproof_ledger::{Change, Ledger};
+use tallyproof_sketch::{AgentSet, Answer, Sample};
+
+use super::clearing::{Clearing, excused_from, still_excused};
+use super::matches::Matches;
+use super::state;
+use super::stored::{CLEARED, EXCUSED, MATCHES};
+use super::verdicts::{MAX_NAMED, Verdicts};
+use crate::fleet::registry::Fleet;
+use crate::refusal::Refusal;
+use crate::tables;
+
+/// `None` stands for a missing row.
+#[derive(Clone)]
+pub struct Memory {
+    /// See [`Matches::all`].
+    pub matches: Option<AgentSet>,
+    /// Present for as long as an alarm is open. See [`excused_from`].
+    pub excused: Option<AgentSet>,
+    /// Present while an open alarm has no more matches than its threshold. See [`Clearing::cleared`].
+    pub cleared: Option<AgentSet>,
+}
+
+/// One answer, and all else that a check depends on.
+pub struct Sighting<'a> {
+    pub at: Timestamp,
+    pub above: u32,
+    pub answer: &'a Answer,
+    pub verdicts: Verdicts,
+    /// The names of running machines that the registry lacks, and that no sweep can ask.
+    pub turned_away: Vec<String>,
+}
+
+/// A check, and the first names of the hosts that it counts.
+pub struct Findings {
+    pub check: Check,
+    pub memory: Memory,
+    pub unconfirmed_hosts: Vec<String>,
+    pub awaited_hosts: Vec<String>,
+    pub new_hosts: Vec<String>,
+}
+
+impl Memory {
+    pub fn read(ledger: &Ledger, name: &str) -> Result<Self, Refusal> {
+        let get = |table| tables::get(ledger, table, name);
+        Ok(Self { matches: get(MATCHES)?, excused: get(EXCUSED)?, cleared: get(CLEARED)? })
+    }
+
+    /// Makes `change` replace the rows that differ from `saved`.
+    pub fn write(&self, saved: &Self, name: &str, change: Change) -> Change {
+        let changed = self.rows().into_iter().zip(saved.rows()).filter(|(new, old)| new != old);
+        changed.fold(change, |change, ((table, set), _)| match set {
+            Some(set) => change.put(table, name, tables::encode(set)),
+            None => change.delete(table, name),
+        })
+    }
+
+    pub fn end_alarm(&mut self) {
+        (self.excused, self.cleared) = (None, None);
+    }
+
+    pub fn take_in(self, sighting: Sighting, fleet: &Fleet) -> Findings {
+        let Sighting { at, above, answer, verdicts, mut turned_away } = sighting;
+        let hosts = &verdicts.statement.hosts;
+        let matches = Matches::after(&self.matches.unwrap_or_default(), &verdicts, fleet);
+        let mut check = state::answered(at, answer, matches.unconfirmed.len() as u64);
+        check.new_matches = matches.new.len() as u64;
+        check.reason = check.reason.or_else(|| blind_spot(&verdicts.statement.sample()));
+
+        let is_above = matches.all.len() > above.into();
+        let (mut cleared, mut awaited_hosts) = (None, Vec::new());
+        let excused = self.excused.map(|it| still_excused(&it, hosts));
+        if let Some(excused) = excused.as_ref().filter(|_| !is_above) {
+            let before = self.cleared.unwrap_or_default();
+            let clearing = Clearing::after(&before, excused, &matches.all, &verdicts);
+            turned_away.truncate(answer.unregistered as usize);
+            check.awaited = Some((clearing.awaited.len() + turned_away.len()) as u64);
+            check.excused = clearing.excused;
+            let names = turned_away.into_iter().chain(verdicts.names(&clearing.awaited));
+            (cleared, awaited_hosts) = (Some(clearing.cleared), names.take(MAX_NAMED).collect());
+        }
+        let excused = excused.or_else(|| is_above.then(|| excused_from(hosts)));
+        Findings {
+            check,
+            awaited_hosts,
+            unconfirmed_hosts: verdicts.names(&matches.unconfirmed),
+            new_hosts: verdicts.names(&matches.new),
+            memory: Self { matches: Some(matches.all), excused, cleared },
+        }
+    }
+
+    fn rows(&self) -> [(&'static str, &Option<AgentSet>); 3] {
+        [(MATCHES, &self.matches), (EXCUSED, &self.excused), (CLEARED, &self.cleared)]
+    }
+}
+
+/// Why an outbreak could pass unseen, even if the answer is verified.
+fn blind_spot(sample: &Sample) -> Option<String> {
+    if let Some((failed, heard)) = sample.often_failed() {
+        return Some(format!(
+            "the question failed on {failed} of {heard} hosts, so a match there would go unseen: \
+             guard any fact that some hosts lack"
+        ));
+    }
+    let reason = "no enrolled host could match: check the names of its hosts, stores and regions";
+    sample.has_empty_scope().then(|| reason.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+    use tallyproof_registry::AgentId;
+
+    use super::*;
+    use crate::monitors::state::State;
+
+    #[test]
+    fn the_rows_of_a_monitor_stay_small_at_400_000_hosts() {
+        let mut rng = StdRng::seed_from_u64(1);
+        let mut row = |share| {
+            let hosts = (0..400_000).filter(|_| rng.random_bool(share)).map(AgentId);
+            tables::encode(&AgentSet::from_iter(hosts)).len()
+        };
+        // The excused, the cleared by day, and the worst that any set can be.
+        let sets = [0.05, 0.943, 0.5].map(&mut row);
+        let names = Vec::from_iter((0..MAX_NAMED).map(|n| format!("s{n:04}-pos-01")));
+        let state =
+            State { awaited_hosts: names.clone(), unconfirmed_hosts: names, ..State::default() };
+        let state = tables::encode(&state).len();
+        println!("sets {sets:?}, state {state}");
+        assert!(sets[0].max(sets[1]) < 50_000 && sets[2] < 100_200 && state < 4000);
+    }
+}

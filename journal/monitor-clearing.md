@@ -1,0 +1,42 @@
+# An alarm ends only on evidence
+
+A monitor recovers once every host that could match has said no, at some check after the count fell. Only hosts that were away or dormant when it fired are excused. In between it is `clearing`, and can fire again.
+
+## The problem
+
+In a lab of 1,000 hosts, a monitor fired for ten hosts of one store. A second store went offline and its ten hosts began to match, and the first was cured. The monitor sent "has recovered: 0 hosts match", with `at_most` 0.
+It took the missing hosts to match as often as the rest, and at a count of 0 that is never. A test demanded this, on the ground that one dark store would otherwise keep a monitor firing and mask the next outbreak.
+Also, when three matches were cured as five others began, the webhook heard nothing, since the count had not doubled.
+
+## Options
+
+These were weighed by reasoning. Only the last was built.
+
+| Recover when | Why not |
+|---|---|
+| the interval's upper end is at most `above` | With 0.7% of 400,000 hosts unheard it is about 2,800 in every answer, so no monitor would recover. |
+| every host has said no since the alarm began | The second store had said no during the alarm, before it went offline. |
+| every host has said no since the count fell, but for those that are away now | Malware that stops an agent would end the alarm half an hour later. A daily expiry would do the same for dormant hosts. |
+| the same, but for those that were away or dormant when it fired | Chosen. Its price is that one host which dies during an alarm holds a monitor with a threshold of 0 until an admin revokes it. That masks nothing, since a clearing monitor fires again. |
+
+## Smaller decisions
+
+- **The set that is kept has the hosts that said no, and not the awaited ones.** A host that enrols or moves while a monitor clears is then awaited with no special case.
+- **A failure takes a no back.** A host fails when it may have a clone, and then the no may have been the copy's.
+- **Clearing takes two checks in a row, like recovery.** Otherwise a count that dips for one check would fire again each time.
+- **Clearing sends no event, and `firing_since` stays set.** A receiver or a script that knows only of firing and recovery then still takes the alarm for open.
+- **A clearing monitor is checked every 10 minutes at least.** Periods are counted from the epoch, so a daily one always asks at midnight UTC, and would never hear the stores that are closed then.
+- **`monitor.changed` can come at every check.** With only the last 100 events kept, it would have pushed out the last alarm, which reads as "the webhook was never told" and fires again. It would also have dropped calls that were still owed. Both are now kept.
+- **A store that is closed changes no monitor's health.** Its answers are incomplete, which would have sent `monitor.stopped` every night.
+- **An alarm that an earlier release left open** takes its excused hosts from the saved answer of its first event. If that has gone, nobody is excused.
+
+## Sizes
+
+From `the_rows_of_a_monitor_stay_small_at_400_000_hosts`, with hosts drawn at random from 400,000. A set's row is written only when it changes, and listing monitors reads only the state.
+
+| Row | Bytes |
+|---|--:|
+| The state, with 200 names and no last check | 3,335 |
+| The excused, if a twentieth are away | 39,726 |
+| The cleared, if another 0.7% are unheard | 42,954 |
+| The worst set, with half of the hosts | 100,034 |
