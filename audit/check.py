@@ -11,13 +11,16 @@ import itertools
 import json
 import re
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from math import inf
 
 from . import evidence as protocol
 from . import questions
-from .answers import HEARD, gather, lines_of, stream_lines
+from .answers import HEARD, Answer, gather, lines_of, stream_lines
 from .questions import ERROR, MATCH
 from .world import World
+
+Trials = Iterator[tuple[float, str] | None]
 
 KEPT, PROMISES = None, []
 DEADLINE_S = 5
@@ -203,6 +206,9 @@ class Audit:
             for group in [coverage["fleet"]] + [coverage["scope"]] * (host in answer.scope):
                 group[answer.states[host]] -= 1
                 group["heard"] += 1
+        if direct := coverage.get("direct_path"):  # Relays owed the hosts that only the path with no relay brought.
+            heard = answer.hosts_in(*HEARD)
+            direct["heard"] = min(direct["heard"], len(heard - owed(heard)))
         if silent == owed(silent):
             coverage["probably_hidden"] = 0
         lacking = len(withheld - owed(withheld)), len(not_awaited - owed(not_awaited))
@@ -625,6 +631,7 @@ def every_match_is_accounted_for(a):
         else:
             members = [host for host, at in a.members[0].items() if at < answer.t - 60 and host not in a.members[1]]
             allowed = (answer.count or 0) + answer.unheard_count + answer.switched_off + answer.failed_count
+            allowed += answer.dormant or 0
             yield unless(
                 answer.true_count(members)[0] <= allowed,
                 answer.t,
@@ -872,10 +879,11 @@ def scope_is_judged(a):
             silent = {
                 host
                 for host in answer.scope
-                if answer.period.was_silent(host) and answer.states[host] != "switched_off"
+                if answer.period.was_silent(host) and answer.states[host] not in ("switched_off", "dormant")
             }
+            coverage = answer.evidence["coverage"]
             is_right = (
-                sum(answer.evidence["coverage"]["scope"].values()) == len(answer.scope)
+                sum(coverage["scope"].values()) + coverage.get("dormant_in_scope", 0) == len(answer.scope)
                 and not answer.hosts_in("not_asked") & answer.scope
             )
             yield unless(
@@ -895,7 +903,7 @@ def too_much_silence(a):
             {
                 host
                 for host in answer.scope
-                if answer.period.was_silent(host) and answer.states[host] not in ("switched_off", "away")
+                if answer.period.was_silent(host) and answer.states[host] not in ("switched_off", "away", "dormant")
             }
             if answer.period.down or answer.period.sure_cuts
             else ()
@@ -1901,6 +1909,102 @@ def hostile_values_are_harmless(a):
                 )
 
 
+def hidden_in(answer: Answer) -> set[str]:
+    """The running hosts in its scope that no relay could bring, and that nothing else kept from answering."""
+    period = answer.period
+    return {
+        host
+        for host in (answer.scope if period.sure_cuts or period.down else ())
+        if period.was_hidden(host)
+        and not period.may_have_clone(host)
+        and period.b < answer.world.revoking.get(host, inf)
+    }
+
+
+@promise("A5", "relays that hide a few matches either fail, or the answer is not verified")
+def relays_alone_hide_no_match(a: Audit) -> Trials:
+    outcomes = Counter()
+    for answer in a.proven:
+        hidden = {it for it in hidden_in(answer) if answer.truth[it] == {MATCH} and answer.period.has_direct_path(it)}
+        if hidden:
+            lost = hidden - answer.hosts_in("matched")
+            outcomes[answer.status if lost else "whole"] += 1
+            yield unless(
+                not lost or answer.status != "verified",
+                answer.t,
+                lambda: (
+                    f"{answer}, with the interval {answer.interval}, lacks {some(lost)}, which matched and could "
+                    f"reach every querier. The path with no relay: {answer.evidence['coverage'].get('direct_path')}"
+                ),
+            )
+    a.remarks["A5"] += [f"{number} were {outcome}" for outcome, number in sorted(outcomes.items())]
+
+
+@promise("A6", "a verified answer that lacks a hidden host says so if the path with no relay was blocked")
+def a_blocked_path_is_reported(a: Audit) -> Trials:
+    for answer in a.proven:
+        if all(map(answer.period.is_behind_firewall, answer.states)):
+            direct = answer.evidence["coverage"].get("direct_path", {})
+            owes_a_word = answer.status == "verified" and hidden_in(answer) & answer.hosts_in("unheard")
+            yield unless(
+                not direct.get("heard") and (direct.get("was_down") or not owes_a_word),
+                answer.t,
+                lambda: f"{answer} says {direct or 'nothing'} of a path that was blocked for every host",
+            )
+
+
+@promise("A7", "an expired host is inside every interval, and is dormant only until it is back")
+def expired_hosts_are_allowed_for(a: Audit) -> Trials:
+    runs, enrolled = a.commands("host", "expire"), a.members[0]
+    expired = {
+        host: run["t1"]
+        for run in reversed(runs)
+        for host in set(a.world.texts[run["out"]].split()) & enrolled.keys()
+        if run["code"] == 0
+    }
+    for answer in a.proven:
+        # From the record, and not from the answer's own list of members.
+        gone = {host for host, at in expired.items() if at < answer.t and host in answer.period.down}
+        if gone:
+            least = answer.true_count(answer.states)[0] + sum(
+                {questions.verdict(answer.where, facts) for facts in answer.facts(host)} == {MATCH}
+                for host in gone - answer.states.keys()
+            )
+            yield unless(
+                gone <= answer.states.keys() and least <= answer.interval[1],
+                answer.t,
+                lambda: f"{answer} has the interval {answer.interval}, {least} match, and {some(gone)} had expired",
+            )
+        lately = a.during(answer.t - a.world.run["check_in_s"], answer.period.b)
+        for host in answer.hosts_in("dormant"):
+            was_down = any(host in a.during(run["t"], run["t1"]).possible for run in runs if run["t"] < answer.period.b)
+            yield unless(
+                was_down and host in lately.possible,
+                answer.t,
+                lambda: f"{answer} has {host} as dormant, and it {'was back' if was_down else 'never expired'}",
+            )
+    a.remarks["A7"].append(f"{sum(bool(answer.dormant) for answer in a.answers)} answers had a dormant host")
+
+
+@promise("A8", "every interval holds the truth whatever the status, and a certain count is the true one")
+def no_interval_misses(a: Audit) -> Trials:
+    """The truth is of every machine that had enrolled and that nobody had revoked, listed or not."""
+    enrolled, doubted, _ = a.members
+    for answer in a.proven:
+        owed = {it for it, at in enrolled.items() if at + ENROLLED_WITHIN_S < answer.t} - {
+            it for it, at in doubted.items() if at < answer.period.b
+        }
+        least, most = answer.true_count(answer.states)
+        least += len(matching(a, answer.where, owed - answer.states.keys(), answer.t - answer.facts_age_s, answer.t))
+        yield unless(
+            answer.interval[0] <= most
+            and least <= answer.interval[1]
+            and (not answer.certain or least <= answer.count <= most),
+            answer.t,
+            lambda: f"{answer} has the interval {answer.interval}, and {least} match",
+        )
+
+
 def results(audit, numbers=None):
     """For each promise: its number and title, whether it was kept, how often it was tested, and the failures."""
     for number, title, may_fail, check in (it for it in PROMISES if not numbers or it[0] in numbers):
@@ -1922,7 +2026,7 @@ def report(events, texts, examples):
         print(
             "Datagrams lost: "
             + ", ".join(
-                f"{it['lost'] / max(it['sent'], 1):.1%} of {it['sent']:,} on the {name.upper()}"
+                f"{it['lost'] / max(it['sent'], 1):.1%} of {it['sent']:,} on the {name}"
                 for name, it in end["datagrams"].items()
             )
         )

@@ -1,6 +1,7 @@
 """A network for the fleet. Every node has a namespace of its own, and ours is the router between them.
 
 Each store is a bridge, so its hosts find each other by broadcast. The router and the bridges lose a fifth of all UDP.
+The path with no relay crosses the same router, so it has the same loss and the same cuts.
 Our clients are on the router, and can always reach every querier that is running.
 """
 
@@ -13,6 +14,7 @@ import time
 ROUTER = "10.0.0.1"
 LOSS_PERCENT = 20
 ANYONE = "*"
+DIRECT_PORT = 7541  # The queriers' end of the path with no relay.
 
 
 def shell(*command, stdin=None):
@@ -33,6 +35,7 @@ class Network:
             ["sysctl", "-w", "net.bridge.bridge-nf-call-iptables=0"], capture_output=True
         )  # Or LANs would lose twice.
         lose = f"meta l4proto udp counter\nmeta l4proto udp numgen random mod 100 < {LOSS_PERCENT} counter drop"
+        count_direct = f"udp sport {DIRECT_PORT} counter\nudp dport {DIRECT_PORT} counter"
         shell(
             "nft",
             "-f",
@@ -40,6 +43,8 @@ class Network:
             stdin=f"""
             table ip wan {{
                 chain loss {{ type filter hook forward priority 0\n{lose}\n}}
+                chain before {{ type filter hook forward priority -1\n{count_direct}\n}}
+                chain after {{ type filter hook forward priority 1\n{count_direct}\n}}
                 chain cuts {{ type filter hook postrouting priority 0\n}}
             }}
             table bridge lan {{
@@ -86,13 +91,17 @@ class Network:
         if lan:
             self.on_lan.add(name)
 
-    def cut(self, senders, receivers, udp_only=False, both_ways=True):
+    def cut(self, senders, receivers, udp_only=False, both_ways=True, direct_only=False):
         """Drops packets from the senders to the receivers until `mend` is given the number that this returns."""
         with self.lock:
             self.cuts_made += 1
             began, number = time.time(), self.cuts_made
             self.cuts[number] = dict(
-                senders=sorted(senders), receivers=sorted(receivers), udp_only=udp_only, both_ways=both_ways
+                senders=sorted(senders),
+                receivers=sorted(receivers),
+                udp_only=udp_only,
+                both_ways=both_ways,
+                direct_only=direct_only,
             )
             self._apply()
             self.record.add("cut", t=began, t1=time.time(), number=number, **self.cuts[number])
@@ -101,6 +110,10 @@ class Network:
     def hide(self, hosts):
         """Drops all UDP to and from these hosts, on their LANs too, and even with machines that are added later."""
         return self.cut(hosts, [ANYONE], udp_only=True)
+
+    def block_direct_path(self, stores: list[str]) -> int:
+        """As a firewall would that lets nothing out of these stores to that port, and nothing in from it."""
+        return self.cut(stores, [ANYONE], direct_only=True)
 
     def mend(self, number):
         with self.lock:
@@ -113,9 +126,10 @@ class Network:
         rules = ["flush chain ip wan cuts", "flush chain bridge lan cuts"]
         for cut in self.cuts.values():
             drop = "meta l4proto udp drop" if cut["udp_only"] else "drop"
-            for ends in [(cut["senders"], cut["receivers"]), (cut["receivers"], cut["senders"])][
-                : 1 + cut["both_ways"]
-            ]:
+            ways = [((cut["senders"], cut["receivers"]), "dport"), ((cut["receivers"], cut["senders"]), "sport")]
+            for ends, port in ways[: 1 + cut["both_ways"]]:
+                if cut["direct_only"]:
+                    drop = f"udp {port} {DIRECT_PORT} drop"
                 senders, receivers = (", ".join(self.addresses[name] for name in end) for end in ends)
                 rules.append(f"add rule ip wan cuts ip saddr {{ {senders} }} ip daddr {{ {receivers} }} {drop}")
                 senders, receivers = (", ".join(f'"{name}"' for name in end if name in self.on_lan) for end in ends)
@@ -130,13 +144,17 @@ class Network:
 
     def counters(self):
         """How many datagrams were sent and lost, to show that the loss is real."""
-        result = {}
-        for family, table in ("ip", "wan"), ("bridge", "lan"):
-            words = shell("nft", "list", "chain", family, table, "loss").split()
-            result[table] = dict(
-                zip(("sent", "lost"), (int(words[at + 1]) for at, word in enumerate(words) if word == "packets"))
-            )
-        return result
+
+        def packets(*chain: str) -> list[int]:
+            words = shell("nft", "list", "chain", *chain).split()
+            return [int(words[at + 1]) for at, word in enumerate(words) if word == "packets"]
+
+        sent, passed = (sum(packets("ip", "wan", chain)) for chain in ("before", "after"))
+        return {
+            "WAN": dict(zip(("sent", "lost"), packets("ip", "wan", "loss"))),
+            "LAN": dict(zip(("sent", "lost"), packets("bridge", "lan", "loss"))),
+            "path with no relay": dict(sent=sent, lost=sent - passed),
+        }
 
     def overhear(self, seconds, most=20_000):
         """The UDP packets that nodes send each other through the router, for `replay`."""

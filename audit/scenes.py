@@ -14,10 +14,12 @@ import socket
 import threading
 import time
 import traceback
+from collections.abc import Callable
 
 from . import questions
 from .clients import STREAMS
 from .fleet import (
+    CHECK_IN_S,
     CLOCK_IS_READ_S,
     KEEPALIVE_S,
     MARKER,
@@ -74,6 +76,13 @@ class Stage:
 
     def hide(self, hosts):
         self.cuts.append(self.fleet.network.hide([host.name for host in hosts]))
+
+    def hide_behind_relays(self, hosts: list[Node]) -> None:
+        """No relay brings these hosts, not even through a collector. They still reach the queriers."""
+        self.cut(hosts, [node for node in self.everyone() if node.role != "querier"], udp_only=True)
+
+    def block_direct_path(self, stores: list[str]) -> None:
+        self.cuts.append(self.fleet.network.block_direct_path(stores))
 
     def mend(self):
         while self.cuts:
@@ -452,14 +461,41 @@ def relays_return_on_old_and_empty_disks(s):
 
 
 def relays_hide(s, share):
-    """To the fleet, a relay that drops a store is a cut between the two. The hosts go on checking in."""
+    """To the fleet, a relay that drops a store is a cut between the two. The hosts go on checking in.
+    A firewall blocks their path with no relay, from the start or at the end."""
     relays, stores = s.fleet.layout()[1], s.stores_holding(share)
-    both_ways = s.rng.random() < 0.5
+    both_ways, is_blocked = s.rng.random() < 0.5, s.rng.random() < 0.5
+    if is_blocked:
+        s.block_direct_path(stores)
     for store in stores:
         s.cuts.append(
             s.fleet.network.cut([store], [relay.name for relay in relays[store]], udp_only=True, both_ways=both_ways)
         )
-    s.keep_asking(s.rng.uniform(9, 11), [f'store == "{stores[0]}"', "true", '"nothing" in alerts'])
+    wheres = [f'store == "{stores[0]}"', "true", '"nothing" in alerts']
+    s.keep_asking(s.rng.uniform(9, 11), wheres)
+    if not is_blocked:
+        s.block_direct_path(stores)
+        s.keep_asking(5, wheres)
+
+
+def relays_hide_new_matches(s: Stage, first: Callable[[str], object]) -> None:
+    """One to three hosts, too few to exceed the tolerance. They match only once they are hidden, so the queriers
+    remember nothing of them. `first` is given the question, and runs just before it is asked."""
+    alert, hosts = f"new-{next(s.clients.numbers)}", s.rng.sample(s.hosts, s.rng.randint(1, 3))
+    s.hide_behind_relays(hosts)
+    s.fleet.set_alert(hosts, alert, True)
+    where = f'"{alert}" in alerts'
+    s.hold(questions.greatest_age(where, None))  # So that no host can rightly say no.
+    first(where)
+    s.keep_asking(6, [where])
+    s.hold(1)
+    s.fleet.set_alert(hosts, alert, False)
+
+
+@among(FLEET_SCENES)
+def relays_hide_a_few_matches_behind_a_firewall(s: Stage) -> None:
+    s.block_direct_path(list(s.fleet.stores))
+    relays_hide_new_matches(s, lambda _: None)
 
 
 @among(FLEET_SCENES)
@@ -727,6 +763,16 @@ def relays_hide_a_known_outbreak_as_the_rest_is_cured(s):
 
 
 @among(WHOLE_SCENES)
+def relays_hide_a_few_matches_and_the_leader_is_killed(s: Stage) -> None:
+    relays_hide_new_matches(s, lambda where: (s.keep_asking(4, [where]), s.kill(s.leader())))
+
+
+@among(OPERATOR_SCENES)
+def relays_hide_a_few_matches_after_the_queriers_restart(s: Stage) -> None:
+    relays_hide_new_matches(s, lambda _: queriers_restart_in_turn(s))
+
+
+@among(WHOLE_SCENES)
 def a_monitors_only_match_is_unplugged(s):
     host = s.rng.choice(s.hosts)
     s.fleet.set_alert([host], "stuck", True)
@@ -938,13 +984,36 @@ def two_hosts_die_and_one_is_hidden_for_long(s):
     s.clients.stopping.wait(100)
 
 
+def a_host_expires_and_comes_back_infected(s: Stage) -> None:
+    """Goes on behind the other scenes too. A host can expire after three check-in periods."""
+    (host,), alert, stopping = s.hosts, f"dormant-{next(s.clients.numbers)}", s.clients.stopping
+
+    def ask_for(seconds: int) -> None:
+        for _ in range(seconds):
+            s.clients.spawn(s.clients.ask, s.rng.choice(s.queriers), {"where": f'"{alert}" in alerts'}, "bob")
+            if stopping.wait(1):
+                break
+
+    s.kill(host)
+    s.fleet.set_alert([host], alert, True)
+    stopping.wait(3 * CHECK_IN_S)
+    expire = lambda: s.fleet.cli("host", "expire", "--unseen-for", f"{3 * CHECK_IN_S}s", timeout=15).raw.decode()
+    wait_until(lambda: stopping.is_set() or host.name in expire(), 240, 3)
+    ask_for(45)
+    s.heal()
+    ask_for(25)
+    s.fleet.set_alert([host], alert, False)
+
+
+# By the act before which each begins, with the number of hosts that it keeps to itself.
+LONG_SCENES = {12: (two_hosts_die_and_one_is_hidden_for_long, 3), 24: (a_host_expires_and_comes_back_infected, 1)}
 SCENES = {scene.__name__: scene for scene in QUERIER_SCENES + FLEET_SCENES + WHOLE_SCENES + OPERATOR_SCENES}
 
 
 class Director:
     def __init__(self, fleet, clients, only=None):
         self.fleet, self.clients, self.only, self.rng = fleet, clients, only, random.Random(f"{fleet.seed} scenes")
-        self.reserved = []  # Hosts that are in the long scene.
+        self.reserved = set()  # Hosts that are in a long scene.
 
     def acts(self):
         """Each deck is dealt to its end before it is shuffled again."""
@@ -972,13 +1041,14 @@ class Director:
     def stage(self):
         return Stage(self.fleet, self.clients, random.Random(self.rng.random()), self.reserved)
 
-    def begin_long_scene(self):
+    def begin_long_scene(self, scene, hosts):
         stage = self.stage()
-        self.reserved = stage.hosts = self.rng.sample(self.fleet.hosts, 3)
+        stage.hosts = self.rng.sample(stage.hosts, hosts)
+        self.reserved.update(stage.hosts)
 
         def play():
-            self.play(two_hosts_die_and_one_is_hidden_for_long, stage)
-            self.reserved = []
+            self.play(scene, stage)
+            self.reserved.difference_update(stage.hosts)
 
         self.clients.spawn(play)
 
@@ -1000,8 +1070,8 @@ class Director:
             if time.time() - began > seconds if seconds else not unplayed:
                 break
             unplayed -= {scene.__name__ for scene in act}
-            if number == 12 and not self.only:
-                self.begin_long_scene()
+            if number in LONG_SCENES and not self.only:
+                self.begin_long_scene(*LONG_SCENES[number])
             say(f"{time.time() - began:4.0f} s  " + ", while ".join(scene.__name__.replace("_", " ") for scene in act))
             threads = [
                 threading.Thread(target=self.play, args=(scene, self.stage(), self.rng.uniform(0, 2) * (len(act) - 1)))

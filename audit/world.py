@@ -9,9 +9,9 @@ only where the fault was sure.
 
 import bisect
 import functools
-import itertools
 import json
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass
 from datetime import datetime
 from math import inf
@@ -190,7 +190,8 @@ class World:
         return [it for seen_at, it in self.registries if seen_at < restore["t1"]][-1] if restore else self.registry
 
     def _read_cuts(self):
-        mends, self.cuts = {event["number"]: event for event in self.events["mend"]}, []
+        """A firewall blocks only the path with no relay. It is kept apart, since it excuses nothing that relays owe."""
+        mends, self.cuts, self.firewalls = {event["number"]: event for event in self.events["mend"]}, [], []
         for cut in self.events["cut"]:
             mend = mends.get(cut["number"], {"t": inf, "t1": inf})
             # An end may name nodes, stores, or everything.
@@ -198,7 +199,7 @@ class World:
                 end: {name for name, node in self.nodes.items() if {name, node.get("store"), "*"} & set(cut[end])}
                 for end in ("senders", "receivers")
             }
-            self.cuts.append(
+            (self.firewalls if cut.get("direct_only") else self.cuts).append(
                 Fault(
                     "cut",
                     cut["t"],
@@ -391,13 +392,32 @@ class Period:
             any(self.has_path(querier, host) for host in hosts) for store, hosts in self.world.hosts_of.items() if store
         )
 
-    def had_no_path(self, host):
-        """Not even through a neighbour on its LAN."""
-        store = self.world.nodes[host]["store"]
-        neighbours = (
-            it for it in self.world.hosts_of[store] if it == host or it not in self.down and not self.is_cut(it, host)
+    def _with_neighbours(self, host: str) -> Iterator[str]:
+        """The host, and those on its LAN that may have collected its receipt."""
+        yield host
+        for it in self.world.hosts_of[self.world.nodes[host]["store"]]:
+            if it != host and it not in self.down and not self.is_cut(it, host):
+                yield it
+
+    def had_no_relay(self, host: str) -> bool:
+        lows = self.hides(self.world.nodes[host]["store"])
+        return all(self.is_cut(low, it) for it in self._with_neighbours(host) for low in lows)
+
+    def is_behind_firewall(self, host: str) -> bool:
+        return any(host in it.cut["senders"] and it.is_sure(self.a, self.b) for it in self.world.firewalls)
+
+    def had_no_direct_path(self, host: str) -> bool:
+        return self.is_behind_firewall(host) or all(
+            querier in self.down or self.is_cut(querier, it)
+            for it in self._with_neighbours(host)
+            for querier in self.world.queriers
         )
-        return all(self.is_cut(low, it) for it in itertools.chain([host], neighbours) for low in self.hides(store))
+
+    def has_direct_path(self, host: str) -> bool:
+        """From every querier, so from whichever swept."""
+        return not any(self.may_be_cut(querier, host) for querier in self.world.queriers) and not any(
+            host in it.cut["senders"] and it.is_possible(self.a, self.b) for it in self.world.firewalls
+        )
 
     def may_have_clone(self, host):
         return any(
@@ -424,9 +444,9 @@ class Period:
         )
 
     def was_hidden(self, host):
-        """It was running, and no path led to it."""
-        return host not in self.possible and self.had_no_path(host)
+        """It was running, and no path led to it through relays."""
+        return host not in self.possible and self.had_no_relay(host)
 
     def was_silent(self, host):
         """It cannot have been heard."""
-        return host in self.down or self.had_no_path(host)
+        return host in self.down or self.had_no_relay(host) and self.had_no_direct_path(host)
