@@ -1,5 +1,6 @@
 """A fleet of the shipped programs, set up as docs/operations.md and docs/enrolment.md say, and ways to harm it."""
 
+import ctypes
 import glob
 import http.client
 import json
@@ -16,6 +17,8 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from math import inf
+from pathlib import Path
+from typing import Any
 
 from .network import Network, shell
 from .questions import HOSTILE_VALUES
@@ -28,6 +31,7 @@ ROLES = "pos", "pos", "pos", "kiosk", "office", "server"
 MARKER, STORE_WITHOUT_SCANS = "track2-dump", "s02"
 DISK_BYTES = 2 << 30
 CLOCK_IS_READ_S = 2
+CLONE_NEWPID = 0x20000000
 
 
 def wait_until(is_so, seconds, pause=0.2):
@@ -40,6 +44,20 @@ def wait_until(is_so, seconds, pause=0.2):
 def in_parallel(work, items, threads=32):
     with ThreadPoolExecutor(threads) as pool:
         return list(pool.map(work, items))
+
+
+def start_alone(command: list[str | Path], **options: Any) -> subprocess.Popen[bytes]:
+    """Starts a process that sees no other. An agent reads the sockets of every network namespace that it finds a
+    process in, so each would otherwise read all the machines'. libfaketime names its files by process ID."""
+    mounts = 'mount -t proc none /proc && mount -t tmpfs none /dev/shm && exec "$@"'
+
+    def start() -> subprocess.Popen[bytes]:
+        if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWPID):
+            raise OSError(ctypes.get_errno(), "no new process namespace")
+        return subprocess.Popen(["unshare", "--mount", "sh", "-c", mounts, "sh", *command], **options)
+
+    with ThreadPoolExecutor(1) as own_thread:  # The namespace is for the calling thread's children.
+        return own_thread.submit(start).result()
 
 
 def empty(directory):
@@ -115,7 +133,7 @@ class Node:
         self.told, self.is_paused, self.ended, self.started_at = None, False, threading.Event(), time.time()
         self.fleet.record.add("start", node=self.name, disk=disk)
         with self.log.open("a") as log:
-            self.process = subprocess.Popen(
+            self.process = (start_alone if self.role == "agent" else subprocess.Popen)(
                 self.on_machine(*self._with_own_clock(), *program, "--config", self.home / f"{self.role}.toml"),
                 env=self.fleet.env,
                 cwd=self.fleet.dir,
