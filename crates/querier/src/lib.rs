@@ -19,6 +19,7 @@ mod fleet;
 mod freshness;
 mod http;
 mod indicators;
+mod known_paths;
 mod later_changes;
 mod metrics;
 mod monitors;

@@ -116,6 +116,7 @@ async fn serve<L: Link>(
     let (overlay, findings) =
         Overlay::start((id, config.sweep_threads()), topology.clone(), link, wrap_link)?;
     let (config, overlay) = (Arc::new(config), Arc::new(overlay));
+    crate::known_paths::keep(&config.data_dir, overlay.clone()).await;
     let fleet = Arc::new(Fleet::new(ledger.clone(), keys, registry, config.registry_file.clone()));
     let core = Core { config, ledger, fleet, overlay, metrics: Arc::new(Metrics::new()) };
 

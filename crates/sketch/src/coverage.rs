@@ -65,7 +65,8 @@ pub struct DirectPath {
     pub heard: u32,
     /// How many unheard hosts it could have asked, but for its bound.
     pub left_out: u32,
-    /// Whether most of a sample of running hosts did not answer over it.
+    /// Whether most of a sample of running hosts did not answer over it, or an unheard host in the
+    /// scope had never been reached by it.
     pub was_down: bool,
 }
 

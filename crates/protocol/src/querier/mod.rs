@@ -443,7 +443,7 @@ impl Querier {
         let mut collected =
             Collected::new(asked, sampled, Arc::clone(&sweep.receipts), self.earlier.clone());
         (collected.complete, collected.was_interrupted) = (complete, sweep.is_cut_short);
-        collected.direct_path = sweep.direct.account(now, query, &sweep.receipts);
+        collected.direct_path = sweep.direct.account(now, query, &sweep.receipts, &self.paths);
         let unsigned = if complete { withheld.len() } else { query.unsigned_matches() };
         collected.parts_not_awaited =
             sweep.awaited().iter().copied().filter(|&it| !query.waits_for(it)).collect();

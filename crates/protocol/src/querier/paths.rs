@@ -28,6 +28,8 @@ pub struct Paths {
     pub budgets: HashMap<StoreId, Budget>,
     /// Makes this run's cookies its own.
     secret: u64,
+    /// How many knocks have brought a new contact.
+    changes: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -35,7 +37,8 @@ struct Path {
     contact: Contact,
     /// `None` until the host has said that replies reach it.
     round_trip_ms: Option<u16>,
-    knocked_at: Time,
+    /// `None` if the contact was saved by an earlier run.
+    knocked_at: Option<Time>,
     /// How many times the address has changed. Each spoils all earlier cookies.
     changes: u16,
     misses: u8,
@@ -54,7 +57,7 @@ pub enum PathState {
 
 impl Paths {
     pub fn new(secret: u64) -> Self {
-        Self { hosts: Vec::new(), budgets: HashMap::new(), secret }
+        Self { hosts: Vec::new(), budgets: HashMap::new(), secret, changes: 0 }
     }
 
     /// Anyone who can record a knock can send it again. So one from a new address must first come again
@@ -70,20 +73,19 @@ impl Paths {
             let message = ToAgent::Knocked { nonce, cookie };
             out.write(address, 1, |to| key.write(to, Kind::ToAgent, agent.0, &message, &[]));
         };
-        if self.hosts.len() <= agent.index() {
-            self.hosts.resize(agent.index() + 1, None);
-        }
-        let contact = Contact { address, segment };
-        let new = Path { contact, round_trip_ms, knocked_at: now, changes: 0, misses: 0 };
-        let path = self.hosts[agent.index()].get_or_insert(new);
+        let (contact, secret) = (Contact { address, segment }, self.secret);
+        let known = self.of(agent).map(|it| it.contact);
+        let new = Path { contact, round_trip_ms, knocked_at: Some(now), changes: 0, misses: 0 };
+        let path = self.slot(agent).get_or_insert(new);
         if path.contact.address != address {
-            let needed = Some(key.cookie(&(self.secret, path.changes, address, nonce)));
+            let needed = Some(key.cookie(&(secret, path.changes, address, nonce)));
             if cookie != needed {
                 return reply(needed);
             }
             path.changes = path.changes.wrapping_add(1);
         }
         *path = Path { changes: path.changes, ..new };
+        self.changes += u64::from(known != Some(contact));
         if wants_reply {
             reply(None);
         }
@@ -92,6 +94,11 @@ impl Paths {
     /// Where to ask a host, if that is worth trying.
     pub fn contact(&self, agent: AgentId) -> Option<Contact> {
         self.of(agent).filter(|it| it.misses < MISSES_WHEN_DOWN).map(|it| it.contact)
+    }
+
+    /// Whether the host has ever knocked, as far as this querier knows.
+    pub fn knows(&self, agent: AgentId) -> bool {
+        self.of(agent).is_some()
     }
 
     /// The median round trip of some of these hosts. No relay has a part in it.
@@ -109,6 +116,13 @@ impl Paths {
         }
     }
 
+    fn slot(&mut self, agent: AgentId) -> &mut Option<Path> {
+        if self.hosts.len() <= agent.index() {
+            self.hosts.resize(agent.index() + 1, None);
+        }
+        &mut self.hosts[agent.index()]
+    }
+
     fn of(&self, agent: AgentId) -> Option<Path> {
         *self.hosts.get(agent.index())?
     }
@@ -123,13 +137,34 @@ impl Topology {
 }
 
 impl Querier {
+    /// Each host's contact, by agent ID. Save them for [`Self::restore_paths`].
+    pub fn known_paths(&self) -> Vec<Option<Contact>> {
+        self.paths.hosts.iter().map(|it| it.map(|it| it.contact)).collect()
+    }
+
+    /// It rises whenever a knock changes [`Self::known_paths`].
+    pub fn path_changes(&self) -> u64 {
+        self.paths.changes
+    }
+
+    /// Takes an earlier run's contacts, for the hosts that have not knocked since.
+    pub fn restore_paths(&mut self, known: Vec<Option<Contact>>) {
+        for (agent, contact) in (0..).zip(known).filter_map(|(n, it)| Some((AgentId(n), it?))) {
+            let path =
+                Path { contact, round_trip_ms: None, knocked_at: None, changes: 0, misses: 0 };
+            self.paths.slot(agent).get_or_insert(path);
+        }
+    }
+
     pub fn direct_path(&self, now: Time, agent: AgentId) -> PathState {
         let registry = &self.topology.registry;
         let seats = registry
             .agents
             .get(agent.index())
             .map_or(0, |it| registry.stores[it.store.index()].seats);
-        let is_recent = |it: &Path| now - it.knocked_at < knock_every(seats) * LOST_WHEN_CLOSED;
+        let is_recent = |it: &Path| {
+            it.knocked_at.is_some_and(|at| now - at < knock_every(seats) * LOST_WHEN_CLOSED)
+        };
         match self.paths.of(agent).filter(is_recent) {
             Some(Path { round_trip_ms: Some(_), .. }) => PathState::Open,
             Some(_) => PathState::Unconfirmed,

@@ -138,6 +138,26 @@ fn an_answer_says_that_the_path_was_down_and_the_next_uses_it_again() {
 }
 
 #[test]
+fn a_restarted_querier_asks_hidden_hosts_where_they_last_knocked() {
+    let mut world = fleet(10);
+    let known = world.querier.known_paths();
+    world.restart_querier(2);
+    world.querier.restore_paths(known);
+    hide(&mut world, |n| n % 71 == 0 && n < 700);
+    assert_exactly(&world.ask("n % 71 == 0 && n < 700"), 10);
+}
+
+#[test]
+fn an_answer_says_that_the_path_was_down_for_a_host_that_has_never_knocked() {
+    let mut world = World::with_stores(300, 6, 8, 3, 11);
+    world.warm_up();
+    assert!(!says_it_was_down(&world.ask("n == 0")));
+    hide(&mut world, |n| n == 0);
+    let answer = world.ask("n == 0");
+    assert!(says_it_was_down(&answer) && answer.interval == Some([0, 1]), "{answer:?}");
+}
+
+#[test]
 fn hosts_that_are_down_are_soon_not_asked_until_they_knock_again() {
     let mut world = fleet(7);
     let first = world.agent_port(0);

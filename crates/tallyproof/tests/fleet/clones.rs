@@ -405,7 +405,9 @@ fn a_host_that_crashes_or_loses_its_data_is_not_taken_for_a_clone() {
         rig.launch("h0");
         eventually("it answers", || {
             let (_, answer) = rig.ask("true");
-            assert_eq!(answer["warnings"], json!([]));
+            // It may have been killed before its first knock.
+            let mut warnings = answer["warnings"].as_array().unwrap().iter();
+            assert!(warnings.all(|it| it.to_string().contains("no relay was down")), "{answer}");
             answer["count"] == 2
         });
     }

@@ -109,13 +109,25 @@ impl Direct {
     }
 
     /// For the query's evidence.
-    pub fn account(&self, now: Time, query: &OpenQuery, receipts: &Receipts) -> DirectPath {
+    pub fn account(
+        &self,
+        now: Time,
+        query: &OpenQuery,
+        receipts: &Receipts,
+        paths: &Paths,
+    ) -> DirectPath {
+        // A host that has never knocked cannot be asked, so no canary speaks for it.
+        let lacks_a_path = |(part, &scope): (usize, &Seats)| {
+            let unheard = receipts.seats(part, Presence::Unheard) & scope;
+            receipts.topology.agents(part, unheard).any(|it| !paths.knows(it))
+        };
         let left_out =
             self.left_out.iter().filter(|it| query.waits_for(it.0)).map(|it| it.1 as u32);
         DirectPath {
             heard: self.asked.keys().map(|&part| receipts.bypassed[part].len() as u32).sum(),
             left_out: left_out.sum(),
-            was_down: self.is_down(now),
+            was_down: self.is_down(now)
+                || query.request.scope.seats.iter().enumerate().any(lacks_a_path),
         }
     }
 
