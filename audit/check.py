@@ -13,6 +13,7 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from math import inf
+from typing import Any
 
 from . import evidence as protocol
 from . import questions
@@ -1600,6 +1601,16 @@ def silent_matches(a, answer):
     return found
 
 
+def was_clearing(a: Audit, settings: dict[str, Any], event: dict[str, Any]) -> bool:
+    """The event says so, and at that time few enough of the hosts in reach truly matched."""
+    if not event["data"].get("clearing_since"):
+        return False
+    t = a.world.when(event["data"]["clearing_since"])
+    period = a.during(t - MONITOR_NOTICES_S - DEADLINE_S, t + 1)
+    hosts = matching(a, settings["where"], a.members[0].keys() - period.possible.keys(), period.a, period.b)
+    return sum(not any(host in cut.victims for cut in period.possible_cuts) for host in hosts) <= settings["above"]
+
+
 @promise("D60", "a monitor fires when too many hosts match, and only then, and once")
 def monitors_fire(a):
     for name, settings, events in a.monitors:
@@ -1618,9 +1629,16 @@ def monitors_fire(a):
                     and (kind == "spread" or answer.count + len(silent_matches(a, answer)) > settings["above"])
                 )
                 yield unless(
-                    is_backed and is_firing == (kind == "spread"),
+                    is_backed and is_firing == (kind == "spread" or was_clearing(a, settings, event)),
                     t,
                     lambda: f"{name} sent {kind} while it was {'' if is_firing else 'not '}firing, for {answer}",
+                )
+            elif kind == "changed":
+                new = set(event["data"]["new_hosts"])
+                yield unless(
+                    is_firing and new and answer and answer.evidence and new <= answer.hosts_in("matched"),
+                    t,
+                    lambda: f"{name} sent changed for {some(new)} while {'' if is_firing else 'not '}firing: {answer}",
                 )
             is_firing = kind in ("firing", "spread") or is_firing and kind != "recovered"
 
@@ -1640,7 +1658,7 @@ def monitors_fire(a):
 @promise("D61", "a monitor recovers only when its known matches have said no, and does recover")
 def monitors_recover(a):
     for name, settings, events in a.monitors:
-        known = set()
+        known, fired_at, excused = set(), None, set()
         for event in events:
             t, answer = a.world.when(event["timestamp"]), a.by_id.get(event["data"]["answer_id"])
             if event["type"] == "monitor.recovered":
@@ -1652,13 +1670,18 @@ def monitors_recover(a):
                 still = {
                     host for host in known if matching(a, settings["where"], [host], since(host), since(host) + 10)
                 }
+                # Nor has one that matched all through the alarm, even if it was never heard.
+                members = {it for it, at in a.members[0].items() if at < (fired_at or t) and it not in a.members[1]}
+                still |= matching(a, settings["where"], members - excused, (fired_at or t) - 10, t)
                 yield unless(
                     len(still) <= settings["above"],
                     t,
                     lambda: f"{name} recovered, and {some(still)} had not ceased to match",
                 )
-                known = set()
+                known, fired_at = set(), None
             elif answer and answer.evidence:
+                if event["type"] == "monitor.firing" and not fired_at:
+                    fired_at, excused = t, answer.hosts_in("away", "dormant")
                 known |= answer.hosts_in("matched")
         last = state_at(a, events, inf, ("firing", "recovered"))
         yield unless(

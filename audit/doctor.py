@@ -483,6 +483,44 @@ def the_history_leaves_out_an_answer(d):
     call["reply"] = d.text('{"answers": []}')
 
 
+@lie("A5")
+def relays_hide_a_match_from_a_verified_answer(d):
+    answer = next(
+        it
+        for it in d.a.proven
+        if it.status == "verified"
+        and any(it.truth[host] == {"match"} for host in check.hidden_in(it))
+        and all(map(it.period.is_behind_firewall, it.states))
+    )
+    d.events[:] = [it for it in d.events if not (it.get("direct_only") and it["t"] < answer.t)]
+
+
+@lie("A6")
+def a_blocked_path_goes_unsaid(d):
+    answer = next(
+        it
+        for it in d.a.proven
+        if it.status == "verified"
+        and check.hidden_in(it)
+        and all(map(it.period.is_behind_firewall, it.states))
+        and it.evidence["coverage"].get("direct_path", {}).get("was_down")
+    )
+    direct = dict(heard=0, left_out=0, was_down=False)
+    d.change(answer.evidence_hash, coverage={**answer.evidence["coverage"], "direct_path": direct})
+
+
+@lie("A7", "A8")
+def an_expired_match_is_outside_the_interval(d):
+    answer = next(it for it in d.a.proven if it.dormant and "dormant-" in it.where and it.asks and it.interval[1])
+    d.change_answer(answer, interval=[0, 0])
+
+
+@lie("D60")
+def a_monitor_that_was_not_clearing_fires_again(d):
+    first_firing(d)
+    d.edit_stream("events", lambda line: line * (1 + ("monitor.firing" in line and '"clearing_since":null' in line)))
+
+
 @lie("D10")
 def a_hostile_value_is_shown_as_another(d):
     answer = next(answer for answer in d.a.proven if answer.group_by == "label" and answer.groups)
