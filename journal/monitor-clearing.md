@@ -22,7 +22,7 @@ These were weighed by reasoning. Only the last was built.
 ## Smaller decisions
 
 - **The set that is kept has the hosts that said no, and not the awaited ones.** A host that enrols or moves while a monitor clears is then awaited with no special case.
-- **A failure takes a no back.** A host fails when it may have a clone, and then the no may have been the copy's.
+- **A failure or a clone takes a no back.** I first thought that a cloned host fails. It is listed as unheard, like thousands whose no must stand, so the check asks the querier's list of clones.
 - **Clearing takes two checks in a row, like recovery.** Otherwise a count that dips for one check would fire again each time.
 - **Clearing sends no event, and `firing_since` stays set.** A receiver or a script that knows only of firing and recovery then still takes the alarm for open.
 - **A clearing monitor is checked every 10 minutes at least.** Periods are counted from the epoch, so a daily one always asks at midnight UTC, and would never hear the stores that are closed then.

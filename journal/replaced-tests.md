@@ -498,3 +498,16 @@ Somebody who had not written the change read it and ran it. The old test was wro
 | `await_first_request` in `clones.rs` | It also takes a copy that was refused at its first request. |
 | `queriers_that_come_back_to_a_large_fleet_call_on_an_agent_that_started_without_leave` in the lab | It looked for a roll call in a log. Its successor requires that the host says no. |
 | The last line of the test of old relays in `layers.rs`, and the unit tests of solitude, roll calls and `note_move` | They went with the code that they tested. |
+
+## An alarm ends only on evidence
+
+[The rule for recovery changed](monitor-clearing.md). Nobody but their author has checked these yet.
+
+| Test | Change |
+|---|---|
+| `an_unheard_store_without_earlier_matches_does_not_keep_a_monitor_firing` | It demanded the false recovery. `an_unheard_store_holds_up_recovery_and_does_not_mask_the_next_outbreak` replaces it. |
+| The other tests in `monitors/state.rs` | They give checks, and no longer answers, since the state no longer estimates from an answer. Matches that go missing are given as `unconfirmed`, as in a real check. The expected events are the same. |
+| `a_monitor_does_not_recover_while_its_question_fails_on_many_hosts` | Its last step expected a recovery while five hosts failed. It now expects just those to be awaited, and a recovery once they say no. |
+| `a_monitor_whose_alarm_lacks_some_of_its_matches_waits_to_hear_every_host` | It finds the host in `awaited_hosts`, and no longer in a warning. |
+| `Receiver::events`, `settled_events`, `an_outbreak_fires_once_though_two_leaders_die_and_one_is_in_mid_call` and the console's first test of monitors | They pass over `monitor.changed`, whose number depends on how much of an outbreak a sweep sees. It has a test of its own. |
+| `releases.rs` | It compared `unconfirmed_count`, which changes at the first check, so it began to fail by chance once the archive's hourly monitor was due. It now checks that the monitor has kept both matches. |

@@ -155,8 +155,9 @@ async fn serve<L: Link>(
     tokio::spawn(builds.clone().save());
     let admission = Admission::new(core.config.max_in_flight);
     let handover = Arc::new(Handover::new(core.ledger(), core.overlay()));
-    let (sweeper, pipeline) = core.start_asking(standing, handover.clone(), admission.clone());
-    let webhooks = core.start_monitors(outsiders.clone(), handover, pipeline.clone(), outbound);
+    let (sweeper, pipeline) =
+        core.start_asking(standing.clone(), handover.clone(), admission.clone());
+    let webhooks = core.start_monitors(standing, handover, pipeline.clone(), outbound);
     let indicators = Indicators::default();
     tokio::spawn(indicators::follow(
         indicators.clone(),
@@ -313,21 +314,14 @@ impl Core {
 
     fn start_monitors(
         &self,
-        outsiders: Arc<Outsiders>,
+        standing: Arc<Standing>,
         handover: Arc<Handover>,
         pipeline: Arc<Pipeline>,
         outbound: Outbound,
     ) -> Arc<Webhooks> {
         let console_url = self.config.console_url().into();
         let webhooks = Arc::new(Webhooks::new(outbound, self.metrics.clone(), console_url));
-        let schedule = Schedule::new(
-            self.ledger(),
-            self.fleet(),
-            outsiders,
-            handover,
-            pipeline,
-            webhooks.clone(),
-        );
+        let schedule = Schedule::new(standing, handover, pipeline, webhooks.clone());
         tokio::spawn(Arc::new(schedule).run());
         tokio::spawn(delivery::run(self.ledger(), self.fleet(), webhooks.clone()));
         tokio::spawn(outage::run(self.ledger(), self.fleet(), webhooks.clone(), self.name()));

@@ -36,6 +36,8 @@ pub struct Sighting<'a> {
     pub verdicts: Verdicts,
     /// The names of running machines that the registry lacks, and that no sweep can ask.
     pub turned_away: Vec<String>,
+    /// The hosts that may have clones. Neither an earlier no nor a long silence speaks for those.
+    pub doubted: AgentSet,
 }
 
 /// A check, and the first names of the hosts that it counts.
@@ -67,7 +69,8 @@ impl Memory {
     }
 
     pub fn take_in(self, sighting: Sighting, fleet: &Fleet) -> Findings {
-        let Sighting { at, above, answer, verdicts, mut turned_away } = sighting;
+        let Sighting { at, above, answer, verdicts, mut turned_away, doubted } = sighting;
+        let undoubted = |set: AgentSet| set.iter().filter(|&it| !doubted.contains(it)).collect();
         let hosts = &verdicts.statement.hosts;
         let matches = Matches::after(&self.matches.unwrap_or_default(), &verdicts, fleet);
         let mut check = state::answered(at, answer, matches.unconfirmed.len() as u64);
@@ -76,9 +79,9 @@ impl Memory {
 
         let is_above = matches.all.len() > above.into();
         let (mut cleared, mut awaited_hosts) = (None, Vec::new());
-        let excused = self.excused.map(|it| still_excused(&it, hosts));
+        let excused = self.excused.map(|it| undoubted(still_excused(&it, hosts)));
         if let Some(excused) = excused.as_ref().filter(|_| !is_above) {
-            let before = self.cleared.unwrap_or_default();
+            let before = undoubted(self.cleared.unwrap_or_default());
             let clearing = Clearing::after(&before, excused, &matches.all, &verdicts);
             turned_away.truncate(answer.unregistered as usize);
             check.awaited = Some((clearing.awaited.len() + turned_away.len()) as u64);

@@ -25,10 +25,10 @@ use super::webhook::{self, Particulars, Webhooks};
 use super::{state, upgrade};
 use crate::asking::handover::{Handover, PING_EVERY};
 use crate::asking::pipeline::{self, Pipeline};
+use crate::asking::standing::Standing;
 use crate::asking::sweeper::Counted;
 use crate::blocking::run_blocking;
 use crate::deadlines::{REPLY_WITHIN, ledger_deadline};
-use crate::fleet::outsiders::Outsiders;
 use crate::fleet::registry::Fleet;
 use crate::overlay::Asker;
 use crate::refusal::Refusal;
@@ -50,7 +50,7 @@ const CONFIRM_AFTER: Duration = Duration::from_secs(1);
 pub struct Schedule {
     ledger: Ledger,
     fleet: Arc<Fleet>,
-    outsiders: Arc<Outsiders>,
+    standing: Arc<Standing>,
     handover: Arc<Handover>,
     pipeline: Arc<Pipeline>,
     webhooks: Arc<Webhooks>,
@@ -92,14 +92,13 @@ impl Progress {
 
 impl Schedule {
     pub fn new(
-        ledger: Ledger,
-        fleet: Arc<Fleet>,
-        outsiders: Arc<Outsiders>,
+        standing: Arc<Standing>,
         handover: Arc<Handover>,
         pipeline: Arc<Pipeline>,
         webhooks: Arc<Webhooks>,
     ) -> Self {
-        Self { ledger, fleet, outsiders, handover, pipeline, webhooks, progress: Mutex::default() }
+        let (ledger, fleet) = (standing.ledger.clone(), standing.fleet.clone());
+        Self { ledger, fleet, standing, handover, pipeline, webhooks, progress: Mutex::default() }
     }
 
     pub async fn run(self: Arc<Self>) {
@@ -315,11 +314,12 @@ impl Schedule {
         if !counted.is_current() {
             return Err(Refusal::unavailable("the querier that asked was out of touch"));
         }
-        let (fleet, turned_away) =
-            (self.fleet.clone(), self.outsiders.known().await?.turned_away());
+        let turned_away = self.standing.outsiders.known().await?.turned_away();
+        let (fleet, doubted) = (self.fleet.clone(), self.standing.clones.doubted());
         run_blocking(move || {
             let verdicts = Verdicts::read(&counted.evidence, fleet.registry())?;
-            let sighting = Sighting { at, above, answer: &counted.answer, verdicts, turned_away };
+            let (answer, doubted) = (&counted.answer, doubted.into_iter().collect());
+            let sighting = Sighting { at, above, answer, verdicts, turned_away, doubted };
             let found = before.take_in(sighting, &fleet);
             Ok((counted, found))
         })

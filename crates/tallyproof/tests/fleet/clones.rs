@@ -28,7 +28,7 @@ pub fn configure(rig: &Rig, host: &str, change: impl FnOnce(&mut AgentConfig)) {
 }
 
 /// Copies all of `h0` to `copy`, and infects that.
-fn copy(rig: &Rig) {
+pub fn copy(rig: &Rig) {
     let cp = Command::new("cp").args(["-a", "h0", "copy"]).current_dir(rig.path("")).status();
     assert!(cp.unwrap().success());
     let config = fs::read_to_string(rig.path("copy/agent.toml")).unwrap();

@@ -211,6 +211,23 @@ fn moving_a_match_that_has_not_said_no_is_no_recovery() {
 }
 
 #[test]
+fn a_no_is_taken_back_when_its_host_turns_out_to_have_a_clone() {
+    let mut rig = outbreak();
+    let awaits = |rig: &Rig, hosts| rig.get("/v1/monitors/m")["awaited_hosts"] == hosts;
+    rig.set_facts("h2", json!({}));
+    eventually("it fails", || history(&rig)["checks"][0]["at_most"] == 3);
+    patch(&rig, &["h0", "h1"], "7.3");
+    eventually("the others have said no", || awaits(&rig, json!(["h2"])));
+    crate::clones::copy(&rig);
+    patch(&rig, &["copy"], "7.2");
+    rig.launch("copy");
+    eventually("the clone is listed", || rig.run(&["host", "clones"]).contains("h0"));
+    patch(&rig, &["h2"], "7.3");
+    eventually("the cloned host is awaited", || awaits(&rig, json!(["h0"])));
+    assert_eq!(rig.get("/v1/monitors/m")["state"], "clearing");
+}
+
+#[test]
 fn a_monitor_calls_again_when_the_outbreak_has_doubled() {
     let rig = outbreak();
     patch(&rig, &["h2", "h3"], "7.2");

@@ -379,6 +379,12 @@ impl Clones {
         Doubts { reported, newcomers, older_disks, registry: self.fleet.registry() }
     }
 
+    /// Every host for which a machine may be running that no sweep hears.
+    pub fn doubted(&self) -> Vec<AgentId> {
+        let Doubts { reported, newcomers, older_disks, .. } = self.doubts(Instant::now());
+        [reported, newcomers, older_disks].concat()
+    }
+
     fn has_started(&self, newcomer: &Newcomer) -> bool {
         self.notices.latest(newcomer.agent).is_some_and(|notice| notice.run == newcomer.run)
     }
