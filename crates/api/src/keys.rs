@@ -22,6 +22,10 @@ pub struct KeyStatus {
     pub progress: Option<Progress>,
     /// Hosts that were revoked, and may hold the question secret that is in force.
     pub revoked_with_secret: usize,
+    /// The queriers will begin a rotation by themselves within about a minute of this time, once any
+    /// that is under way has finished. Null if none is needed, or a restore is unfinished.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub rotation_due: Option<Timestamp>,
     /// Up to 1,000 hosts that a restore forgot, and that ask to come back under a retired key.
     #[serde(default)]
     pub turned_away: Vec<String>,

@@ -46,6 +46,10 @@ pub struct QuerierConfig {
     /// How long a host counts as switched off once it has given notice here.
     #[serde(default = "default_off_lease_s")]
     pub off_lease_s: u32,
+    /// How long this querier accepts tokens and calls webhooks once it is out of touch with the
+    /// others, which is how long a revocation can go unnoticed here.
+    #[serde(default = "default_trust_cut_off_s")]
+    pub trust_cut_off_s: u32,
     /// The networks from which hosts reach this querier while they are in a store, backup links
     /// included. A silent host that checks in from elsewhere is away, and not cut off. Without any,
     /// every address is a store's.
@@ -126,6 +130,11 @@ impl QuerierConfig {
             config.name
         );
         ensure!(config.off_lease_s > 0, "{}: `off_lease_s` must be at least 1", path.display());
+        ensure!(
+            config.trust_cut_off_s >= 10,
+            "{}: `trust_cut_off_s` must be at least 10, to outlast an election",
+            path.display()
+        );
         Ok(config)
     }
 
@@ -164,6 +173,11 @@ pub(crate) fn default_max_in_flight() -> usize {
 /// Four days: from Friday evening to Tuesday morning, when Monday is a holiday.
 pub(crate) fn default_off_lease_s() -> u32 {
     4 * 24 * 3600
+}
+
+/// Five minutes, which outlast a reboot of the other queriers.
+pub(crate) fn default_trust_cut_off_s() -> u32 {
+    300
 }
 
 fn default_udp_offload() -> bool {

@@ -21,6 +21,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::access::sign_on::SignOn;
 use crate::access::tokens::TokenStore;
+use crate::access::trust::Trust;
 use crate::asking::admission::Admission;
 use crate::asking::handover::Handover;
 use crate::asking::pipeline::Pipeline;
@@ -157,6 +158,7 @@ async fn serve<L: Link>(
     let handover = Arc::new(Handover::new(core.ledger(), core.overlay()));
     let (sweeper, pipeline) =
         core.start_asking(standing.clone(), handover.clone(), admission.clone());
+    let trust = Trust::start(core.ledger(), &core.config);
     let webhooks = core.start_monitors(standing, handover, pipeline.clone(), outbound);
     let indicators = Indicators::default();
     tokio::spawn(indicators::follow(
@@ -176,6 +178,7 @@ async fn serve<L: Link>(
         tokens: TokenStore::new(ledger.clone(), config.first_token_hash.clone()).into(),
         renewal: Renewal::new(fleet.clone(), edits.clone()).into(),
         keepsakes: Keepsakes::start(ledger.clone(), fleet.clone()),
+        trust,
         recovery,
         opening,
         outsiders,
@@ -227,6 +230,7 @@ impl Core {
             Arc::new(Rotator::new(self.ledger(), self.fleet(), self.overlay(), edits.clone()));
         tokio::spawn(edits.clone().publish());
         tokio::spawn(rotator.clone().advance());
+        tokio::spawn(rotator.clone().follow_revocations());
         tokio::spawn(relay_addresses::follow(self.ledger(), self.fleet(), edits.clone()));
         tokio::spawn(history::compact(self.ledger(), self.fleet()));
         (edits, rotator)

@@ -120,6 +120,12 @@ fn print(status: &KeyStatus) {
         0 => println!("No revoked host can read questions."),
         hosts => println!("Revoked hosts that can read questions until the next rotation: {hosts}"),
     }
+    if let Some(due) = status.rotation_due {
+        println!(
+            "The queriers will begin a rotation about a minute after {due}. To begin now, run \
+             `tallyproof keys rotate`."
+        );
+    }
     if !status.turned_away.is_empty() {
         println!(
             "These hosts ask to come back, and the registry lacks them: {}. They are not asked. Run \

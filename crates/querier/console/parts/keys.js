@@ -59,6 +59,11 @@ function describe(keys, rotate) {
     revoked > 0
       ? h("p.notable", `${plural(revoked, "revoked host")} can still read questions.`)
       : h("p.quiet", "No revoked host can read questions."),
+    keys.rotation_due &&
+      h(
+        "p",
+        `The queriers will begin a rotation about a minute after ${moment(keys.rotation_due)}.`,
+      ),
   ];
 }
 

@@ -4,3 +4,4 @@ pub mod challenges;
 pub mod sensitive;
 pub mod sign_on;
 pub mod tokens;
+pub mod trust;

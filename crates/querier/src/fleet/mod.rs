@@ -22,6 +22,7 @@ pub mod relay_addresses;
 pub mod restore;
 pub mod rollout;
 pub mod rotation;
+pub mod rotation_due;
 pub mod store_list;
 pub mod strangers;
 pub mod token_uses;

@@ -7,15 +7,17 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use jiff::Timestamp;
 use tallyproof_api::enrolment::key_spread;
 use tallyproof_api::keys::Progress;
 use tallyproof_ledger::{Change, Ledger};
 use tallyproof_protocol::Prompt;
 use tallyproof_registry::{AgentId, Bytes, Edit, PublicKey, Registry, Rotation, RotationStep};
 
-use super::edits::{Edits, Pending};
+use super::edits::{Edits, Pending, Subject};
 use super::keys::{Salted, row_key, salted};
 use super::registry::Fleet;
+use super::rotation_due;
 use crate::blocking::run_blocking;
 use crate::deadlines::{REPLY_WITHIN, ledger_deadline};
 use crate::overlay::{Asker, Overlay};
@@ -39,6 +41,9 @@ const CHECK_AT_MOST_EVERY: Duration = Duration::from_secs(2);
 /// Added to the time in which every running agent should have fetched the keys.
 const SLACK: Duration = Duration::from_secs(15);
 const EXAMPLES: usize = 20;
+/// How long a rotation waits after a revocation, so that it covers the rest of an admin's batch.
+const GATHER: Duration = Duration::from_secs(60);
+const LOOK_FOR_LEAVERS_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Rotator {
     ledger: Ledger,
@@ -59,7 +64,15 @@ impl Rotator {
 
     /// Makes a key, and has the next version of the registry stage it.
     pub async fn stage(&self, by: String, force: bool) -> Result<PublicKey, Refusal> {
-        let known = self.edits.look_up(SUBJECT.0, SUBJECT.1).await?;
+        self.stage_after(self.edits.look_up(SUBJECT.0, SUBJECT.1).await?, by, force).await
+    }
+
+    async fn stage_after(
+        &self,
+        known: Subject,
+        by: String,
+        force: bool,
+    ) -> Result<PublicKey, Refusal> {
         let (salt, newest) = (Bytes(rand::random()), self.fleet.newest());
         let key = salted(&self.fleet.files.querier_keys[0], &salt).public();
         let step = RotationStep::stage(&newest.secrets.in_force, key);
@@ -77,6 +90,41 @@ impl Rotator {
         );
         tables::commit(&self.ledger, change, busy).await?;
         Ok(key)
+    }
+
+    /// From when the queriers may begin a rotation by themselves, if one is needed.
+    pub async fn due(&self) -> Result<Option<Timestamp>, Refusal> {
+        let (ledger, fleet) = (self.ledger.clone(), self.fleet.clone());
+        run_blocking(move || rotation_due::due(&ledger, &fleet)).await
+    }
+
+    /// Begins a rotation once a host has left with the newest secrets. Every querier keeps the time,
+    /// so that changes of leader do not put it off.
+    pub async fn follow_revocations(self: Arc<Self>) {
+        self.fleet.settled().await;
+        let mut needed_since = None;
+        loop {
+            tokio::time::sleep(LOOK_FOR_LEAVERS_EVERY).await;
+            let Ok(due) = self.due().await else { continue };
+            needed_since = due.map(|_| needed_since.unwrap_or_else(Instant::now));
+            if needed_since.is_some_and(|it| it.elapsed() >= GATHER)
+                && self.ledger.is_leader()
+                && let Err(refusal) = self.stage_if_due().await
+            {
+                tracing::warn!(refusal.reason, "cannot begin a rotation yet");
+            }
+        }
+    }
+
+    /// It lets a rotation that is under way finish, or steady revocations could keep any from doing so.
+    async fn stage_if_due(&self) -> Result<(), Refusal> {
+        let known = self.edits.look_up(SUBJECT.0, SUBJECT.1).await?;
+        let is_busy = known.pending.is_some() || known.registry.keys().under_way().is_some();
+        let has_come = |due: Timestamp| due.as_millisecond() as u64 <= self.ledger.agreed_time_ms();
+        if !is_busy && self.due().await?.is_some_and(has_come) {
+            self.stage_after(known, self.edits.own_name.clone(), false).await?;
+        }
+        Ok(())
     }
 
     /// `None` unless a key is staged, and the fleet has been asked about it.

@@ -10,6 +10,7 @@ use super::downloads::Downloads;
 use crate::access::challenges::Challenges;
 use crate::access::sign_on::SignOn;
 use crate::access::tokens::TokenStore;
+use crate::access::trust::Trust;
 use crate::asking::admission::Admission;
 use crate::asking::pipeline::Pipeline;
 use crate::asking::sweeper::Sweeper;
@@ -38,6 +39,7 @@ pub struct AppState {
     pub overlay: Arc<Overlay>,
     pub metrics: Arc<Metrics>,
     pub tokens: Arc<TokenStore>,
+    pub trust: Arc<Trust>,
     pub sign_on: Arc<SignOn>,
     pub challenges: Arc<Challenges>,
     pub fleet: Arc<Fleet>,

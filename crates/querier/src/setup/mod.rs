@@ -74,6 +74,7 @@ pub fn create_fleet(
             max_in_flight: config::default_max_in_flight(),
             store_networks: Vec::new(),
             off_lease_s: config::default_off_lease_s(),
+            trust_cut_off_s: config::default_trust_cut_off_s(),
             console_url: None,
             outbound_ca_cert: None,
             sign_on: None,

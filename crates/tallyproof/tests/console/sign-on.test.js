@@ -100,6 +100,21 @@ test("groups decide the role, and an admin can end a person's sessions", async (
   await everywhere(bob, 200);
 });
 
+test("a sign-on ends that person's sessions that have more rights, and no others", async (t) => {
+  t.after(() => (provider.tampering = null));
+  const inGroups = (...groups) => (provider.tampering = { claims: { groups } });
+  const session = async (...groups) => (inGroups(...groups), secretIn(await signedOn(t, "dee")));
+  const [reader, admin] = [await session("audit"), await session("leads")];
+  await everywhere(admin, 200);
+  const analyst = await session("soc");
+  await everywhere(admin, 401);
+  for (const secret of [reader, analyst]) await everywhere(secret, 200);
+
+  inGroups("staff");
+  await refused(t, "dee", "in no group that has a role");
+  for (const secret of [reader, analyst]) await everywhere(secret, 401);
+});
+
 test("a person in no mapped group is told so, and so is one who cancels", async (t) => {
   const page = await refused(t, "dee", "dee@example.com, who is in no group that has a role");
   await photograph(page, "sign-on-refused");

@@ -20,7 +20,7 @@ fn verifies(rig: &Rig, answer: &Value) {
 }
 
 /// Asks at every querier without pause while `work` runs, and returns the answers.
-fn under_load(rig: &Rig, queriers: usize, work: impl FnOnce() + Send) -> Vec<Value> {
+pub fn under_load(rig: &Rig, queriers: usize, work: impl FnOnce() + Send) -> Vec<Value> {
     let is_done = AtomicBool::new(false);
     let ask = |querier| {
         let reply = || rig.client.ask_at(querier, QUESTION, None).unwrap().json().unwrap();
@@ -55,7 +55,7 @@ fn a_rotation_under_load_misses_no_host_and_evidence_from_either_side_verifies()
 }
 
 /// Takes the place of the only relay, and returns a sweep that carries [`QUESTION`].
-fn overhear(rig: &mut Rig, read: impl Fn(&SignedSweep) -> bool) -> SignedSweep {
+pub fn overhear(rig: &mut Rig, read: impl Fn(&SignedSweep) -> bool) -> SignedSweep {
     let address = rig.get("/v1/relays")["relays"][0]["address"].as_str().unwrap().to_owned();
     rig.stop("r0", Signal::TERM);
     let socket = UdpSocket::bind(&address).unwrap();
@@ -76,7 +76,7 @@ fn overhear(rig: &mut Rig, read: impl Fn(&SignedSweep) -> bool) -> SignedSweep {
     sweep
 }
 
-fn reads(identity: &Identity, signed: &SignedSweep) -> bool {
+pub fn reads(identity: &Identity, signed: &SignedSweep) -> bool {
     let mut secrets = identity.credentials.all_keys().map(|keys| keys.question_secret);
     secrets.any(|secret| format!("{:?}", signed.sweep.decrypt(&secret)).contains("patch"))
 }

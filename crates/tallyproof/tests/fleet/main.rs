@@ -28,6 +28,7 @@ mod relay_addresses;
 mod releases;
 mod replay;
 mod restore;
+mod revocation;
 mod rig;
 mod sensitive;
 mod settings;

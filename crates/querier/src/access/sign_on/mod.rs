@@ -82,7 +82,10 @@ impl SignOn {
         let claims =
             run_blocking(move || (shared.redeem(attempt, code, deadline), permit).0).await?;
         let settings = &provider.settings;
-        sessions::begin(ledger, Person::from_claims(settings, &claims)?, settings.session_s).await
+        let name = Person::name_in(settings, &claims)?;
+        let person = Person::from_claims(settings, &claims);
+        sessions::end_beyond(ledger, name, person.as_ref().ok()).await?;
+        sessions::begin(ledger, person?, settings.session_s).await
     }
 
     fn configured(&self) -> Result<&Arc<Provider>, Refusal> {

@@ -4,7 +4,7 @@
 use std::cmp::Reverse;
 
 use jiff::SignedDuration;
-use tallyproof_api::token::{self, Token};
+use tallyproof_api::token::{self, Role, Token};
 use tallyproof_ledger::{Change, Ledger};
 
 use super::person::{Person, is_plain};
@@ -40,6 +40,29 @@ pub(super) async fn begin(
     let change = change.put(SESSIONS, &token::hash(&secret), tables::encode(&session));
     tables::commit(ledger, without(change, stale), "try again").await?;
     Ok((session, secret))
+}
+
+/// Ends the sessions of `name` that have a right which the provider no longer gives. `now` is `None`
+/// if it gives no role.
+pub(super) async fn end_beyond(
+    ledger: &Ledger,
+    name: &str,
+    now: Option<&Person>,
+) -> Result<(), Refusal> {
+    let name = format!("{NAME_PREFIX}{name}");
+    let is_covered = |old: &Token| {
+        now.is_some_and(|now| {
+            now.role.may_act_as(old.role)
+                && (now.sensitive || now.role == Role::Admin || !old.sensitive)
+        })
+    };
+    let mut sessions = newest_first(ledger)?;
+    sessions.retain(|(_, session)| session.name == name && !is_covered(session));
+    if sessions.is_empty() {
+        return Ok(());
+    }
+    let change = tables::audited(&name, "session.end", &format!("{name} (has fewer rights now)"));
+    tables::commit(ledger, without(change, sessions), "try again").await
 }
 
 /// Those that have expired, and those of `name` that leave no room for a new one.
@@ -94,7 +117,6 @@ fn without(change: Change, sessions: impl IntoIterator<Item = (String, Token)>) 
 #[cfg(test)]
 mod tests {
     use jiff::Timestamp;
-    use tallyproof_api::token::Role;
 
     use super::*;
 

@@ -109,6 +109,10 @@ async fn authorize(parts: &Parts, app: &AppState, needed: Role) -> Result<Token,
     let secret = bearer(&parts.headers)?;
     app.fleet.caught_up().await?;
     let token = app.tokens.authenticate(secret).await?;
+    // An alert on a firing monitor would end without its gauge, which a cut-off querier never updates.
+    if parts.uri.path() != "/metrics" {
+        app.trust.check()?;
+    }
     if let Some(Admitted(admitted)) = parts.extensions.get() {
         admitted.get_or_init(|| secret.into());
     }

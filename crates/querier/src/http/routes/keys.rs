@@ -1,6 +1,5 @@
 //! The fleet's keys, and rotating them.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use axum::Json;
@@ -10,7 +9,7 @@ use jiff::Timestamp;
 use serde::Deserialize;
 use tallyproof_api::keys::{KeyState, KeyStatus, RotationBegun};
 use tallyproof_ledger::Ledger;
-use tallyproof_registry::{Edit, Registry, RotationStep};
+use tallyproof_registry::{Edit, RotationStep};
 use utoipa::ToSchema;
 
 use super::extract::{Admin, Body, Reader};
@@ -19,6 +18,7 @@ use crate::fleet::edits::{self, pending_key};
 use crate::fleet::outsiders::Outsiders;
 use crate::fleet::registry::Fleet;
 use crate::fleet::rotation::{Rotator, SUBJECT};
+use crate::fleet::rotation_due::leavers;
 use crate::refusal::Refusal;
 use crate::tables::{self, PENDING};
 
@@ -53,6 +53,7 @@ pub async fn show(
     let last = registry.rotations.last();
     let is_settled = last.is_none_or(|it| it.finished.is_some() && fleet.in_force() >= it.finished);
     let switches: Vec<_> = registry.rotations.iter().filter_map(|it| it.since).collect();
+    let holders = move || leavers(&fleet, &shared, shared.keys().in_force()).len();
     Ok(Json(KeyStatus {
         state: match staged_key {
             Some(_) => KeyState::Distributing,
@@ -64,7 +65,8 @@ pub async fn show(
         rotations: switches.len(),
         staged_key,
         progress: rotator.progress(&registry)?.filter(|it| Some(it.fleet_key) == staged_key),
-        revoked_with_secret: run_queued(move || revoked_with_secret(&shared)).await,
+        revoked_with_secret: run_queued(holders).await,
+        rotation_due: rotator.due().await?,
         turned_away: outsiders.refresh().await?.turned_away(),
     }))
 }
@@ -83,16 +85,4 @@ pub async fn rotate(
 ) -> Result<(StatusCode, Json<RotationBegun>), Refusal> {
     let staged_key = rotator.stage(admin.name, force).await?;
     Ok((StatusCode::ACCEPTED, Json(RotationBegun { staged_key })))
-}
-
-/// Counts the removed hosts that may hold the current secret. A moved or renamed host also has an
-/// ended entry, but its key is still enrolled, so it is left out.
-fn revoked_with_secret(registry: &Registry) -> usize {
-    let staged = registry.keys().in_force().staged;
-    let left = registry.agents.iter().filter(|agent| agent.until > Some(staged));
-    let mut keys: HashSet<_> = left.map(|agent| agent.key).collect();
-    if !keys.is_empty() {
-        registry.members().for_each(|(_, agent)| _ = keys.remove(&agent.key));
-    }
-    keys.len()
 }

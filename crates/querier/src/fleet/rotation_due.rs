@@ -1,0 +1,93 @@
+//! Who has left the fleet with a question secret, and when a rotation is due to shut them out.
+//!
+//! It all follows from the ledger, so a new leader neither forgets a rotation nor makes a second.
+
+use std::collections::HashSet;
+
+use jiff::Timestamp;
+use tallyproof_ledger::{Ledger, Scan};
+use tallyproof_registry::{AgentId, FleetKey, Registry};
+
+use super::bars::Barred;
+use super::keys::row_key;
+use super::registry::Fleet;
+use super::restore::mark::Mark;
+use crate::refusal::Refusal;
+use crate::tables::{BARS, KEYS};
+
+/// Why somebody outside the fleet may hold a secret. The most urgent is last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Cause {
+    /// A reimaged host took its name. The old disk was most likely wiped.
+    Replaced,
+    Revoked,
+}
+
+impl Cause {
+    /// The least time from one rotation to the next. Each costs a request from every host, and
+    /// lengthens every relay's view for good. A large fleet reimages hosts all day.
+    fn spacing_s(self) -> i64 {
+        match self {
+            Self::Replaced => 24 * 3600,
+            Self::Revoked => 3600,
+        }
+    }
+}
+
+/// The removed hosts that may hold the secrets of `key`. A moved or renamed host also has an ended
+/// entry, but its key is still enrolled, so it is left out.
+pub fn leavers(fleet: &Fleet, registry: &Registry, key: FleetKey) -> Vec<AgentId> {
+    let left = registry.agents.iter().filter(|agent| agent.until > Some(key.staged));
+    let keys: HashSet<_> = left.map(|agent| agent.key).collect();
+    let latest = keys.iter().filter_map(|key| fleet.latest_with_key(registry, key));
+    latest.filter(|id| registry.agents[id.index()].until.is_some()).collect()
+}
+
+/// From when the queriers may begin a rotation, if one is needed beyond any that is under way.
+pub fn due(ledger: &Ledger, fleet: &Fleet) -> Result<Option<Timestamp>, Refusal> {
+    // A rotation would lock out the hosts that the restore has yet to bring back.
+    if Mark::read(ledger)?.is_some() {
+        return Ok(None);
+    }
+    let registry = fleet.registry();
+    let key = registry.keys().newest();
+    let causes = leavers(fleet, &registry, key).into_iter().map(|id| {
+        if fleet.successor(&registry, id).is_some() { Cause::Replaced } else { Cause::Revoked }
+    });
+    let cause = causes.chain(has_barred_since(ledger, key)?.then_some(Cause::Revoked)).max();
+    let now_s = (ledger.agreed_time_ms() / 1000) as i64;
+    Ok(cause.and_then(|it| Timestamp::from_second(earliest_s(it, key.staged, now_s)).ok()))
+}
+
+/// A revoked host that a restore has forgotten has a bar, and no entry in the registry.
+fn has_barred_since(ledger: &Ledger, key: FleetKey) -> Result<bool, Refusal> {
+    let made = ledger.get(KEYS, &row_key(&key.key))?.map(|row| row.revision);
+    let harmless = [Barred::Token("").row_key(), Barred::Relay("").row_key()];
+    let mut bars = ledger.scan(BARS, Scan::default())?.into_iter();
+    Ok(bars
+        .any(|bar| Some(bar.revision) > made && !harmless.iter().any(|it| bar.key.starts_with(it))))
+}
+
+/// A version's number is the time at which it was made. One that is far ahead, because the clocks
+/// were, must not put a rotation off.
+fn earliest_s(cause: Cause, last_staged: u32, now_s: i64) -> i64 {
+    let last_s = i64::from(last_staged);
+    match now_s.abs_diff(last_s) as i64 >= cause.spacing_s() {
+        true => now_s,
+        false => last_s + cause.spacing_s(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rotation_follows_the_last_by_an_hour_or_a_day_and_wrong_clocks_do_not_put_it_off() {
+        let (now_s, hour) = (1_800_000_000, 3600);
+        let wait_s = |cause, ago_s: i64| earliest_s(cause, (now_s - ago_s) as u32, now_s) - now_s;
+        let ago = [now_s, 24 * hour, hour, 600, -5, -30 * 24 * hour];
+        assert_eq!(ago.map(|it| wait_s(Cause::Revoked, it)), [0, 0, 0, 3000, hour + 5, 0]);
+        assert_eq!([24 * hour, hour].map(|it| wait_s(Cause::Replaced, it)), [0, 23 * hour]);
+    }
+}

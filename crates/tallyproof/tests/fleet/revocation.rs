@@ -1,0 +1,133 @@
+//! Access ends when it is revoked, with no second step.
+
+use std::fs::{self, File};
+use std::time::{Duration, Instant, SystemTime};
+
+use jiff::Timestamp;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tallyproof_api::client::Client;
+use tallyproof_querier::config::QuerierConfig;
+
+use crate::keys::{overhear, reads, under_load};
+use crate::restore::{ledger, restore};
+use crate::rig::{QUESTION, Rig, eventually};
+
+const TRUST_S: u32 = 20;
+
+/// The queriers gather revocations for a minute, which is most of what [`eventually`] allows.
+fn gather() {
+    std::thread::sleep(Duration::from_secs(45));
+}
+
+fn await_rotation(rig: &Rig) {
+    eventually("a rotation has begun", || rig.get("/v1/audit").to_string().contains("keys.rotate"));
+    eventually("it is over", || {
+        let keys = rig.get("/v1/keys");
+        keys["state"] == "settled" && keys["rotations"] == 1
+    });
+}
+
+#[test]
+fn revoked_hosts_stop_reading_by_themselves_and_no_answer_or_sleeping_host_is_lost() {
+    let mut rig = Rig::start(5, 1, 6);
+    let stolen = ["h2", "h3"].map(|it| rig.identity(&format!("{it}/credentials.json")));
+    assert!(rig.stop("h4", Signal::TERM));
+    assert!(rig.get("/v1/keys")["rotation_due"].is_null());
+    rig.run(&["host", "revoke", "h2"]);
+    rig.run(&["host", "revoke", "h3"]);
+    assert!(rig.run(&["keys"]).contains("will begin a rotation"));
+    let leader = rig.get("/v1/status")["leader"].as_str().unwrap().to_owned();
+    rig.stop(&leader, Signal::KILL);
+    rig.launch(&leader);
+    gather();
+    (0..5).for_each(|querier| rig.await_ready(querier));
+    for answer in under_load(&rig, 2, || await_rotation(&rig)) {
+        let found = ["status", "saved", "hosts", "unheard_count"].map(|field| &answer[field]);
+        assert_eq!(json!(found), json!(["verified", true, ["h0", "h1"], 0]), "{answer}");
+    }
+    let keys = rig.get("/v1/keys");
+    assert_eq!(json!([keys["revoked_with_secret"], keys["rotation_due"]]), json!([0, null]));
+    let member = rig.identity("h0/data/identity.json");
+    let sweep = overhear(&mut rig, |sweep| reads(&member, sweep));
+    assert!(stolen.iter().all(|it| !reads(it, &sweep)));
+    rig.launch("h4");
+    rig.await_hosts(0, 4);
+
+    rig.run(&["host", "revoke", "h5"]);
+    let due: Timestamp =
+        serde_json::from_value(rig.get("/v1/keys")["rotation_due"].take()).unwrap();
+    let wait = due.duration_since(Timestamp::now());
+    assert!((45..60).contains(&wait.as_mins()), "{wait}");
+}
+
+#[test]
+fn a_revoked_host_that_a_restore_forgot_is_shut_out_too_and_a_moved_one_causes_no_rotation() {
+    let mut rig = Rig::start(3, 1, 1);
+    rig.enrol_all(&["h2".into()]);
+    rig.run(&["enrol", "agent", "--move", "--dir", "h2", "--host", "till", "--store", "s1"]);
+    assert!(rig.get("/v1/keys")["rotation_due"].is_null());
+    ledger(&rig, "backup");
+    rig.enrol_all(&["h1".into()]);
+    restore(&mut rig);
+    rig.run(&["host", "revoke", "h1"]);
+    gather();
+    await_rotation(&rig);
+    assert!(rig.get("/v1/keys")["rotation_due"].is_null());
+}
+
+fn shorten_trust(rig: &mut Rig) {
+    let path = rig.path("fleet/q3/querier.toml");
+    let config = QuerierConfig::load(&path).unwrap();
+    QuerierConfig { trust_cut_off_s: TRUST_S, ..config }.save(&path).unwrap();
+    rig.stop("q3", Signal::TERM);
+    rig.launch("q3");
+    rig.await_ready(2);
+}
+
+#[test]
+fn a_querier_that_is_cut_off_soon_serves_no_token_unless_told_that_the_others_are_down() {
+    let mut rig = Rig::start(3, 1, 1);
+    shorten_trust(&mut rig);
+    let fired = rig.client_for("fired", &["--role", "analyst"]);
+    let mut saved = Value::Null;
+    eventually("an answer is saved", || {
+        saved = fired.ask_at(2, QUESTION, Some("key")).unwrap().json().unwrap();
+        saved["saved"] == true
+    });
+    let answer = format!("/v1/queries/{}", saved["id"].as_str().unwrap());
+    let status = |client: &Client, path: &str| client.get_at(2, path).unwrap().status;
+
+    // For all that the third can tell, the others carry on and revoke the token.
+    ["q1", "q2"].iter().for_each(|querier| rig.signal(querier, Signal::STOP));
+    let cut = Instant::now();
+    assert_eq!(status(&fired, &answer), 200, "a short cut costs nothing");
+    std::thread::sleep(Duration::from_secs(TRUST_S.into()).saturating_sub(cut.elapsed()));
+    for path in [
+        &answer,
+        &format!("{answer}/evidence"),
+        "/v1/queries",
+        "/v1/hosts",
+        "/v1/monitors",
+        "/v1/streams/events",
+    ] {
+        assert_eq!(status(&fired, path), 503, "{path}");
+    }
+    for key in [None, Some("key")] {
+        let reply = fired.ask_at(2, QUESTION, key).unwrap();
+        assert_eq!(reply.status, 503);
+        assert!(String::from_utf8_lossy(&reply.body).contains("others-are-down"));
+    }
+    assert_eq!(status(&rig.client, "/metrics"), 200);
+
+    let word = rig.path("data/q3/others-are-down");
+    let touch = |time| File::create(&word).unwrap().set_modified(time).unwrap();
+    touch(SystemTime::now());
+    eventually("it serves on the operator's word", || status(&fired, &answer) == 200);
+    touch(SystemTime::now() - Duration::from_secs(3601));
+    eventually("the word lapses", || status(&fired, &answer) == 503);
+
+    ["q1", "q2"].iter().for_each(|querier| rig.signal(querier, Signal::CONT));
+    eventually("it serves again", || status(&fired, &answer) == 200);
+    eventually("the word is gone", || !fs::exists(&word).unwrap());
+}
