@@ -20,8 +20,8 @@ use crate::store::{Fault, Lineage, Lookup, Store, View};
 use crate::tables::check_key;
 use crate::{
     AnswerPage, CallError, Change, Changed, Config, HistoryFilter, HistoryPage, KeptRows, Keyed,
-    NodeId, OpenError, Record, Revision, Row, Saved, Scan, Status, Unavailable, calls, conditions,
-    kept_rows, peers, recovery, supervisor,
+    NodeId, OpenError, Record, Revision, Row, Saved, Scan, Status, Summary, Unavailable, calls,
+    conditions, kept_rows, peers, recovery, supervisor,
 };
 
 const HISTORY_SYNC: Duration = Duration::from_millis(300);
@@ -271,6 +271,13 @@ impl Ledger {
         deadline: Instant,
     ) -> Result<Option<Bytes>, Unavailable> {
         self.find_to_show(Lookup::Evidence { id: id.into() }, deadline).await
+    }
+
+    /// Local. It is also there for an answer that is not yet on three disks.
+    pub async fn summary(&self, id: &str) -> Result<Option<Summary>, Unavailable> {
+        let lookup = Lookup::Answer { id: id.into() };
+        let found = self.node.read(move |store| store.view()?.look_up(&lookup)).await?;
+        Ok(found.map(|found| found.summary))
     }
 
     /// Local. If this answer came from a kept store, the name of the rows that came with it.

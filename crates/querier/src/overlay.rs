@@ -9,11 +9,11 @@ use std::time::{Duration, Instant};
 use rayon::ThreadPoolBuilder;
 use tallyproof_net::{Driver, Link, QuerierLink, Waker};
 use tallyproof_protocol::{
-    Collected, Cores, Event, Health, LastHeard, Outbox, Prompt, Querier, Scope, Ticket, Time,
+    Collected, Cores, Event, Health, LastHeard, Late, Outbox, Prompt, Querier, Scope, Ticket, Time,
     Topology,
 };
 use tallyproof_registry::{AgentId, QuerierId, RelayId};
-use tallyproof_sketch::Proof;
+use tallyproof_sketch::{Proof, QueryId};
 use tokio::sync::mpsc::error::TryRecvError;
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::{sleep_until, timeout_at};
@@ -60,7 +60,9 @@ pub struct Findings {
     pub back_on: mpsc::Receiver<(Vec<AgentId>, Instant)>,
 }
 
-type Reply = oneshot::Sender<Result<Box<Collected>, Refusal>>;
+/// What a query collected, and where its late verdicts will come.
+type Outcome = (Box<Collected>, oneshot::Receiver<Box<Late>>);
+type Reply = oneshot::Sender<Result<Outcome, Refusal>>;
 type Action = Box<dyn FnOnce(&mut Querier, Time, &mut Outbox) + Send>;
 
 enum Command {
@@ -88,7 +90,8 @@ impl Overlay {
                 Ok(pool) => querier.set_cores(Cores::from(pool)),
                 Err(error) => tracing::warn!(%error, "sweeping on one thread"),
             }
-            let thread = Thread { driver, querier, waiting: HashMap::new(), proven, heard };
+            let (waiting, listening) = Default::default();
+            let thread = Thread { driver, querier, waiting, listening, proven, heard };
             thread.run(inbox).unwrap_or_else(|error| tracing::error!(%error, "cannot receive"));
         })?;
         let (scopes, (health, last_heard)) = (Scopes::new(threads.get()), Default::default());
@@ -102,6 +105,16 @@ impl Overlay {
         asker: Asker,
         until: Instant,
     ) -> Result<Box<Collected>, Refusal> {
+        Ok(self.ask_and_listen(prompt, asker, until).await?.0)
+    }
+
+    /// Like [`Self::ask`], for a caller who also wants the verdicts that come too late.
+    pub async fn ask_and_listen(
+        &self,
+        prompt: Prompt,
+        asker: Asker,
+        until: Instant,
+    ) -> Result<Outcome, Refusal> {
         let halfway = Instant::now() + until.saturating_duration_since(Instant::now()) / 2;
         let scope = self.scopes.work_out(
             self.read(Querier::topology).await?,
@@ -235,6 +248,8 @@ struct Thread<L> {
     querier: Querier,
     /// With each asker's name.
     waiting: HashMap<Ticket, (Reply, String)>,
+    /// By the answer.
+    listening: HashMap<QueryId, oneshot::Sender<Box<Late>>>,
     proven: mpsc::Sender<Proof>,
     heard: mpsc::Sender<(Vec<AgentId>, Instant)>,
 }
@@ -292,9 +307,19 @@ impl<L: Link> Thread<L> {
 
     fn pass_on(&mut self, event: Event) {
         let (ticket, outcome) = match event {
-            Event::Collected(ticket, collected) => (ticket, Ok(collected)),
+            Event::Collected(ticket, collected) => {
+                // An errand has no late record to take its entry out.
+                if self.listening.len() == self.listening.capacity() {
+                    self.listening.retain(|_, it| !it.is_closed());
+                }
+                let (listener, late) = oneshot::channel();
+                self.listening.insert(collected.answer_id(), listener);
+                (ticket, Ok((collected, late)))
+            }
             Event::Refused(ticket) => (ticket, Err(Refusal::overloaded())),
-            Event::Late(_) => return,
+            Event::Late(late) => {
+                return drop(self.listening.remove(&late.answer).map(|it| it.send(late)));
+            }
             Event::Proven(proof) => return drop(self.proven.try_send(proof)),
             Event::BackOn(began, agents) => {
                 let began = Instant::now() - (self.driver.now() - began);

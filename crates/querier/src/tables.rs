@@ -68,6 +68,10 @@ pub const SILENCES: &str = "silences";
 pub const EARLIER_MATCHES: &str = "earlier-matches";
 /// The same for the questions that a full memory has pushed out, by the day of that and the hash.
 pub const PUSHED_OUT: &str = "pushed-out-matches";
+/// Each answer's late record, as packed JSON, by the answer's ID. See [`crate::asking::late`].
+pub const LATE_RECORDS: &str = "late-records";
+/// Which of those were saved together, in the order of writing.
+pub const LATE_BATCHES: &str = "late-batches";
 /// Batches of notices of switching off and on, in the order of writing. These rows are postcard.
 pub const NOTICES: &str = "notices";
 /// One row, with the time until which notices from before the last outage are set aside.

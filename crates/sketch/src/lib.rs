@@ -7,6 +7,7 @@ mod ask_options;
 mod coverage;
 mod evidence;
 mod groups;
+mod late;
 mod missed;
 mod query;
 mod rank;
@@ -29,6 +30,7 @@ pub use evidence::{
     Rejection, Statement, Version, verify,
 };
 pub use groups::{Group, GroupValue, MAX_GROUPS, OtherGroups};
+pub use late::LateRecord;
 pub use missed::{Missed, StoreMatches};
 pub use query::{Digest, Query, QueryId, Serial};
 pub use rank::{Cutoff, Rank, RankKey};

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use crate::rig::{Rig, eventually, host, list, lock_ports, text};
 
 /// The leader's name, and the other queriers' positions.
-fn leader(rig: &Rig) -> (String, Vec<usize>) {
+pub fn leader(rig: &Rig) -> (String, Vec<usize>) {
     let mut leader = Value::Null;
     eventually("all queriers follow one leader", || {
         let status = |querier| rig.client().get_at(querier, "/v1/status").unwrap().json().unwrap();

@@ -10,6 +10,7 @@ mod check;
 mod faults;
 mod following;
 mod forwarding;
+mod late;
 mod ledger;
 mod lifecycle;
 mod links;

@@ -25,6 +25,8 @@ pub struct Late {
     pub matched: Vec<AgentId>,
     pub failed: Vec<AgentId>,
     pub not_matched: Vec<AgentId>,
+    /// Those that were listened for in vain.
+    pub silent: Vec<AgentId>,
     /// False if the querier was frozen, and so may have missed some.
     pub is_complete: bool,
 }
@@ -61,14 +63,15 @@ impl Listener {
 
     /// One for each answer.
     fn close(self, receipts: &Receipts, is_complete: bool) -> impl Iterator<Item = Late> + use<> {
-        let hosts = |verdict| {
+        let hosts = |verdict: Option<Verdict>| {
             let of_part = |&(part, seats): &(usize, Seats)| {
                 let said = |verdict| receipts.said(part, self.index, verdict) & seats;
                 // An agent speaks only for its own host, so a match that its labels rule out fails.
                 let impostors = said(Verdict::Match) - self.scope.could_match[part];
                 let seats = match verdict {
-                    Verdict::Error => said(verdict) | impostors,
-                    _ => said(verdict) - impostors,
+                    Some(Verdict::Error) => said(Verdict::Error) | impostors,
+                    Some(verdict) => said(verdict) - impostors,
+                    None => seats - receipts.seats(part, Presence::Heard),
                 };
                 receipts.topology.agents(part, seats)
             };
@@ -79,9 +82,10 @@ impl Listener {
         let late = Late {
             answer: QueryId::default(),
             registry: Arc::clone(&receipts.topology.registry),
-            matched: hosts(Verdict::Match),
-            failed: hosts(Verdict::Error),
-            not_matched: hosts(Verdict::NoMatch),
+            matched: hosts(Some(Verdict::Match)),
+            failed: hosts(Some(Verdict::Error)),
+            not_matched: hosts(Some(Verdict::NoMatch)),
+            silent: hosts(None),
             is_complete,
         };
         self.answers.into_iter().map(move |answer| Late { answer, ..late.clone() })

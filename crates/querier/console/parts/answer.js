@@ -8,6 +8,7 @@ import sentences from "../sentences.js";
 import { fixButton, slip } from "./editor.js";
 import { groupsView } from "./groups.js";
 import { hostLink, hostsView, nameList } from "./hosts.js";
+import { lateView } from "./late.js";
 import { exportHosts, exportMatches, listsView } from "./lists.js";
 import { namingForm } from "./questions.js";
 
@@ -36,6 +37,7 @@ export function answerView(answer, reword, regroup) {
       h("p.asked", h("span.quiet", "Asked "), h("code", answer.where), optionBadges(answer)),
       actions(answer),
     ),
+    answer.saved && answer.unheard_count > 0 && lateView(answer),
     groupsView(answer),
     trouble(answer),
     answer.hosts.length > 0 && hostsView(answer),

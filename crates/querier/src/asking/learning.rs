@@ -19,8 +19,10 @@ const LEARN_EVERY: Duration = Duration::from_millis(500);
 const ANSWERS_AT_START: usize = 1000;
 const ANSWERS_AT_ONCE: usize = 64;
 
-/// Has the leader watch the fleet, and the others learn from its saved answers.
+/// Has the leader watch the fleet, and the others learn from its saved answers and their late
+/// records.
 pub async fn follow(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>) {
+    tokio::spawn(super::late::rows::follow(ledger.clone(), fleet.clone(), overlay.clone()));
     fleet.settled().await;
     let (mut leaders, mut newest, mut was_leader) = (ledger.watch_leader(), None, false);
     loop {

@@ -3,6 +3,7 @@
 pub mod admission;
 pub mod earlier_matches;
 pub mod handover;
+pub mod late;
 pub mod learning;
 pub mod pipeline;
 mod spelling;

@@ -15,12 +15,13 @@ use serde::{Deserialize, Serialize};
 use tallyproof_ledger::{Ledger, NodeId, wire};
 use tallyproof_protocol::{Collected, Gaps, Health, LastHeard, Prompt, ReachDoubt};
 use tallyproof_registry::{AgentId, Registry};
-use tallyproof_sketch::{Answer, Evidence, Status};
+use tallyproof_sketch::{Answer, Evidence, QueryId, Status};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep_until, timeout_at};
 
 use super::earlier_matches::recall;
 use super::handover::{Handover, PING_EVERY, beats};
+use super::late::{Followed, LateRecords};
 use super::spelling;
 use super::standing::{Standing, rule_nothing_out};
 use crate::blocking::run_blocking;
@@ -59,6 +60,7 @@ pub struct Sweeper {
     handover: Arc<Handover>,
     clones: Arc<Clones>,
     standing: Arc<Standing>,
+    late: Arc<LateRecords>,
 }
 
 /// An answer that has yet to be saved.
@@ -93,6 +95,7 @@ enum Call {
     Unjudged(Vec<(Newcomer, Duration)>),
     LastSweep,
     Returns,
+    IsListening(QueryId),
 }
 
 /// A host that sweeps may have missed, and that has just called a querier.
@@ -140,7 +143,9 @@ impl Sweeper {
         handover: Arc<Handover>,
         standing: Arc<Standing>,
     ) -> Self {
-        Self { ledger, fleet, overlay, handover, clones: standing.clones.clone(), standing }
+        let clones = standing.clones.clone();
+        let late = LateRecords::new(ledger.clone(), fleet.clone(), overlay.clone(), clones.clone());
+        Self { ledger, fleet, overlay, handover, clones, standing, late: late.into() }
     }
 
     /// Gets an answer, from the leader if there is one. The fleet has until `until`, and the leader's
@@ -221,6 +226,16 @@ impl Sweeper {
             Ok(counted) => unless_rushed(counted, is_late_try, time_left(until)),
             Err(refusal) => fall_back(partial, refusal),
         }
+    }
+
+    /// The late record of a saved answer, as JSON.
+    pub async fn late_record(&self, answer: &Answer) -> Result<Bytes, Refusal> {
+        let (call, deadline) = (Call::IsListening(answer.id), ledger_deadline());
+        let is_coming = async {
+            self.late.is_listening(answer.id)
+                || !self.ledger.is_leader() && self.forward(&call, deadline).await == Some(true)
+        };
+        self.late.read(answer, is_coming).await
     }
 
     /// Reports this querier's reach to the leader. It is a separate task from [`Handover::ping`],
@@ -468,21 +483,22 @@ impl Sweeper {
         }
         let recalled = recall(&self.ledger, &self.overlay, &prompt.expression).await;
         let outsiders = self.standing.outsiders.known().await?;
-        let (mut collected, known, asked) = loop {
+        let (mut collected, late, known, asked) = loop {
             let led = self.standing.prepare(Instant::now() + within / 4).await;
             let (asker, asked) = (Asker { held, name: asker.clone(), goes_first }, Instant::now());
-            let (collected, known) =
-                tokio::try_join!(self.overlay.ask(prompt.clone(), asker, until), async {
-                    Ok(self.standing.confirm(led, until).await)
-                },)?;
+            let ((collected, late), known) = tokio::try_join!(
+                self.overlay.ask_and_listen(prompt.clone(), asker, until),
+                async { Ok(self.standing.confirm(led, until).await) },
+            )?;
             if !known.outdates(&collected) || until < Instant::now() + TIME_TO_ASK_AGAIN {
-                break (collected, known, asked);
+                break (collected, late, known, asked);
             }
         };
         let (doubts, was_interrupted) = (self.clones.doubts(asked), collected.was_interrupted);
         let registry = self.fleet.registry();
         let outsiders = self.standing.outsiders.with_news(outsiders);
         let conclude = move || {
+            let doubted = doubts.hosts().collect();
             let warnings = [
                 known.apply(&mut collected),
                 doubts.apply(&mut collected),
@@ -496,10 +512,13 @@ impl Sweeper {
             if !answer.has_empty_scope() {
                 answer.warnings.extend(spelling::warnings(&registry, &prompt.expression));
             }
+            let followed = Followed::new(&evidence.statement, asked, doubted);
             let evidence = serde_json::to_vec(&evidence).expect("evidence always encodes").into();
-            Counted { answer, evidence }
+            (Counted { answer, evidence }, followed)
         };
-        unless_rushed(run_blocking(conclude).await, was_interrupted, time_left(until))
+        let (counted, followed) = run_blocking(conclude).await;
+        self.late.follow(followed, late);
+        unless_rushed(counted, was_interrupted, time_left(until))
     }
 
     /// Calls the leader. Returns `None` if the call failed, or the leader could not serve it.
@@ -542,6 +561,7 @@ impl Sweeper {
                 self.handover.end_trial(from, lacking, gaps).await;
                 encode(pause)
             }
+            Call::IsListening(answer) => encode(Some(self.late.is_listening(answer))),
             Call::VersionInForce => encode(self.fleet.in_force()),
         }
     }

@@ -151,12 +151,16 @@ pub fn parse_strictly<T: Serialize + DeserializeOwned>(json: &[u8]) -> Result<T,
     Ok(evidence)
 }
 
-/// Evidence has no fractions and only ASCII keys, so this hashes its canonical JSON (RFC 8785).
 pub fn signed_bytes(evidence: &impl Serialize) -> Vec<u8> {
+    signed_as("tallyproof evidence v1", evidence)
+}
+
+/// What is signed has no fractions and only ASCII keys, so this hashes its canonical JSON (RFC 8785).
+pub fn signed_as(domain: &str, evidence: &impl Serialize) -> Vec<u8> {
     let mut value = serde_json::to_value(evidence).expect("evidence always encodes");
     value.as_object_mut().expect("evidence is an object").remove("signature");
     value.sort_all_objects();
-    [b"tallyproof evidence v1".as_slice(), &Sha256::digest(value.to_string())].concat()
+    [domain.as_bytes(), &Sha256::digest(value.to_string())].concat()
 }
 
 /// Accepts only the key in force at the evidence's registry `version`, so that a retired key cannot

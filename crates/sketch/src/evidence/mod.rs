@@ -24,6 +24,7 @@ use crate::{
     AgentSet, Answer, Coverage, Cutoff, GroupValue, NamedRelay, Offence, Proof, QueryId, Rank,
     RankKey, Status, Tolerance, Verdict, Wording,
 };
+pub(crate) use checks::signed_as;
 
 /// The most hosts in an answer's lists of examples, such as `unheard_hosts`.
 pub const MAX_LISTED_HOSTS: usize = 100;

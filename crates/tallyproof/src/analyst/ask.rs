@@ -11,9 +11,9 @@ use tallyproof_daemon::cli::Connection;
 use tallyproof_question::{Question, QuestionError};
 use tallyproof_sketch::{Answer, AskOptions, Status};
 
-use super::display;
 use super::export::Export;
 use super::terminal::{RED, harmless, paint, print_json, with_progress};
+use super::{display, late};
 use crate::arguments::escaped;
 
 pub const REFUSED: u8 = 5;
@@ -24,7 +24,7 @@ const ONLY_A_FLOOR: u8 = 7;
 /// Exits with 0 if the answer is verified and saved, 3 if it is suspect, 4 if it is incomplete, 5
 /// if the question was refused or no querier replied, and 6 if it is verified but not saved.
 /// A mistake in the config, or a download that fails, exits with 1. It ends within 5 s, apart from
-/// the downloads of --all and --export.
+/// --settle and the downloads of --all and --export.
 #[derive(Args)]
 #[command(after_help = r#"Examples:
   tallyproof ask 'patch == "7.2" && "CVE-2026-31337" in signatures'
@@ -55,6 +55,10 @@ pub struct Ask {
     /// match is unheard or switched off, or the question failed on it
     #[arg(long)]
     certain: bool,
+    /// Also wait up to 15 s for the unheard hosts, and print those that answer late. With --json,
+    /// their record is a second line. The exit code still goes by the answer
+    #[arg(long)]
+    settle: bool,
     /// Print the answer as the API gave it
     #[arg(long)]
     json: bool,
@@ -108,6 +112,11 @@ impl Ask {
             Some(export) if answer.saved => export.write(&patient, &answer.id.to_string(), None)?,
             Some(_) => eprintln!("error: nothing was exported, since the answer was not saved"),
             None => {}
+        }
+        match self.settle {
+            true if answer.saved => late::settle_and_print(&patient, &answer, self.json, self.all)?,
+            true => eprintln!("error: there is no late record, since the answer was not saved"),
+            false => {}
         }
         Ok(ExitCode::from(match exit_code(&answer) {
             0 if self.certain && !explain::is_whole(&answer) => ONLY_A_FLOOR,

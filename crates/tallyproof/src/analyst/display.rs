@@ -29,7 +29,7 @@ enum UnheardHosts {
 /// Prints a whole answer. With a client, it also looks up the hosts' stores and regions, and any
 /// misspelt fact names.
 pub fn answer(answer: &Answer, client: Option<&Client>, in_full: bool) -> io::Result<()> {
-    let limit = if in_full { usize::MAX } else { NAMES_SHOWN };
+    let limit = limit(in_full);
     // Print the count first, so that it does not wait for the API lookups below.
     print(summary(answer))?;
     print(warnings(&answer.warnings))?;
@@ -278,7 +278,12 @@ fn with_step(mut section: Vec<String>, step: &str) -> Vec<String> {
     section
 }
 
-fn names(title: &str, names: &[String], limit: usize) -> Vec<String> {
+/// How many names a list shows.
+pub fn limit(in_full: bool) -> usize {
+    if in_full { usize::MAX } else { NAMES_SHOWN }
+}
+
+pub fn names(title: &str, names: &[String], limit: usize) -> Vec<String> {
     let shown: Vec<_> = names.iter().take(limit).map(|name| harmless(name)).collect();
     section(title, wrap("  ", shown.iter().map(String::as_str)), names.len(), limit)
 }

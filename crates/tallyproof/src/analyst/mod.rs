@@ -7,6 +7,7 @@ mod fleet;
 mod groups;
 mod host;
 mod indicators;
+mod late;
 mod monitor;
 mod saved;
 mod terminal;

@@ -15,11 +15,11 @@ use tallyproof_daemon::cli::Connection;
 use tallyproof_files as files;
 use tallyproof_sketch::{Answer, HostState};
 
-use super::display;
 use super::export::Export;
 use super::terminal::{
     BOLD, DIM, PLAIN, harmless, heading, local_time, paint, print, print_json, table, with_progress,
 };
+use super::{display, late};
 use crate::arguments::escaped;
 
 /// Search saved answers, newest first
@@ -69,6 +69,10 @@ pub struct Show {
     /// file
     #[arg(long, value_name = "FILE", value_parser = Export::parse, conflicts_with_all = ["all", "json"])]
     export: Option<Export>,
+    /// Also print the hosts that answered late, which may take 15 s if the answer is new. With
+    /// --json, their record is a second line
+    #[arg(long, conflicts_with_all = ["hosts", "export"])]
+    settle: bool,
     /// Print the answer as it was saved, or the list of hosts as JSON
     #[arg(long)]
     json: bool,
@@ -112,6 +116,9 @@ pub struct Evidence {
     /// Also download the signed registry, which `verify` needs, to this file
     #[arg(long, value_name = "FILE")]
     fleet: Option<PathBuf>,
+    /// Also download the signed record of the hosts that answered late, to this file
+    #[arg(long, value_name = "FILE")]
+    late: Option<PathBuf>,
     /// Changes nothing, since evidence is always JSON
     #[arg(long, hide = true)]
     json: bool,
@@ -196,11 +203,16 @@ impl Show {
         }
         let reply = client.get(&format!("/v1/queries/{}", escaped(&self.id)))?.success()?;
         if self.json {
-            return Ok(print_json(&reply.body)?);
+            print_json(&reply.body)?;
+        } else {
+            let answer: Answer = reply.json()?;
+            print(provenance(&answer))?;
+            display::answer(&answer, Some(&client), self.all)?;
         }
-        let answer: Answer = reply.json()?;
-        print(provenance(&answer))?;
-        Ok(display::answer(&answer, Some(&client), self.all)?)
+        if self.settle {
+            late::settle_and_print(&client, &reply.json()?, self.json, self.all)?;
+        }
+        Ok(())
     }
 
     fn list(&self, client: &Client, state: HostState) -> Result<()> {
@@ -235,6 +247,10 @@ impl Evidence {
         let client = self.connection.client()?;
         let download = |path: &str| with_progress("Downloading", || client.get(path))?.success();
         let evidence = download(&format!("/v1/queries/{}/evidence", escaped(&self.id)))?;
+        // Before the registry, which then has the key that signed it.
+        if let Some(file) = &self.late {
+            files::write(file, &late::settle(&client, &self.id)?.body)?;
+        }
         if let Some(file) = &self.fleet {
             files::write(
                 file,

@@ -1,4 +1,5 @@
-use std::path::PathBuf;
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
@@ -7,12 +8,12 @@ use serde::{Deserialize, Serialize};
 use tallyproof_api::explain;
 use tallyproof_files as files;
 use tallyproof_registry::{Bytes, PublicKey, Registry};
-use tallyproof_sketch::Answer;
+use tallyproof_sketch::{Answer, HostLists, HostState, LateRecord};
 
 use super::terminal::{
     DIM, GREEN, RED, YELLOW, harmless, paint, print, print_json, with_progress, wrap,
 };
-use super::{display, saved};
+use super::{display, late, saved};
 
 /// Check an answer's evidence, offline
 ///
@@ -36,6 +37,9 @@ pub struct Verify {
     /// was stolen, give one from after the theft. Evidence that an earlier key signed is rejected
     #[arg(long, value_name = "HEX")]
     fleet_key: Option<Bytes<32>>,
+    /// Also check the answer's late record, from `tallyproof answer evidence --late`
+    #[arg(long, value_name = "FILE")]
+    late: Option<PathBuf>,
     /// List every host, store and relay that the answer names
     #[arg(long)]
     all: bool,
@@ -51,6 +55,8 @@ struct Verified {
     fleet_key: Bytes<32>,
     signed_by: Bytes<32>,
     signer_retired: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    late: Option<LateRecord>,
 }
 
 /// Evidence of every version has this.
@@ -63,7 +69,7 @@ impl Verify {
     pub fn run(self) -> Result<ExitCode> {
         match with_progress("Checking", || self.check()) {
             Ok(verified) if self.json => print_json(&serde_json::to_vec(&verified)?)?,
-            Ok(Verified { answer, fleet_key, signed_by, signer_retired }) => {
+            Ok(Verified { answer, fleet_key, signed_by, signer_retired, late }) => {
                 let (id, witnesses) = (answer.id, answer.witnesses);
                 print([paint(GREEN, format!("Valid evidence for {id}: {witnesses} witnesses"))])?;
                 print([format!("Fleet key: {fleet_key}")])?;
@@ -76,6 +82,7 @@ impl Verify {
                 print([String::new()])?;
                 print(saved::provenance(&answer))?;
                 display::answer(&answer, None, self.all)?;
+                late.iter().try_for_each(|it| late::show(it, &answer, self.all))?;
             }
             Err(error) => {
                 let reason = harmless(&format!("{error:#}"));
@@ -112,6 +119,40 @@ impl Verify {
             signer.0
         );
         let signer_retired = signer != keys.in_force().key;
-        Ok(Verified { answer, fleet_key, signed_by: signer.0, signer_retired })
+        let check_late = |file: &Path| {
+            check_late(file, (&evidence, registry_version), &answer, &registry)
+                .with_context(|| file.display().to_string())
+        };
+        let late = self.late.as_deref().map(check_late).transpose()?;
+        Ok(Verified { answer, fleet_key, signed_by: signer.0, signer_retired, late })
     }
+}
+
+/// The evidence, of this version of the registry, must already have been checked.
+fn check_late(
+    file: &Path,
+    (evidence, registry_version): (&[u8], u32),
+    answer: &Answer,
+    registry: &Registry,
+) -> Result<LateRecord> {
+    let record: LateRecord =
+        serde_json::from_slice(&files::read(file)?).context("this is not a late record")?;
+    ensure!(record.id == answer.id, "this is the late record of another answer, {}", record.id);
+    ensure!(record.closed, "this record was still open: download it again");
+    ensure!(record.signature.is_some(), "this record has no signature");
+    // Or a key that was stolen and retired could add to any later answer.
+    let signer = |version| registry.keys().in_version(version).key;
+    let is_by_an_earlier_key =
+        |version| version < registry_version && signer(version) != signer(registry_version);
+    ensure!(
+        record.is_signed_by(registry) && !record.registry_version.is_some_and(is_by_an_earlier_key),
+        "the fleet key did not sign this record, or the registry is older than the key that did"
+    );
+    let unheard = HostLists::from_evidence(evidence)?.get(registry, HostState::Unheard)?;
+    let mut unheard: HashSet<_> = unheard.iter().flat_map(|it| it.named(registry).hosts).collect();
+    for host in record.hosts() {
+        ensure!(unheard.remove(host), "{host:?} is named twice, or was not unheard in the answer");
+    }
+    ensure!(record.hosts().count() as u64 == record.heard, "`heard` does not fit the lists");
+    Ok(record)
 }

@@ -176,6 +176,24 @@ impl EarlierMatches {
         self.remember(&saved.expression, unix_ms, exposure, finding);
     }
 
+    /// Adds hosts whose match came after the answer to a question that was asked at `unix_ms`. They
+    /// stay until a query hears them say no. A late no takes nobody out, since a relay can hold one
+    /// back until after a newer match.
+    pub(super) fn remember_late(&mut self, expression: &str, unix_ms: u64, mut late: Vec<AgentId>) {
+        let old = self.find(expression).cloned().unwrap_or_default();
+        let known = HashSet::<_>::from_iter(&old.matches);
+        let matched = old.matched.max(late.len() as u32);
+        late.retain(|it| !known.contains(it));
+        // Old news, from a querier that has restarted. Those hosts may have said no since.
+        if late.is_empty() || old.unix_ms > unix_ms + CLOCK_SLACK_MS {
+            return;
+        }
+        let (withheld, decoys) = Default::default();
+        let silence = [(Finding::Unheard, 1.0), (Finding::Away, 1.0)];
+        let exposure = Exposure { matches: late, withheld, decoys, matched, silence };
+        self.remember(expression, unix_ms, exposure, |_| Finding::Unknown);
+    }
+
     /// Adds one query's matches, and forgets the earlier matches that no longer match.
     fn remember(
         &mut self,

@@ -5,6 +5,8 @@ use std::{
     sync::Arc,
 };
 
+use tallyproof_registry::AgentId;
+
 use super::earlier_matches::{Asked, EarlierMatches, RECENT_QUESTIONS, REMEMBERED_MS};
 use crate::Querier;
 
@@ -16,6 +18,11 @@ impl Querier {
     /// Takes the Unix time by most queriers' clocks. Call it every few seconds.
     pub fn set_agreed_time(&mut self, unix_ms: u64) {
         self.earlier.agreed_ms = Some(unix_ms);
+    }
+
+    /// Takes the matches of a late record, whose question was asked at `unix_ms`.
+    pub fn learn_late(&mut self, expression: &str, unix_ms: u64, matches: Vec<AgentId>) {
+        self.earlier.remember_late(expression, unix_ms, matches);
     }
 
     /// Takes each saved question that this querier has not seen asked since.

@@ -138,6 +138,10 @@ impl Collected {
         own
     }
 
+    pub fn answer_id(&self) -> tallyproof_sketch::QueryId {
+        self.asked.query.answer_id(self.caller)
+    }
+
     /// Whether so many receipts are missing that the answer cannot be verified, and the same for witnesses.
     pub(super) fn spoilers(&self) -> (bool, bool) {
         let (fleet, topology) = (self.receipts.counts(), &self.receipts.topology);

@@ -17,6 +17,10 @@ pub struct Doubts {
 }
 
 impl Doubts {
+    pub fn hosts(&self) -> impl Iterator<Item = AgentId> {
+        self.reported.iter().chain(&self.newcomers).chain(&self.older_disks).copied()
+    }
+
     /// Keeps these hosts from passing for clean in an answer, and returns a warning if the question is
     /// about any. That includes a host that this very query heard while its newcomer was waiting.
     pub fn apply(self, collected: &mut Collected) -> Option<String> {

@@ -14,6 +14,7 @@ mod holidays;
 mod hosts;
 mod indicators;
 mod keys;
+mod late;
 mod members;
 mod monitors;
 mod notices;
@@ -98,6 +99,7 @@ fn documented() -> OpenApiRouter<AppState> {
         .routes(routes!(queries::ask, queries::history))
         .routes(routes!(queries::answer))
         .routes(routes!(queries::evidence))
+        .routes(routes!(late::record))
         .routes(routes!(trend::trend))
         .routes(routes!(answer_hosts::list))
         .routes(routes!(answer_hosts::export))

@@ -236,17 +236,20 @@ impl Explain {
         if !self.explain {
             return Ok(json);
         }
-        // serde's message could quote a sensitive value.
-        let unreadable =
-            |_| Refusal::unavailable("cannot read a saved answer: upgrade this querier");
-        let answer = serde_json::from_slice(&json).map_err(unreadable)?;
+        let answer = parse_answer(&json)?;
         let explained = ExplainedAnswer { explanation: Some(Explanation::of(&answer)), answer };
         Ok(serde_json::to_vec(&explained).expect("an answer always encodes").into())
     }
 }
 
+pub(super) fn parse_answer(json: &[u8]) -> Result<Answer, Refusal> {
+    // serde's message could quote a sensitive value.
+    let unreadable = |_| Refusal::unavailable("cannot read a saved answer: upgrade this querier");
+    serde_json::from_slice(json).map_err(unreadable)
+}
+
 /// A saved answer or its evidence, if `token` may see its groups.
-async fn if_allowed(
+pub(super) async fn if_allowed(
     ledger: &Ledger,
     token: &Token,
     saved: Option<Bytes>,

@@ -1,0 +1,209 @@
+//! What the querier that swept does for each answer, until its record is saved.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tallyproof_protocol::{LATE_WITHIN, Late};
+use tallyproof_registry::AgentId;
+use tallyproof_sketch::{AgentSet, LateRecord, QueryId, Sketch, Statement};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+
+use super::LateRecords;
+use super::rows::{Closed, LateMatches};
+use crate::blocking::run_blocking;
+
+/// Counted from the answer. After this, the other queriers are told that its record is not coming.
+const COMING_FOR: Duration = LATE_WITHIN.saturating_add(Duration::from_millis(1500));
+/// An answer that is not in a working ledger this long after it was made is not being saved.
+const SAVED_WITHIN: Duration = Duration::from_secs(10);
+/// How long a record waits for a ledger that cannot take it.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
+const INTERRUPTED: &str = "the querier was interrupted while it listened for late hosts";
+const NOT_FOLLOWED: &str = "some unheard hosts were taken to be off, and were not listened for";
+
+/// What a record needs of its answer.
+pub struct Followed {
+    id: QueryId,
+    expression: String,
+    asked: Instant,
+    matched: u32,
+    /// The hosts that the answer lists as unheard.
+    silent: [AgentSet; 2],
+    /// Only a match is taken from these, since another machine may have the same key.
+    doubted: BTreeSet<AgentId>,
+}
+
+impl Followed {
+    pub fn new(answer: &Statement, asked: Instant, doubted: BTreeSet<AgentId>) -> Self {
+        let Statement { id, expression, hosts, coverage, .. } = answer;
+        let silent = [hosts.unheard.clone(), hosts.away.clone()];
+        let (id, expression, matched) = (*id, expression.clone(), coverage.matched);
+        Self { id, expression, asked, matched, silent, doubted }
+    }
+
+    /// Leaves in `late` only what the record may say, and returns the record.
+    fn record(&self, late: &mut Late) -> LateRecord {
+        let followed = [&late.matched, &late.failed, &late.not_matched, &late.silent];
+        let is_covered = |agent| {
+            self.doubted.contains(&agent)
+                || followed.iter().any(|it| it.binary_search(&agent).is_ok())
+        };
+        let reason = match self.silent.iter().flat_map(AgentSet::iter).all(is_covered) {
+            true => (!late.is_complete).then_some(INTERRUPTED),
+            false => Some(NOT_FOLLOWED),
+        };
+        let is_listed = |&agent: &AgentId| self.silent.iter().any(|it| it.contains(agent));
+        late.matched.retain(is_listed);
+        for hosts in [&mut late.failed, &mut late.not_matched] {
+            hosts.retain(|it| is_listed(it) && !self.doubted.contains(it));
+        }
+        let names = |agents: &Vec<AgentId>| {
+            let name = |it: &AgentId| late.registry.agents[it.index()].host.clone();
+            let mut names = Vec::from_iter(agents.iter().map(name));
+            names.sort_unstable();
+            names
+        };
+        let [matched, failed, not_matched] =
+            [&late.matched, &late.failed, &late.not_matched].map(names);
+        let heard = (matched.len() + failed.len() + not_matched.len()) as u64;
+        LateRecord { heard, matched, failed, not_matched, ..LateRecord::closed(self.id, reason) }
+    }
+
+    /// Of many matches only a uniform sample is remembered. Hosts that are often unheard would bias
+    /// it, and their silence would then stand for hundreds of hidden matches.
+    fn to_remember(&self, agents: Vec<AgentId>, now_ms: u64) -> Option<LateMatches> {
+        let asked_ms = now_ms.saturating_sub(self.asked.elapsed().as_millis() as u64);
+        (!agents.is_empty() && self.matched as usize <= Sketch::MATCHES).then(|| LateMatches {
+            expression: self.expression.clone(),
+            asked_ms,
+            agents,
+        })
+    }
+}
+
+impl LateRecords {
+    /// Returns at once. The record is saved only if the answer is.
+    pub fn follow(self: &Arc<Self>, answer: Followed, late: oneshot::Receiver<Box<Late>>) {
+        let (records, id) = (self.clone(), answer.id);
+        self.open().insert(id);
+        tokio::spawn(async move {
+            let mut closing = std::pin::pin!(records.close(answer, late));
+            let is_done = timeout(COMING_FOR, &mut closing).await.is_ok();
+            records.open().remove(&id);
+            if !is_done {
+                closing.await;
+            }
+        });
+    }
+
+    async fn close(&self, mut answer: Followed, late: oneshot::Receiver<Box<Late>>) {
+        let (id, answered) = (answer.id, Instant::now());
+        let Ok(mut late) = late.await else { return };
+        if !late.not_matched.is_empty() || !late.failed.is_empty() {
+            // A clone may have come to light since the answer.
+            answer.doubted.extend(self.clones.doubts(answer.asked).hosts());
+        }
+        let now_ms = self.ledger.agreed_time_ms();
+        let (record, matches) = run_blocking(move || {
+            (answer.record(&mut late), answer.to_remember(late.matched, now_ms))
+        })
+        .await;
+        if let Some(matches) = matches.clone() {
+            matches.remember(&self.overlay).await;
+        }
+        let mut pause = FIRST_PAUSE;
+        while answered.elapsed() < GIVE_UP_AFTER {
+            let is_in_touch =
+                self.ledger.is_caught_up() && self.ledger.watch_leader().borrow().is_some();
+            match self.ledger.summary(&id.to_string()).await {
+                Ok(None) if is_in_touch && answered.elapsed() > SAVED_WITHIN => return,
+                Ok(Some(_)) => {
+                    let closed = Closed::new(&self.sign(record.clone()), matches.clone());
+                    if self.rows.save(closed).await.is_ok() {
+                        return;
+                    }
+                }
+                Ok(None) | Err(_) => {}
+            }
+            sleep(pause).await;
+            pause = LONGEST_PAUSE.min(2 * pause);
+        }
+        tracing::warn!(%id, "a late record was not saved");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyproof_registry::{Registry, SecretKey, Settings};
+
+    use super::*;
+
+    fn ids(numbers: &[u32]) -> Vec<AgentId> {
+        numbers.iter().copied().map(AgentId).collect()
+    }
+
+    fn followed(unheard: &[u32], doubted: &[u32]) -> Followed {
+        Followed {
+            id: QueryId::default(),
+            expression: "infected".into(),
+            asked: Instant::now(),
+            matched: 0,
+            silent: [ids(unheard), Vec::new()].map(AgentSet::from_iter),
+            doubted: ids(doubted).into_iter().collect(),
+        }
+    }
+
+    /// Hosts 0 and 1 match, 2 and 3 fail, 4 and 5 say no, and 6 stays silent.
+    fn late(is_complete: bool) -> Late {
+        let key = SecretKey::from_seed([1; 32]).public();
+        let mut registry = Registry::new(key, Settings::default());
+        let store = registry.add_store("s0".into());
+        for n in 0..8 {
+            registry.add_agent(format!("h{n}"), "west".into(), store, key);
+        }
+        let [matched, failed, not_matched, silent] = [&[0, 1][..], &[2, 3], &[4, 5], &[6]].map(ids);
+        let (answer, registry) = (QueryId::default(), registry.into());
+        Late { answer, registry, matched, failed, not_matched, silent, is_complete }
+    }
+
+    fn lists(record: &LateRecord) -> [String; 3] {
+        [&record.matched, &record.failed, &record.not_matched].map(|it| it.join(" "))
+    }
+
+    #[test]
+    fn only_a_match_is_taken_from_a_host_that_has_a_clone() {
+        let record = followed(&[0, 1, 2, 3, 4, 5, 6, 7], &[1, 3, 5, 7]).record(&mut late(true));
+        assert_eq!(lists(&record), ["h0 h1", "h2", "h4"]);
+        assert_eq!((record.heard, record.complete), (4, true));
+    }
+
+    #[test]
+    fn a_record_names_only_hosts_that_its_answer_lists_as_unheard() {
+        assert_eq!(lists(&followed(&[1, 3, 5], &[]).record(&mut late(true))), ["h1", "h3", "h5"]);
+    }
+
+    #[test]
+    fn a_record_is_not_complete_unless_every_unheard_host_was_listened_for_throughout() {
+        let reason = |unheard, is_complete| {
+            let record = followed(unheard, &[]).record(&mut late(is_complete));
+            assert_eq!(record.complete, record.reason.is_none());
+            record.reason
+        };
+        assert_eq!(reason(&[0, 6], true), None);
+        assert_eq!(reason(&[0, 6], false).unwrap(), INTERRUPTED);
+        assert_eq!(reason(&[0, 7], true).unwrap(), NOT_FOLLOWED);
+    }
+
+    #[test]
+    fn late_matches_do_not_bias_a_remembered_sample() {
+        let is_remembered = |matched| {
+            Followed { matched, ..followed(&[0], &[]) }.to_remember(ids(&[0]), 0).is_some()
+        };
+        assert_eq!([0, 512, 513].map(is_remembered), [true, true, false]);
+    }
+}
