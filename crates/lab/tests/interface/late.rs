@@ -19,7 +19,7 @@ fn path(answer: &Value) -> String {
 }
 
 /// The record, which all these queriers must show byte for byte.
-fn closed(rig: &Rig, answer: &Value, queriers: &[usize]) -> Value {
+pub fn closed(rig: &Rig, answer: &Value, queriers: &[usize]) -> Value {
     let at = |&querier: &usize| {
         let mut body = Vec::new();
         eventually("the record is closed", || {

@@ -15,7 +15,9 @@ fn a_backup_brings_answers_and_settings_back_after_every_disk_is_lost() {
         assert!(output.status.success(), "{words:?}: {}", String::from_utf8_lossy(&output.stderr));
         String::from_utf8(output.stdout).unwrap()
     };
-    let path = format!("/v1/queries/{}/evidence", text(&rig.verified("n < 7")["id"]));
+    let answer = rig.verified("n < 7");
+    let path = format!("/v1/queries/{}/evidence", text(&answer["id"]));
+    let late = crate::late::closed(&rig, &answer, &[0]);
     let evidence = rig.client().get(&path).unwrap().body;
     assert_eq!(ledger(&["retention"]), "answers are kept forever\n");
     ledger(&["retention", "90d"]);
@@ -36,6 +38,7 @@ fn a_backup_brings_answers_and_settings_back_after_every_disk_is_lost() {
     for querier in 0..QUERIERS.len() {
         assert!(rig.client().get_at(querier, &path).unwrap().body == evidence);
     }
+    assert_eq!(crate::late::closed(&rig, &answer, &[0, 4]), late);
     assert_eq!(ledger(&["retention"]), "answers are kept for 90d\n");
     assert_eq!(rig.verified("n < 7")["count"], 7);
 }

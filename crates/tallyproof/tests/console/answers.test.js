@@ -1,7 +1,7 @@
 // The console says what the answer says. The tests share one fleet, and those that break it are last.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { after, before, test } from "node:test";
 import { photograph, signedIn, startBrowser, startLab } from "./lab.js";
 
@@ -118,6 +118,20 @@ test("history is found by words, the start of an ID or a day, and a watch does n
   await page.goto(`${lab.queriers[0].url}/#/history?text=1234`);
   await page.getByRole("link", { name: "All answers to this question" }).click();
   await page.locator(".saved tbody tr").nth(24).waitFor();
+});
+
+test("a match that comes after the answer is shown under it", async (t) => {
+  const page = await signedIn(t, browser, lab, "ask");
+  const slow = `${lab.dir}/slow.jsonl`;
+  writeFileSync(slow, `${JSON.stringify(HOSTS[6543])}\n`);
+  await lab.fault("slow", "7000", slow);
+  t.after(() => lab.fault("heal"));
+  await ask(page, "n == 6543");
+  await see(page, ".late h2", /^Late hosts1 matched$/);
+  await see(page, ".late .names", /^till-6543$/);
+  await photograph(page, "late");
+  const record = JSON.parse(readFileSync(await download(page, "Download late record")));
+  assert.deepEqual([record.complete, record.matched], [true, ["till-6543"]]);
 });
 
 test("an offline store's earlier matches are all counted, and its region has a row", async (t) => {

@@ -67,6 +67,8 @@ fn marking_a_fact_hides_the_answers_that_were_saved_before() {
 
     rig.run(&["sensitive", "mark", "till.pin"]);
     assert_eq!(leaks(&rig, &ann, id), [""; 0]);
+    let late = [&ann, &auditor].map(|it| it.get(&format!("/v1/queries/{id}/late")).unwrap().status);
+    assert_eq!(late, [403, 200]);
     assert_eq!(ask().status, 403, "a repeat under the same key is refused");
     let listed: Value = ann.get("/v1/queries").unwrap().json().unwrap();
     assert!(listed["answers"][0]["id"] == id && listed["answers"][0]["count"] == 1, "{listed}");
