@@ -145,6 +145,9 @@ fn assert_answers_are_the_same(rig: &Rig) {
                 assert_eq!(String::from_utf8_lossy(&reply.body), was, "{name}.{kind}");
             }
         }
+        let late = rig.get(&format!("/v1/queries/{id}/late"));
+        let said = ["closed", "complete", "heard"].map(|it| &late[it]);
+        assert!(json!(said) == json!([true, false, 0]) && late["reason"].is_string(), "{late}");
         rig.run(&["answer", "evidence", &id, "-o", "evidence.json", "--fleet", "today.json"]);
         for registry in ["registry.json", "today.json"] {
             rig.run(&["verify", "evidence.json", "--fleet", registry]);
