@@ -4,19 +4,23 @@
 //! querier that is asked for the overdue record closes it instead. The ledger takes only the first
 //! record for an answer, so all queriers show the same one.
 
-mod listening;
+mod followed;
 pub mod rows;
 
 use std::collections::HashSet;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tallyproof_ledger::Ledger;
+use tallyproof_protocol::{LATE_WITHIN, Late};
 use tallyproof_sketch::{Answer, LateRecord, QueryId};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
 
-pub use self::listening::Followed;
+pub use self::followed::Followed;
 use self::rows::{Closed, Rows};
+use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::fleet::clones::Clones;
 use crate::fleet::registry::{Fleet, KeptRegistry};
@@ -26,6 +30,15 @@ use crate::refusal::Refusal;
 /// Counted from the question. It leaves a sweep that began at once time to save its records.
 const OVERDUE_AFTER: Duration = Duration::from_secs(14);
 const FIRST_EVIDENCE_WITH_RECORDS: u64 = 4;
+
+/// Counted from the answer. After this, the other queriers are told that its record is not coming.
+const COMING_FOR: Duration = LATE_WITHIN.saturating_add(Duration::from_millis(1500));
+/// An answer that is not in a working ledger this long after it was made is not being saved.
+const SAVED_WITHIN: Duration = Duration::from_secs(10);
+/// How long a record waits for a ledger that cannot take it.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 const LOST: &str = "the querier that was listening for late hosts was lost";
 const NEVER_KEPT: &str = "the answer is from a release that did not listen for late hosts";
@@ -55,6 +68,55 @@ impl LateRecords {
             clones,
             open: Mutex::default(),
         }
+    }
+
+    /// Returns at once. The record is saved only if the answer is.
+    pub fn follow(self: &Arc<Self>, answer: Followed, late: oneshot::Receiver<Box<Late>>) {
+        let (records, id) = (self.clone(), answer.id);
+        self.open().insert(id);
+        tokio::spawn(async move {
+            let mut closing = std::pin::pin!(records.close(answer, late));
+            let is_done = timeout(COMING_FOR, &mut closing).await.is_ok();
+            records.open().remove(&id);
+            if !is_done {
+                closing.await;
+            }
+        });
+    }
+
+    async fn close(&self, mut answer: Followed, late: oneshot::Receiver<Box<Late>>) {
+        let (id, answered) = (answer.id, Instant::now());
+        let Ok(mut late) = late.await else { return };
+        if !late.not_matched.is_empty() || !late.failed.is_empty() {
+            // A clone may have come to light since the answer.
+            answer.doubted.extend(self.clones.doubts(answer.asked).hosts());
+        }
+        let now_ms = self.ledger.agreed_time_ms();
+        let (record, matches) = run_blocking(move || {
+            (answer.record(&mut late), answer.to_remember(late.matched, now_ms))
+        })
+        .await;
+        if let Some(matches) = matches.clone() {
+            matches.remember(&self.overlay).await;
+        }
+        let mut pause = FIRST_PAUSE;
+        while answered.elapsed() < GIVE_UP_AFTER {
+            let is_in_touch =
+                self.ledger.is_caught_up() && self.ledger.watch_leader().borrow().is_some();
+            match self.ledger.summary(&id.to_string()).await {
+                Ok(None) if is_in_touch && answered.elapsed() > SAVED_WITHIN => return,
+                Ok(Some(_)) => {
+                    let closed = Closed::new(&self.sign(record.clone()), matches.clone());
+                    if self.rows.save(closed).await.is_ok() {
+                        return;
+                    }
+                }
+                Ok(None) | Err(_) => {}
+            }
+            sleep(pause).await;
+            pause = LONGEST_PAUSE.min(2 * pause);
+        }
+        tracing::warn!(%id, "a late record was not saved");
     }
 
     pub fn is_listening(&self, answer: QueryId) -> bool {

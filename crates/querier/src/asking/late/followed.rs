@@ -1,41 +1,27 @@
-//! What the querier that swept does for each answer, until its record is saved.
+//! What an answer's late record may say of the verdicts that came.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use tallyproof_protocol::{LATE_WITHIN, Late};
+use tallyproof_protocol::Late;
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{AgentSet, LateRecord, QueryId, Sketch, Statement};
-use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
 
-use super::LateRecords;
-use super::rows::{Closed, LateMatches};
-use crate::blocking::run_blocking;
-
-/// Counted from the answer. After this, the other queriers are told that its record is not coming.
-const COMING_FOR: Duration = LATE_WITHIN.saturating_add(Duration::from_millis(1500));
-/// An answer that is not in a working ledger this long after it was made is not being saved.
-const SAVED_WITHIN: Duration = Duration::from_secs(10);
-/// How long a record waits for a ledger that cannot take it.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
-const FIRST_PAUSE: Duration = Duration::from_millis(50);
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+use super::rows::LateMatches;
 
 const INTERRUPTED: &str = "the querier was interrupted while it listened for late hosts";
 const NOT_FOLLOWED: &str = "some unheard hosts were taken to be off, and were not listened for";
 
 /// What a record needs of its answer.
 pub struct Followed {
-    id: QueryId,
+    pub(super) id: QueryId,
     expression: String,
-    asked: Instant,
+    pub(super) asked: Instant,
     matched: u32,
     /// The hosts that the answer lists as unheard.
     silent: [AgentSet; 2],
     /// Only a match is taken from these, since another machine may have the same key.
-    doubted: BTreeSet<AgentId>,
+    pub(super) doubted: BTreeSet<AgentId>,
 }
 
 impl Followed {
@@ -47,7 +33,7 @@ impl Followed {
     }
 
     /// Leaves in `late` only what the record may say, and returns the record.
-    fn record(&self, late: &mut Late) -> LateRecord {
+    pub(super) fn record(&self, late: &mut Late) -> LateRecord {
         let followed = [&late.matched, &late.failed, &late.not_matched, &late.silent];
         let is_covered = |agent| {
             self.doubted.contains(&agent)
@@ -76,64 +62,13 @@ impl Followed {
 
     /// Of many matches only a uniform sample is remembered. Hosts that are often unheard would bias
     /// it, and their silence would then stand for hundreds of hidden matches.
-    fn to_remember(&self, agents: Vec<AgentId>, now_ms: u64) -> Option<LateMatches> {
+    pub(super) fn to_remember(&self, agents: Vec<AgentId>, now_ms: u64) -> Option<LateMatches> {
         let asked_ms = now_ms.saturating_sub(self.asked.elapsed().as_millis() as u64);
         (!agents.is_empty() && self.matched as usize <= Sketch::MATCHES).then(|| LateMatches {
             expression: self.expression.clone(),
             asked_ms,
             agents,
         })
-    }
-}
-
-impl LateRecords {
-    /// Returns at once. The record is saved only if the answer is.
-    pub fn follow(self: &Arc<Self>, answer: Followed, late: oneshot::Receiver<Box<Late>>) {
-        let (records, id) = (self.clone(), answer.id);
-        self.open().insert(id);
-        tokio::spawn(async move {
-            let mut closing = std::pin::pin!(records.close(answer, late));
-            let is_done = timeout(COMING_FOR, &mut closing).await.is_ok();
-            records.open().remove(&id);
-            if !is_done {
-                closing.await;
-            }
-        });
-    }
-
-    async fn close(&self, mut answer: Followed, late: oneshot::Receiver<Box<Late>>) {
-        let (id, answered) = (answer.id, Instant::now());
-        let Ok(mut late) = late.await else { return };
-        if !late.not_matched.is_empty() || !late.failed.is_empty() {
-            // A clone may have come to light since the answer.
-            answer.doubted.extend(self.clones.doubts(answer.asked).hosts());
-        }
-        let now_ms = self.ledger.agreed_time_ms();
-        let (record, matches) = run_blocking(move || {
-            (answer.record(&mut late), answer.to_remember(late.matched, now_ms))
-        })
-        .await;
-        if let Some(matches) = matches.clone() {
-            matches.remember(&self.overlay).await;
-        }
-        let mut pause = FIRST_PAUSE;
-        while answered.elapsed() < GIVE_UP_AFTER {
-            let is_in_touch =
-                self.ledger.is_caught_up() && self.ledger.watch_leader().borrow().is_some();
-            match self.ledger.summary(&id.to_string()).await {
-                Ok(None) if is_in_touch && answered.elapsed() > SAVED_WITHIN => return,
-                Ok(Some(_)) => {
-                    let closed = Closed::new(&self.sign(record.clone()), matches.clone());
-                    if self.rows.save(closed).await.is_ok() {
-                        return;
-                    }
-                }
-                Ok(None) | Err(_) => {}
-            }
-            sleep(pause).await;
-            pause = LONGEST_PAUSE.min(2 * pause);
-        }
-        tracing::warn!(%id, "a late record was not saved");
     }
 }
 
