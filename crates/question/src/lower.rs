@@ -200,7 +200,7 @@ impl<'a> Lowering<'a> {
                 let it = Spelled::new(text.inner());
                 let is_version =
                     self.calls_version && version::as_version(it.text.as_bytes()).is_some();
-                match it.meaning.is_some() || it.part.is_some() || is_version {
+                match it.meaning.is_some() || !it.parts.is_empty() || is_version {
                     true => Literal::Spelled(Box::new(it)),
                     false => Literal::Text(it.text),
                 }

@@ -9,14 +9,15 @@ pub struct Spelled {
     /// What it stands for, if it is a whole value.
     pub meaning: Option<Meaning>,
     /// What else to look for when it is a part of a text.
-    pub part: Option<Part>,
+    pub parts: Vec<Part>,
 }
 
 #[derive(Debug)]
 pub enum Part {
     /// This, in any case.
     AnyCase(String),
-    /// This, in any case, if the text is an address or a hash. In other texts it may be a word.
+    /// This, in any case, if the text is an address, a hash or a Windows path. In other texts it
+    /// may be a word.
     OfAValue(String),
     /// This, which is the text with its fangs put back.
     Refanged(String),
@@ -33,12 +34,26 @@ impl Spelled {
             Some(meaning) if let Some(usual) = meaning.usual() => Some(Part::AnyCase(usual)),
             _ => part(text),
         };
-        Self { text: text.into(), meaning, part }
+        let mut parts = Vec::from_iter(part);
+        if let Some(Meaning::WindowsPath(path)) = &meaning
+            && let Some(([_, short @ ..], key)) = spelling::registry_key(path)
+        {
+            parts.extend(short.map(|root| Part::AnyCase([root, key].concat())));
+        }
+        let plain = spelling::refang(text);
+        if plain != text && !matches!(parts[..], [Part::AnyCase(_), ..] if meaning.is_some()) {
+            parts.push(Part::Refanged(plain.into()));
+        }
+        Self { text: text.into(), meaning, parts }
     }
 
     /// Whether it can equal any text but its own.
     pub fn has_other_spellings(&self) -> bool {
-        self.meaning.is_some() || matches!(self.part, Some(Part::Refanged(_)))
+        self.meaning.is_some() || self.refanged().is_some()
+    }
+
+    pub fn refanged(&self) -> Option<&str> {
+        if let [.., Part::Refanged(plain)] = &self.parts[..] { Some(plain) } else { None }
     }
 }
 
@@ -57,7 +72,7 @@ fn part(text: &str) -> Option<Part> {
     } else if is_hex && plain.contains(|it: char| it.is_ascii_alphabetic() || it == ':') {
         Some(Part::OfAValue(shortened(&plain)))
     } else {
-        (plain != text).then(|| Part::Refanged(plain.into()))
+        plain.contains('\\').then(|| Part::OfAValue(plain.into()))
     }
 }
 

@@ -6,7 +6,7 @@ use crate::error::{Failure, Outcome};
 use crate::marks::{KEPT_NAME_BYTES, Mark};
 use crate::meter::Meter;
 use crate::spelled::{Part, Spelled};
-use crate::spelling::Meaning;
+use crate::spelling::{self, Meaning};
 use crate::value::Value::{self, Marked};
 use crate::version;
 
@@ -53,8 +53,7 @@ pub fn has<'a>(
             find_in_any_case(text, wanted, place, meter)?
         }
         // One search does for both spellings, so that a pass over long commands costs no more.
-        (_, Value::Spelled(Spelled { part: Some(Part::AnyCase(usual)), .. }))
-            if usual.as_bytes() == wanted =>
+        (_, Value::Spelled(Spelled { parts, .. })) if matches!(&parts[..], [Part::AnyCase(usual)] if usual.as_bytes() == wanted) =>
         {
             return Ok(Some(find_in_any_case(text, wanted, place, meter)?));
         }
@@ -83,12 +82,9 @@ pub fn pay_for_reading<'a>(text: &'a [u8], meter: &Meter) -> Outcome<'static, &'
 
 #[inline]
 fn covers(literal: &Spelled, text: &[u8], meter: &Meter) -> Outcome<'static, bool> {
-    Ok(match (&literal.meaning, &literal.part) {
-        (Some(meaning), _) => {
-            meaning.may_cover(text) && meaning.covers(pay_for_reading(text, meter)?)
-        }
-        (None, Some(Part::Refanged(plain))) => plain.as_bytes() == text,
-        _ => false,
+    Ok(match &literal.meaning {
+        Some(meaning) => meaning.may_cover(text) && meaning.covers(pay_for_reading(text, meter)?),
+        None => literal.refanged().is_some_and(|it| it.as_bytes() == text),
     })
 }
 
@@ -149,22 +145,25 @@ fn has_other_spelling(
     place: Place,
     meter: &Meter,
 ) -> Outcome<'static, bool> {
-    let is_found = match &literal.part {
-        Some(Part::AnyCase(part)) => find_in_any_case(text, part.as_bytes(), place, meter)?,
-        Some(Part::Refanged(part)) => find(text, part.as_bytes(), place, meter)?,
-        Some(Part::OfAValue(part)) => {
-            const MAX_VALUE_BYTES: usize = 200;
-            text.len() <= MAX_VALUE_BYTES
-                && find_in_any_case(text, part.as_bytes(), place, meter)?
-                && matches!(
-                    Meaning::of(pay_for_reading(text, meter)?),
-                    Some(Meaning::Hex(_) | Meaning::Addresses(_))
-                )
+    for part in &literal.parts {
+        let is_found = match part {
+            Part::AnyCase(part) => find_in_any_case(text, part.as_bytes(), place, meter)?,
+            Part::Refanged(part) => find(text, part.as_bytes(), place, meter)?,
+            Part::OfAValue(part) => {
+                text.len() <= spelling::MAX_BYTES
+                    && find_in_any_case(text, part.as_bytes(), place, meter)?
+                    && matches!(
+                        Meaning::of(pay_for_reading(text, meter)?),
+                        Some(Meaning::Hex(_) | Meaning::Addresses(_) | Meaning::WindowsPath(_))
+                    )
+            }
+        };
+        if is_found {
+            return Ok(true);
         }
-        None => false,
-    };
+    }
     // No spelling of a value is much longer than the value.
-    Ok(is_found || text.len() <= 3 * literal.text.len() + 32 && covers(literal, text, meter)?)
+    Ok(text.len() <= 3 * literal.text.len() + 32 && covers(literal, text, meter)?)
 }
 
 #[inline(always)]

@@ -115,6 +115,13 @@ fn a_cve_matches_in_any_spelling() {
 }
 
 #[test]
+fn a_suricata_rules_id_matches_as_rules_and_logs_write_it() {
+    let ids = ["sid:2027501", "SID:2027501", "sid: 2027501;", "1:2027501:3", "[1:2027501:4]"];
+    are_alike(&ids, &["sid:202750", "sid:20275011", "2027501", "3:2027501:3"]);
+    compare("sid:20", &[], &["1:20:30"]);
+}
+
+#[test]
 fn domains_and_windows_paths_match_in_any_case() {
     let names =
         ["cdn.bad-site.com", "CDN.Bad-Site.COM", "cdn.bad-site.com.", "cdn[.]bad-site[.]com"];
@@ -124,6 +131,38 @@ fn domains_and_windows_paths_match_in_any_case() {
     are_alike(
         &[r"C:\Users\Émile\A.exe", r"c:\users\émile\a.EXE", "C:/Users/Émile/A.exe"],
         &[r"D:\A"],
+    );
+}
+
+#[test]
+fn a_registry_key_or_a_path_matches_however_its_root_is_written() {
+    let keys = [r"HKEY_LOCAL_MACHINE\SOFTWARE\Run", r"HKLM\Software\Run", r"HKLM:\software\run"];
+    are_alike(&keys, &[r"HKCU\Software\Run", r"HKLM\Software"]);
+    are_alike(&[r"C:\Windows\x.sys", r"\??\C:\WINDOWS\x.sys", r"\\?\c:\windows\x.sys"], &[]);
+    for (key, root) in keys.iter().flat_map(|key| keys.map(|it| (key, &it[..it.len() - 4]))) {
+        let host = host(json!({"key": key, "command": format!("reg add {key} /v x")}));
+        let question = format!("key.startsWith(r'{root}') && command.contains(r'{root}')");
+        check(&host, &[(&question, true)]);
+    }
+    check(
+        &host(json!({"path": r"C:\Users\a\AppData\Evil.exe", "script": r"printf '\Evil'"})),
+        &[
+            (r"path.endsWith(r'\evil.EXE') && path.contains(r'\appdata\')", true),
+            (r"path.endsWith(r'\vil.exe') || script.contains(r'\evil')", false),
+        ],
+    );
+}
+
+#[test]
+fn defanged_text_that_looks_like_an_address_is_found_in_a_longer_one() {
+    check(
+        &host(json!({"command": "nc 203.0.113.7:4444 cafe.de:80 http://a.ru", "to": "cafe.de:80"})),
+        &[
+            ("command.contains('203.0.113[.]7:4444') && command.contains('113[.]7[:]44')", true),
+            ("command.contains('cafe[.]de:80') && to == 'cafe[.]de:80'", true),
+            ("command.endsWith('HXXP://a.ru')", true),
+            ("command.contains('203.0.113[.]7:4445')", false),
+        ],
     );
 }
 

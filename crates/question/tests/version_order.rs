@@ -109,6 +109,58 @@ fn an_rpm_package_is_ordered_as_rpm_would() {
 }
 
 #[test]
+fn an_upstream_version_is_read_as_its_authors_spell_it() {
+    let cases = [
+        ("115.6.0esr-1", Equal, "115.6.0"),
+        ("115.6.0-1", Equal, "115.6.0esr"),
+        ("5.4.32.Final-2", Less, "5.4.33.Final"),
+        ("5.4.32-2", Equal, "5.4.32.Final"),
+        ("1:9.11.5.P4-5.1", Equal, "9.11.5-P4"),
+        ("1:9.11.5.P4-5.1", Less, "9.11.5-P10"),
+        ("1:9.11.5.P4-5.1", Greater, "9.11.5"),
+        ("1:9.11.5.P4-5.1", Less, "9.11.6"),
+        ("9.11.5-5", Less, "9.11.5-P1"),
+        ("3.13.0-1", Greater, "3.13.0rc1"),
+        ("3.13.0-1", Greater, "3.13.0a1"),
+        ("9.0.0-1", Greater, "9.0.0.M1"),
+        ("3.13.0~rc1-1", Equal, "3.13.0rc1"),
+        ("3.13.0~rc1-1", Greater, "3.13.0b4"),
+        ("3.13.0~rc1-1", Equal, "3.13.0-rc.1"),
+        ("3.13.0~rc2-1", Greater, "3.13.0-rc.1"),
+        ("1.0.2b-1", Greater, "1.0.2"),
+        ("1.20-1", Equal, "1.20.0"),
+        ("1.20.0-1", Equal, "1.20"),
+        ("1.20-1", Less, "1.20.0-1"),
+        ("16.7.0-ce.0", Equal, "16.7.0-ce.0"),
+        ("16.7.0-ce.0", Less, "16.7.0-ce.1"),
+    ];
+    check_packages("dpkg", &cases);
+    check_packages("rpm", &cases);
+    check_packages("rpm", &[("3.0.7-27.el9", Equal, "3.0.7-27.el9.x86_64.rpm")]);
+    check_packages(
+        "dpkg",
+        &[
+            ("17.0.9+9-1~deb12u1", Equal, "17.0.9"),
+            ("17.0.9+9-1~deb12u1", Less, "17.0.9+11"),
+            ("8u392-ga-1~22.04", Equal, "8u392"),
+            ("1:10.11.6+maria~deb12", Equal, "10.11.6"),
+            ("1.2.5+~cs5.3.1-1", Equal, "1.2.5"),
+            ("1.2.5+git20240101-1", Greater, "1.2.5"),
+            ("1.2.5+20240101-1", Greater, "1.2.5"),
+            ("4.4.3-P1-2", Less, "4.4.3-P2"),
+            ("1:9.11.5.P4+dfsg-5.1", Less, "9.11.5-P5"),
+        ],
+    );
+}
+
+/// See journal/bugs/new-versions-that-only-a-name-explains.md.
+#[test]
+#[should_panic(expected = "7.1.1-36")]
+fn a_number_after_upstreams_own_hyphen_is_no_revision() {
+    check_packages("dpkg", &[("8:7.1.1.29+dfsg1-1", Less, "7.1.1-36")]);
+}
+
+#[test]
 fn an_alpine_package_is_ordered_as_apk_would() {
     let ascending = "1.0_alpha2-r0 1.0_beta-r0 1.0_pre1-r0 1.0_rc1-r0 1.0_rc10-r0 1.0-r0 1.0-r2 1.0-r10 \
         1.0_cvs1-r0 1.0_git2024-r0 1.0_p1_rc1-r0 1.0_p1-r0 1.0a-r0 1.0a_p1-r0 1.0b-r0 1.0.9-r0 1.005-r0 \
@@ -166,6 +218,9 @@ fn the_running_kernel_is_compared_without_its_flavour() {
         ("5.15.0-91-generic", Less, "5.15.0-101"),
         ("5.15.0-91-generic", Less, "5.15.0-101-generic"),
         ("5.15.0-91-generic", Equal, "5.15.0-91"),
+        ("5.15.0-101-generic", Equal, "5.15.0-101.111"),
+        ("5.15.0-91-generic", Less, "5.15.0-101.111"),
+        ("5.14.21-150500.55.31-default", Less, "5.14.21-150500.55.39"),
         ("6.1.0-18-cloud-amd64", Equal, "6.1"),
         ("6.1.0-18-cloud-amd64", Greater, "6.1.0-18-amd64"),
         ("4.18.0-513.el8.x86_64", Equal, "4.18.0-513.el8"),

@@ -12,9 +12,9 @@ pub(crate) use self::cve::cve;
 pub use self::cve::{cves_in, cves_in_field};
 
 /// No hash, CVE or domain is longer.
-const MAX_BYTES: usize = 512;
+pub(crate) const MAX_BYTES: usize = 512;
 /// How reports keep an address or a link from being clicked.
-const DEFANGED: [(&str, &str); 13] = [
+const DEFANGED: [(&str, &str); 14] = [
     ("[.]", "."),
     ("(.)", "."),
     ("{.}", "."),
@@ -28,6 +28,7 @@ const DEFANGED: [(&str, &str); 13] = [
     ("[@]", "@"),
     ("hxxp", "http"),
     ("hXXp", "http"),
+    ("HXXP", "http"),
 ];
 /// The digits of MD5, SHA-1 and the SHA-2s, and of a MAC address.
 const HEX_LENGTHS: [usize; 7] = [12, 32, 40, 56, 64, 96, 128];
@@ -38,7 +39,17 @@ const GENERIC_DOMAINS: &str = "com net org edu gov mil int info biz xyz top site
     store cloud tech live icu pro space website link click onion local internal lan example test";
 const FILE_ENDINGS: &str = "am bz cc cs db el go gz hs in js ko la md mk ml mo pl pm po ps py rb \
     rc rs sh so ts xz";
-const WINDOWS_ROOTS: [&str; 6] = [r"\\", r"hklm\", r"hkcu\", r"hku\", r"hkcr\", "hkey_"];
+const WINDOWS_ROOTS: [&str; 2] = [r"\\", "hkey_"];
+/// What Windows' own programs may put before a drive's letter.
+const DEVICE_PREFIXES: [&str; 2] = [r"\\?\", r"\??\"];
+/// The registry's roots, as osquery, reports and PowerShell write them.
+const REGISTRY_ROOTS: [[&str; 3]; 5] = [
+    [r"hkey_local_machine\", r"hklm\", r"hklm:\"],
+    [r"hkey_current_user\", r"hkcu\", r"hkcu:\"],
+    [r"hkey_users\", r"hku\", r"hku:\"],
+    [r"hkey_classes_root\", r"hkcr\", r"hkcr:\"],
+    [r"hkey_current_config\", r"hkcc\", r"hkcc:\"],
+];
 
 /// What a text stands for, however it is spelled.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,9 +59,11 @@ pub enum Meaning {
     Hex(String),
     /// As `CVE-2026-31337`.
     Cve(String),
+    /// A Suricata rule's ID, as `sid:2027501`.
+    Sid(String),
     /// In lower case, with no final dot.
     Domain(String),
-    /// A path or a key of the registry, in lower case and with backslashes.
+    /// A path or a key of the registry, in lower case, with backslashes and its root in full.
     WindowsPath(String),
 }
 
@@ -64,6 +77,7 @@ impl Meaning {
         (Addresses::parse(text).map(Self::Addresses))
             .or_else(|| hex_digits(text).map(Self::Hex))
             .or_else(|| cve(text).map(Self::Cve))
+            .or_else(|| sid(text).map(Self::Sid))
             .or_else(|| domain(text).map(Self::Domain))
             .or_else(|| windows_path(text).map(Self::WindowsPath))
     }
@@ -78,6 +92,7 @@ impl Meaning {
             Self::Addresses(range) => Addresses::parse(text).is_some_and(|it| range.covers(&it)),
             Self::Hex(digits) => is(digits, hex_digits),
             Self::Cve(id) => is(id, cve),
+            Self::Sid(id) => is(id, sid),
             Self::Domain(name) => is_short && bare_domain(&refang(text)).eq_ignore_ascii_case(name),
             Self::WindowsPath(path) => is(path, windows_path),
         }
@@ -89,6 +104,7 @@ impl Meaning {
     pub fn may_cover(&self, text: &[u8]) -> bool {
         let usual = match self {
             Self::Addresses(_) => return true,
+            Self::Sid(_) => return text.iter().take(5).any(|it| *it == b':'),
             Self::Hex(it) | Self::Cve(it) | Self::Domain(it) | Self::WindowsPath(it) => it,
         };
         let mut ends = usual.bytes().rev().zip(text.iter().rev()).take(2);
@@ -102,9 +118,11 @@ impl Meaning {
     pub fn usual(&self) -> Option<String> {
         match self {
             Self::Addresses(range) => range.usual(),
-            Self::Hex(it) | Self::Cve(it) | Self::Domain(it) | Self::WindowsPath(it) => {
-                Some(it.clone())
-            }
+            Self::Hex(it)
+            | Self::Cve(it)
+            | Self::Sid(it)
+            | Self::Domain(it)
+            | Self::WindowsPath(it) => Some(it.clone()),
         }
     }
 }
@@ -112,7 +130,7 @@ impl Meaning {
 /// `203.0.113[.]7` as `203.0.113.7`, and `hxxp` as `http`.
 pub fn refang(text: &str) -> Cow<'_, str> {
     let mut text = Cow::from(text);
-    if text.contains(['[', '(', '{']) || text.starts_with("hxxp") || text.starts_with("hXXp") {
+    if text.contains(['[', '(', '{']) || strip_prefix_in_any_case(&text, "hxxp").is_some() {
         for (defanged, plain) in DEFANGED {
             if text.contains(defanged) {
                 text = text.replace(defanged, plain).into();
@@ -148,6 +166,19 @@ fn hex_digits(text: &str) -> Option<String> {
     (is_hex && HEX_LENGTHS.contains(&digits.len())).then_some(digits)
 }
 
+/// As a rule has it, `sid: 2027501;`, or as `fast.log` does, `[1:2027501:3]`.
+fn sid(text: &str) -> Option<String> {
+    /// With fewer, `1:20:30` would be one.
+    const LEAST_LOGGED_DIGITS: usize = 5;
+    let logged = || {
+        let rest = text.trim_matches(['[', ']']).strip_prefix("1:")?;
+        let (id, revision) = rest.split_once(':').unwrap_or((rest, "1"));
+        (id.len() >= LEAST_LOGGED_DIGITS && revision.parse::<u32>().is_ok()).then_some(id)
+    };
+    let id = strip_prefix_in_any_case(text, "sid:").or_else(logged)?;
+    Some(format!("sid:{}", id.trim_end_matches(';').trim().parse::<u32>().ok()?))
+}
+
 fn domain(text: &str) -> Option<String> {
     let plain = refang(text);
     let name = bare_domain(&plain).to_ascii_lowercase();
@@ -165,8 +196,20 @@ fn bare_domain(name: &str) -> &str {
 }
 
 fn windows_path(text: &str) -> Option<String> {
-    let has_drive =
-        matches!(text.as_bytes(), [drive, b':', b'\\' | b'/', ..] if drive.is_ascii_alphabetic());
+    let has_drive = |text: &&str| matches!(text.as_bytes(), [drive, b':', b'\\' | b'/', ..] if drive.is_ascii_alphabetic());
+    let usual = |text: &str| text.to_lowercase().replace('/', r"\");
+    if let Some((roots, key)) = registry_key(text) {
+        return Some(roots[0].to_owned() + &usual(key));
+    }
+    let bare = DEVICE_PREFIXES.iter().find_map(|it| text.strip_prefix(it)).filter(has_drive);
+    let text = bare.unwrap_or(text);
     let has_root = WINDOWS_ROOTS.iter().any(|it| strip_prefix_in_any_case(text, it).is_some());
-    (has_drive || has_root).then(|| text.to_lowercase().replace('/', r"\"))
+    (has_drive(&text) || has_root).then(|| usual(text))
+}
+
+/// The spellings of a key's root, with the usual one first, and the rest of the key.
+pub(crate) fn registry_key(text: &str) -> Option<([&'static str; 3], &str)> {
+    REGISTRY_ROOTS.into_iter().find_map(|roots| {
+        Some((roots, roots.iter().find_map(|it| strip_prefix_in_any_case(text, it))?))
+    })
 }

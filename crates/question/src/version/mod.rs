@@ -95,6 +95,9 @@ fn compare(left: (&str, Origin), right: (&str, Origin)) -> Ordering {
     if scheme == Scheme::Kernel || is_upstream && (omits != [false; 2] || scheme == Scheme::Plain) {
         ours.spell_as_upstream(scheme);
         theirs.spell_as_upstream(scheme);
+        if ours.is_long_form_of(&theirs) || theirs.is_long_form_of(&ours) {
+            ours.upstream = theirs.upstream.clone();
+        }
     }
     let [our_revision, their_revision] =
         [ours.revision, theirs.revision].map(|it| it.unwrap_or(""));

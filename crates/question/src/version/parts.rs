@@ -10,6 +10,12 @@ const PRE_RELEASES: [&str; 11] =
 /// What Debian and Ubuntu add to an upstream version that they repack, rebuild or backport.
 const PACKAGERS_WORDS: [&str; 10] =
     ["dfsg", "ds", "repack", "nmu", "deb", "bpo", "ubuntu", "build", "b", "really"];
+/// The words that only say that a version is a release, as in `8u392-ga` and `115.6.0esr`.
+const RELEASES: [&str; 6] = ["ga", "final", "release", "stable", "esr", "lts"];
+/// After a `+`, these start a snapshot that is newer than the release.
+const SNAPSHOTS: [&str; 6] = ["git", "svn", "hg", "cvs", "bzr", "r"];
+/// A number after a `+` is a snapshot's date if it is this long, and otherwise that of a build.
+const DATE_DIGITS: usize = 6;
 /// What follows the revision in the name of an rpm, or of its kernel.
 const ARCHITECTURES: [&str; 7] =
     [".noarch", ".src", ".x86_64", ".aarch64", ".i686", ".ppc64le", ".s390x"];
@@ -37,6 +43,7 @@ impl<'a> Parts<'a> {
         let mut revision = hyphen.map(|at| &whole[at + 1..]);
         if matches!(scheme, Scheme::Rpm | Scheme::Kernel) && !is_managed {
             let bare = |it: &'a str| ARCHITECTURES.iter().find_map(|end| it.strip_suffix(end));
+            revision = revision.map(|it| it.strip_suffix(".rpm").unwrap_or(it));
             revision = revision.and_then(bare).or(revision);
         }
         Self { epoch, upstream, revision, whole }
@@ -47,13 +54,24 @@ impl<'a> Parts<'a> {
         if asked.epoch.is_none() {
             self.epoch = None;
         }
-        // An upstream version may have hyphens of its own, as `2.1.12-stable` has.
-        if asked.whole == self.upstream {
+        // An upstream version may have hyphens of its own, as `2.1.12-stable` and `4.4.3-P2` have.
+        // A word there is no revision of a package whose revisions are numbered.
+        let is_a_word = matches!(scheme, Scheme::Dpkg | Scheme::Rpm)
+            && self.revision.is_some_and(starts_with_digit)
+            && asked.revision.is_some_and(|it| !starts_with_digit(it));
+        if is_a_word || asked.whole == self.upstream {
             (asked.upstream, asked.revision) = (asked.whole.into(), None);
         }
         match asked.revision {
-            Some(asked) if scheme == Scheme::Kernel && !asked.contains('-') => {
-                self.revision = self.revision.and_then(|it| it.split('-').next());
+            Some(revision) if scheme == Scheme::Kernel && !revision.contains('-') => {
+                // Ubuntu's package `5.15.0-101.111` runs as `5.15.0-101-generic`.
+                if let Some((number, _flavour)) = self.revision.and_then(|it| it.split_once('-')) {
+                    self.revision = Some(number);
+                    asked.revision = asked.revision.map(|it| match it.split_once('.') {
+                        Some((start, _upload)) if !number.contains('.') => start,
+                        _ => it,
+                    });
+                }
             }
             Some(_) => {}
             None => {
@@ -79,6 +97,9 @@ impl<'a> Parts<'a> {
     /// they mean it.
     pub fn spell_as_upstream(&mut self, scheme: Scheme) {
         let is_free = matches!(scheme, Scheme::Plain | Scheme::Kernel);
+        if let Some(length) = without_release_word(&self.upstream).map(str::len) {
+            self.upstream.to_mut().truncate(length);
+        }
         let text = &*self.upstream;
         let length = text.bytes().take_while(|it| it.is_ascii_digit() || *it == b'.').count();
         let (mut numbers, rest) = text.split_at(length);
@@ -86,19 +107,27 @@ impl<'a> Parts<'a> {
             return;
         }
         let word = rest.trim_start_matches(['-', '_', '~']);
+        let is_whole_release = has_three_numbers(numbers.trim_end_matches('.'));
         let is_numbered = |letter| word.strip_prefix(letter).is_some_and(starts_with_digit);
         let is_early = match scheme {
             // Python writes `3.12.0b2`, and Maven `5.0.0-M1`.
             Scheme::Plain => is_pre_release(word) || ['a', 'b', 'M'].into_iter().any(is_numbered),
             Scheme::Apk => is_pre_release(word),
+            Scheme::Dpkg | Scheme::Rpm if is_whole_release => {
+                let is_pythons = !numbers.ends_with('.') && ['a', 'b'].into_iter().any(is_numbered);
+                is_pre_release(word) || is_pythons
+            }
             _ => is_pre_release(word) && rest.starts_with('-'),
         };
+        // ISC's `9.11.5-P4` is packaged as that, or as `9.11.5.P4`.
+        let is_patch = is_whole_release && ['p', 'P'].into_iter().any(is_numbered);
         let (joint, rest) = match scheme {
             Scheme::Apk if is_early || is_numbered('p') => ("_", word.replace('.', "").into()),
-            _ if is_early => ("~", word.to_ascii_lowercase().into()),
+            _ if is_early => ("~", without_dot_before_number(word).to_ascii_lowercase().into()),
+            _ if is_patch => ("p", word[1..].into()),
             _ => ("", Cow::from(rest)),
         };
-        if is_early {
+        if is_early || is_patch {
             numbers = numbers.trim_end_matches('.');
         }
         while let Some((shorter, last)) = numbers.rsplit_once('.')
@@ -109,6 +138,12 @@ impl<'a> Parts<'a> {
             numbers = shorter;
         }
         self.upstream = [numbers, joint, &rest].concat().into();
+    }
+
+    /// Whether this is a release such as `3.0.0`, of which `other` has the short form `3.0`.
+    pub fn is_long_form_of(&self, other: &Self) -> bool {
+        self.upstream.strip_suffix(".0") == Some(&other.upstream)
+            && has_three_numbers(&self.upstream)
     }
 }
 
@@ -122,7 +157,11 @@ fn own_part(upstream: &str, scheme: Scheme) -> &str {
     let text = really.filter(|it| starts_with_digit(it)).unwrap_or(upstream);
     let is_added = |&at: &usize| match text.as_bytes()[at] {
         b'+' if scheme != Scheme::Dpkg => true,
-        b'+' => PACKAGERS_WORDS.contains(&first_word(&text[at + 1..])),
+        b'+' => {
+            let (release, added) = (&text[..at], &text[at + 1..]);
+            PACKAGERS_WORDS.contains(&first_word(added))
+                || has_three_numbers(release) && !is_snapshot(added)
+        }
         // After these, `b2` is a beta or a part of the version.
         b'~' | b'.' | b'-' => {
             let word = first_word(&text[at + 1..]);
@@ -134,6 +173,31 @@ fn own_part(upstream: &str, scheme: Scheme) -> &str {
         _ => false,
     };
     &text[..(1..text.len()).find(is_added).unwrap_or(text.len())]
+}
+
+/// Such a version follows SemVer or PEP 440 more often than a packager's habits, so what comes after
+/// the numbers is read as they would.
+fn has_three_numbers(text: &str) -> bool {
+    let is_number = |it: &str| !it.is_empty() && it.bytes().all(|it| it.is_ascii_digit());
+    text.split('.').count() == 3 && text.split('.').all(is_number)
+}
+
+fn without_release_word(text: &str) -> Option<&str> {
+    let start = text.trim_end_matches(|it: char| it.is_ascii_alphabetic());
+    let is_release = RELEASES.iter().any(|it| it.eq_ignore_ascii_case(&text[start.len()..]));
+    is_release.then(|| start.trim_end_matches(['.', '-', '_']))
+}
+
+fn is_snapshot(text: &str) -> bool {
+    SNAPSHOTS.contains(&first_word(text))
+        || text.bytes().take_while(u8::is_ascii_digit).count() >= DATE_DIGITS
+}
+
+/// `rc.1` as `rc1`.
+fn without_dot_before_number(text: &str) -> String {
+    let word = first_word(text);
+    let rest = &text[word.len()..];
+    [word, rest.strip_prefix('.').filter(|it| starts_with_digit(it)).unwrap_or(rest)].concat()
 }
 
 fn is_pre_release(text: &str) -> bool {
