@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 use jiff::{Timestamp, ToSpan};
 use serde_json::{Value, json};
 use tallyproof_facts::{Config, OsqueryConfig, SuricataConfig, collect, watch};
+use tallyproof_question::{Host, Question};
 use tempfile::NamedTempFile;
 
 fn log(lines: &[Value]) -> NamedTempFile {
@@ -31,7 +32,8 @@ fn osquery_facts(log: &std::path::Path) -> serde_json::Map<String, Value> {
 fn osquery(lines: &[Value]) -> Option<Value> {
     let mut facts = osquery_facts(log(lines).path());
     let mut tables = facts.remove("osquery")?;
-    for name in facts.get("fact_gaps").iter().flat_map(|it| it.as_object().unwrap().keys()) {
+    let gaps = facts.get("fact_gaps").into_iter().flat_map(|it| it.as_object().unwrap().keys());
+    for name in gaps.filter(|it| *it != "osquery") {
         tables[name.strip_prefix("osquery.").unwrap()].as_array_mut().unwrap().push(Value::Null);
     }
     Some(tables)
@@ -80,7 +82,35 @@ fn osquery_rows_that_are_stale_are_missing_and_those_partly_known_are_marked() {
         result("gap", 5, 2, row("added", "b")),
     ]);
     let [a, b] = ["a", "b"].map(|user| json!({"user": user}));
-    assert_eq!(tables, Some(json!({"start_rotated_away": [a, null], "gap": [b, null]})));
+    let known = json!({"old": [null], "start_rotated_away": [a, null], "gap": [b, null]});
+    assert_eq!(tables, Some(known));
+}
+
+#[test]
+fn a_guard_denies_no_row_of_a_query_that_is_stale_or_whose_only_line_is_lost() {
+    let snapshot = |name, age_s, rows| {
+        result(
+            name,
+            age_s,
+            0,
+            json!({"action": "snapshot", "snapshot": vec![json!({"n": "1"}); rows]}),
+        )
+    };
+    let verdicts = |first: Value| {
+        let facts = osquery_facts(log(&[first, snapshot("other", 1, 0)]).path());
+        let host = Host::new("h", "s", "r", facts);
+        [
+            "has(osquery.q) && osquery.q.exists(row, row.n == '1')",
+            "osquery.exists(name, size(osquery[name]) > 0)",
+            "size(osquery.other) > 0",
+        ]
+        .map(|it| Question::compile(it).unwrap().evaluate(&host).ok())
+    };
+    assert_eq!(verdicts(snapshot("q", 5, 1)), [Some(true), Some(true), Some(false)]);
+    assert_eq!(verdicts(snapshot("r", 5, 0)), [Some(false); 3]);
+    for unknown in [snapshot("q", 4000, 1), snapshot("q", 5, 200_000), json!("{\"name\":\"q\",")] {
+        assert_eq!(verdicts(unknown), [None, None, Some(false)]);
+    }
 }
 
 #[test]

@@ -25,6 +25,7 @@ use crate::{Facts, OsqueryConfig};
 
 const MAX_QUERIES: usize = 256;
 const TOO_MANY: &str = "osquery's logs have over 256 queries";
+const STALE: &str = "the query's last snapshot is too old; is it still scheduled, or denylisted?";
 
 pub struct Osquery {
     logs: Vec<Tail>,
@@ -85,7 +86,8 @@ impl Reader for Osquery {
 #[derive(Default)]
 struct Tables {
     by_name: BTreeMap<String, Table>,
-    has_too_many: bool,
+    /// Why there may be other queries.
+    gap: Option<&'static str>,
     /// The time in each log's latest line.
     last_logged_s: BTreeMap<usize, i64>,
     /// The logs whose latest line could not be read.
@@ -93,12 +95,15 @@ struct Tables {
 }
 
 impl Tables {
-    fn facts(&self, names: &[String]) -> Facts {
+    /// A query that is not among the `fresh` ones is still listed, or `has` would deny its rows.
+    fn facts(&self, fresh: &[String]) -> Facts {
         let mut tables = Map::new();
-        let mut incomplete =
-            Vec::from_iter(self.has_too_many.then(|| ("osquery".into(), TOO_MANY)));
-        for name in names {
-            let Known { rows, gap } = self.by_name[name].known();
+        let mut incomplete = Vec::from_iter(self.gap.map(|why| ("osquery".into(), why)));
+        for (name, table) in &self.by_name {
+            let Known { rows, gap } = match fresh.contains(name) {
+                true => table.known(),
+                false => Known { gap: Some(STALE), ..Known::default() },
+            };
             tables.insert(name.clone(), rows.into_iter().map(|it| it.columns).collect());
             incomplete.extend(gap.map(|why| (format!("osquery.{name}"), why)));
         }
@@ -112,8 +117,10 @@ impl Tables {
         runs.filter(|run| run.time_s > latest_s).for_each(|run| run.time_s = 0);
     }
 
-    /// A line that is malformed or too long may have changed any query in its log.
+    /// A line that is malformed or too long may have changed any query in its log, or have been the
+    /// only line of another.
     fn lose_line(&mut self, log: usize, error: &dyn Display) {
+        self.gap = Some(LOST_LINE);
         if self.after_loss.insert(log) {
             tracing::warn!("{LOST_LINE}: {error}");
         }
@@ -126,7 +133,7 @@ impl Tables {
         self.last_logged_s.insert(log, run.time_s);
         let is_full = self.by_name.len() >= MAX_QUERIES;
         let table = match self.by_name.entry(name) {
-            Vacant(_) if is_full => return self.has_too_many = true,
+            Vacant(_) if is_full => return self.gap = Some(TOO_MANY),
             Vacant(entry) => entry.insert(Table::new(log, run)),
             Occupied(entry) => entry.into_mut(),
         };
