@@ -1,5 +1,6 @@
 //! Feeds in JSON: STIX 2, MISP, and any other that has hashes in its strings.
 
+use std::collections::HashSet;
 use std::sync::LazyLock;
 
 use anyhow::{Context, Result};
@@ -14,16 +15,18 @@ static JSON_START: LazyLock<Regex> =
 /// One comparison in a STIX pattern: an object's path, an operator, and a string or a set of them.
 static COMPARISON: LazyLock<Regex> = LazyLock::new(|| {
     let string = r"'(?:[^'\\]|\\.)*'";
-    let path = r"[a-z][\w-]*:(?:[\w.\[\]*-]|'[^']*')+";
+    let path = r#"[a-z][\w-]*:(?:[\w.\[\]*"-]|'[^']*')+"#;
     let operator = r"(?:NOT\s+)?(?:[!<>]?=|<>|[A-Z]+)";
     let pattern = format!(r"({path})\s*({operator})\s*({string}|\((?:\s*{string}\s*,?)*\s*\))");
     Regex::new(&pattern).expect("it is a constant")
 });
 /// The names that MISP, STIX and others give the hash of a whole file.
 static FILE_HASH: LazyLock<Regex> = LazyLock::new(|| {
-    let prefix = r"filename\||filehash-|(?:file|process|artifact):(?:\w+_ref\.)*hashes\.";
-    Regex::new(&format!(r"(?i)^(?:(?:{prefix})?'?(?:md5|sha-?1|sha-?256)'?|malware-sample)$"))
-        .expect("it is a constant")
+    let prefix = r"filename\||filehash-|file:|(?:file|process|artifact):(?:\w+_ref\.)*hashes\.";
+    Regex::new(&format!(
+        r#"(?i)^(?:(?:{prefix})?['"]?(?:md5|sha-?1|sha-?256)['"]?|malware-sample)$"#
+    ))
+    .expect("it is a constant")
 });
 
 /// Keys under which feeds list other things to look for.
@@ -52,12 +55,8 @@ fn collect(value: &Value, key: &str, entries: &mut Vec<Entry>) {
         }
         Value::String(text) => {
             // Under other keys, a run of hex digits is as likely to be an ID.
-            let is_sure = |it: &Entry| {
-                it.kind != Kind::DamagedHash
-                    || key.is_empty()
-                    || key.starts_with("hash")
-                    || FILE_HASH.is_match(key)
-            };
+            let is_sure =
+                |it: &Entry| it.kind != Kind::DamagedHash || key.is_empty() || holds_hashes(key);
             entries
                 .extend(digests_in(text, other_label(key).as_deref()).into_iter().filter(is_sure));
         }
@@ -75,6 +74,7 @@ fn collect(value: &Value, key: &str, entries: &mut Vec<Entry>) {
 
 fn collect_object(object: &Map<String, Value>, entries: &mut Vec<Entry>) {
     let text = |key: &str| object.get(key).and_then(Value::as_str);
+    let first = entries.len();
     match (text("type"), text("pattern"), text("value").or(text("indicator"))) {
         (Some("indicator"), Some(pattern), _) => entries.extend(in_pattern(pattern)),
         (Some(label), _, Some(value)) => entries.extend(labelled(label, value)),
@@ -82,8 +82,36 @@ fn collect_object(object: &Map<String, Value>, entries: &mut Vec<Entry>) {
             let hashes = object.get("hashes").unwrap_or(&Value::Null);
             entries.push(Entry::new(Kind::Labelled(label.into()), &hashes.to_string()));
         }
-        _ => object.iter().for_each(|(key, value)| collect(value, key, entries)),
+        _ => return object.iter().for_each(|member| collect_member(member, entries)),
     }
+    // A hash elsewhere in such an entry is a file's if its key says so. Any other is only named.
+    let is_of_no_file = text("type").and_then(other_label).is_some();
+    let own = entries[first..].iter().flat_map(|it| digests_in(&it.value, None));
+    let own = HashSet::<String>::from_iter(own.map(|it| it.value));
+    for member @ (key, _) in object {
+        let mut found = Vec::new();
+        collect_member(member, &mut found);
+        found.retain(|it| it.kind == Kind::Hash && !own.contains(&it.value));
+        if is_of_no_file || !holds_hashes(key) {
+            found.iter_mut().for_each(|it| it.kind = Kind::Labelled(key.clone()));
+        }
+        entries.append(&mut found);
+    }
+}
+
+/// A feed may be a map from each hash to what is known of it.
+fn collect_member((key, value): (&String, &Value), entries: &mut Vec<Entry>) {
+    let mut named = digests_in(key, None);
+    named.retain(|it| it.kind == Kind::Hash);
+    if value.as_object().is_some_and(is_withdrawn) {
+        named.iter_mut().for_each(|it| it.kind = Kind::Withdrawn);
+    }
+    entries.append(&mut named);
+    collect(value, key, entries);
+}
+
+fn holds_hashes(key: &str) -> bool {
+    key.starts_with("hash") || FILE_HASH.is_match(key)
 }
 
 /// STIX has `revoked`, and MISP the other two, as a boolean, a number or a digit.
@@ -119,7 +147,8 @@ fn labelled(label: &str, value: &str) -> Vec<Entry> {
     let may_be_files = || {
         let label = label.to_lowercase();
         other_label(&label).is_none()
-            && ["hash", "md5", "sha"].iter().any(|it| label.contains(it))
+            && (label.ends_with("file")
+                || ["hash", "md5", "sha"].iter().any(|it| label.contains(it)))
             && !label.contains(':')
     };
     match FILE_HASH.is_match(label) {

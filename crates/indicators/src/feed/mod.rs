@@ -152,6 +152,21 @@ mod tests {
             format!("MD5 hash of x:\n{}\n{SHA1}_x.bin", pairs(" ")),
             format!("[files]\n{MD5}\n{SHA1}"),
             format!("note;\"md5\";sha1\n\"two\nlines\";{MD5};\"{SHA1}\""),
+            format!("pulse_id,file_name,indicator\n{0},{0}ab,{MD5}\n{0},x,{SHA1}", &SHA256[..24]),
+            format!("md5,imphash\n{MD5},{OTHER}\n\nname,sha1\nx.exe,{SHA1}"),
+            format!("note;hash\nx;{MD5}\n;{SHA1}"),
+            format!("{MD5},md5\nssdeep,3:abc:def\n{SHA1},sha1"),
+            format!("hashes = \"x\\n{MD5}\"\nhttps://example.com/?q=sha1%3A{SHA1}"),
+            json!({MD5: "a family", SHA1: {"size": 1}, SHA256: {"revoked": true}}).to_string(),
+            json!([
+                {"type": "url", "value": "http://example.com/a", "md5": MD5, "id": OTHER},
+                {"type": "file", "value": "a.exe", "hashes": {"SHA-1": SHA1}},
+            ])
+            .to_string(),
+            json!([{"type": "StixFile", "value": MD5}, {"type": "file:sha1", "value": SHA1}])
+                .to_string(),
+            json!({"type": "indicator", "pattern": pattern.replace("'SHA-1'", "\"SHA-1\"")})
+                .to_string(),
             json!([MD5, {"sha1_hash": SHA1}]).to_string(),
             format!("{}\n{}\n", json!({"md5": MD5}), json!({"hash": SHA1})),
             json!({"objects": [{"type": "indicator", "pattern": pattern}]}).to_string(),
@@ -186,6 +201,12 @@ mod tests {
             (format!("sha256,{SHA256},imphash,{OTHER}"), "imphash"),
             (json!({"hashes": [SHA256], "c2_ips": ["203.0.113.9"]}).to_string(), "203.0.113.9"),
             (format!("sha256,{SHA256}\nimphash,{OTHER}"), "imphash"),
+            (format!("type,value\nsha256,{SHA256}\nimphash,{OTHER}"), "imphash"),
+            (
+                misp(json!({"type": "url", "value": "a", "comment": format!("drops {OTHER}")})),
+                OTHER,
+            ),
+            (misp(json!({"type": "x509", "value": "a", "md5": OTHER})), OTHER),
             (format!("sha256: {SHA256} imphash: {OTHER}"), "imphash"),
             (format!("# a feed\n# \"sha256\",\"imphash\"\n\"{SHA256}\", \"{OTHER}\""), "imphash"),
             (format!("JA3\tSHA256\n{OTHER}\t{SHA256}"), "ja3"),
@@ -209,6 +230,7 @@ mod tests {
         for (feed, reason) in [
             (format!("{MD5}\r\n{}", &SHA256[1..]), "(line 2) is not a hash"),
             (format!("{MD5} {}", &SHA256[1..]), "(line 1) is not a hash"),
+            (format!("id,hash\n1,{MD5}\n2,{}", &SHA256[1..]), "(line 3) is not a hash"),
             (format!("{MD5}\n{}\n{}", &SHA256[..50], &SHA256[50..]), "(line 2) is not a hash"),
             (format!("{MD5}\n{}", SHA256.replacen('1', "l", 1)), "(line 2) is not a hash"),
             (json!([MD5, {"type": "md5", "value": "0cc1"}]).to_string(), "\"0cc1\" is not a hash"),

@@ -3,6 +3,7 @@
 //! A hash is known by its form, wherever it stands. Labels and columns matter only where they say
 //! that something of that form is not the hash of a file.
 
+use std::collections::HashMap;
 use std::sync::LazyLock;
 
 use regex::{Captures, Regex};
@@ -34,38 +35,78 @@ static LABEL_AFTER: LazyLock<Regex> = LazyLock::new(|| {
 static IN_PAIRS: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"\b(?:[[:xdigit:]]{2}[: -]){15,}[[:xdigit:]]{2}\b").expect("it is a constant")
 });
+/// A digest straight after an escape, as in a link or a program's string.
+static AFTER_ESCAPE: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(
+        r"(?:\\[nrt]|%[[:xdigit:]]{2})([[:xdigit:]]{64}|[[:xdigit:]]{40}|[[:xdigit:]]{32})\b",
+    )
+    .expect("it is a constant")
+});
+static FILE_LABEL: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?i)md5|sha-?(?:1|256)|hash|indicator|value").expect("it is a constant")
+});
+/// The name of a column in which a run of hex digits need not have been meant as a hash.
+static NAME_LABEL: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?i)(?:^|[ _-])(?:id|uuid|guid|serial|(?:file)?name)$").expect("it is a constant")
+});
 static WORD: LazyLock<Regex> =
     LazyLock::new(|| Regex::new("[[:alnum:]]{20,}").expect("it is a constant"));
 
 /// The names of a table's columns.
 struct Heading {
     delimiter: u8,
-    /// For each column, its name if it holds digests of something other than a file.
-    labels: Vec<Option<String>>,
+    columns: Vec<Column>,
+}
+
+enum Column {
+    /// Digests of something other than a file, with the word for them.
+    Other(String),
+    /// Names or IDs, with the column's own name.
+    Names(String),
+    Any,
 }
 
 pub fn entries(text: &str) -> Vec<Entry> {
     let (mut entries, mut heading) = (Vec::new(), None::<Heading>);
     for (at, line) in text.replace("\r\n", "\n").split(['\r', '\n']).enumerate() {
         let (mut found, trimmed) = (digests_in(line, None), line.trim());
-        if trimmed.starts_with(['#', ';']) || trimmed.starts_with("//") {
+        // A row whose first cell is empty starts as a comment does.
+        let is_row = heading.as_ref().is_some_and(|it| it.delimiter == b';');
+        if trimmed.starts_with('#')
+            || trimmed.starts_with("//")
+            || trimmed.starts_with(';') && !is_row
+        {
             heading = Heading::of(line).filter(|_| found.is_empty()).or(heading);
             found.iter_mut().for_each(|it| it.kind = Kind::Withdrawn);
         } else if found.is_empty() {
             heading = Heading::of(line).or(heading);
             let has_words = trimmed.contains(char::is_alphanumeric);
             found.extend(has_words.then(|| Entry::new(Kind::Text, trimmed)));
-        } else if let Some(Heading { delimiter, labels }) = &heading {
+        } else if let Some(Heading { delimiter, columns }) = &heading {
             let cells = cells(line, *delimiter);
-            if cells.len() == labels.len() {
-                let in_cell =
-                    |(cell, label): (&str, &Option<String>)| digests_in(cell, label.as_deref());
-                found = cells.iter().zip(labels).flat_map(in_cell).collect();
+            if cells.len() == columns.len() {
+                found = in_row(columns, &cells, found);
             }
         }
         entries.extend(found.into_iter().map(|it| Entry { line: Some(at + 1), ..it }));
     }
     entries
+}
+
+/// What `found` in a whole row becomes, now that its columns are known.
+fn in_row(columns: &[Column], cells: &csv::StringRecord, found: Vec<Entry>) -> Vec<Entry> {
+    // With no column for other digests, a label in the next cell may still name one.
+    let has_others = columns.iter().any(|it| matches!(it, Column::Other(_)));
+    let labelled =
+        found.into_iter().filter(|it| !has_others && matches!(it.kind, Kind::Labelled(_)));
+    let labels = HashMap::<_, _>::from_iter(labelled.map(|it| (it.value.to_lowercase(), it.kind)));
+    let in_cells = columns.iter().zip(cells).flat_map(|(column, cell)| column.digests_in(cell));
+    in_cells
+        .map(|it| Entry {
+            kind: labels.get(&it.value.to_lowercase()).cloned().unwrap_or(it.kind),
+            ..it
+        })
+        .collect()
 }
 
 /// The word in `text` that names a digest of something other than a whole file.
@@ -78,6 +119,7 @@ pub fn digests_in(text: &str, label: Option<&str>) -> Vec<Entry> {
     let text =
         text.replace(['\u{ad}', '\u{200b}', '\u{200c}', '\u{200d}', '\u{2060}', '\u{feff}'], "");
     let text = IN_PAIRS.replace_all(&text, |it: &Captures| it[0].replace([':', ' ', '-'], ""));
+    let text = AFTER_ESCAPE.replace_all(&text, " $1");
     let (mut entries, mut done) = (Vec::new(), 0);
     for word in WORD.find_iter(&text) {
         let (before, after) = (&text[done..word.start()], &text[word.end()..]);
@@ -125,14 +167,41 @@ fn kind_of(word: &str) -> Option<Kind> {
 }
 
 impl Heading {
-    /// `None` unless the line names a column that matters.
+    /// `None` unless all the line's cells could be names, and one is that of a digest.
     fn of(line: &str) -> Option<Self> {
-        other_label(line)?;
+        if other_label(line).is_none() && !FILE_LABEL.is_match(line) {
+            return None;
+        }
         let delimiter = [b',', b';', b'\t', b'|']
             .into_iter()
             .max_by_key(|it| line.matches(char::from(*it)).count())?;
-        let labels = Vec::from_iter(cells(line, delimiter).iter().map(other_label));
-        (labels.len() > 1).then_some(Self { delimiter, labels })
+        let cells = cells(line, delimiter);
+        let names = Vec::from_iter(cells.iter().map(|it| it.trim_matches(['#', '"', ' ', '\t'])));
+        let is_name = |it: &&str| !it.starts_with(|it: char| it.is_ascii_digit());
+        (names.len() > 1 && names.iter().all(is_name))
+            .then(|| Self { delimiter, columns: names.into_iter().map(Column::named).collect() })
+    }
+}
+
+impl Column {
+    fn named(name: &str) -> Self {
+        match other_label(name) {
+            Some(label) => Self::Other(label),
+            None if NAME_LABEL.is_match(name) && !FILE_LABEL.is_match(name) => {
+                Self::Names(name.into())
+            }
+            None => Self::Any,
+        }
+    }
+
+    fn digests_in(&self, cell: &str) -> Vec<Entry> {
+        let label = if let Self::Other(label) = self { Some(label.as_str()) } else { None };
+        let mut found = digests_in(cell, label);
+        if let Self::Names(name) = self {
+            let damaged = found.iter_mut().filter(|it| it.kind == Kind::DamagedHash);
+            damaged.for_each(|it| it.kind = Kind::Labelled(name.clone()));
+        }
+        found
     }
 }
 
