@@ -65,6 +65,12 @@ pub const FRAME: Target = Target {
         let kind = |packet: &Packet| Frame::parse(&packet.bytes).map(|frame| frame.kind as u8);
         let kinds: HashSet<_> = fleet.delivered.iter().filter_map(kind).collect();
         assert_eq!(kinds.len(), 8, "the fleet no longer sends every kind of datagram");
+        let is_direct = |it: &&Packet| {
+            QUERIERS.contains(&it.from.min(it.to)) && AGENTS.contains(&it.from.max(it.to))
+        };
+        let direct = fleet.delivered.iter().filter(is_direct).map(|it| it.bytes.as_slice());
+        let messages: HashSet<_> = direct.filter_map(kind_and_variant).collect();
+        assert_eq!(messages.len(), 5, "a knock, its reply, a request, a receipt and a witness");
         fleet.delivered.into_iter().map(|packet| packet.bytes).collect()
     },
 };
@@ -115,6 +121,10 @@ fn decoded<T: Serialize + DeserializeOwned + PartialEq + Debug>(frame: Frame<'_>
     let bytes = postcard::to_stdvec(&message).expect("messages always encode");
     assert_eq!(postcard::from_bytes(&bytes).as_ref(), Ok(&message));
     Some(message)
+}
+
+fn kind_and_variant(datagram: &[u8]) -> Option<(u8, u8)> {
+    Frame::parse(datagram).and_then(|frame| Some((frame.kind as u8, frame.peek()?)))
 }
 
 fn scripts() -> Vec<Vec<u8>> {

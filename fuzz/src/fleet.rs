@@ -11,11 +11,12 @@ use std::{
 use tallyproof_protocol::{
     Agent, Event, MAX_DATAGRAM_BYTES, Node, Outbox, Querier, Relay, Subnet, SweepCache, Time,
     Topology,
-    wire::{Down, Frame, Kind, LinkKey, SignedSweep},
+    wire::{Down, Frame, Kind, LinkKey, SignedSweep, is_on_uplink},
 };
 use tallyproof_question::Host;
 use tallyproof_registry::{
     AgentId, QuerierEntry, QuerierId, Registry, RelayId, RelayViews, SecretKey, Settings,
+    direct_address,
 };
 use tallyproof_sketch::AskOptions;
 
@@ -25,6 +26,8 @@ pub const RELAYS: Range<usize> = 2..8;
 pub const AGENTS: Range<usize> = 8..16;
 /// These agents are the first store, and share a LAN. The other store has none.
 const SEGMENT: Range<usize> = 8..13;
+/// The relays pass on nothing of these agents, so a querier asks them by the path with no relay.
+const BYPASSED: Range<usize> = 15..16;
 const BROADCAST: usize = 300;
 pub const BUDGET: Duration = Duration::from_secs(4);
 
@@ -73,7 +76,10 @@ pub fn key(port: usize) -> &'static SecretKey {
 }
 
 pub fn link_key(one: usize, other: usize) -> LinkKey {
-    LinkKey::between(key(one), &key(other).public()).expect("these keys are sound")
+    match one.max(other).checked_sub(AGENTS.start).filter(|_| QUERIERS.contains(&one.min(other))) {
+        Some(n) => LinkKey::direct(&REGISTRY.agent_secret(key(0), AgentId(n as u32))),
+        None => LinkKey::between(key(one), &key(other).public()).expect("these keys are sound"),
+    }
 }
 
 /// Matches the first `limit` agents.
@@ -83,6 +89,12 @@ pub fn question(limit: u8) -> String {
 
 pub fn address(port: usize) -> SocketAddr {
     ([127, 0, 0, 1], port as u16).into()
+}
+
+/// Where a node's datagram comes from. A querier has a second port, for the path with no relay.
+fn source(port: usize, datagram: &[u8]) -> SocketAddr {
+    let is_direct = QUERIERS.contains(&port) && is_on_uplink(datagram);
+    direct_address(address(port)).filter(|_| is_direct).unwrap_or(address(port))
 }
 
 impl Fleet {
@@ -118,7 +130,7 @@ impl Fleet {
             events: Vec::new(),
             now,
         };
-        while !fleet.agents.iter().all(Agent::is_linked) {
+        while !fleet.agents.iter().all(|it| it.is_linked() && it.has_knocked()) {
             fleet.step();
         }
         fleet.ask(0, 3);
@@ -166,7 +178,7 @@ impl Fleet {
 
     pub fn deliver(&mut self, Packet { from, to, bytes }: &Packet) {
         let (now, mut out) = (self.now, Outbox::default());
-        self.node(*to).receive(now, address(*from), bytes, &mut out);
+        self.node(*to).receive(now, source(*from, bytes), bytes, &mut out);
         self.post(*to, &out);
     }
 
@@ -180,8 +192,13 @@ impl Fleet {
     fn post(&mut self, from: usize, out: &Outbox) {
         for datagram in out.iter() {
             assert!(datagram.bytes.len() <= MAX_DATAGRAM_BYTES, "a datagram is too large");
-            let receivers = match usize::from(datagram.to.port()) {
+            let mut queriers = QUERIERS;
+            let querier = queriers.find(|&it| direct_address(address(it)) == Some(datagram.to));
+            let receivers = match querier.unwrap_or(datagram.to.port().into()) {
                 BROADCAST => SEGMENT,
+                port if RELAYS.contains(&port) && BYPASSED.contains(&from) && self.asked > 0 => {
+                    0..0
+                }
                 port => port..(port + 1).min(AGENTS.end),
             };
             let packet = |to| Packet { from, to, bytes: datagram.bytes.to_vec() };
