@@ -6,11 +6,11 @@
 
 **Cause.** Relays that own every path to a host can drop what it sends. The querier flags silence that chance does not explain, but these attacks stay within what crashes cause.
 
-**Fix.** None for the status. Since [bug 9](09-interval-rules-out-unheard-hosts.md) the interval holds the truth in all four, and the hosts are listed as unheard. The tests still check both, and then demand a count that is right or flagged.
+**Fix.** None for the status. Since [bug 9](09-interval-rules-out-unheard-hosts.md) the interval holds the truth in all four, and the hosts are listed as unheard. The tests still check both.
 
 **Why no fix is possible.** Take a fleet in which some matches are hidden, and one in which the same hosts do not match and have crashed. The querier receives the same bytes at the same times from both, so it gives both the same status. To flag the first it must flag the second, and so every count that its dead hosts could move by 15%. With 0.7% of 400,000 hosts unheard, that is every count under about 16,000, on an honest fleet.
 
-**Test.** Expected to fail: `hiding_matches_that_relays_know_beforehand_is_flagged` in `crates/protocol/tests/fleet/hiding.rs`, and `hiding_that_the_fleets_silence_explains_is_flagged`, `hiding_by_relays_that_know_the_very_hosts_is_flagged` and `hiding_by_relays_that_probe_each_segment_is_flagged` in `partial_hiding.rs`.
+**Test.** `matches_that_relays_know_beforehand_are_counted` and the test after it in `crates/protocol/tests/fleet/hiding.rs`, and the three that use `open_and_blocked` in `partial_hiding.rs`. Each attack must give the exact count with the path with no relay open, and the right interval with it blocked.
 `hidden_matches_give_the_querier_the_same_bytes_as_dead_hosts_that_do_not_match` shows the argument.
 
 **Cost.** None.

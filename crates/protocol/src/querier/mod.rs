@@ -365,6 +365,7 @@ impl Querier {
                 self.fleet.runs.learn_saved((unix_ms / 1000) as u32, saved, &self.topology.members);
             }
             let absent = saved.hosts.silent().chain(saved.hosts.switched_off.iter());
+            let absent = absent.chain(saved.hosts.dormant.iter());
             self.fleet.last_heard.update(unix_ms, saved.registry_version, absent);
             let unheard = self.topology.seats_of(saved.hosts.unheard.iter());
             self.fleet.miss(&self.topology, unheard.into_iter());
@@ -437,7 +438,8 @@ impl Querier {
             }
         }
         let (query, topology) = (&sweep.queries[index], &sweep.receipts.topology);
-        let complete = sweep.is_complete(now, index);
+        // Decoys can keep a hidden host from being asked directly until it is too late.
+        let complete = sweep.is_complete(now, index) && !sweep.direct.holds_up(query);
         let (asked, sampled) = query.result(now, &sweep.receipts, complete);
         let withheld = sampled.withheld();
         let mut collected =
@@ -445,8 +447,10 @@ impl Querier {
         (collected.complete, collected.was_interrupted) = (complete, sweep.is_cut_short);
         collected.direct_path = sweep.direct.account(now, query, &sweep.receipts, &self.paths);
         let unsigned = if complete { withheld.len() } else { query.unsigned_matches() };
-        collected.parts_not_awaited =
-            sweep.awaited().iter().copied().filter(|&it| !query.waits_for(it)).collect();
+        // The hosts that have filled the direct path's bound count, wherever they are.
+        let is_spared =
+            |&part: &usize| !query.waits_for(part) && collected.direct_path.left_out == 0;
+        collected.parts_not_awaited = sweep.awaited().iter().copied().filter(is_spared).collect();
         let in_part = |&part: &usize| sweep.receipts.counts_in(part..part + 1).unheard;
         let not_awaited: u32 = collected.parts_not_awaited.iter().map(in_part).sum();
         (collected.lacking, collected.is_poor) =

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// 3,000 hosts in 60 stores of 50. Two thirds of each store's hosts share a LAN.
-fn fleet(seed: u64) -> World {
+pub fn fleet(seed: u64) -> World {
     let mut world = World::with_stores(3000, 60, 40, 3, seed);
     (0..2000).for_each(|n| world.plug(n, n as u32 % 60));
     world.open_direct_paths();
@@ -21,18 +21,25 @@ fn fleet(seed: u64) -> World {
     world
 }
 
-fn is_direct(sent: Sent<'_>) -> bool {
+/// Without loss, which would make a large fleet wait minutes for its last knock.
+pub fn open_quickly(world: &mut World) {
+    let loss = std::mem::take(&mut world.loss);
+    world.open_direct_paths();
+    world.loss = loss;
+}
+
+pub fn is_direct(sent: Sent<'_>) -> bool {
     sent.from.min(sent.to()) == 0 && is_on_uplink(sent.datagram.bytes)
 }
 
 /// No relay and no collector passes on anything of these hosts.
-fn hide(world: &mut World, hosts: impl Fn(usize) -> bool + 'static) {
+pub fn hide(world: &mut World, hosts: impl Fn(usize) -> bool + 'static) {
     let first = world.agent_port(0);
     world.drop_if(move |sent| sent.from.checked_sub(first).is_some_and(&hosts) && !is_direct(sent));
 }
 
 /// The relays drop all of these stores' traffic, and leave their LANs alone.
-fn cut_off(world: &mut World, stores: impl Fn(usize) -> bool + 'static) {
+pub fn cut_off(world: &mut World, stores: impl Fn(usize) -> bool + 'static) {
     let (first, relays) = (world.agent_port(0), world.relay_ports());
     world.drop_if(move |sent| {
         let host = sent.from.max(sent.to()).checked_sub(first);

@@ -8,6 +8,7 @@ use tallyproof_registry::AgentId;
 use tallyproof_sketch::Status;
 
 use crate::{
+    direct::{hide, open_quickly},
     partial_hiding::assert_right_or_flagged,
     world::{World, assert_exactly},
 };
@@ -109,18 +110,24 @@ fn a_store_that_is_hidden_from_questions_and_let_through_for_idle_sweeps_is_list
 }
 
 #[test]
-#[should_panic(expected = "a verified count is too low")]
-fn hiding_matches_that_relays_know_beforehand_is_flagged() {
+fn matches_that_relays_know_beforehand_are_counted() {
+    let mut world = fleet(4);
+    open_quickly(&mut world);
+    hide(&mut world, |n| n < 3);
+    assert_exactly(&world.ask("n < 3"), 3);
+}
+
+#[test]
+fn without_the_direct_path_they_are_only_listed_and_inside_the_interval() {
     let mut world = fleet(4);
     world.unplug(|n| n < 3);
     let answer = world.ask("n < 3");
     assert_eq!((answer.count, answer.exact), (Some(0), true));
     assert_eq!(answer.unheard_hosts, ["h0", "h1", "h2"]);
-    assert_eq!(answer.interval, Some([0, 3]));
-    assert_right_or_flagged(&answer, 3);
+    assert_eq!((answer.status, answer.interval), (Status::Verified, Some([0, 3])));
 }
 
-/// So no rule can flag the one without the other.
+/// So without the direct path, no rule can flag the one without the other.
 #[test]
 fn hidden_matches_give_the_querier_the_same_bytes_as_dead_hosts_that_do_not_match() {
     let [hidden, dead] = [0, 7].map(|fact| {

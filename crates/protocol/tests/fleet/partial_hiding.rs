@@ -8,7 +8,10 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::index::sample};
 use tallyproof_protocol::wire::Work;
 use tallyproof_sketch::{Answer, Status};
 
-use crate::world::{World, ms};
+use crate::{
+    direct::{self, is_direct},
+    world::{World, assert_exactly, ms},
+};
 
 const HOSTS: usize = 6000;
 
@@ -46,7 +49,8 @@ fn hide_where_others_testify(world: &mut World, held: usize) {
                 testifying.extend(seats.map(|seat| (task.part.store.index(), seat)));
             }
         }
-        sent.from.checked_sub(first).filter(|n| n / stores < held).is_some_and(|n| {
+        let host = sent.from.checked_sub(first).filter(|_| !is_direct(sent));
+        host.filter(|n| n / stores < held).is_some_and(|n| {
             let store = n % stores;
             decide_at.is_none_or(|at| sent.now < at)
                 || testifying.range((store, 0)..(store + 1, 0)).count() > 6
@@ -104,50 +108,62 @@ fn the_interval_holds_an_outbreak_of_which_too_little_is_hidden_to_be_suspect() 
     assert_eq!(outcome(&hide(60, 0.02, 4, 5, 110)), (Status::Verified, 380, 400));
 }
 
+/// Returns the answer with the direct path open, and then with it blocked.
+fn open_and_blocked(tolerance: f64, attack: fn(&mut World)) -> [Answer; 2] {
+    [true, false].map(|is_open| {
+        let mut world = fleet(HOSTS, 60, tolerance);
+        if is_open {
+            direct::open_quickly(&mut world);
+        }
+        attack(&mut world);
+        world.ask("n == 1")
+    })
+}
+
 /// With 12% of the fleet dead, one store in 20 has this many dead hosts by chance.
 #[test]
-#[should_panic(expected = "a verified count is too low")]
-fn hiding_that_the_fleets_silence_explains_is_flagged() {
-    let answer = hide(60, 0.12, 1, 18, 700);
-    assert!(matches!(outcome(&answer), (_, 82, 100)), "{:?}", outcome(&answer));
-    assert_right_or_flagged(&answer, 100);
+fn hiding_that_the_fleets_silence_explains_works_only_without_the_direct_path() {
+    let [open, blocked] = open_and_blocked(0.12, |world| {
+        infect(world, (0..HOSTS).step_by(60));
+        hide_where_others_testify(world, 18);
+        direct::hide(world, |n| n < 700);
+    });
+    assert_exactly(&open, 100);
+    assert_eq!(outcome(&blocked), (Status::Verified, 82, 100));
 }
 
 #[test]
-#[should_panic(expected = "a verified count is too low")]
-fn hiding_by_relays_that_know_the_very_hosts_is_flagged() {
-    let mut world = fleet(HOSTS, 60, 0.02);
-    infect(&mut world, (0..600).filter(|n| n % 60 < 4));
-    world.unplug(|n| n % 60 < 4 && n < 300);
-    let answer = world.ask("n == 1");
-    assert!(matches!(outcome(&answer), (_, 20, 40)), "{:?}", outcome(&answer));
-    assert_eq!(answer.unheard_hosts.len(), 20);
-    assert_right_or_flagged(&answer, 40);
+fn so_does_hiding_by_relays_that_know_the_very_hosts() {
+    let [open, blocked] = open_and_blocked(0.02, |world| {
+        infect(world, (0..600).filter(|n| n % 60 < 4));
+        direct::hide(world, |n| n % 60 < 4 && n < 300);
+    });
+    assert_exactly(&open, 40);
+    assert_eq!((outcome(&blocked), blocked.unheard_hosts.len()), ((Status::Verified, 20, 40), 20));
 }
 
 /// One of a store's five segments is infected. The relays know no match in advance. They let one
 /// host of each segment through, and hold back the rest of any segment whose host testifies.
 #[test]
-#[should_panic(expected = "a verified count is too low")]
-fn hiding_by_relays_that_probe_each_segment_is_flagged() {
-    let mut world = fleet(HOSTS, 60, 0.02);
-    infect(&mut world, (0..20 * 60).step_by(60));
-    let (first, mut testifying) = (world.agent_port(0), None::<BTreeSet<_>>);
-    world.drop_if(move |sent| {
-        for task in sent.orders().into_iter().map(|order| order.task) {
-            if let (Work::Witnesses(requests), 0) = (task.work, task.part.store.0) {
-                let probes = requests.iter().map(|it| usize::from(it.0)).filter(|it| it % 20 == 0);
-                testifying.get_or_insert_default().extend(probes.map(|seat| seat / 20));
+fn so_does_hiding_by_relays_that_probe_each_segment() {
+    let [open, blocked] = open_and_blocked(0.02, |world| {
+        infect(world, (0..20 * 60).step_by(60));
+        let (first, mut testifying) = (world.agent_port(0), None::<BTreeSet<_>>);
+        world.drop_if(move |sent| {
+            for task in sent.orders().into_iter().map(|order| order.task) {
+                if let (Work::Witnesses(requests), 0) = (task.work, task.part.store.0) {
+                    let probes =
+                        requests.iter().map(|it| usize::from(it.0)).filter(|it| it % 20 == 0);
+                    testifying.get_or_insert_default().extend(probes.map(|seat| seat / 20));
+                }
             }
-        }
-        let seat = sent.from.checked_sub(first).filter(|n| n % 60 == 0).map(|n| n / 60);
-        let is_held = |seat| testifying.as_ref().is_none_or(|it| it.contains(&(seat / 20)));
-        seat.is_some_and(|seat| seat % 20 > 0 && is_held(seat))
+            let seat = sent.from.checked_sub(first).filter(|n| n % 60 == 0).map(|n| n / 60);
+            let is_held = |seat| testifying.as_ref().is_none_or(|it| it.contains(&(seat / 20)));
+            !is_direct(sent) && seat.is_some_and(|seat| seat % 20 > 0 && is_held(seat))
+        });
     });
-    let answer = world.ask("n == 1");
-    assert!(matches!(outcome(&answer), (_, 1, 20)), "{:?}", outcome(&answer));
-    assert_eq!(answer.unheard_hosts.len(), 19);
-    assert_right_or_flagged(&answer, 20);
+    assert_exactly(&open, 20);
+    assert_eq!((outcome(&blocked), blocked.unheard_hosts.len()), ((Status::Verified, 1, 20), 19));
 }
 
 #[test]

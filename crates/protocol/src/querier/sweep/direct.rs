@@ -69,6 +69,8 @@ struct Asked {
     /// When its latest hosts were first asked, and when any was last heard here.
     asked_at: Time,
     heard_at: Time,
+    /// Whether they have been asked for long enough that their silence shows them to be down.
+    has_had_its_tries: bool,
     /// The witnesses that have been checked, by seat and query, so that a false one costs only once.
     checked: HashSet<(u8, u8)>,
 }
@@ -155,6 +157,7 @@ impl Direct {
                 .min(LONGEST_TRIP),
             asked_at: Time::default(),
             heard_at: Time::default(),
+            has_had_its_tries: false,
             checked: HashSet::new(),
         })
     }
@@ -169,10 +172,13 @@ impl Asked {
         }
     }
 
-    /// Each reply shows that more may come, but only a far part's first try outlasts `last_moment`.
+    fn tried_at(&self) -> Time {
+        self.asked_at + self.round_trip + TRIES
+    }
+
+    /// Each reply shows that more may come, but only the first tries outlast `last_moment`.
     fn waits_until(&self, last_moment: Time) -> Time {
-        let until = self.asked_at.max(self.heard_at) + self.round_trip + TRIES;
-        until.min(last_moment.max(self.asked_at + self.round_trip + TRIES / 2))
+        (self.heard_at + self.round_trip + TRIES).min(last_moment).max(self.tried_at())
     }
 }
 
@@ -218,6 +224,7 @@ impl OpenSweep {
             if !expected.is_empty() && now < asked.waits_until(self.last_moment) {
                 self.direct.awaited.push(part);
             }
+            asked.has_had_its_tries = asked.tried_at() <= now;
             let budget = paths.budgets.entry(id.store).or_default();
             let cx = &mut context(now, &self.signed, &mut asked.links, budget);
             let task = |round, work| Task {
@@ -269,7 +276,15 @@ impl OpenSweep {
             }
         }
         let mut room = direct.bound.saturating_sub(in_use);
-        let fits = due.iter().map(|it| it.1.len()).sum::<usize>() <= room;
+        let fit =
+            |due: &[(usize, Seats, bool)]| due.iter().map(|it| it.1.len()).sum::<usize>() <= room;
+        if !fit(&due) {
+            // Hosts that no answer needs must not crowd out the others.
+            due.retain(|it| {
+                self.queries.iter().any(|query| !query.is_answered && query.waits_for(it.0))
+            });
+        }
+        let fits = fit(&due);
         // More asking would only add to the load that has made so many hosts late.
         let is_strained = self.strain > Strain::None || self.heard == 0;
         if !fits {
@@ -396,6 +411,7 @@ impl OpenSweep {
     }
 
     /// The part's flow is not told, and so goes on finding out whether its relays bring these hosts.
+    /// An aggregate also has all that its collector has gathered for any relay.
     fn take_direct_receipts(
         &mut self,
         now: Time,
@@ -404,9 +420,7 @@ impl OpenSweep {
     ) -> Option<()> {
         let (asked, heard) =
             (self.direct.asked.get_mut(&part)?, self.receipts.seats(part, Presence::Heard));
-        (!(aggregate.seats() - heard).is_empty()
-            && (aggregate.seats() - asked.receipts.seats).is_empty())
-        .then_some(())?;
+        (!(aggregate.seats() - heard).is_empty()).then_some(())?;
         let Some(mut new) = Opened::new(&self.receipts, &self.signed, (part, heard), aggregate)
         else {
             asked.method = Method::Singly;
@@ -426,7 +440,10 @@ impl OpenSweep {
         let (receipts, topology) = (&self.receipts, &self.receipts.topology);
         for (&part, asked) in self.direct.asked.iter().filter(|_| !self.direct.is_down(now)) {
             for agent in topology.agents(part, asked.receipts.seats) {
-                paths.note(agent, receipts.presence(agent) == Some(Presence::Heard));
+                let was_heard = receipts.presence(agent) == Some(Presence::Heard);
+                if was_heard || asked.has_had_its_tries {
+                    paths.note(agent, was_heard);
+                }
             }
         }
         self.direct

@@ -1,0 +1,26 @@
+# Relays can hide hosts that the path with no relay does not ask
+
+**State:** partly fixed
+
+**How it showed.** Somebody who had not written [the path](../direct-path.md) attacked it in fleets of 3,000 hosts in memory, at 20% loss. Four attacks worked.
+
+| Attack | Answer | Cause | Fix |
+|---|---|---|---|
+| A relay first has three hidden hosts collect their whole segment | A `verified` 0 of 3 | A collector sends all that it has. The querier dropped an aggregate with any host that it had not asked for, while its job took it as come and asked no more. | Any aggregate with a right tag counts. |
+| 500 decoys fill the bound, and come 70 ms before the deadline | A `verified` 0 of 1 | The match was then asked, and so was no longer left out. The answer counted as complete without waiting for it. | An answer that the path still holds up is `incomplete`. A host gets all its tries even after the last moment. |
+| The decoys are outside the question's scope, and relays make the sweep look late | A `verified` 11 of 12 | They kept the match from being asked, and were then not counted as unheard, since the question did not wait for them. | When not all fit, only parts that a question waits for are asked. If any host is left out even so, the whole fleet's unheard count. |
+| Six questions about another store come first | 5 of 20, `suspect` only because the matches had been seen before | Those sweeps ended before the hidden hosts could reply, and two such made a host pass for down until its next knock. | A miss counts only once the host has had all its tries. |
+
+**What held.** Stolen collectors that spoil their tags or say nothing, stores up to 800 ms further away, 43 hosts or a whole store hidden from 30 sweeps running, and hosts that come both ways, with duplicates.
+A wrong guess: an agent times its knock from the latest repeat, so a round trip of over 300 ms reads too short. That hid nobody, probably because the wait for the relays is longer anyway.
+
+**Test.** `crates/protocol/tests/fleet/direct_attacks.rs`. Its three tests that are expected to fail stand for what is still open.
+No test needs the rule that the whole fleet's unheard count: the sweep that would show it, shared with a wider question, is refused.
+
+**Cost.** A host that is first asked after the last moment is waited for 160 ms longer. A dead host is asked in every narrow sweep, until one has had the time to give it up.
+
+**Still open.** In each of these, relays can leave a `verified` 0 of 10, with the hosts listed. No relay can bring any of them about.
+
+- A querier that has started on an empty disk knows no paths for the first 25 to 75 s. The answer warns that the path was down.
+- A host that was really out of reach for two sweeps is not asked until its next knock arrives, which is within 25 s unless that is lost.
+- A host that is away is not asked, though it knocks, until it has checked in.
