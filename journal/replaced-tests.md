@@ -511,3 +511,18 @@ Somebody who had not written the change read it and ran it. The old test was wro
 | `a_monitor_whose_alarm_lacks_some_of_its_matches_waits_to_hear_every_host` | It finds the host in `awaited_hosts`, and no longer in a warning. |
 | `Receiver::events`, `settled_events`, `an_outbreak_fires_once_though_two_leaders_die_and_one_is_in_mid_call` and the console's first test of monitors | They pass over `monitor.changed`, whose number depends on how much of an outbreak a sweep sees. It has a test of its own. |
 | `releases.rs` | It compared `unconfirmed_count`, which changes at the first check, so it began to fail by chance once the archive's hourly monitor was due. It now checks that the monitor has kept both matches. |
+
+## Datagrams of version 5, and the path with no relay
+
+Somebody who had not written them read the changes to tests in `f77868e3`, `abaf9560`, `6e1a25ab`, `b3481ee2` and `04303504`. The tests that start real processes were read and not run.
+
+| Test | Verdict |
+|---|---|
+| The replayed hello in `attacks.rs`, and the passes in `rotation.rs` | Stricter. An old hello now never moves a host, and the orders themselves must have passes. |
+| `a_host_that_has_gone_back_to_an_earlier_release_...`, `orders_get_through_top_relays_of_a_release_...` | Rightly gone with the code for programs of 0.2.0. A test of later releases' fields takes the second's place. |
+| `..._and_no_question_passes_for_a_scan` in `access.rs` | As strict. The text is now a plain question, and `one_host.rs` shows that it starts no scan. |
+| `stolen_agents_depose_no_primary_whatever_is_lost` | It is expected to fail, and now asks more of a fix: 60 seeds, where it had two terms. Its plain twin passes only because its seed is among the five in six that do. |
+| The lab's `attack` tests, `the_first_seeds_keep_every_promise` | Stricter. They run as before with the path blocked, and again with it open. Only the open runs excuse a store whose relays are all down. |
+| The hidden store in `presence.rs` and `outages.test.js`, and `hostile/tests.rs` | The same checks, with the path blocked, since they are about what relays alone can do. The first has a twin with it open. |
+| The chosen seeds, and the large stores of `load.rs` | The same checks, but only with the path blocked, which is not the default. |
+| The four tests of hiding that were expected to fail | Each is now a plain test. It demands the exact count with the path open, and with it blocked all that it checked before. |
