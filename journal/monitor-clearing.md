@@ -30,6 +30,11 @@ These were weighed by reasoning. Only the last was built.
 - **A store that is closed changes no monitor's health.** Its answers are incomplete, which would have sent `monitor.stopped` every night.
 - **An alarm that an earlier release left open** takes its excused hosts from the saved answer of its first event. If that has gone, nobody is excused.
 
+## An honest fleet still recovers
+
+A debug build on 4 shared cores ran a lab of 10,000 hosts, 60 relays and 20% loss, with 500 hosts away for good. A monitor with a period of 2 s had three outbreaks of 40 hosts.
+It recovered 3.7, 4.0 and 4.0 s after the cures, with no other event. It has not been run at 400,000 hosts.
+
 ## Sizes
 
 From `the_rows_of_a_monitor_stay_small_at_400_000_hosts`, with hosts drawn at random from 400,000. A set's row is written only when it changes, and listing monitors reads only the state.

@@ -179,6 +179,27 @@ fn a_monitor_whose_alarm_lacks_some_of_its_matches_waits_to_hear_every_host() {
 }
 
 #[test]
+fn an_alarm_of_an_earlier_release_excuses_only_the_hosts_that_were_away_when_it_fired() {
+    let mut rig = Rig::start(3, 1, 0);
+    rig.run(&["settings", "--check-in-s", "10"]);
+    rig.add(&Vec::from_iter((0..10).map(|n| format!("h{n}"))));
+    rig.await_hosts(0, 10);
+    let await_away = |rig: &Rig, hosts| {
+        eventually("the host is away", || rig.ask(QUESTION).1["away"] == hosts);
+    };
+    rig.stop("h8", Signal::KILL);
+    await_away(&rig, 1);
+    rig.run(&["monitor", "set", "m", QUESTION, "--every", "1s"]);
+    await_count(&rig, 2);
+    rig.stop("h9", Signal::KILL);
+    await_away(&rig, 2);
+    forget_matches(&mut rig);
+    patch(&rig, &["h0", "h1"], "7.3");
+    eventually("it is clearing", || rig.get("/v1/monitors/m")["state"] == "clearing");
+    assert_eq!(rig.get("/v1/monitors/m")["awaited_hosts"], json!(["h9"]));
+}
+
+#[test]
 fn a_match_that_took_anothers_place_before_matches_were_kept_is_not_forgotten() {
     let mut rig = outbreak();
     let every = |rig: &Rig, period| rig.run(&["monitor", "set", "m", QUESTION, "--every", period]);
