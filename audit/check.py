@@ -2012,12 +2012,14 @@ def expired_hosts_are_allowed_for(a: Audit) -> Trials:
 @promise("A8", "every interval holds the truth whatever the status, and a certain count is the true one")
 def no_interval_misses(a: Audit) -> Trials:
     """The truth is of every machine that had enrolled and that nobody had revoked, listed or not."""
-    enrolled, doubted, _ = a.members
+    enrolled, doubted, revoked = a.members
     for answer in a.proven:
         owed = {it for it, at in enrolled.items() if at + ENROLLED_WITHIN_S < answer.t} - {
             it for it, at in doubted.items() if at < answer.period.b
         }
-        least, most = answer.true_count(answer.states)
+        # Just after a restore, an answer may list a host that has been revoked.
+        least = answer.true_count([it for it in answer.states if revoked.get(it, inf) > answer.t])[0]
+        most = answer.true_count(answer.states)[1]
         least += len(matching(a, answer.where, owed - answer.states.keys(), answer.t - answer.facts_age_s, answer.t))
         yield unless(
             answer.interval[0] <= most
@@ -2026,6 +2028,20 @@ def no_interval_misses(a: Audit) -> Trials:
             answer.t,
             lambda: f"{answer} has the interval {answer.interval}, and {least} match",
         )
+
+
+@promise("A18", "a host that crashed and has an older disk is listed, and never says no until an admin dismisses that")
+def older_disks_deny_nothing(a: Audit) -> Trials:
+    for host, spans in a.world.older_disks.items():
+        for since, until, _ in spans:
+            yield unless(until < inf, since, lambda: f"{host} was never listed, and so never dismissed")
+            for answer in a.proven:
+                if since < answer.t and answer.period.b < until and host in answer.scope:
+                    yield unless(
+                        answer.states[host] != "no_match",
+                        answer.t,
+                        lambda: f"{answer} has a no from {host}, {answer.t - since:.1f} s after it lost its disk",
+                    )
 
 
 def results(audit, numbers=None):

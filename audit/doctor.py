@@ -515,6 +515,13 @@ def an_expired_match_is_outside_the_interval(d):
     d.change_answer(answer, interval=[0, 0])
 
 
+@lie("A18")
+def an_older_disk_says_no_before_it_is_dismissed(d):
+    next(iter(d.a.commands("host", "clones", "--dismiss")))
+    for run in d.a.commands("host", "clones", "--dismiss"):
+        run.update(t=run["t"] + 60, t1=run["t1"] + 60)
+
+
 @lie("D60")
 def a_monitor_that_was_not_clearing_fires_again(d):
     first_firing(d)

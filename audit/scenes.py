@@ -539,9 +539,20 @@ def agents_crash_and_return_on_any_disk(s):
     for host in hosts:
         s.fleet.set_facts(host, ticket=s.rng.randrange(1000))
     s.hold(0, 4)
-    for host in hosts:
-        host.start(s.rng.choice(["own", "empty", "old" if host.old_data.exists() else "own"]))
+    disks = {host: s.rng.choice(["own", "empty", "old" if host.old_data.exists() else "own"]) for host in hosts}
+    for host, disk in disks.items():
+        host.start(disk)
     s.hold(3)
+    dismiss_older_disks(s, {host.name for host, disk in disks.items() if disk != "own"})
+
+
+def dismiss_older_disks(s: Stage, names: set[str]) -> None:
+    """As docs/operations.md tells an admin to. Until then, each may be a copy whose original is unplugged."""
+    listed = lambda: {it["host"] for it in s.fleet.get("/v1/clones", recorded=True).get("clones", [])}
+    dismiss = lambda name: s.fleet.cli("host", "clones", "--dismiss", name, timeout=15).status == 0
+    if wait_until(lambda: names <= listed(), 20, 0.5) and names:
+        s.keep_asking(2, ['"nothing" in alerts'])
+    in_parallel(lambda name: wait_until(lambda: dismiss(name), 20, 1), names & (wait_until(listed, 2) or set()), 8)
 
 
 @among(FLEET_SCENES)

@@ -84,6 +84,7 @@ class World:
         self._read_facts()
         self._read_registries()
         self._read_clones()
+        self._read_older_disks()
         self.revoking = {
             run["words"][2]: run["t"] for run in reversed(self.events["cli"]) if run["words"][:2] == ["host", "revoke"]
         }
@@ -250,6 +251,16 @@ class World:
                     "until": self.faults[clone["node"]][1].surely_from if ends else inf,
                 }
             )
+
+    def _read_older_disks(self) -> None:
+        """For each host, when it started on an old or empty disk, and when an admin began and ended dismissing that."""
+        self.older_disks = defaultdict(list)
+        for start in self.events["start"]:
+            if self.nodes[start["node"]]["role"] == "agent" and start["disk"] != "own":
+                words = ["host", "clones", "--dismiss", start["node"]]
+                runs = [it for it in self.events["cli"] if it["words"] == words and it["t"] > start["t"]]
+                done = next((it["t1"] for it in runs if it["code"] == 0), inf)
+                self.older_disks[start["node"]].append((start["t"], runs[0]["t"] if runs else inf, done))
 
     def _read_registries(self):
         """Every version of the registry that we saw, by when we first saw it. The newest can check all evidence."""
@@ -425,11 +436,16 @@ class Period:
             for clone in self.world.clones.get(host, [])
         )
 
+    def may_have_older_disk(self, host: str) -> bool:
+        spans = self.world.older_disks.get(host, [])
+        return any(since <= self.b and self.a <= dismissed + HOST_IS_HEARD_S for since, _, dismissed in spans)
+
     def should_be_heard(self, querier, host):
         return (
             host not in self.possible
             and self.has_path(querier, host)
             and not self.may_have_clone(host)
+            and not self.may_have_older_disk(host)
             and self.b < self.world.revoking.get(host, inf)
         )
 
