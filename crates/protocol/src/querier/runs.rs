@@ -32,8 +32,7 @@ impl Runs {
 
     /// An answer does not say which runs gave it, but one without leave fails what it does not match.
     pub fn learn_saved(&mut self, began_s: u32, saved: &Statement, members: &[AgentId]) {
-        let absent = saved.hosts.silent().chain(saved.hosts.switched_off.iter());
-        let others = BTreeSet::from_iter(absent.chain(saved.hosts.failed.iter()));
+        let others = BTreeSet::from_iter(saved.hosts.unknown());
         self.note(began_s, members.iter().copied().filter(|it| !others.contains(it)));
     }
 

@@ -211,3 +211,15 @@ fn a_disk_has_the_date_of_the_last_sweep_that_heard_it_with_leave() {
     world.agents[0].restore_replay_window(&old_disk);
     assert_eq!(dates(&mut world), (first_s, last_s));
 }
+
+#[test]
+fn a_saved_answer_gives_a_dormant_host_no_date() {
+    let mut world = World::new(24, 3, 3, 6);
+    world.unplug(|n| n == 0);
+    world.querier.set_dormant(Arc::new(vec![AgentId(0)]));
+    assert_eq!(world.ask("true").dormant, 1);
+    let saved = world.evidence.take().unwrap().statement;
+    world.restart_querier(2);
+    world.querier.learn_from(500_000, &saved);
+    assert_eq!([0, 1].map(|n| world.querier.heard_with_leave_s(AgentId(n))), [0, 500]);
+}
