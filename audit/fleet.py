@@ -370,12 +370,14 @@ class Fleet:
         config = host.home / "agent.toml"
         if config.exists():
             own = re.split(r"(?m)^\[facts", config.read_text())[0]
-            config.write_text(
+            new = config.with_suffix(".new")  # The agent may be starting.
+            new.write_text(
                 f'{own}[facts]\ndirectory = "{self.dir}/facts/{host.name}"\n[facts.indicators]\n'
                 "running_programs = false\n"
                 f"enabled = {json.dumps('infected' in self.facts[host.name])}\npaths = "
                 f'["{self.dir}/files/{host.name}"]\n'
             )
+            new.rename(config)
 
     @staticmethod
     def enrolled(reply):
