@@ -34,6 +34,8 @@ A querier cannot tell a cut from the death of the others. So whatever ends the l
 
 The time runs from the *start* of the last sync that succeeded, by a clock that counts suspension and ignores the date.
 
+Webhooks get the same limit. That alone would have lost `monitor.stopped` for a daily monitor, which was sent only once a check was due. So every monitor is reported in the last 30 s.
+
 `/metrics` is exempt. Without its gauge, Prometheus would end the alert for a monitor that is firing, on no evidence. Agents and relays are exempt too: a querier that missed a host's revocation also lacks every key that was staged after it.
 
 ## The other places

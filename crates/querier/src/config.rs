@@ -131,8 +131,8 @@ impl QuerierConfig {
         );
         ensure!(config.off_lease_s > 0, "{}: `off_lease_s` must be at least 1", path.display());
         ensure!(
-            config.trust_cut_off_s >= 10,
-            "{}: `trust_cut_off_s` must be at least 10, to outlast an election",
+            config.trust_cut_off_s >= 60,
+            "{}: `trust_cut_off_s` must be at least 60, so that webhooks can be told of an outage",
             path.display()
         );
         Ok(config)

@@ -159,7 +159,8 @@ async fn serve<L: Link>(
     let (sweeper, pipeline) =
         core.start_asking(standing.clone(), handover.clone(), admission.clone());
     let trust = Trust::start(core.ledger(), &core.config);
-    let webhooks = core.start_monitors(standing, handover, pipeline.clone(), outbound);
+    let webhooks =
+        core.start_monitors(standing, handover, pipeline.clone(), outbound, trust.clone());
     let indicators = Indicators::default();
     tokio::spawn(indicators::follow(
         indicators.clone(),
@@ -322,13 +323,20 @@ impl Core {
         handover: Arc<Handover>,
         pipeline: Arc<Pipeline>,
         outbound: Outbound,
+        trust: Arc<Trust>,
     ) -> Arc<Webhooks> {
         let console_url = self.config.console_url().into();
         let webhooks = Arc::new(Webhooks::new(outbound, self.metrics.clone(), console_url));
         let schedule = Schedule::new(standing, handover, pipeline, webhooks.clone());
         tokio::spawn(Arc::new(schedule).run());
         tokio::spawn(delivery::run(self.ledger(), self.fleet(), webhooks.clone()));
-        tokio::spawn(outage::run(self.ledger(), self.fleet(), webhooks.clone(), self.name()));
+        tokio::spawn(outage::run(
+            self.ledger(),
+            self.fleet(),
+            webhooks.clone(),
+            trust,
+            self.name(),
+        ));
         webhooks
     }
 

@@ -15,6 +15,7 @@ use tokio::time::sleep;
 use super::state;
 use super::stored::{Stored, read, read_all};
 use super::webhook::{self, Webhooks};
+use crate::access::trust::Trust;
 use crate::fleet::registry::Fleet;
 
 /// An outage is reported after this long without a majority, which is far longer than an election
@@ -22,9 +23,18 @@ use crate::fleet::registry::Fleet;
 const OUT_OF_TOUCH: Duration = Duration::from_secs(30);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const RETRY_EVERY: Duration = Duration::from_secs(30);
+/// This long before the querier must stop calling webhooks, it reports the monitors that are not yet
+/// due as well.
+const LAST_CHANCE: Duration = Duration::from_secs(30);
 const RESUMED_TRIES: usize = 10;
 
-pub async fn run(ledger: Ledger, fleet: Arc<Fleet>, webhooks: Arc<Webhooks>, own_name: String) {
+pub async fn run(
+    ledger: Ledger,
+    fleet: Arc<Fleet>,
+    webhooks: Arc<Webhooks>,
+    trust: Arc<Trust>,
+    own_name: String,
+) {
     // Wait to catch up, since a stale disk may hold monitors that were deleted long ago.
     fleet.settled().await;
     let mut in_touch_at = Instant::now();
@@ -46,13 +56,15 @@ pub async fn run(ledger: Ledger, fleet: Arc<Fleet>, webhooks: Arc<Webhooks>, own
         for monitor in read_all(&ledger).unwrap_or_default() {
             let Stored { definition, state, .. } = &monitor;
             if definition.webhook.is_some()
-                && state.is_due(definition.every_s, definition.above, Timestamp::now())
+                && (state.is_due(definition.every_s, definition.above, Timestamp::now())
+                    || trust.time_left() < LAST_CHANCE)
             {
                 let name = definition.name.clone();
                 tasks.entry(name).or_insert_with(|| {
                     tokio::spawn(report(
                         ledger.clone(),
                         webhooks.clone(),
+                        trust.clone(),
                         own_name.clone(),
                         monitor,
                     ))
@@ -63,7 +75,13 @@ pub async fn run(ledger: Ledger, fleet: Arc<Fleet>, webhooks: Arc<Webhooks>, own
 }
 
 /// Tells the webhook that the monitor has stopped, and later that it has resumed.
-async fn report(ledger: Ledger, webhooks: Arc<Webhooks>, own_name: String, monitor: Stored) {
+async fn report(
+    ledger: Ledger,
+    webhooks: Arc<Webhooks>,
+    trust: Arc<Trust>,
+    own_name: String,
+    monitor: Stored,
+) {
     let reason = format!(
         "{} is in touch with too few other queriers, so checks have stopped unless those are \
          carrying on without it",
@@ -71,8 +89,15 @@ async fn report(ledger: Ledger, webhooks: Arc<Webhooks>, own_name: String, monit
     );
     let stopped = state::refused(Timestamp::now(), reason);
     let outage = format!("msg_{}_{}", monitor.definition.id, monitor.state.checks);
-    while !tell(&webhooks, &monitor, format!("{outage}_stopped"), EventType::Stopped, &stopped)
-        .await
+    while !tell(
+        &webhooks,
+        &trust,
+        &monitor,
+        format!("{outage}_stopped"),
+        EventType::Stopped,
+        &stopped,
+    )
+    .await
     {
         sleep(RETRY_EVERY).await;
         if ledger.status().ready {
@@ -94,7 +119,9 @@ async fn report(ledger: Ledger, webhooks: Arc<Webhooks>, own_name: String, monit
         else {
             continue;
         };
-        if tell(&webhooks, &now, format!("{outage}_resumed"), EventType::Resumed, check).await {
+        if tell(&webhooks, &trust, &now, format!("{outage}_resumed"), EventType::Resumed, check)
+            .await
+        {
             return;
         }
         tries += 1;
@@ -105,12 +132,17 @@ async fn report(ledger: Ledger, webhooks: Arc<Webhooks>, own_name: String, monit
 /// Calls the webhook once. Returns false if the call should be retried.
 async fn tell(
     webhooks: &Webhooks,
+    trust: &Trust,
     monitor: &Stored,
     id: String,
     kind: EventType,
     check: &Check,
 ) -> bool {
     let Some(to) = &monitor.definition.webhook else { return true };
+    // The others may have removed this webhook.
+    if trust.check().is_err() {
+        return false;
+    }
     let payload = webhooks.payload(&monitor.definition, kind, Some(check), &<_>::default());
     webhooks.call(to, &id, &payload, webhook::TIMEOUT).await.is_ok()
 }

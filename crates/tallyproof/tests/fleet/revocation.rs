@@ -1,6 +1,8 @@
 //! Access ends when it is revoked, with no second step.
 
 use std::fs::{self, File};
+use std::net::TcpListener;
+use std::sync::mpsc;
 use std::time::{Duration, Instant, SystemTime};
 
 use jiff::Timestamp;
@@ -13,7 +15,7 @@ use crate::keys::{overhear, reads, under_load};
 use crate::restore::{ledger, restore};
 use crate::rig::{QUESTION, Rig, eventually};
 
-const TRUST_S: u32 = 20;
+const TRUST_S: u32 = 60;
 
 /// The queriers gather revocations for a minute, which is most of what [`eventually`] allows.
 fn gather() {
@@ -83,6 +85,27 @@ fn shorten_trust(rig: &mut Rig) {
     rig.stop("q3", Signal::TERM);
     rig.launch("q3");
     rig.await_ready(2);
+}
+
+#[test]
+fn a_querier_that_is_cut_off_warns_even_a_daily_monitors_webhook_and_then_calls_it_no_more() {
+    let mut rig = Rig::start(3, 1, 1);
+    shorten_trust(&mut rig);
+    // It accepts no call, so the querier would try again every 30 s.
+    let (listener, (sender, calls)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
+    let url = format!("http://{}/hook", listener.local_addr().unwrap());
+    std::thread::spawn(move || listener.incoming().try_for_each(|_| sender.send(Instant::now())));
+    rig.run(&["monitor", "set", "m", "false", "--every", "1d", "--webhook", &url]);
+    eventually("it has been checked", || {
+        let monitor: Value = rig.client.get_at(2, "/v1/monitors/m").unwrap().json().unwrap();
+        monitor["health"] == "verified"
+    });
+
+    ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    let (cut, trust) = (Instant::now(), Duration::from_secs(TRUST_S.into()));
+    std::thread::sleep(trust + Duration::from_secs(40));
+    let last = calls.try_iter().last().expect("the webhook was never warned");
+    assert!((cut..cut + trust + Duration::from_secs(5)).contains(&last), "{:?}", last - cut);
 }
 
 #[test]
