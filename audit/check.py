@@ -446,10 +446,15 @@ def evidence_is_small(a):
 
 @promise("B11", "a dropped subtree of an eighth of the hosts is caught")
 def an_eighth_is_flagged(a):
-    return (
-        unless(answer.status != "verified", answer.t, lambda: f"{answer}, with {len(hidden)} hosts hidden")
-        for answer, hidden in a.hiding(0.11, 0.2)
-    )
+    """Unless the relays failed: the path with no relay brought every hidden host in scope, with its true verdict."""
+    for answer, hidden in a.hiding(0.11, 0.2):
+        owed, direct = hidden & answer.scope, answer.evidence["coverage"].get("direct_path", {})
+        is_whole = len(owed) <= direct.get("heard", 0) and all(
+            HEARD.get(answer.states[host]) in answer.truth[host] for host in owed
+        )
+        yield unless(
+            answer.status != "verified" or is_whole, answer.t, lambda: f"{answer}, with {len(hidden)} hosts hidden"
+        )
 
 
 # The rules for faults

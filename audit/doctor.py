@@ -160,7 +160,7 @@ def a_hidden_fifth_is_verified(d):
 
 @lie("B11")
 def a_hidden_eighth_is_verified(d):
-    d.change_answer(next(d.a.hiding(0.11, 0.2))[0], status="verified")
+    d.change_answer(next(it for it, _ in d.a.hiding(0.11, 0.2) if it.status == "suspect"), status="verified")
 
 
 @lie("B8")
