@@ -31,3 +31,18 @@ Making the datagrams the old size again would have hidden the faults, so the rul
 | The time that a question needs goes by the latest round trip, which could be from before the first measure | With the change above, 0 of 10 |
 | The spare copies of all open sweeps are judged together | 11 of 23 and 2 of 24. The first datagrams of a burst pass an empty queue, so the share stayed near the limit of a third. |
 | That limit is a half. An honest link brings 70%. | With the change above, none |
+
+Dating the sweep's nonce, for [runs](runs.md), then changed every sweep's ID, and two more tests failed.
+
+| Test, and change | Failures on other losses |
+|---|--:|
+| `a_fifth_that_falls_silent_is_not_taken_for_congestion` | 4 of 16 |
+| Witnesses are no longer held back for hosts that are far behind their neighbours. This was a wrong guess at the cause, and stays because it saves a round trip where the wait is for those hosts. | 4 of 16 |
+| Also, a lone receipt that comes after a gap no longer restarts a small count's wait for late hosts | 0 of 16 |
+| `one_machine_that_stalls_in_a_late_fleet_is_not_taken_for_hiding` | 7 of 16 |
+| Very late replies to any sweep show a queue in all | 2 of 16, but hiding in a late fleet was then refused, and not flagged, in 16 of 16 |
+| Only replies that come after their sweep is over do | 5 of 16. A sweep whose questions had all been refused did not listen. |
+| Also, every sweep that lacks most of a part listens | 0 of 8 |
+
+A stalled machine and a hidden one send the same bytes until the first is back. So only [listening on](direct-path.md) can tell them apart.
+`hiding_that_looks_like_overload_is_soon_flagged_in_every_answer` passes on its own losses, and failed on 8 of 16 others midway. That is [bug 1](bugs/01-collapse.md).

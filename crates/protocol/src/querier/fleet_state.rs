@@ -63,6 +63,8 @@ pub struct FleetState {
     pub unheard_hosts: u32,
     /// Whether a lone question's answer has been spoiled since the last sound sweep.
     pub fails_alone: bool,
+    /// Until then, many hosts are known to be behind a queue, since they have replied after an answer that lacked them.
+    pub queued_until: Time,
     /// Whether the latest sweep heard nobody. Primaries are then not to blame, and only scouts are probed.
     pub was_dark: bool,
     /// Whether that sweep ended after this querier began to watch the fleet.

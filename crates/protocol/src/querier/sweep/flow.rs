@@ -79,6 +79,8 @@ pub struct Flow {
     heard_at: Time,
     /// When the expected hosts should all have been heard, going by the news so far.
     due_at: Time,
+    /// The same, but for a few receipts that came after a gap. Those were lost, and show no queue.
+    bulk_due_at: Time,
     /// The same for any absent hosts that are back.
     absent_due_at: Time,
     /// A route for each aggregate that had a wrong tag.
@@ -198,6 +200,7 @@ impl Flow {
             asked_at,
             heard_at: asked_at,
             due_at: asked_at + round_trip,
+            bulk_due_at: asked_at + round_trip,
             absent_due_at: asked_at + round_trip,
             spoiled,
             receipt_orders: Rounds { has_new: true, ..Rounds::default() },
@@ -280,6 +283,12 @@ impl Flow {
         self.asked_at + self.usual_trip <= now && (self.heard > 0 || self.is_silent())
     }
 
+    /// How many more of its hosts will probably be heard. Those that are far behind their neighbours are
+    /// still waited for, but most have crashed.
+    pub fn coming(&self, now: Time) -> usize {
+        if self.heard > 0 && self.due_at + TUNING.slow_host < now { 0 } else { self.expected.len() }
+    }
+
     pub fn lacks_most(&self) -> bool {
         self.expected.len() > self.heard
     }
@@ -313,7 +322,7 @@ impl Flow {
 
     /// Silence until `time` says nothing of this part.
     pub fn excuse_until(&mut self, time: Time) {
-        self.due_at = self.due_at.max(time);
+        (self.due_at, self.bulk_due_at) = (self.due_at.max(time), self.bulk_due_at.max(time));
     }
 
     /// These hosts are now known to be down.
@@ -354,6 +363,9 @@ impl Flow {
         }
         if !(seats & self.expected).is_empty() {
             self.due_at = self.due_at.max(now);
+            if now <= self.bulk_due_at + self.round_trip || seats.len() > TUNING.few_hosts {
+                self.bulk_due_at = self.due_at;
+            }
         }
         if now > self.asked_at + self.round_trip + TUNING.longest_outage / 2 {
             self.late += (seats & self.expected).len();
@@ -372,6 +384,7 @@ impl Flow {
             self.round_trip = next_round_trip(estimate, sample);
         }
         (self.due_at, self.sample) = (now + self.round_trip, self.sample.or(median));
+        self.bulk_due_at = self.due_at;
         median
     }
 
@@ -404,7 +417,7 @@ impl Flow {
         if !(seats & self.expected & self.very_slow).is_empty() {
             deadline
         } else if !(seats & self.expected).is_empty() && self.heard > 0 {
-            (self.due_at + TUNING.longest_outage + TUNING.patience).min(last_moment)
+            (self.bulk_due_at + TUNING.longest_outage + TUNING.patience).min(last_moment)
         } else {
             Time::default()
         }

@@ -252,7 +252,7 @@ impl OpenSweep {
             let doubts_fleet = fleet.silent() * 5 > fleet.total();
             self.queries.iter_mut().for_each(|it| it.doubts_fleet = doubts_fleet);
         }
-        let coming: usize = self.awaited.iter().map(|&part| self.flows[part].expected.len()).sum();
+        let coming: usize = self.awaited.iter().map(|&part| self.flows[part].coming(now)).sum();
         let share = self.heard as f64 / (self.heard + coming).max(1) as f64;
         let due = cores.map(self.queries.iter_mut().filter(|it| !it.is_answered), |query| {
             let is_waiting = lacks_receipts(now, query, &self.awaited, &self.flows);
@@ -285,7 +285,7 @@ impl OpenSweep {
         self.shortfall = weight.filter(|_| self.is_poor || self.lost_stores > 0).map(|it| it.0);
 
         self.weigh_silence(now, fleet.pace.is_behind());
-        self.weigh_strain(now, &fleet.pace);
+        self.weigh_strain(now, fleet);
         self.find_held_up(now);
         // A fleet that is overloaded is spared all that no answer needs.
         if self.strain == Strain::Overloaded && self.is_answered() {

@@ -60,7 +60,8 @@ impl OpenSweep {
     /// be slow.
     pub fn close(mut self) -> Option<Self> {
         (self.queries, self.seen) = Default::default();
-        (!self.listeners.is_empty() || self.flows.iter().any(Flow::has_stragglers)).then_some(self)
+        let can_teach = |it: &Flow| it.has_stragglers() || it.lacks_most();
+        (!self.listeners.is_empty() || self.flows.iter().any(can_teach)).then_some(self)
     }
 
     /// Like [`Self::take`] once the sweep is closed, for the late record and to learn which hosts are slow.
@@ -77,6 +78,11 @@ impl OpenSweep {
             for (arrival, new) in
                 open(arrivals, (part, &mut self.flows[part]), &self.receipts, &self.signed)
             {
+                let hosts = self.receipts.topology.hosts.len();
+                if self.late_replies.take_missed(new.seats.len(), hosts) {
+                    // What has been sent since is in the same queue.
+                    fleet.queued_until = fleet.queued_until.max(at + (at - self.started_at));
+                }
                 match teaches {
                     true => self.hear(&arrival, &new, fleet),
                     false => Arc::make_mut(&mut self.receipts).insert(&new),

@@ -44,6 +44,7 @@ pub struct LateReplies {
     hosts: usize,
     /// Those of them that were later than a whole outage.
     last_hosts: usize,
+    missed_hosts: usize,
     witnesses: usize,
     all_witnesses: usize,
 }
@@ -52,6 +53,12 @@ impl LateReplies {
     pub fn take_receipts(&mut self, now: Time, flow: &Flow, hosts: usize) {
         self.hosts += if flow.lateness(now) > TUNING.longest_outage / 2 { hosts } else { 0 };
         self.last_hosts += if flow.lateness(now) > TUNING.longest_outage { hosts } else { 0 };
+    }
+
+    /// Takes hosts that came after the sweep was over. Returns whether many of the `fleet` have.
+    pub fn take_missed(&mut self, hosts: usize, fleet: usize) -> bool {
+        self.missed_hosts += hosts;
+        self.missed_hosts as f64 > MANY_HOSTS * fleet as f64
     }
 
     pub fn take_witness(&mut self, now: Time, flow: &Flow) {
@@ -206,7 +213,7 @@ impl OpenSweep {
             || witnesses as f64 > MANY_WITNESSES * all_witnesses as f64
     }
 
-    pub(super) fn weigh_strain(&mut self, now: Time, pace: &Pace) {
+    pub(super) fn weigh_strain(&mut self, now: Time, fleet: &FleetState) {
         self.is_cut_short |= now - self.tick_at > TUNING.longest_outage;
         if self.is_cut_short {
             return;
@@ -221,10 +228,11 @@ impl OpenSweep {
             late * 2 > all
         };
         // A fleet that has just been overloaded may be too far behind to show anything.
-        let is_still_behind = pace.was_overloaded()
+        let is_still_behind = fleet.pace.was_overloaded()
             && self.heard == 0
             && are_most_later(TUNING.longest_outage * 2 / 3);
-        self.is_swamped |= is_still_behind || last_hosts as f64 > many_hosts;
+        self.is_swamped |=
+            is_still_behind || last_hosts as f64 > many_hosts || now < fleet.queued_until;
         if is_still_behind || are_many && are_most_later(TUNING.longest_outage / 3) {
             self.strain = Strain::Overloaded;
         } else if self.was_behind
