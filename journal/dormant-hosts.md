@@ -10,7 +10,7 @@
 
 The price is that a host which is gone for good stays in the upper end until it is revoked. That is the truth: nobody has said that it is gone.
 
-Expiry used to free a name, so a new machine may still take a dormant host's.
+Expiry used to free a name, and we first kept that. But then any enrolment token, in any store, ended a dormant host's key, and that host was outside the interval until it called and was taken for a clone. So its name now needs a revocation or a `--reimage` rule, like any other.
 
 ## Hosts that earlier releases expired
 

@@ -61,9 +61,7 @@ impl Enroller {
             let is_reimaged = (limits.reimage == Reimage::AnyHardware
                 || earlier_key == Some(holder.key))
                 && known.registry.stores[holder.store.index()].name == request.store;
-            // Expiring a host frees its name.
-            (is_reimaged || self.presence.dormant().get(*id).is_some())
-                && (holder.until.is_none() && holder.key != request.key)
+            is_reimaged && holder.until.is_none() && holder.key != request.key
         });
 
         let newest = fleet.newest();

@@ -59,11 +59,15 @@ fn an_expired_host_is_dormant_inside_the_interval_and_comes_back_with_its_key() 
     await_answer(&rig, [0, 2], 2);
     assert_eq!(rig.ask("host == 'h4' && patch == '7.2'").1["interval"], json!([0, 0]));
 
-    // It sleeps through a rotation, and the name of the other goes to a new machine.
+    // It sleeps through a rotation. The other's name goes to a new machine only on an admin's word.
     rig.run(&["keys", "rotate"]);
     rig.launch("h0");
     await_answer(&rig, [1, 2], 1);
-    rig.run(&["enrol", "agent", "--host", "h2", "--store", "s1", "--dir", "successor"]);
+    let successor = ["enrol", "agent", "--host", "h2", "--store", "s1", "--dir", "successor"];
+    assert!(rig.refusal(&successor).contains("revoke that one first"));
+    await_answer(&rig, [1, 2], 1);
+    rig.run(&["host", "revoke", "h2"]);
+    rig.run(&successor);
     eventually("no host is dormant", || !rig.run(&["host", "list"]).contains("dormant"));
     rig.stop("h0", Signal::KILL);
     await_state(&rig, "h0", "unheard");
