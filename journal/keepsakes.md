@@ -21,11 +21,12 @@ A *keepsake* has every row about tokens and bars, the removed relays, and the pr
 - **Only revocations.** If the first admin token was revoked since the backup, repeating that alone locks everybody out. So tokens that were made since come back too.
 - **Polling with the view,** every 30 s, leaves a revocation unkept for that long. A keeper holds a call open instead, and `token revoke` waits 300 ms before it reports success.
 - **One version for all.** A rebuilt host has a revoked host's name, and was dropped as a conflict. Removals now go first.
+- **Any sound keepsake.** One that was older than the backup itself ended the mark, and revived revoked tokens. It now counts for nothing.
 - **Letting the first admin in at once.** Its thief could make a new token in the seconds before the keepsakes arrive. Nobody gets in until the keepers have replied, or 15 s have passed.
 
 ## What is left
 
-- One current keepsake is enough, and the mark ends only when most keepers have returned one. So a stale one wins only if every keeper that replies is hostile or was out of reach when the change was made.
+- One current keepsake is enough, and the mark ends only when most keepers have returned one. So a stale one wins only if every keeper that replies is hostile or was out of reach when the change was made. [That is still a wrong answer](bugs/new-every-keeper-is-stale.md).
 - Settings, monitors, marks on sensitive facts and rotations are not kept.
 - Disks that are all rolled back, with no `ledger restore`, get no mark.
 

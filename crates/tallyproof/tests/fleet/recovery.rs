@@ -1,7 +1,12 @@
 //! A restored fleet gets back what the backup lacks from its relays, and rules nothing out until then.
 
+use std::time::{Duration, Instant};
+
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tallyproof_api::token::{self, Role, Token};
+use tallyproof_ledger::{Change, Ledger};
+use tallyproof_querier::config::QuerierConfig;
 
 use crate::restore::{ledger, lose_keepsakes, restart_from_backup};
 use crate::rig::{QUESTION, Rig, eventually};
@@ -180,4 +185,95 @@ fn without_keepsakes_only_the_first_admin_gets_in_and_nothing_is_verified_until_
     });
     rig.launch("h0");
     eventually("it is counted", || rig.ask(QUESTION).1["interval"] == json!([1, 1]));
+}
+
+/// As if the relay had been unable to write to its disk since before the backup.
+#[test]
+fn a_keepsake_that_is_older_than_the_backup_finishes_no_restore() {
+    let mut rig = Rig::start(3, 1, 0);
+    let fired = rig.run(&["token", "create", "fired", "--role", "analyst"]);
+    await_keepsakes(&rig, &["r0"]);
+    let path = rig.path("r0/data/keepsake.json");
+    let stale = std::fs::read(&path).unwrap();
+    rig.add(&["h2".into()]);
+    ledger(&rig, "backup");
+    rig.enrol_all(&["h0".into()]);
+    rig.run(&["token", "revoke", "fired"]);
+    rig.stop("r0", Signal::KILL);
+    std::fs::write(path, stale).unwrap();
+    restart_from_backup(&mut rig);
+    rig.launch("r0");
+
+    eventually("the keepsake has been judged", || {
+        assert_ne!(status(&rig, &fired), 200, "a revoked token works");
+        let restore = rig.client.get("/v1/restore").and_then(|it| it.success()?.json());
+        restore.is_ok_and(|it: Value| it["unfinished"]["returned"] == 1)
+    });
+    eventually("the old host says no", || rig.ask(QUESTION).1["complement"] == 1);
+    let (code, answer) = rig.ask(QUESTION);
+    assert!(code == 4 && answer["reason"].to_string().contains("restore"), "{answer}");
+    assert_eq!(status(&rig, &fired), 503);
+}
+
+/// Its keepsake is as new as the backup, so nothing shows that it is stale.
+#[test]
+#[should_panic(expected = "a host that enrolled is ruled out")]
+fn a_host_that_enrolled_while_every_keeper_was_down_outlasts_a_restore() {
+    let mut rig = Rig::start(3, 1, 0);
+    rig.add(&["h2".into()]);
+    ledger(&rig, "backup");
+    await_keepsakes(&rig, &["r0"]);
+    rig.stop("r0", Signal::KILL);
+    rig.enrol_all(&["h0".into()]);
+    restart_from_backup(&mut rig);
+    rig.launch("r0");
+    await_whole(&rig);
+    let mut interval = Value::Null;
+    eventually("the old host says no", || {
+        let (code, mut answer) = rig.ask(QUESTION);
+        interval = answer["interval"].take();
+        code == 0 && answer["complement"] == 1
+    });
+    // A rig that is dropped by a panic keeps its logs.
+    drop(rig);
+    assert_ne!(interval, json!([0, 0]), "a host that enrolled is ruled out");
+}
+
+/// Saves a session as a sign-on does, by joining the ledger in the place of q3.
+fn begin_session(rig: &mut Rig) -> String {
+    rig.stop("q3", Signal::TERM);
+    let config = QuerierConfig::load(&rig.path("fleet/q3/querier.toml")).unwrap();
+    let config = QuerierConfig { data_dir: rig.path("data/q3"), ..config };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let ledger = Ledger::open(tallyproof_querier::ledger_config(&config).unwrap());
+    let ledger = runtime.block_on(ledger).unwrap();
+    let secret = token::generate_session();
+    let session = serde_json::to_vec(&Token::new("person:ann".into(), Role::Admin)).unwrap();
+    eventually("the session is saved", || {
+        let change = Change::new().put("sessions", &token::hash(&secret), session.clone());
+        runtime.block_on(ledger.change(change, Instant::now() + Duration::from_secs(2))).is_ok()
+    });
+    runtime.block_on(ledger.shutdown());
+    drop((ledger, runtime));
+    rig.launch_in_our_place("q3");
+    secret
+}
+
+#[test]
+fn a_session_in_the_backup_is_never_accepted_after_the_restore() {
+    let mut rig = Rig::start(3, 1, 0);
+    let secret = begin_session(&mut rig);
+    let person = rig.client_with(&secret);
+    let statuses = || [0, 1, 2].map(|at| person.get_at(at, "/v1/whoami").map_or(0, |it| it.status));
+    eventually("every querier accepts it", || statuses() == [200; 3]);
+    ledger(&rig, "backup");
+    await_keepsakes(&rig, &["r0"]);
+    restart_from_backup(&mut rig);
+    eventually("every querier refuses it", || {
+        let statuses = statuses();
+        assert!(!statuses.contains(&200), "{statuses:?}");
+        statuses == [401; 3]
+    });
+    await_whole(&rig);
+    assert_eq!(statuses(), [401; 3]);
 }

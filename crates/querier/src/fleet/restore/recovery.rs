@@ -168,7 +168,9 @@ impl Recovery {
     ) -> Result<Change, Refusal> {
         let (mut change, returned) = (Mark::unchanged(revision), returns.sound().count());
         let open = |row: &Row| Contents::open(&row.value, &self.fleet.files.querier_keys);
-        let Some(newest) = returns.sound().filter_map(open).max_by_key(|it| it.made_at) else {
+        let newest = returns.sound().filter_map(open).max_by_key(|it| it.made_at);
+        // One that is older than the backup cannot say what followed it.
+        let Some(newest) = newest.filter(|it| it.made_at.0 >= mark.backup_version) else {
             return Ok(Mark { stage: Stage::Unconfirmed, returned, ..mark }.write(change));
         };
         // Removals have a version of their own, since a new host may have taken a revoked one's name.
