@@ -70,6 +70,8 @@ impl Case<'_> {
             Record::Collected(evidence) => {
                 let proven = evidence.verify(self.registry)?;
                 ensure!(proven == *answer, "its evidence gives another answer");
+                // Dormant hosts excuse matches and count against no tolerance.
+                ensure!(answer.dormant == 0, "it has dormant hosts, and no simulation expires any");
                 self.read_evidence(answer, evidence)
             }
             Record::Saved(evidence) => {

@@ -30,7 +30,7 @@ fn three_lossy_layers_count_exactly_at_any_size() {
         assert!((600 - 512 / 20 - 88 / 10..=600).contains(&answer.witnesses));
         assert_eq!(answer.witnesses as u64 + answer.not_awaited, 600);
         assert!(answer.estimate.unwrap().abs_diff(1200) <= 180);
-        assert!(answer.complement_estimate.unwrap().abs_diff(noes) <= noes.min(720));
+        assert!(answer.complement_estimate.unwrap().abs_diff(noes) <= noes.min(360));
         assert_eq!(answer.complement, Some(noes));
         assert_eq!((answer.count, answer.error_share), (Some(1200), error_share));
     }

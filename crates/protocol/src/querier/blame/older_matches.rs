@@ -205,6 +205,6 @@ mod tests {
         older.insert(outbreak);
         assert_eq!(older.pushed_out_ms, None);
         (20_000..150_000).for_each(|n| older.insert(others(n)));
-        assert!(older.find("infected").is_some() || older.pushed_out_ms == Some(7));
+        assert_eq!((older.find("infected").is_some(), older.pushed_out_ms), (false, Some(7)));
     }
 }
