@@ -526,3 +526,50 @@ Somebody who had not written them read the changes to tests in `f77868e3`, `abaf
 | The hidden store in `presence.rs` and `outages.test.js`, and `hostile/tests.rs` | The same checks, with the path blocked, since they are about what relays alone can do. The first has a twin with it open. |
 | The chosen seeds, and the large stores of `load.rs` | The same checks, but only with the path blocked, which is not the default. |
 | The four tests of hiding that were expected to fail | Each is now a plain test. It demands the exact count with the path open, and with it blocked all that it checked before. |
+
+## The other tests that changed from `23f36eb5` to `cf6778ca`
+
+Somebody who had written none of them read the lines that each commit removed from a test, apart from those of the datagrams' version 5 and the path with no relay. Only the tightened tests were run for this.
+
+**Tightened**
+
+| Test | What had slipped |
+|---|---|
+| `three_lossy_layers_count_exactly_at_any_size` | The true complement fell from 4,800 to 1,200 and kept its bound of 720. The bound is now 360, which is about as many standard deviations as before. |
+| `an_outbreak_that_loses_its_room_is_noted` | It passed whether or not the outbreak lost its room. It now requires the loss and the note. A test in `asking/earlier_matches.rs` finds the outbreak on the disk. |
+| The lab's judge | It excused any match that an answer called dormant. A simulated answer may now have none. `bench` and `attack` still take the answer's word for that. |
+
+**Looser, since the promise changed**
+
+| Test | Verdict |
+|---|---|
+| `three_of_five_save_and_look_keys_up_and_it_takes_four_to_deny_an_id` | Three disks cannot deny an ID. It still requires that they save and look a key up, and that four deny. |
+| `a_copy_that_started_in_an_outage_…` and the rest of [a key for each run](#a-key-for-each-run) | That table is accurate. `out_of_touch.rs` still checks a lone querier's reason. |
+| `a_host_that_enrolled_since_the_backup_outlasts_a_rotation_after_its_token_has_ended` | It now has a keeper. With none, that host is still turned away, and is inside the interval once it has called. |
+| `stores_that_are_kept_from_saying_that_they_have_opened_are_flagged` | It lapses the notices itself, so it shows only the rule and the flag. `opening.rs` among the fleet's tests shows that real queriers apply it. |
+| osquery's stale, partial and unreadable rows | Partial rows are given and marked, where they were missing. Each mark is asserted. |
+| `language.rs`, `lint.rs`, the lab's warning about versions, and `/opt/[a` | Each old input has a new meaning. The old check remains on an input that still has the old one. |
+| The audit's D42 and D51 | Stricter. A late enrolment is excused only in an answer that says that the restore is unfinished, and a revocation is no longer repeated. |
+
+**Looser in effect, and left so**
+
+| Test | Verdict |
+|---|---|
+| `console.test.js` and `outages.test.js` | Their assertions are as strict, but they run without the path with no relay, which is not the default. The console's other files run with it. |
+| The monitors' tests that leave out `changed` | They would not notice a needless `changed` after a change of leader. |
+| `running_programs = false` in the rig and two scans | Those tests are about paths. `scanner/disks.rs` covers running programs. |
+
+**As strict, or stricter**
+
+| Test | Verdict |
+|---|---|
+| The one judge | Every rule of the old judges of `bench`, `attack`, `simulate` and the seeds is in it or in its caller. `an_answer_that_names_no_unheard_hosts_…` stood for an excuse that no longer exists. |
+| `registry/src/meter.rs` | It skips only a signature that the same thread made, for that key and message, and only in the scoreboard. |
+| Seed 10,103,028 | The shorter text has one source, so only the store's name is free. |
+| `revocations_that_follow_a_destroyed_change_…` and `after_a_lost_version_…` | They destroy the spare too, so they lose what they lost before. |
+| `restore()`, `without_keepsakes_…` and the lab's `a_backup_…` | The first loses the keepsakes, so its callers still start from the backup alone. The others only wait for the right thing. |
+| The tests of trends, `cases.json` and `await_verdicts` | The trends moved with their figures. The others follow `complement` and "at least". |
+
+## A dormant host's name
+
+`an_expired_host_is_dormant_inside_the_interval_and_comes_back_with_its_key` let a new machine take a dormant host's name. It now requires a refusal and the same interval, and then enrols that machine after a revocation. Nobody else has checked this change.

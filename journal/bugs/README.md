@@ -133,3 +133,4 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 |  | [A host that has just come back, or its witness, gets a single chance](new-ten-thousand-fresh-seeds.md) | partly fixed | yes |
 |  | [The last hosts of a large or far store are given up while they are in reach](new-the-last-hosts-of-large-and-far-stores.md) | partly fixed | yes |
 |  | [The lead moves for nothing when one outage closely follows another](new-the-lead-moves-between-two-outages.md) | open | no |
+|  | [A restore passes for whole when every keeper is stale](new-every-keeper-is-stale.md) | partly fixed | no |
