@@ -1,9 +1,11 @@
+// @ts-check
 // The watch that this tab is running. It belongs to the tab and not to a page, so it goes on while
 // an answer is being read, and after a reload.
 
 import { get, post } from "./api.js";
 import { sleep } from "./dom.js";
 import { ask } from "./failover.js";
+// @ts-expect-error: the querier makes this module.
 import sentences from "./sentences.js";
 
 const MAX_POINTS = 500;

@@ -1,3 +1,4 @@
+// @ts-check
 // A service worker, which keeps a copy of the console's files. So a reload works while the querier
 // that served them is down, and the page carries on through the others. It never touches the API.
 //

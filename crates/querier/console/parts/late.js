@@ -1,3 +1,4 @@
+// @ts-check
 // The hosts that answered after their answer. A late match is a match that the count lacks.
 
 import { file, get } from "../api.js";
