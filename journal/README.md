@@ -33,6 +33,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [receipts](receipts.md) | Every host answers, over a roll call | Two attacks that left 0 and 1 of 40 matches now end `suspect` or right, 860 times in 860 each. |
 | [exact-count](exact-count.md) | Counting receipts and saving every host's state, over scaling up a sample | 4,081 matches had read as 3,897 to 4,303. A saved answer grew from 64 KB to 72. |
 | [direct-path](direct-path.md) | Asking missing hosts without relays, up to the tolerance | Relays that hid a few matches left a `verified` 0, and now fail. |
+| [late-records](late-records.md) | A signed record beside the answer, which any querier can close | A host that is up to 10 s late is no longer lost. |
 | [dormant-hosts](dormant-hosts.md) | A table of dormant keys, over removing and enrolling again | A returning till was outside 28 of 28 answers, and is now in all. |
 | [opening-hours](opening-hours.md) | Learning each store's week, over shorter leases | 0 of 8,736 quarters of an hour were `suspect` in a modelled honest fleet of 400,000. |
 | [readers](readers.md) | Evidence version 4, in which failed and absent hosts never say no | Chosen by reasoning. |
@@ -109,6 +110,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [runs](runs.md) | A key for each run of an agent, over roll calls | Only the run that the ledger names can say no. |
 | [enrolment](enrolment.md) | A store from a list of subnets, and a token's uses counted with the registry's version | 10,000 hosts enrolled in 22 to 31 s, with every answer `verified`. In two more runs on a busy machine, a quarter were not. |
 | [signed-requests](signed-requests.md) | A challenge for each request, and replies encrypted to the agent | Replays that fetched the secrets after a querier was shut out: 6 of 6, then 0. |
+| [revoking](revoking.md) | Rotating after a revocation, and trusting tokens for five minutes while cut off | Chosen by reasoning. |
 | [sign-on](sign-on.md) | A session as a token in the ledger, over a cookie | Chosen by reasoning. |
 | [sensitive-facts](sensitive-facts.md) | Judging an answer when it is read, over a flag saved with it | A password in a group was at three routes for every reader, and is now at none. |
 | [streams](streams.md) | Pages of the ledger from a cursor, over an open connection | No line was lost or repeated as leaders and followers died. |
@@ -125,6 +127,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [fresh-facts](fresh-facts.md) | Reading again only the processes that have run | A new process is seen in 3.3 s, against 215 s, for 0.41% of a core. |
 | [monitors](monitors.md) | Firing on receipts, with a margin for recovery | A steady count near its threshold fires once in a week, against up to 2,569 times. |
 | [monitor-matches](monitor-matches.md) | A monitor's matches in the ledger, over the querier's memory | An unplugged match and a killed leader gave a false recovery, and now give none. |
+| [monitor-clearing](monitor-clearing.md) | Recovering only on the word of the hosts that could match | With a twentieth of 10,000 hosts away, a cure was seen in 4 s. |
 | [monitor-owners](monitor-owners.md) | The last to set a monitor owns it, and owners take turns | One analyst could take 200 places, and now 20. |
 | [census-and-groups](census-and-groups.md) † | Keeping a sweep's receipts, and a group value in each witness's seal | A census of 387,000 matches takes 0.6 s. 99.7% of the groups' intervals hold the truth. |
 | [indicators](indicators.md) | Agents fetch a signed list, and scan in a child process | All 400,000 were served in 40 s. |

@@ -6,7 +6,7 @@
 
 **Cause.** While many flows lacked something, each repeated every third of a second over one route to each relay. So each of a silent store's nine routes got a single try.
 In the seed, relays were dropping or isolated, and each link was out for a fifth of the time, in spells of 100 ms. The store was given up after 1.7 s, with over half of the question's time unused. That wait suits a store whose routes all work.
-Three of 10,000 later seeds are what is left of this. In uneven 10101648 and 10103028, an idle sweep asked a store with a single route 34 times in about 1.6 s. Its host replied, but several short outages, on two links or on the leader's only one, met each reply on the way up. The leader's list of unheard stores is that of its latest sweep, so it named the store. The first has passed since [stalls were mended](new-a-stalled-sweep-gives-up-early.md), perhaps only by timing. In uniform 10100764, one route of four was honest, and bursts on it took all seven repeats of a request for witnesses that its top relay sent, so the answer was `suspect`.
+Three of 10,000 later seeds are what is left of this. In uneven 10101648 and 10103028, an idle sweep asked a store with a single route 34 times in about 1.6 s. Its host replied, but several short outages, on two links or on the leader's only one, met each reply on the way up. The leader's list of unheard stores is that of its latest sweep, so it named the store. The first has passed since [stalls were mended](new-a-stalled-sweep-gives-up-early.md), perhaps only by timing. The second has passed since sweeps were dated, which changed its losses and no rule. In uniform 10100764, one route of four was honest, and bursts on it took all seven repeats of a request for witnesses that its top relay sent, so the answer was `suspect`.
 
 **Fix.** A part that has brought no receipt, or none of its witnesses, is repeated over every route at least every 160 ms. If over a tenth of the parts are like it, up to three tenths share that many repeats, so the most load that this can cause is as before. A relay that alone brings anything is given all of the part's hosts. The first run then gave 0 of 150.
 A silent store that may have few routes left is sought until the question's last moment, and if its receipts were late, its witnesses get longer too. That includes one that a sweep has lost in the last ten minutes, so a long burst is a surprise only once.
