@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use rayon::ThreadPoolBuilder;
 use tallyproof_net::{Driver, Link, QuerierLink, Waker};
 use tallyproof_protocol::{
-    Collected, Cores, Event, Health, LastHeard, Late, Outbox, Prompt, Querier, Scope, Ticket, Time,
-    Topology,
+    Collected, Cores, Event, Health, LastHeard, Late, Outbox, Progress, Prompt, Querier, Scope,
+    Ticket, Time, Topology,
 };
 use tallyproof_registry::{AgentId, QuerierId, RelayId};
 use tallyproof_sketch::{Proof, QueryId};
@@ -43,6 +43,9 @@ pub struct Overlay {
 /// The latest value that was read, and when that read began.
 type SharedRead<T> = Mutex<Option<(Instant, T)>>;
 
+/// Names a question whose progress its asker follows, at every querier.
+pub type WatchId = u64;
+
 /// Who puts a question.
 pub struct Asker {
     /// How many other questions it has in flight.
@@ -50,6 +53,7 @@ pub struct Asker {
     pub name: String,
     /// Its questions go first. It must itself keep to a small share of the fleet.
     pub goes_first: bool,
+    pub watched: Option<WatchId>,
 }
 
 /// What sweeps find out that belongs in the ledger.
@@ -66,7 +70,8 @@ type Reply = oneshot::Sender<Result<Outcome, Refusal>>;
 type Action = Box<dyn FnOnce(&mut Querier, Time, &mut Outbox) + Send>;
 
 enum Command {
-    Ask { question: (Prompt, Scope), asker: Asker, until: Instant, reply: Reply },
+    Ask { question: Box<(Prompt, Scope)>, asker: Asker, until: Instant, reply: Reply },
+    Progress(WatchId, oneshot::Sender<Option<Progress>>),
     Run(Action),
 }
 
@@ -124,8 +129,15 @@ impl Overlay {
         let scope =
             timeout_at(halfway.into(), scope).await.map_err(|_| Refusal::overloaded())??;
         let (reply, collected) = oneshot::channel();
-        self.send(Command::Ask { question: (prompt, scope), asker, until, reply }).await;
+        self.send(Command::Ask { question: Box::new((prompt, scope)), asker, until, reply }).await;
         collected.await.map_err(|_| stopped())?
+    }
+
+    /// `None` unless this querier is sweeping for that question, or is about to.
+    pub async fn progress(&self, question: WatchId) -> Option<Progress> {
+        let (reply, progress) = oneshot::channel();
+        self.send(Command::Progress(question, reply)).await;
+        progress.await.ok()?
     }
 
     /// Runs `action` on the protocol's thread, which it must not hold up.
@@ -246,8 +258,7 @@ fn stopped() -> Refusal {
 struct Thread<L> {
     driver: Driver<L>,
     querier: Querier,
-    /// With each asker's name.
-    waiting: HashMap<Ticket, (Reply, String)>,
+    waiting: HashMap<Ticket, (Reply, Asker)>,
     /// By the answer.
     listening: HashMap<QueryId, oneshot::Sender<Box<Late>>>,
     proven: mpsc::Sender<Proof>,
@@ -283,10 +294,11 @@ impl<L: Link> Thread<L> {
         match command {
             // Whoever asked has since found a saved answer, or has run out of time.
             Command::Ask { reply, .. } if reply.is_closed() => {}
-            Command::Ask { question: (prompt, scope), asker, until, reply } => {
+            Command::Ask { question, asker, until, reply } => {
+                let (prompt, scope) = *question;
                 // An asker's questions may have come through several queriers.
                 let is_own =
-                    |it: &Ticket| self.waiting.get(it).is_some_and(|it| it.1 == asker.name);
+                    |it: &Ticket| self.waiting.get(it).is_some_and(|it| it.1.name == asker.name);
                 let held = asker.held.max(self.querier.queued().filter(is_own).count());
                 let ask = if asker.goes_first {
                     Querier::ask_first
@@ -297,9 +309,14 @@ impl<L: Link> Thread<L> {
                 };
                 let budget = until.saturating_duration_since(Instant::now());
                 match ask(&mut self.querier, now, asked_ms, (prompt, scope), budget) {
-                    Ok(ticket) => drop(self.waiting.insert(ticket, (reply, asker.name))),
+                    Ok(ticket) => drop(self.waiting.insert(ticket, (reply, asker))),
                     Err(_) => drop(reply.send(Err(Refusal::overloaded()))),
                 }
+            }
+            Command::Progress(question, reply) => {
+                let watched = self.waiting.iter().filter(|(_, it)| it.1.watched == Some(question));
+                let progress = watched.filter_map(|(&ticket, _)| self.querier.progress(ticket));
+                reply.send(progress.max_by_key(|it| it.heard)).ok();
             }
             Command::Run(action) => self.driver.act(|now, out| action(&mut self.querier, now, out)),
         }
@@ -423,7 +440,7 @@ mod tests {
         let (overlay, _) = start(2000);
         let costly = format!("[host]{}.all(x, x == x)", ".map(x, [x,x,x,x])".repeat(10));
         let ask = |_| {
-            let asker = Asker { held: 0, name: "ann".into(), goes_first: false };
+            let asker = Asker { held: 0, name: "ann".into(), goes_first: false, watched: None };
             let until = Instant::now() + Duration::from_secs(600);
             overlay.ask(Prompt::from(&*costly), asker, until)
         };

@@ -1,6 +1,7 @@
 //! A blocking client for the queriers' HTTPS API.
 
 mod config;
+mod events;
 mod failover;
 mod look_up;
 
@@ -24,6 +25,7 @@ use ureq::http::{Method, Request, Uri};
 use ureq::tls::{PemItem, RootCerts, TlsConfig};
 
 pub use self::config::ClientConfig;
+pub use self::events::Progress;
 use crate::OUT_OF_DATE_HEADER;
 use crate::signed_request::{ENCRYPTED, RequestHead, RequestSignature, SIGNATURE_HEADER};
 
@@ -56,6 +58,7 @@ pub struct Client {
     /// Set by [`Client::for_one_question`].
     deadline: Option<Instant>,
     warn: fn(),
+    watcher: Option<events::Watcher>,
 }
 
 /// What a querier sent back, whatever its HTTP status.
@@ -98,6 +101,7 @@ impl Client {
             preferred: Arc::default(),
             deadline: None,
             warn: || {},
+            watcher: None,
         })
     }
 
@@ -114,6 +118,11 @@ impl Client {
     /// Calls `warn` whenever it settles for a reply that may be out of date.
     pub fn warning_with(self, warn: fn()) -> Self {
         Self { warn, ..self }
+    }
+
+    /// A client that tells `watcher` how far its questions have got, from other threads.
+    pub fn watching(&self, watcher: impl Fn(Progress) + Send + Sync + 'static) -> Self {
+        Self { watcher: Some(Arc::new(watcher)), ..self.clone() }
     }
 
     /// A client whose question, and the look-ups before and after it, all end within 5 s of now.
@@ -329,12 +338,15 @@ impl Client {
         timeout: Duration,
     ) -> Result<Reply> {
         let url = &self.urls[querier];
+        let watcher = self.watcher.as_ref().filter(|_| method == Method::POST && path == QUERIES);
         let mut request = Request::builder()
             .method(method)
             .uri(format!("{url}{path}"))
             .header("authorization", format!("Bearer {}", self.token))
             .header("content-type", "application/json");
-        if let Some((name, value)) = header {
+        for (name, value) in
+            header.into_iter().chain(watcher.map(|_| ("accept", events::MEDIA_TYPE)))
+        {
             request = request.header(name, value);
         }
         let request = request.body(body).with_context(|| format!("cannot request {url}{path}"))?;
@@ -350,6 +362,11 @@ impl Client {
                 .timeout_recv_body(Some(if is_download { DOWNLOAD_TIMEOUT } else { timeout }))
                 .build();
             let mut response = self.http.run(request)?;
+            let has_events = response.body().mime_type() == Some(events::MEDIA_TYPE);
+            if let Some(watcher) = watcher.filter(|_| has_events) {
+                let stream = response.body_mut().with_config().limit(MAX_REPLY_BYTES).reader();
+                return Ok((events::read(io::BufReader::new(stream), watcher)?, false));
+            }
             let body = response.body_mut().with_config().limit(MAX_REPLY_BYTES).read_to_vec()?;
             let is_encrypted = response.body().mime_type() == Some(ENCRYPTED);
             let is_out_of_date = response.headers().contains_key(OUT_OF_DATE_HEADER);

@@ -16,6 +16,7 @@ mod lifecycle;
 mod links;
 mod monitors;
 mod presence;
+mod progress;
 mod real_agent;
 mod rig;
 mod staleness;

@@ -80,6 +80,7 @@ function summaryView(host, relays) {
       pairs([
         ["Store", [store, `, ${host.region}`]],
         ["Agent", host.agent ?? "Not known yet"],
+        ["Path with no relay", host.direct_path ?? "Not known"],
         ["Last heard", host.last_heard_at ? moment(host.last_heard_at) : "Never"],
         ...known.map(([title, at]) => [title, moment(at)]),
       ]),

@@ -20,7 +20,7 @@ use super::admission::Admission;
 use super::sweeper::{Counted, Sweeper};
 use crate::indicators;
 use crate::metrics::Metrics;
-use crate::overlay::Asker;
+use crate::overlay::{Asker, WatchId};
 use crate::refusal::Refusal;
 
 /// The time kept at the end of a request for saving: this much, or a fifth of the request's time if
@@ -56,6 +56,7 @@ pub struct Request {
     pub idempotency_key: Option<String>,
     /// Do not put the question to the fleet.
     pub only_if_saved: bool,
+    pub watched: Option<WatchId>,
     pub received: Instant,
     pub deadline: Instant,
 }
@@ -151,7 +152,8 @@ impl Pipeline {
         }
         let place = self.admission.admit(&request.asker).ok_or_else(Refusal::overloaded)?;
         let (held, name) = (place.others_held, request.asker.clone());
-        self.collect_as(Asker { held, name, goes_first: false }, request).await
+        let asker = Asker { held, name, goes_first: false, watched: request.watched };
+        self.collect_as(asker, request).await
     }
 
     /// Like [`Self::collect`], with no admission control.

@@ -13,10 +13,12 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tallyproof_ledger::{Ledger, NodeId, wire};
-use tallyproof_protocol::{Collected, Gaps, Health, LastHeard, Prompt, ReachDoubt};
+use tallyproof_protocol::{
+    Collected, Gaps, Health, LastHeard, PathState, Progress, Prompt, ReachDoubt,
+};
 use tallyproof_registry::{AgentId, Registry};
 use tallyproof_sketch::{Answer, Evidence, QueryId, Status};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{sleep_until, timeout_at};
 
 use super::earlier_matches::recall;
@@ -30,7 +32,7 @@ use crate::fleet::clones::{Clones, Listened, Newcomer};
 use crate::fleet::presence::hosts::LastSweep;
 use crate::fleet::registry::Fleet;
 use crate::freshness;
-use crate::overlay::{Asker, Overlay, unix_ms};
+use crate::overlay::{Asker, Overlay, WatchId, unix_ms};
 use crate::refusal::Refusal;
 
 /// Kept back from a forwarded question's time, for the reply to travel.
@@ -96,6 +98,8 @@ enum Call {
     LastSweep,
     Returns,
     IsListening(QueryId),
+    Progress(WatchId),
+    DirectPath(AgentId),
 }
 
 /// A host that sweeps may have missed, and that has just called a querier.
@@ -117,6 +121,7 @@ struct CountRequest {
     cut_short: Option<Bytes>,
     asker: String,
     goes_first: bool,
+    watched: Option<WatchId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -170,7 +175,7 @@ impl Sweeper {
     async fn try_leaders(
         &self,
         prompt: &Prompt,
-        Asker { held, name, goes_first }: Asker,
+        Asker { held, name, goes_first, watched }: Asker,
         (until, reply_by): (Instant, Instant),
         frozen: &mut Option<Frozen>,
     ) -> Result<Counted, Refusal> {
@@ -181,6 +186,7 @@ impl Sweeper {
             cut_short: partial.as_ref().map(|it| it.evidence.clone()),
             asker: name.clone(),
             goes_first,
+            watched,
         };
         let (mut partial, mut failed) = (None, None);
         let half = time_left(until) / 2;
@@ -226,6 +232,32 @@ impl Sweeper {
             Ok(counted) => unless_rushed(counted, is_late_try, time_left(until)),
             Err(refusal) => fall_back(partial, refusal),
         }
+    }
+
+    /// How far a question has got, if a querier in reach is sweeping for it.
+    pub async fn progress(&self, question: WatchId) -> Option<Progress> {
+        match self.overlay.progress(question).await {
+            None if !self.ledger.is_leader() => {
+                self.forward(&Call::Progress(question), ledger_deadline()).await
+            }
+            own => own,
+        }
+    }
+
+    /// Whether the leader could ask this host without relays. `None` if it is out of reach.
+    pub async fn direct_path(&self, agent: AgentId) -> Option<PathState> {
+        match self.ledger.is_leader() {
+            true => self.direct_path_here(agent).await,
+            false => self.forward(&Call::DirectPath(agent), ledger_deadline()).await,
+        }
+    }
+
+    async fn direct_path_here(&self, agent: AgentId) -> Option<PathState> {
+        let (reply, state) = oneshot::channel();
+        self.overlay
+            .tell(move |querier, now, _| _ = reply.send(querier.direct_path(now, agent)))
+            .await;
+        state.await.ok()
     }
 
     /// The late record of a saved answer, as JSON.
@@ -299,7 +331,7 @@ impl Sweeper {
     async fn sweep_on_trial(&self) -> Option<Box<Collected>> {
         tracing::info!("sweeping on trial");
         let (asker, until) = (
-            Asker { held: 0, name: "trial:".into(), goes_first: true },
+            Asker { held: 0, name: "trial:".into(), goes_first: true, watched: None },
             Instant::now() + TRIAL_TIME,
         );
         self.overlay.ask(Prompt::trial(), asker, until).await.ok()
@@ -470,7 +502,7 @@ impl Sweeper {
 
     async fn count_here(
         &self,
-        CountRequest { prompt, held, within, cut_short, asker, goes_first }: CountRequest,
+        CountRequest { prompt, held, within, cut_short, asker, goes_first, watched }: CountRequest,
     ) -> Result<Counted, Refusal> {
         let until = Instant::now() + within;
         if let Some(json) = cut_short
@@ -485,7 +517,8 @@ impl Sweeper {
         let outsiders = self.standing.outsiders.known().await?;
         let (mut collected, late, known, asked) = loop {
             let led = self.standing.prepare(Instant::now() + within / 4).await;
-            let (asker, asked) = (Asker { held, name: asker.clone(), goes_first }, Instant::now());
+            let (asker, asked) =
+                (Asker { held, name: asker.clone(), goes_first, watched }, Instant::now());
             let ((collected, late), known) = tokio::try_join!(
                 self.overlay.ask_and_listen(prompt.clone(), asker, until),
                 async { Ok(self.standing.confirm(led, until).await) },
@@ -562,6 +595,8 @@ impl Sweeper {
                 encode(pause)
             }
             Call::IsListening(answer) => encode(Some(self.late.is_listening(answer))),
+            Call::Progress(question) => encode(self.overlay.progress(question).await),
+            Call::DirectPath(agent) => encode(self.direct_path_here(agent).await),
             Call::VersionInForce => encode(self.fleet.in_force()),
         }
     }

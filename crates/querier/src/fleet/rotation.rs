@@ -172,7 +172,7 @@ impl Rotator {
 
     async fn switch_if_ready(&self, fleet_key: PublicKey, overdue: bool) -> Result<(), Refusal> {
         let until = Instant::now() + REPLY_WITHIN;
-        let asker = Asker { held: 0, name: "rotation:".into(), goes_first: false };
+        let asker = Asker { held: 0, name: "rotation:".into(), goes_first: false, watched: None };
         let collected = self.overlay.ask(Prompt::key_check(fleet_key), asker, until).await?;
         self.ledger.sync(ledger_deadline()).await?;
         let row = self.ledger.get(KEYS, LACKING)?;

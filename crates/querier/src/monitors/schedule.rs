@@ -331,7 +331,7 @@ impl Schedule {
     async fn collect(&self, definition: &Definition) -> Result<Counted, Refusal> {
         let (name, began) = (format!("{ASKER}{}", definition.owner()), Instant::now());
         loop {
-            let asker = Asker { held: 0, name: name.clone(), goes_first: true };
+            let asker = Asker { held: 0, name: name.clone(), goes_first: true, watched: None };
             let request = request(ASKER.into(), &definition.expression);
             match self.pipeline.collect_as(asker, &request).await {
                 Err(refusal) if refusal.is_overload() && began.elapsed() < RETRY_FOR => {
@@ -407,6 +407,7 @@ fn are_in_turn(evidence: [Bytes; 2]) -> bool {
 fn request(asker: String, expression: &str) -> pipeline::Request {
     let received = Instant::now();
     pipeline::Request {
+        watched: None,
         prompt: expression.into(),
         asker,
         idempotency_key: None,

@@ -1,18 +1,21 @@
+use std::io::{self, IsTerminal};
 use std::process::ExitCode;
+use std::sync::{Arc, Mutex};
 
 use anstream::eprintln;
 use anyhow::{Context, Error, Result, ensure};
 use clap::Args;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tallyproof_api::client::{Client, Reply};
+use tallyproof_api::client::{Client, Progress, Reply};
 use tallyproof_api::explain;
+use tallyproof_api::figures::number;
 use tallyproof_daemon::cli::Connection;
 use tallyproof_question::{Question, QuestionError};
 use tallyproof_sketch::{Answer, AskOptions, Status};
 
 use super::export::Export;
-use super::terminal::{RED, harmless, paint, print_json, with_progress};
+use super::terminal::{RED, harmless, paint, print_json, with_news};
 use super::{display, late};
 use crate::arguments::escaped;
 
@@ -143,8 +146,7 @@ impl Wording {
             if self.named.is_some() {
                 eprintln!("Asking it as it was last known: {}", harmless(&wording));
             }
-            let reply =
-                with_progress("Asking the fleet", || client.ask_with(&expression, options))?;
+            let reply = ask_in_view(client, &expression, options)?;
             // Only a majority can save an answer, and it also knows the current wording.
             if self.named.is_some() && reply.json().is_ok_and(|answer: Answer| answer.saved) {
                 let latest = self.look_up(client)?;
@@ -182,6 +184,22 @@ impl Wording {
         }
         Ok(expression.into())
     }
+}
+
+/// Shows the figures so far, if a person is watching.
+fn ask_in_view(client: &Client, expression: &str, options: &AskOptions) -> Result<Reply> {
+    if !io::stderr().is_terminal() {
+        return client.ask_with(expression, options);
+    }
+    let latest = Arc::new(Mutex::new(String::new()));
+    let noted = latest.clone();
+    let client = client.watching(move |Progress { heard, matched, pending }| {
+        let [heard, matched, pending] = [heard, matched, pending].map(number);
+        *noted.lock().expect("nothing panics under this lock") =
+            format!(", so far {matched} of {heard} match, {pending} to come");
+    });
+    let news = || latest.lock().expect("nothing panics under this lock").clone();
+    with_news("Asking the fleet", news, || client.ask_with(expression, options))
 }
 
 fn check_enrolled(client: &Client, host: &str) -> Result<()> {

@@ -49,6 +49,7 @@ struct Page {
     #[serde(flatten)]
     host: ListedHost,
     agent: Option<String>,
+    direct_path: Option<String>,
     relays: Vec<Relay>,
     #[serde(flatten)]
     matches: HostMatches,
@@ -84,9 +85,11 @@ impl ShowHost {
         if self.json {
             return Ok(print_json(&serde_json::to_vec_pretty(&page)?)?);
         }
-        let Page { host, agent, relays, matches, findings } = serde_json::from_value(page.into())?;
+        let Page { host, agent, direct_path, relays, matches, findings } =
+            serde_json::from_value(page.into())?;
         print(summary(&host))?;
         print(agent.map(|it| format!("Agent {}", harmless(&it))))?;
+        print(direct_path.as_deref().map(path_with_no_relay))?;
         print(section("Paths, from its store up", paths(&relays)))?;
         let findings = match findings {
             Readable::Yes(findings) => files(findings),
@@ -102,6 +105,15 @@ impl ShowHost {
         ];
         Ok(print(section("Next", next.into()))?)
     }
+}
+
+fn path_with_no_relay(state: &str) -> String {
+    let meaning = match state {
+        "closed" => ", so it is down or a firewall blocks it. Only its relays can reach it",
+        "unconfirmed" => ". Its datagrams arrive, but the replies may not reach it",
+        _ => "",
+    };
+    format!("Path with no relay: {}{meaning}", harmless(state))
 }
 
 impl Files {

@@ -47,6 +47,11 @@ pub fn harmless(hostile: &str) -> String {
 
 /// Shows on stderr how long `work` has taken so far, if a person is watching.
 pub fn with_progress<T>(doing: &str, work: impl FnOnce() -> T) -> T {
+    with_news(doing, String::new, work)
+}
+
+/// Like [`with_progress`], with the latest `news` after the time.
+pub fn with_news<T>(doing: &str, news: impl Fn() -> String + Send, work: impl FnOnce() -> T) -> T {
     if !io::stderr().is_terminal() {
         return work();
     }
@@ -56,7 +61,9 @@ pub fn with_progress<T>(doing: &str, work: impl FnOnce() -> T) -> T {
         scope.spawn(move || {
             let mut line = String::new();
             while ended.recv_timeout(Duration::from_millis(100)) == Err(RecvTimeoutError::Timeout) {
-                line = format!("{doing}... {:.1} s", started.elapsed().as_secs_f64());
+                let text = format!("{doing}... {:.1} s{}", started.elapsed().as_secs_f64(), news());
+                // Spaces cover the end of a longer line.
+                line = format!("{text:0$}", line.len());
                 eprint!("\r{line}");
             }
             eprint!("\r{}\r", " ".repeat(line.len()));

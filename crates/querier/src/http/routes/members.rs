@@ -10,6 +10,7 @@ use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tallyproof_api::hosts::HostPresence;
 use tallyproof_ledger::{Change, Ledger};
+use tallyproof_protocol::PathState;
 use tallyproof_registry::{Edit, PublicKey, QuerierId, Registry};
 use utoipa::{IntoParams, ToSchema};
 
@@ -45,6 +46,11 @@ pub struct Host {
     /// Its version and platform, once it has checked in.
     #[schema(example = "0.2.0 windows-x86_64")]
     agent: Option<String>,
+    /// Whether the leader can ask it without relays: `open`, `unconfirmed` if it has yet to say that
+    /// the leader's datagrams reach it, or `closed` if a firewall blocks its own or it is down. It is
+    /// null while the leader is out of reach.
+    #[schema(value_type = Option<String>, example = "open")]
+    direct_path: Option<PathState>,
     #[serde(flatten)]
     presence: HostPresence,
 }
@@ -119,8 +125,11 @@ pub async fn host(
     let id = *known.agents.last().ok_or_else(|| unknown("host", &host))?;
     let agent = &known.registry.agents[id.index()];
     leases.refresh().await?;
-    let presence =
-        Snapshot::take(presence.clone(), sweeper.last_sweep()).await?.presence(id, agent);
+    let (snapshot, direct_path) = tokio::join!(
+        Snapshot::take(presence.clone(), sweeper.last_sweep()),
+        sweeper.direct_path(id)
+    );
+    let presence = snapshot?.presence(id, agent);
     Ok(Json(Host {
         host,
         store: known.registry.stores[agent.store.index()].name.clone(),
@@ -129,6 +138,7 @@ pub async fn host(
         since: agent.since,
         until: agent.until,
         agent: builds.of(id),
+        direct_path,
         presence,
     }))
 }

@@ -21,6 +21,7 @@ mod notices;
 mod one_host;
 mod outages;
 mod places;
+mod progress;
 mod queries;
 mod question_help;
 mod questions;

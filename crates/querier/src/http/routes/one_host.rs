@@ -165,6 +165,7 @@ pub(super) async fn send_errand(
     received: Instant,
 ) -> Result<(), Refusal> {
     let request = Request {
+        watched: None,
         prompt: Prompt::with_errand(format!("host == {}", serde_json::json!(host)), errand),
         asker,
         idempotency_key: None,

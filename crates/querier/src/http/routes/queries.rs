@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::State;
 use axum::http::HeaderMap;
@@ -18,16 +18,21 @@ use tallyproof_ledger::{HistoryFilter, Keyed, Ledger};
 use tallyproof_protocol::Prompt;
 use tallyproof_question::Question;
 use tallyproof_sketch::{Answer, AskOptions};
+use tokio::task::JoinHandle;
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{Analyst, Body, Path, Query, Reader, Received, bearer};
+use super::progress;
 use super::replies::{catch_up, json_bytes};
 use crate::access::sensitive::{self, Hidden};
 use crate::access::tokens::TokenStore;
 use crate::asking::pipeline::{self, Pipeline};
+use crate::asking::sweeper::Sweeper;
 use crate::blocking::run_blocking;
 use crate::callers;
 use crate::deadlines::{REPLY_WITHIN, ledger_deadline};
+use crate::fleet::registry::Fleet;
+use crate::overlay::WatchId;
 use crate::refusal::Refusal;
 
 const MAX_KEY_BYTES: usize = 255;
@@ -105,7 +110,9 @@ pub struct Explain {
 
 /// Ask the fleet a question
 ///
-/// Replies within 5 s. Needs the analyst role.
+/// Replies within 5 s. Needs the analyst role. With `Accept: text/event-stream`, the reply is events
+/// named `progress`, with the hosts that are `heard`, `matched` and `pending` so far, and then one
+/// named `answer`. That has the answer or the refusal, and its HTTP status as the event's `id`.
 #[utoipa::path(post, path = "/v1/queries", tag = "queries", request_body = Ask,
     params(Explain, ("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1, max_length = 255,
         description = "A repeat by the same token, at any querier, returns the answer saved under this key. If the key cannot be checked, or the answer cannot be saved, the reply is 503.")),
@@ -115,12 +122,38 @@ pub async fn ask(
     State(ledger): State<Ledger>,
     State(tokens): State<Arc<TokenStore>>,
     State(pipeline): State<Arc<Pipeline>>,
+    State(sweeper): State<Arc<Sweeper>>,
+    State(fleet): State<Arc<Fleet>>,
     Extension(Received(received)): Extension<Received>,
     Analyst(token): Analyst,
     headers: HeaderMap,
     Query(explain): Query<Explain>,
-    Body(mut ask): Body<Ask>,
+    Body(ask): Body<Ask>,
 ) -> Result<Response, Refusal> {
+    let (watched, secret) = (progress::watch_id(&headers), bearer(&headers)?.to_owned());
+    let begun =
+        begin((ledger, tokens.clone(), pipeline), (token, &headers), ask, (received, watched))
+            .await;
+    let reply = async move {
+        let answered = begun?.await.map_err(|_| Refusal::unavailable("this querier is stopping"));
+        explain.add_to(answered??)
+    };
+    let Some(id) = watched else { return reply.await.map(json_bytes) };
+    // Any other reply is confirmed as it leaves its handler, which a stream does too soon.
+    let confirmed = async move {
+        let reply = reply.await;
+        tokens.confirm(&secret).and(reply)
+    };
+    Ok(progress::events((sweeper, id), fleet.newest().registered, confirmed))
+}
+
+/// Checks the question, and starts the task that answers it.
+async fn begin(
+    (ledger, tokens, pipeline): (Ledger, Arc<TokenStore>, Arc<Pipeline>),
+    (token, headers): (Token, &HeaderMap),
+    mut ask: Ask,
+    (received, watched): (Instant, Option<WatchId>),
+) -> Result<JoinHandle<Result<Bytes, Refusal>>, Refusal> {
     if let Some(host) = &ask.host {
         Question::compile(&ask.expression)?;
         ask.expression = explain::of_one_host(host, &ask.expression);
@@ -135,12 +168,13 @@ pub async fn ask(
     let request = pipeline::Request {
         prompt: Prompt::new(ask.expression, AskOptions { group_by }),
         asker: token.name.clone(),
-        idempotency_key: idempotency_key(&headers)?,
+        idempotency_key: idempotency_key(headers)?,
         only_if_saved: ask.only_if_saved,
+        watched,
         received,
         deadline: received + timeout.clamp(LEAST_TIMEOUT, REPLY_WITHIN),
     };
-    let secret = bearer(&headers)?.to_owned();
+    let secret = bearer(headers)?.to_owned();
     let is_allowed = move |request: &pipeline::Request| {
         tokens.confirm(&secret)?;
         if token.may_see_sensitive() {
@@ -154,9 +188,7 @@ pub async fn ask(
         let group_by = request.prompt.options.group_by.as_deref();
         group_by.map_or(Ok(()), |it| Hidden::from(&ledger, &token)?.check(it))
     };
-    let answered = tokio::spawn(callers::charged(pipeline.answer(request, is_allowed))).await;
-    let answer = answered.map_err(|_| Refusal::unavailable("this querier is stopping"))??;
-    explain.add_to(answer).map(json_bytes)
+    Ok(tokio::spawn(callers::charged(pipeline.answer(request, is_allowed))))
 }
 
 /// Read a saved answer
