@@ -148,6 +148,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [attack-on-check-ins](attack-on-check-ins.md) | Another, on hosts that are away or cut off, and on naming | Seven holes, all fixed, and three limits. |
 | [attack-on-flows](attack-on-flows.md) | Two more, on the flows | Thirteen holes fixed, and the limits that are left. |
 | [attack-on-shards](attack-on-shards.md) | Another, on batched checks, wide sweeps and shared queries | Six holes, all fixed, and five limits. One let an analyst's short timeout hide matches from another. |
+| [attack-on-values](attack-on-values.md) | Another, on versions, spellings, logs and feeds | Of 59 questions aimed at weak spots, 39 were wrong and 12 still are. Of 27 feeds, 15 were misread and none still is. |
 | [audit](audit.md) | A separate recorder and checker, under faults | With flows, at 20,000 agents, no answer was wrong or lost. On an uneven fleet and a busy machine, some due answers were not `verified`. |
 | [audit-after-the-fixes](audit-after-the-fixes.md) | The listed promises again, with every node as its own process | Nothing was lost. One saved answer missed a new clone, and in most early runs some answers that were due as `verified` were not. |
 | [replaced-tests](replaced-tests.md) | A second person's review of changed fault tests | Most were as strict. Four are looser for a reason, and the rest were tightened. |

@@ -21,7 +21,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 | 14 | [A stolen agent answers for other hosts and stores](14-agent-answers-for-another-host.md) | fixed | yes |
 | 15 | [Hosts that opened while there was no majority pass for switched off](15-opened-without-a-majority.md) | fixed | yes |
 | 16 | [After another caller's short timeouts, a new leader gives a `verified` 0](16-new-leader-gives-up-on-slow-stores.md) | fixed | yes |
-| 17 | [A new leader forgets a clone](17-new-leader-forgets-a-clone.md) | partly fixed | yes |
+| 17 | [A new leader forgets a clone](17-new-leader-forgets-a-clone.md) | fixed | yes |
 | 18 | [One question that reads `host` freezes the leader](18-costly-scope.md) | fixed | yes |
 | 19 | [A reader's requests starve the protocol's thread](19-reader-starves-the-protocol.md) | fixed | yes |
 | 20 | [A revoked admin makes a new admin token](20-revoked-admin-makes-a-token.md) | fixed | yes |
@@ -72,7 +72,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 | 65 | [One relay makes the Python verifier reject all later evidence, and one file hangs it](65-python-verifier.md) | fixed | yes |
 | 66 | [`follow --output` repeats lines after a full disk](66-follow-repeats.md) | fixed | yes |
 | 67 | [Sign-on accepts an unverified address, and anyone on the machine can read the ledger](67-unverified-address-and-open-files.md) | fixed | yes |
-| 68 | [A parent amplifies a flood, and an agent answers an old sweep or forgets an open one](68-invented-orders-and-old-sweeps.md) | partly fixed | yes |
+| 68 | [A parent amplifies a flood, and an agent answers an old sweep or forgets an open one](68-invented-orders-and-old-sweeps.md) | fixed | yes |
 | 69 | [The lead moves for ever while no host answers](69-lead-moves-while-the-fleet-is-dark.md) | fixed | yes |
 | 70 | [Questions about one store are `verified` while over a fifth of the fleet is hidden](70-narrow-questions.md) | fixed | yes |
 | 71 | [Two kinds of forger are never named](71-unnamed-forgers.md) | partly fixed | yes |
@@ -112,11 +112,12 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 |  | [A dropped file that is a broken link leaves the default in its place](new-broken-link-leaves-a-default.md) | fixed | yes |
 |  | [Calls to a busy leader are given up while it is replying to them](new-calls-to-a-busy-leader-are-given-up.md) | fixed | yes |
 |  | [`check` ignores the queriers' call for an operator](new-check-ignores-a-call-for-an-operator.md) | fixed | no |
-|  | [A clone waits at a querier that is cut off, and that querier says no](new-clone-waits-at-a-cut-off-querier.md) | partly fixed | yes |
+|  | [A clone waits at a querier that is cut off, and that querier says no](new-clone-waits-at-a-cut-off-querier.md) | fixed | yes |
 |  | [The console drops a question that is asked just after a link is followed](new-console-drops-a-question-after-a-link.md) | fixed | yes |
 |  | [Five more seeds left a host or a witness out](new-five-seeds-that-left-a-host-or-a-witness-out.md) | fixed | yes |
 |  | [A crash at the first boot leaves the queriers waiting for an operator](new-half-made-store.md) | fixed | yes |
 |  | [Matches that all their relays hide look like crashed hosts](new-hidden-hosts-look-crashed.md) | partly fixed | yes |
+|  | [Some advisories number a product otherwise than its package does](new-versions-that-only-a-name-explains.md) | open | no |
 |  | [Relays can hide hosts that the path with no relay does not ask](new-hosts-that-the-direct-path-does-not-ask.md) | partly fixed | no |
 |  | [An answer from a kept store cannot be checked without its registry](new-kept-answer-of-a-lost-registry.md) | partly fixed | yes |
 |  | [A querier that lags calls a new host a stranger](new-lagging-querier-refuses-a-new-host.md) | fixed | yes |
