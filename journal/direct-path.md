@@ -42,7 +42,7 @@ So the cap is on hosts that are outstanding at one time, and a place is freed wh
 
 The bound is the most hosts that the status test tolerates, and not a flat 2%. That test allows for chance, so with a flat 2% relays could have hidden a few more than the bound, and stayed under it.
 
-[An attack on it](bugs/new-hosts-that-the-direct-path-does-not-ask.md) found two more ways to use decoys, one to use collectors, and one by which a hidden host passed for down.
+[An attack on it](bugs/new-hosts-that-the-direct-path-does-not-ask.md) found two more ways to use decoys, one to use collectors, a gap between the bound and the tolerance, and one by which a hidden host passed for down.
 
 ## What is left
 

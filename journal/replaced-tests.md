@@ -524,7 +524,7 @@ Somebody who had not written them read the changes to tests in `f77868e3`, `abaf
 | `stolen_agents_depose_no_primary_whatever_is_lost` | It is expected to fail, and now asks more of a fix: 60 seeds, where it had two terms. Its plain twin passes only because its seed is among the five in six that do. |
 | The lab's `attack` tests, `the_first_seeds_keep_every_promise` | Stricter. They run as before with the path blocked, and again with it open. Only the open runs excuse a store whose relays are all down. |
 | The hidden store in `presence.rs` and `outages.test.js`, and `hostile/tests.rs` | The same checks, with the path blocked, since they are about what relays alone can do. The first has a twin with it open. |
-| The chosen seeds, and the large stores of `load.rs` | The same checks, but only with the path blocked, which is not the default. |
+| The chosen seeds, and the large stores of `load.rs` | Looser: they ran only with the path blocked, which is not the default. The store on DSL and eleven seeds now run both ways. Seeds 9,801,022 and 9,704,651 [fail with it open](bugs/new-hosts-that-the-direct-path-does-not-ask.md), and have a test that is expected to fail. |
 | The four tests of hiding that were expected to fail | Each is now a plain test. It demands the exact count with the path open, and with it blocked all that it checked before. |
 
 ## The other tests that changed from `23f36eb5` to `cf6778ca`

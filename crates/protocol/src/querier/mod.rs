@@ -438,8 +438,8 @@ impl Querier {
             }
         }
         let (query, topology) = (&sweep.queries[index], &sweep.receipts.topology);
-        // Decoys can keep a hidden host from being asked directly until it is too late.
-        let complete = sweep.is_complete(now, index) && !sweep.direct.holds_up(query);
+        let complete =
+            sweep.is_complete(now, index) && sweep.direct.is_complete(query, &sweep.receipts);
         let (asked, sampled) = query.result(now, &sweep.receipts, complete);
         let withheld = sampled.withheld();
         let mut collected =

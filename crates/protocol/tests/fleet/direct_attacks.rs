@@ -2,7 +2,10 @@
 
 use std::{ops::Range, sync::Arc};
 
-use tallyproof_protocol::wire::{FromAgent, Kind, LinkKey, Request, Seats};
+use tallyproof_protocol::{
+    LATE_WITHIN, Leave,
+    wire::{FromAgent, Kind, LinkKey, Request, Seats},
+};
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{Answer, Status};
 
@@ -256,4 +259,90 @@ fn hosts_that_come_both_ways_are_counted_once_and_name_no_relay() {
         assert_eq!((answer.status, answer.count), (Status::Verified, Some(3000)));
         assert_eq!(answer.named_relays, []);
     }
+}
+
+/// Those hosts make more tolerable than was when the sweep began.
+#[test]
+fn hosts_that_turn_out_to_be_on_leave_no_gap_between_the_bound_and_the_flag() {
+    let mut world = fleet(23);
+    for hidden in [70, 75, 80] {
+        world.heal();
+        world.time("n < 0", 0);
+        world.wait(4);
+        world.switch_off(2000..3000);
+        hide(&mut world, move |n| n / 100 == hidden / 5 && n % 100 < hidden);
+        let question = format!("n / 100 == {} && n % 100 < {hidden}", hidden / 5);
+        assert_counted_or_flagged(&world.ask(&question), hidden as u64);
+    }
+}
+
+#[test]
+fn hidden_matches_are_counted_under_load_and_for_callers_in_a_hurry() {
+    let mut world = fleet(24);
+    hide(&mut world, |n| n % 71 == 0);
+    let mut tickets = Vec::new();
+    for n in 0..300 {
+        let budget = if n % 5 == 0 { ms(300 + 5 * n) } else { BUDGET };
+        let scope = if n % 3 == 0 { "store != 's1'" } else { "true" };
+        let question = format!("{scope} && n % 71 == 0 && n != 781 && n > -{}", n + 1);
+        tickets.extend(world.submit_within(&question, budget));
+        world.pass(ms(30));
+    }
+    world.pass(BUDGET);
+    let answers = Vec::from_iter(tickets.iter().filter_map(|it| world.replies[it].as_ref()));
+    answers.iter().for_each(|it| assert_counted_or_flagged(it, 42));
+    assert!(answers.iter().filter(|it| it.status == Status::Verified).count() >= 200);
+}
+
+/// Starts a run of host `n` at the port of host `at`.
+fn start_run(world: &mut World, (n, at): (usize, usize), run: u32) {
+    world.agents[at] = world.new_agent(n);
+    world.agents[at].begin_run(world.now, run);
+}
+
+#[test]
+fn hidden_matches_are_counted_when_the_whole_fleet_has_restarted() {
+    let mut world = fleet(25);
+    (0..3000).for_each(|n| start_run(&mut world, (n, n), 7));
+    (0..2000).for_each(|n| world.plug(n, n as u32 % 60));
+    hide(&mut world, |n| n % 60 == 7 && n < 600);
+    world.wait(5);
+    assert_eq!(world.ask("n % 60 == 7 && n < 600").count, Some(10));
+    let now = world.now;
+    world.querier.set_runs(Arc::new(vec![7; 3000]));
+    world.agents.iter_mut().for_each(|it| it.set_leave(now, Leave::Held));
+    for _ in 0..5 {
+        let answer = world.ask("n % 60 == 7 && n < 600");
+        assert_eq!((answer.status, answer.interval), (Status::Verified, Some([10, 10])));
+        world.wait(1);
+    }
+}
+
+/// The copy is clean, and takes over the path of a match that is frozen.
+#[test]
+fn a_copy_says_no_neither_by_the_direct_path_nor_in_the_late_record() {
+    let mut world = fleet(26);
+    world.unplug(|n| n == 2000);
+    hide(&mut world, |n| n == 2001);
+    start_run(&mut world, (2000, 2001), 7);
+    world.set_fact(2001..2002, 0);
+    world.wait(60);
+    let answer = world.ask("n == 2000");
+    assert_eq!((answer.failed_count, answer.direct_path.heard), (1, 1));
+
+    let copy = world.agent_port(2001);
+    world.hold_back(move |port| port == copy, 5000);
+    let id = world.ask("n == 2000").id;
+    world.pass(LATE_WITHIN);
+    let late = world.late.iter().find(|it| it.answer == id).unwrap();
+    assert_eq!((&late.failed, &late.not_matched), (&vec![AgentId(2000)], &vec![]));
+}
+
+/// Their first receipts have tags that the querier cannot check.
+#[test]
+fn hidden_matches_are_counted_though_the_ledger_names_other_runs() {
+    let mut world = fleet(27);
+    hide(&mut world, |n| n % 71 == 0);
+    world.querier.set_runs(Arc::new((0..3000).map(|n| u32::from(n % 71 == 0)).collect()));
+    assert_eq!(missed(&mut world, ("n % 71 == 0", 43), 8), 0);
 }

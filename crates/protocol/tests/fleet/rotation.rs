@@ -12,6 +12,7 @@ use tallyproof_registry::{
 };
 use tallyproof_sketch::{Rejection, Status};
 
+use crate::direct::{hide, open_quickly};
 use crate::world::{BROADCAST, World, address, assert_exactly, key, ms};
 
 const AGENTS: usize = 120;
@@ -422,4 +423,20 @@ fn orders_get_past_middle_relays_before_and_during_and_after_the_switch() {
     assert_exactly(world.replies[&open].as_ref().unwrap(), 30);
     world.time("n < 70", 70);
     assert_eq!(has_passes.try_iter().min(), Some(true));
+}
+
+#[test]
+fn hidden_matches_are_counted_by_the_direct_path_at_every_step_of_a_rotation() {
+    let mut world = staged(0);
+    open_quickly(&mut world);
+    hide(&mut world, |n| n == 0);
+    world.time("n < 10", 10);
+    let open = world.submit("n < 20").unwrap();
+    world.pass(ms(10));
+    take(&mut world, RotationStep::Switch(new_key().public()));
+    for _ in 0..4 {
+        world.time("n < 10", 10);
+        world.wait(40);
+    }
+    assert_exactly(world.replies[&open].as_ref().unwrap(), 20);
 }

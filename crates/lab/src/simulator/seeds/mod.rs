@@ -73,6 +73,28 @@ mod tests {
         }
     }
 
+    fn assert_kept_by_default(profile: FleetProfile, seeds: &[u64]) {
+        let profile = ProfileOptions { profile: Some(profile), ..ProfileOptions::default() };
+        seeds.iter().for_each(|&it| assert_eq!(play(it, &profile, false).err(), None, "{it}"));
+    }
+
+    #[test]
+    fn the_chosen_seeds_keep_every_promise_with_the_direct_path_too() {
+        let uneven =
+            [3_000_491, 3_000_306, 3_001_843, 9_504_668, 9_504_365, 10_101_648, 10_100_337];
+        assert_kept_by_default(FleetProfile::Uneven, &uneven);
+        assert_kept_by_default(
+            FleetProfile::Uniform,
+            &[10_101_648, 10_203_651, 10_204_678, 10_204_787],
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "is in reach over links that lose nothing, and is unheard")]
+    fn so_do_those_with_a_large_store_on_a_slow_link() {
+        assert_kept_by_default(FleetProfile::Uneven, &[9_704_651, 9_801_022]);
+    }
+
     /// A store closes but for its away hosts, an agent stops flooding, and a host is slow.
     #[test]
     fn seeds_that_once_failed_keep_every_promise() {
@@ -124,9 +146,8 @@ mod tests {
         assert_kept(FleetProfile::Uneven, 10_101_648);
     }
 
-    /// Each of its eight replies meets an outage on the link from the only top relay.
+    /// Its replies meet outages on the link from the only top relay.
     #[test]
-    #[should_panic(expected = "which is in reach")]
     fn an_idle_sweep_outlasts_outages_on_the_leaders_only_link() {
         assert_kept(FleetProfile::Uneven, 10_103_028);
     }

@@ -110,6 +110,26 @@ impl Direct {
         self.awaited.iter().any(|&part| query.waits_for(part))
     }
 
+    /// Whether each host that it could ask has had its tries, or else too many were missing for a verified
+    /// answer. Decoys can hold a host's turn back until the deadline, and absent hosts that are heard after
+    /// all raise the tolerance above the bound.
+    pub fn is_complete(&self, query: &OpenQuery, receipts: &Receipts) -> bool {
+        let are_too_many = || {
+            let (counts, tolerance) =
+                (receipts.counts(), receipts.topology.registry.settings.into());
+            counts.unheard + self.heard(receipts) > counts.most_tolerated(tolerance)
+        };
+        !self.holds_up(query) && (self.left_out(query) == 0 || are_too_many())
+    }
+
+    fn heard(&self, receipts: &Receipts) -> u32 {
+        self.asked.keys().map(|&part| receipts.bypassed[part].len() as u32).sum()
+    }
+
+    fn left_out(&self, query: &OpenQuery) -> u32 {
+        self.left_out.iter().filter(|it| query.waits_for(it.0)).map(|it| it.1 as u32).sum()
+    }
+
     /// For the query's evidence.
     pub fn account(
         &self,
@@ -123,11 +143,9 @@ impl Direct {
             let unheard = receipts.seats(part, Presence::Unheard) & scope;
             receipts.topology.agents(part, unheard).any(|it| !paths.knows(it))
         };
-        let left_out =
-            self.left_out.iter().filter(|it| query.waits_for(it.0)).map(|it| it.1 as u32);
         DirectPath {
-            heard: self.asked.keys().map(|&part| receipts.bypassed[part].len() as u32).sum(),
-            left_out: left_out.sum(),
+            heard: self.heard(receipts),
+            left_out: self.left_out(query),
             was_down: self.is_down(now)
                 || query.request.scope.seats.iter().enumerate().any(lacks_a_path),
         }
