@@ -573,3 +573,16 @@ Somebody who had written none of them read the lines that each commit removed fr
 ## A dormant host's name
 
 `an_expired_host_is_dormant_inside_the_interval_and_comes_back_with_its_key` let a new machine take a dormant host's name. It now requires a refusal and the same interval, and then enrols that machine after a revocation. Nobody else has checked this change.
+
+## The audit, with the path with no relay and a key for each run
+
+Somebody who had not written these changes read them, and did not run the audit.
+
+| Check | Verdict |
+|---|---|
+| B11 | Rightly looser, since hidden hosts can now be heard. A `verified` answer passes only if every hidden host in its scope has its true verdict, and there are always some. |
+| `was_silent` | Right. A host is surely silent only if both paths are cut. The scenes of hiding now block the second too, at the start or at the end. |
+| D1 and D67, for hosts on an older disk | Rightly looser until the dismissal. A18 requires that such a host is listed, and never says no meanwhile. |
+| D60 | Rightly looser. It allows a second `firing` only if the event says that the monitor was clearing, and few enough hosts in reach truly matched then. |
+| A8 | New. A revoked host is left out of the least count only, which is right. |
+| `a_host_that_crashes_or_loses_its_data_is_not_taken_for_a_clone` | As strict about clones. It allows only the warning that the path with no relay was down. |
