@@ -586,3 +586,24 @@ Somebody who had not written these changes read them, and did not run the audit.
 | D60 | Rightly looser. It allows a second `firing` only if the event says that the monitor was clearing, and few enough hosts in reach truly matched then. |
 | A8 | New. A revoked host is left out of the least count only, which is right. |
 | `a_host_that_crashes_or_loses_its_data_is_not_taken_for_a_clone` | As strict about clones. It allows only the warning that the path with no relay was down. |
+
+## Monitors, revocations and the audit, up to `92b359b6`
+
+Somebody who had written none of them read these changes, also those that the sections above call unchecked. The tests were read and not run, but the seed was replayed.
+
+| Test | Verdict |
+|---|---|
+| `an_outbreak_fires_once_though_two_leaders_die_…` | **Looser without need, and left so.** A `monitor.changed` can stand in for the repeated call, so it should also demand that the second call equals the first. A needless `changed` still passes after the first kill, but not after the second. |
+| `an_unheard_store_holds_up_recovery_…` | Stricter. The old test demanded a false recovery. This one forbids it, and demands a second firing and a true recovery. |
+| The other tests in `monitors/state.rs` | The same events or more exact ones. They are now told who is awaited, so only the fleets' tests show that this is worked out rightly. |
+| `…_fails_on_many_hosts`, `…_waits_to_hear_every_host` | Stricter. Each names exactly the awaited hosts, and still demands the recovery. |
+| The helpers that pass over `monitor.changed` | As strict about every older event. One test demands exactly the new hosts, but without loss or a change of leader. |
+| `releases.rs` | As strict. `unconfirmed_count` tells of the present. Both hosts must be in the monitor's stored set of matches, which was not checked before. |
+| Stale rows in `facts/tests/logs.rs` | Stricter. A stale query is marked unknown where it was missing, and a new test demands that a guard on it fails. The helper drops the mark on all of `osquery`, whose effect that test checks. |
+| `a_revoked_host_that_a_restore_forgot_…` | It is new, and replaces nothing. It demands one rotation, but not that none was due before the revocation. Only the test beside it shows that the old keys then read nothing. |
+| `TRUST_S` in `revocation.rs`, from 20 to 60 | As strict. It is the querier's setting too, and the refusal is demanded at that very time. |
+| `an_expired_host_is_dormant_…` | Stricter. It adds a refusal, and keeps the later steps. |
+| The audit's D60 | Looser, since a clearing monitor may fire again, and only if the true count had fallen. It does not notice a new match that `changed` leaves out. |
+| The audit's D61 | Stricter. A host that matched throughout now counts even if it was never heard. |
+| The audit's D67, and its scene of older disks | **Looser, since the product promises less.** A crashed host on an old or empty disk is owed only after an admin's dismissal, which the scene gives once it is listed. A18 demands the listing, and forbids a no before then. No scene leaves such hosts for long. |
+| Seed 10,103,028, now a plain test | Stricter, with the same seed and body. **It shows no fix.** It already passes at `ceee929b`, and we found no change aimed at its fault, so its losses have probably just moved. [That fault](bugs/72-stores-with-an-honest-route.md) has lost the test that showed it. |
