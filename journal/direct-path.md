@@ -44,8 +44,26 @@ The bound is the most hosts that the status test tolerates, and not a flat 2%. T
 
 [An attack on it](bugs/new-hosts-that-the-direct-path-does-not-ask.md) found two more ways to use decoys, one to use collectors, a gap between the bound and the tolerance, and one by which a hidden host passed for down.
 
+## What it costs
+
+`23f36eb5` and `67313dd7` ran in turn on a quiet machine with 32 cores, three times each, with `tallyproof-lab bench --distinct` at 400,000 agents. The second also has [runs](runs.md) and dormant hosts, so these are the costs of all three, and not of this path by itself.
+Each verified and saved 540 of 540, and none was wrong. A cell has the range of the three runs.
+
+| | Uniform, 300 a minute: before | After | Uneven, 50 a minute: before | After |
+|---|--:|--:|--:|--:|
+| Median | 1.42 to 1.82 s | 1.47 to 1.89 s | about 2.8 s | about 2.8 s |
+| Slowest | up to 2.85 s | up to 2.86 s | 2.97 to 3.21 s | **3.40 to 3.67 s** |
+| CPU-seconds a question | 4.0 to 4.2 | 4.3 | 15.0 to 17.1 | **17.7 to 20.0** |
+| Running hosts unheard in a run | 0 | 0 | 46 to 377 | 29 to 55 |
+| Bytes a host on the uplink | 47 to 52 | 50 to 52 | 144 to 172 | **174 to 187** |
+| Datagrams into the queriers, for each question | 3,300 | 18,000 | 17,000 | 100,000 |
+| Until the lab is ready | 16 to 19 s | 29 to 34 s | 46 to 77 s | 51 to 101 s |
+
+The datagrams are nearly all knocks. The slowest answers probably wait for a far store's tries over this path, which has not been confirmed.
+
 ## What is left
 
 - A flood of the store's own link, or of the sweeper's direct socket, still makes hosts look crashed. The answer says when the path was down.
-- A querier that has just started knows 80% of the paths after 25 s, and 99% after 75 s, at 20% loss.
+- A querier keeps its paths across a restart. One on an empty disk knows 80% of the paths after 25 s, and 99% after 75 s, at 20% loss.
 - A host that has lost two sweeps on every path is not asked until its next knock, up to 25 s later.
+- It has not run behind a real NAT.

@@ -12,7 +12,7 @@ Three of 10,000 later seeds are what is left of this. In uneven 10101648 and 101
 A silent store that may have few routes left is sought until the question's last moment, and if its receipts were late, its witnesses get longer too. That includes one that a sweep has lost in the last ten minutes, so a long burst is a surprise only once.
 The seed's failing question was then verified, but a later one failed, after eleven more relays have died. A trace shows stores with one working route of 27, of which a round takes nine, so that route had only seven tries. Always adding the route that last worked, or taking all 27, only moved the failure to another store, and neither was kept.
 
-**Test.** `a_silent_store_gets_several_tries_over_every_route_however_busy_the_querier_is` and `it_gets_them_while_many_other_stores_are_silent_too` in `crates/protocol/tests/fleet/overload.rs`. `a_near_store_that_may_have_few_routes_left_is_sought_until_the_last_moment` in `late_hosts.rs` there, and `a_store_that_one_burst_has_cost_an_answer_outlasts_the_next` in `overload.rs`. The seed has since passed, but only because other changes moved its timing. `a_store_that_has_just_been_left_one_route_outlasts_a_long_burst_of_losses` in `overload.rs` shows what is left. So do `an_idle_sweep_outlasts_outages_on_the_leaders_only_link` and `witnesses_outlast_bursts_on_the_only_honest_route` in `crates/lab/src/simulator/seeds/mod.rs`.
+**Test.** `a_silent_store_gets_several_tries_over_every_route_however_busy_the_querier_is` and `it_gets_them_while_many_other_stores_are_silent_too` in `crates/protocol/tests/fleet/overload.rs`. `a_near_store_that_may_have_few_routes_left_is_sought_until_the_last_moment` in `late_hosts.rs` there, and `a_store_that_one_burst_has_cost_an_answer_outlasts_the_next` in `overload.rs`. The seed has since passed, but only because other changes moved its timing. `a_store_that_has_just_been_left_one_route_outlasts_a_long_burst_of_losses` in `overload.rs` shows what is left. So does `witnesses_outlast_bursts_on_the_only_honest_route` in `crates/lab/src/simulator/seeds/mod.rs`.
 
 **Cost.** More orders for silent stores. A store that goes dark holds its second answer for 2.7 s instead of 1.7 s, and its first too under a new leader, or after its primary has once failed.
 
