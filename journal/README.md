@@ -151,6 +151,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [attack-on-values](attack-on-values.md) | Another, on versions, spellings, logs and feeds | Of 59 questions aimed at weak spots, 39 were wrong and 12 still are. Of 27 feeds, 15 were misread and none still is. |
 | [audit](audit.md) | A separate recorder and checker, under faults | With flows, at 20,000 agents, no answer was wrong or lost. On an uneven fleet and a busy machine, some due answers were not `verified`. |
 | [audit-after-the-fixes](audit-after-the-fixes.md) | The listed promises again, with every node as its own process | Nothing was lost. One saved answer missed a new clone, and in most early runs some answers that were due as `verified` were not. |
+| [audit-of-every-no](audit-of-every-no.md) | Again, with the path with no relay, runs and dormant hosts | 77 of 79 rows were kept, and no host said no wrongly. Earlier runs found two holes in that path. |
 | [replaced-tests](replaced-tests.md) | A second person's review of changed fault tests | Most were as strict. Four are looser for a reason, and the rest were tightened. |
 | [attack](attack.md) † | Two attacks on the first design | Ten holes, all fixed. They missed the worst. |
 | [lying-relays](lying-relays.md) † | Six hostile modes | The targets were met, by attackers that were too weak. |
