@@ -144,6 +144,7 @@ fn an_outbreak_fires_once_though_two_leaders_die_and_one_is_in_mid_call() {
     await_checks(&rig, "outbreak", 2);
     eventually("no call waits", || get(&rig, "/v1/monitors/outbreak")["pending_calls"] == 0);
     let calls = receiver.calls(&secret);
+    assert_eq!(calls[1], calls[0], "the repeat comes before any later event");
     let is_new_match = |call: &(String, Value)| call.1["type"] == "monitor.changed";
     assert!(calls.iter().all(|call| *call == calls[0] || is_new_match(call)), "{calls:?}");
 
