@@ -589,11 +589,11 @@ Somebody who had not written these changes read them, and did not run the audit.
 
 ## Monitors, revocations and the audit, up to `92b359b6`
 
-Somebody who had written none of them read these changes, also those that the sections above call unchecked. The tests were read and not run, but the seed was replayed.
+Somebody who had written none of them read these changes, also those that the sections above call unchecked. Only the tightened test and the seed were run for this.
 
 | Test | Verdict |
 |---|---|
-| `an_outbreak_fires_once_though_two_leaders_die_…` | **Looser without need, and left so.** A `monitor.changed` can stand in for the repeated call, so it should also demand that the second call equals the first. A needless `changed` still passes after the first kill, but not after the second. |
+| `an_outbreak_fires_once_though_two_leaders_die_…` | Looser, and tightened. A `monitor.changed` could stand in for the repeated call. The second call must now equal the first. A needless `changed` still passes after the first kill, but not after the second. |
 | `an_unheard_store_holds_up_recovery_…` | Stricter. The old test demanded a false recovery. This one forbids it, and demands a second firing and a true recovery. |
 | The other tests in `monitors/state.rs` | The same events or more exact ones. They are now told who is awaited, so only the fleets' tests show that this is worked out rightly. |
 | `…_fails_on_many_hosts`, `…_waits_to_hear_every_host` | Stricter. Each names exactly the awaited hosts, and still demands the recovery. |
@@ -607,3 +607,5 @@ Somebody who had written none of them read these changes, also those that the se
 | The audit's D61 | Stricter. A host that matched throughout now counts even if it was never heard. |
 | The audit's D67, and its scene of older disks | **Looser, since the product promises less.** A crashed host on an old or empty disk is owed only after an admin's dismissal, which the scene gives once it is listed. A18 demands the listing, and forbids a no before then. No scene leaves such hosts for long. |
 | Seed 10,103,028, now a plain test | Stricter, with the same seed and body. **It shows no fix.** It already passes at `ceee929b`, and we found no change aimed at its fault, so its losses have probably just moved. [That fault](bugs/72-stores-with-an-honest-route.md) has lost the test that showed it. |
+| The four tests of hiding in `hiding.rs` and `partial_hiding.rs` | Stricter. The same attacks must give the exact count with the path open. With it blocked they keep their figures, and record that the attack still works. The path is opened without loss. |
+| `load.rs`, and the chosen seeds with the path open | Only added to. The 32 terms still run only with it blocked. The test that is expected to fail stops at 9,704,651, so it never plays 9,801,022. |
