@@ -609,3 +609,6 @@ Somebody who had written none of them read these changes, also those that the se
 | Seed 10,103,028, now a plain test | Stricter, with the same seed and body. **It shows no fix.** It already passes at `ceee929b`, and we found no change aimed at its fault, so its losses have probably just moved. [That fault](bugs/72-stores-with-an-honest-route.md) has lost the test that showed it. |
 | The four tests of hiding in `hiding.rs` and `partial_hiding.rs` | Stricter. The same attacks must give the exact count with the path open. With it blocked they keep their figures, and record that the attack still works. The path is opened without loss. |
 | `load.rs`, and the chosen seeds with the path open | Only added to. The 32 terms still run only with it blocked. The test that is expected to fail stops at 9,704,651, so it never plays 9,801,022. |
+
+`a_hidden_store_is_counted_by_the_direct_path_and_still_listed_as_cut_off` was new, and could never pass: it hid a tenth of a fleet whose path carries 2%. It now has a tolerance of 12%, and the same assertions.
+It then showed that an operator could confirm hosts as down while that path was bringing them, which is mended.

@@ -69,9 +69,10 @@ fn a_silent_store_can_be_confirmed_as_down_and_a_hidden_one_cannot() {
     assert!(!metrics.contains("tallyproof_cut_off_stores 0"), "{metrics}");
 }
 
+/// The store is a tenth of the fleet, and the path carries no more than the tolerance.
 #[test]
 fn a_hidden_store_is_counted_by_the_direct_path_and_still_listed_as_cut_off() {
-    let rig = Rig::with_inventory(&["--check-in-s", "10"]);
+    let rig = Rig::with_inventory(&["--check-in-s", "10", "--tolerance", "0.12"]);
     let hosts = rig.verified("true")["count"].clone();
     let store = rig.manifest()["stores"][1].clone();
     let relays = Vec::from_iter(list(&store["relays"]).iter().map(text));

@@ -146,7 +146,11 @@ impl Presence {
             let (shared, stores) = (self.clone(), stores.to_vec());
             let confirm = move || {
                 let (mut new, registry) = (shared.reviewed(&old, &sweep), shared.fleet.registry());
-                let is_down = |it: AgentId| stores.contains(&registry.agents[it.index()].store);
+                // A host that the path with no relay brings is running.
+                let is_down = |it: AgentId| {
+                    stores.contains(&registry.agents[it.index()].store)
+                        && !sweep.bypassed.contains_key(&it)
+                };
                 (new.confirm_down(is_down), new)
             };
             let (hosts, new) = run_blocking(confirm).await;
