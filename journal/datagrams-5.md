@@ -42,7 +42,8 @@ Dating the sweep's nonce, for [runs](runs.md), then changed every sweep's ID, an
 | `one_machine_that_stalls_in_a_late_fleet_is_not_taken_for_hiding` | 7 of 16 |
 | Very late replies to any sweep show a queue in all | 2 of 16, but hiding in a late fleet was then refused, and not flagged, in 16 of 16 |
 | Only replies that come after their sweep is over do | 5 of 16. A sweep whose questions had all been refused did not listen. |
-| Also, every sweep that lacks most of a part listens | 0 of 8 |
+| Also, every sweep that lacks most of a part listens | 0 of 16 |
 
 A stalled machine and a hidden one send the same bytes until the first is back. So only [listening on](direct-path.md) can tell them apart.
-`hiding_that_looks_like_overload_is_soon_flagged_in_every_answer` passes on its own losses, and failed on 8 of 16 others midway. That is [bug 1](bugs/01-collapse.md).
+`hiding_that_looks_like_overload_is_soon_flagged_in_every_answer` passes on its own losses, and fails on 8 of 16 others. That looks like [bug 1](bugs/01-collapse.md), but its rate before these changes was not measured.
+Relays can now pass for a queue by releasing hidden receipts late, which has no test.

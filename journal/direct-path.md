@@ -61,6 +61,26 @@ Each verified and saved 540 of 540, and none was wrong. A cell has the range of 
 
 The datagrams are nearly all knocks. The slowest answers probably wait for a far store's tries over this path, which has not been confirmed.
 
+A second set of runs, of `ceee929b`, had one miss. Each is `tallyproof-lab bench --agents 400000 --distinct --idle-s 2 --profile uneven --rate 50 --questions 30`, in a release build, alone on 32 cores.
+`--no-direct-path` closes the queriers' end, and agents still knock.
+
+| | Path open | Blocked | Blocked |
+|---|--:|--:|--:|
+| Seed | 578070500 | 955098951 | 2298116801 |
+| Verified and saved, of 30 | **29** | 30 | 30 |
+| Wrong | 0 | 0 | 0 |
+| Median, p90 and slowest reply, in s | 2.79, 3.22, **3.93** | 2.79, 3.03, 3.54 | 2.79, 2.97, 3.09 |
+| CPU-seconds a question (the queriers' part) | 18.1 (2.42) | 18.2 (1.87) | 17.1 (1.81) |
+| Running hosts unheard, of 11.3 million | 4 | 118 | 75 |
+| Bytes a host on the uplink | 183 | 182 | 163 |
+| Datagrams into the queriers, for each question | 102,000 | 18,500 | 16,400 |
+| Until the lab is ready | 65 s | 62 s | 56 s |
+
+The miss was asked 34 s into the run, and was `incomplete`: "time ran out before the fleet had answered". It left 22,855 hosts unheard, where about 22,600 are down at any time.
+Over both sets, 119 of 120 answers were verified with the path, 60 of 60 with it blocked, and 90 of 90 at `23f36eb5`. That is too few to blame the path, and one blocked run had a slow tail too.
+
+The lab is ready later probably because it now waits for each agent's first knocks, which a large store spreads over up to 25 s. The time to a first verified answer was not measured.
+
 ## What is left
 
 - A flood of the store's own link, or of the sweeper's direct socket, still makes hosts look crashed. The answer says when the path was down.

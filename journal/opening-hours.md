@@ -29,3 +29,22 @@ A store is *overdue* if it was open, throughout the last 90 minutes, on this day
 | A holiday that nobody set | Suspect. It sends the same as the attack. |
 
 **Left open.** A fleet's first week, unless its list gives hours. Stores in which over 40% of the hosts are off by day.
+
+## A day at full size
+
+`tallyproof-lab up --agents 400000 --churn 1` ran the uniform fleet alone on 32 cores, in release builds, twice for each of `23f36eb5` (seeds 2238520749 and 1338660763) and `ceee929b` (2569042585 and 1768771347).
+`tallyproof ask` put a distinct question every second, which matched no host and every handheld in turn. `fault switch-off` closed random whole stores with 30% of the hosts, and `fault heal` opened them.
+Closing and opening last until those commands return.
+
+| | Verified and saved, before | Now | Medians, before | Now | Slowest, before | Now |
+|---|--:|--:|--:|--:|--:|--:|
+| Day | 30 of 30 | 30 of 30 | 2.16, 2.11 s | 2.20, 2.25 s | 2.75 s | 2.42 s |
+| Closing | **7 of 87** | **8 of 87** | 2.09, 2.12 s | **3.95, 3.95 s** | 3.76 s | 4.01 s |
+| Night | 30 of 30 | 30 of 30 | 2.04, 0.88 s | 2.08, 2.15 s | 2.15 s | 2.37 s |
+| Opening | 76 of 76 | 83 of 83 | 2.29, 2.30 s | 2.39, 2.36 s | 2.45 s | 2.61 s |
+| Just after | 50 of 50 | 50 of 50 | 2.19, 2.18 s | 2.26, 2.30 s | 2.25 s | 2.39 s |
+
+The other answers at closing were `suspect`, for 40 s, with up to 118,452 hosts unheard. The lab silences all 120,000 at once, and their notices take that long to follow.
+No count was above the inventory's, and none was below it by more than its interval and the hosts that were switched off. Evidence was not checked.
+
+These fleets were minutes old and had no opening hours, so no notice could lapse. Only the model above tests that rule at full size. Dormant hosts and monitors were not part of these runs.

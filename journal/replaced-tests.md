@@ -612,3 +612,4 @@ Somebody who had written none of them read these changes, also those that the se
 
 `a_hidden_store_is_counted_by_the_direct_path_and_still_listed_as_cut_off` was new, and could never pass: it hid a tenth of a fleet whose path carries 2%. It now has a tolerance of 12%, and the same assertions.
 It then showed that an operator could confirm hosts as down while that path was bringing them, which is mended.
+Somebody else read both, and found that the test had been wrong and is as strict.
