@@ -2,6 +2,7 @@
 
 import json
 from hashlib import sha256, sha512
+from typing import Any
 
 from nacl.bindings import crypto_core_ed25519_add as add
 from nacl.encoding import RawEncoder
@@ -9,7 +10,7 @@ from nacl.exceptions import BadSignatureError, CryptoError
 from nacl.hash import siphash24
 from nacl.signing import VerifyKey
 
-VERDICTS = {"no_match": b"\0", "match": b"\1", "error": b"\2"}
+VERDICTS = {"no_match": b"\0", "match": b"\1", "error": b"\2", "lacking": b"\3"}
 VALUE_BYTES, MARK = 64, b"\xff" * 8
 ZERO, BASE = b"\1" + bytes(31), b"\x58" + b"\x66" * 31
 ORDER = 2**252 + 27742317777372353535851937790883648493
@@ -42,19 +43,27 @@ def check_names(entries, members):
 def check_witnesses(evidence, registry):
     digest = sha256(b"tallyproof query v1" + unhex(evidence["query"])).digest()
     for witness in evidence["witnesses"]:
-        seal = seal_of(witness, evidence["where"].encode(), evidence.get("group_by"))
+        seal = seal_of(witness, evidence["where"].encode(), evidence.get("group_by"), terms_of(evidence))
         require(testified(registry, digest, witness, seal), f"{witness['host']!r} did not say that")
 
 
-def seal_of(witness, where, group_by):
+def terms_of(evidence: dict[str, Any]) -> bytes:
+    """The question's period and the versions of its lists, as a seal covers them."""
+    terms: bytes = b"\xfe" + be32(evidence["since_s"]) if "since_s" in evidence else b""
+    for it in evidence.get("lists", []):
+        terms += b"\xff" + be32(it["version"]) + unhex(it["digest"]) + it["name"].encode()
+    return terms
+
+
+def seal_of(witness, where, group_by, terms=b""):
     salt, verdict = unhex(witness["salt"]), VERDICTS[witness["verdict"]]
     require(("value" in witness) == (group_by is not None), "a value is missing or out of place")
     if group_by is None:
-        return sha256(b"tallyproof seal v1" + salt + verdict + where).digest()[:16]
+        return sha256(b"tallyproof seal v1" + salt + verdict + where + terms).digest()[:16]
     value = witness["value"].encode()
     require(len(value) <= VALUE_BYTES and 0 not in value, "a value is malformed")
     value, question = value.ljust(VALUE_BYTES, b"\0"), be32(len(where)) + where + group_by.encode()
-    hashed = sha256(b"tallyproof seal v2" + salt + verdict + value + question).digest()[:16]
+    hashed = sha256(b"tallyproof seal v2" + salt + verdict + value + question + terms).digest()[:16]
     keystream = sha512(b"tallyproof value v1" + salt + hashed).digest()
     return MARK + hashed + bytes(a ^ b for a, b in zip(value, keystream))
 

@@ -10,7 +10,7 @@ from silence import lost_and_all, too_silent
 SKETCH, COMPLEMENT, LARGEST_BITMAP = 512, 88, 4 << 20
 STATES = ("matched", "failed", "unheard", "away", "switched_off", "not_asked", "dormant")
 GROUP = ("heard", "unheard", "away", "switched_off")
-LISTED_VERDICTS = {"matched": "match", "failed": "error", None: "no_match"}
+LISTED_VERDICTS = {"matched": "match", "failed": "error", "lacking": "lacking", None: "no_match"}
 
 
 def result(evidence, members):
@@ -77,11 +77,12 @@ def with_defaults(evidence: dict[str, Any]) -> dict[str, Any]:
     """A copy that has the fields which evidence leaves out while they are empty."""
     nobody = zlib.compress(b"").hex()
     coverage = {"dormant": 0, "dormant_in_scope": 0, "unregistered": 0, "registry_incomplete": False}
+    coverage |= {"lacking_in_scope": 0, "lacking_stores": 0}
     coverage["direct_path"] = {"heard": 0, "left_out": 0, "was_down": False}
     return {
         "ruled_out": nobody,
         **evidence,
-        "hosts": {"dormant": nobody, **evidence["hosts"]},
+        "hosts": {"dormant": nobody, "lacking": nobody, **evidence["hosts"]},
         "coverage": {**coverage, **evidence["coverage"]},
     }
 
@@ -110,7 +111,10 @@ def states_of(evidence, members):
         states |= dict.fromkeys(listed, state)
     cut_off = agents(evidence["hosts"]["cut_off"], members)
     require(all(states.get(agent) == "unheard" for agent in cut_off), "a host is cut off but not unheard")
-    return states
+    lacking = agents(evidence["hosts"]["lacking"], members)
+    require(all(states.get(agent) == "failed" for agent in lacking), "a host lacks a list but has not failed")
+    require(len(lacking) >= sizes["lacking_in_scope"], "a list has the wrong size")
+    return states | dict.fromkeys(lacking, "lacking")
 
 
 def check_coverage(coverage, registered):
@@ -122,6 +126,8 @@ def check_coverage(coverage, registered):
     require(coverage["dormant_in_scope"] <= coverage["dormant"], "the scope is larger than the fleet")
     require(all(scope[name] <= fleet[name] for name in GROUP), "the scope is larger than the fleet")
     require(coverage["failed_in_scope"] <= min(coverage["failed"], scope["heard"]), "too many failed in the scope")
+    lacking = coverage["lacking_in_scope"]
+    require(coverage["lacking_stores"] <= lacking <= coverage["failed_in_scope"], "too many lack a list")
 
 
 def check_samples(evidence, members, sampled):
@@ -173,6 +179,8 @@ def many_unheard(group, ppm):
 
 def mostly_failed(evidence):
     coverage = evidence["coverage"]
+    if coverage["lacking_stores"] > 0 or coverage["lacking_in_scope"] * 50 > coverage["scope"]["heard"]:
+        return True
     if total(coverage["scope"]):
         share = coverage["failed_in_scope"] / max(coverage["scope"]["heard"], 1)
     else:

@@ -139,7 +139,7 @@ impl Fleet {
 
     /// Asks `question(limit)`. With a limit of 7 or more, the question has groups.
     pub fn ask(&mut self, port: usize, limit: u8) {
-        let options = AskOptions { group_by: (limit >= 7).then(|| "[6 / n, host]".into()) };
+        let options = AskOptions::grouped_by((limit >= 7).then(|| "[6 / n, host]".into()));
         let asked = self.queriers[port].ask_with(self.now, 0, &question(limit), options, BUDGET);
         self.asked += usize::from(asked.is_ok());
     }

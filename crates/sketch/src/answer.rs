@@ -8,7 +8,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{AskOptions, Group, HostCounts, OtherGroups, QueryId, Version};
+use crate::{AskOptions, Group, HostCounts, ListVersion, OtherGroups, QueryId, Version};
 
 /// The warning on an answer whose querier could not confirm what it knows of the fleet. Queriers
 /// of different releases know such an answer by these very words, so they must not change.
@@ -43,6 +43,12 @@ pub struct Answer {
     pub census: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub group_by: Option<String>,
+    /// How far back the question looked in each host's history, in seconds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub since_s: Option<u32>,
+    /// The version of each list that the question reads. No host answered from another.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lists: Vec<ListVersion>,
     /// RFC 3339.
     pub asked_at: String,
     /// RFC 3339.
@@ -140,6 +146,9 @@ pub struct Answer {
     /// On how many hosts that could match, by their labels, the expression failed.
     #[serde(default)]
     pub failed_count: u64,
+    /// How many of `failed_count` did not yet have a list that the question reads.
+    #[serde(default, skip_serializing_if = "crate::coverage::is_default")]
+    pub lacking_count: u64,
     /// `unheard_count` as a share of the registered hosts.
     pub silent_share: f64,
     /// The share of heard hosts on which the expression failed.
@@ -227,8 +236,9 @@ impl Answer {
         self.warnings.iter().any(|it| it == OUT_OF_TOUCH)
     }
 
+    /// What the analyst chose, so without the versions of lists.
     pub fn options(&self) -> AskOptions {
-        AskOptions { group_by: self.group_by.clone() }
+        AskOptions { group_by: self.group_by.clone(), since_s: self.since_s, lists: Vec::new() }
     }
 }
 
@@ -239,8 +249,8 @@ pub enum Status {
     Verified,
     /// Every witness is valid, but too much is unaccounted for, so the count may be low.
     Suspect,
-    /// Time ran out, the question failed on too many hosts, the hosts that could match are switched
-    /// off, the registry may lack hosts, or a querier that was out of touch with the others found no match.
+    /// Time ran out, the question failed on too many hosts, too many lack a list, the hosts that could
+    /// match are switched off, the registry may lack hosts, or a querier that was out of touch with the others found no match.
     Incomplete,
     /// The question was not put to the fleet.
     #[default]

@@ -33,6 +33,12 @@ pub struct Coverage {
     pub matched: u32,
     pub failed: u32,
     pub failed_in_scope: u32,
+    /// How many of `failed_in_scope` lack a list that the question reads.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub lacking_in_scope: u32,
+    /// In how many stores those are most of the heard hosts in scope.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub lacking_stores: u32,
     /// The absent hosts in the scope of which nothing can be assumed, which is all of them.
     /// Earlier releases counted only the silent hosts of unheard and short stores.
     pub in_unheard_stores: u32,
@@ -126,6 +132,8 @@ impl Coverage {
         self.registered() == members as u64
             && states(self.scope).into_iter().zip(states(self.fleet)).all(|(some, all)| some <= all)
             && self.failed_in_scope <= self.failed.min(self.scope.heard)
+            && self.lacking_in_scope <= self.failed_in_scope
+            && self.lacking_stores <= self.lacking_in_scope
             && self.direct_path.heard <= self.fleet.heard
             && self.dormant_in_scope <= self.dormant
     }

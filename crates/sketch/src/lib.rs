@@ -23,7 +23,7 @@ pub use answer::{
     ALL_SWITCHED_OFF, Answer, CANNOT_RULE_OUT, NamedRelay, OUT_OF_TOUCH, Offence,
     REGISTRY_INCOMPLETE, Status,
 };
-pub use ask_options::{AskOptions, Wording};
+pub use ask_options::{AskOptions, ListVersion, Wording};
 pub use coverage::{Coverage, DirectPath, HostCounts, Tolerance, chance_of_at_least};
 pub use evidence::{
     AgentList, Evidence, HostList, HostLists, HostSets, HostState, MAX_LISTED_HOSTS, OpenedWitness,

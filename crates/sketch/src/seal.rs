@@ -49,7 +49,7 @@ impl Opening {
             let padded = opening.apply_keystream(&witness.seal.hash, ciphertext.0);
             opening.value = GroupValue::from_padded(padded)?;
         }
-        [Verdict::NoMatch, Verdict::Match, Verdict::Error]
+        [Verdict::NoMatch, Verdict::Match, Verdict::Error, Verdict::Lacking]
             .map(|verdict| Self { verdict, ..opening })
             .into_iter()
             .find(|opening| opening.seal(wording) == witness.seal)
@@ -58,21 +58,22 @@ impl Opening {
     /// The seal covers the question's plaintext, so that evidence can show what was asked without
     /// revealing the key that encrypted the sweep.
     pub fn seal<'a>(&self, wording: impl Into<Wording<'a>>) -> Seal {
-        let Wording { expression, group_by } = wording.into();
+        let wording @ Wording { expression, group_by, .. } = wording.into();
         let begin = |domain| {
             Sha256::new_with_prefix(domain)
                 .chain_update(self.salt.0)
                 .chain_update([self.verdict as u8])
         };
         let Some(group_by) = group_by else {
-            let hash = begin("tallyproof seal v1").chain_update(expression).finalize();
-            return Bytes::truncated(&hash).into();
+            let hash = begin("tallyproof seal v1").chain_update(expression);
+            return Bytes::truncated(&hash.chain_update(wording.terms()).finalize()).into();
         };
         let hash = begin("tallyproof seal v2")
             .chain_update(self.value.padded())
             .chain_update((expression.len() as u32).to_be_bytes())
             .chain_update(expression)
-            .chain_update(group_by);
+            .chain_update(group_by)
+            .chain_update(wording.terms());
         let hash = Bytes::truncated(&hash.finalize());
         Seal { hash, value: Some(Bytes(self.apply_keystream(&hash, self.value.padded()))) }
     }
@@ -159,7 +160,8 @@ mod tests {
 
     const SECRET: Secret = Bytes([1; 32]);
     const QUERY: Digest = Bytes([2; 32]);
-    const GROUPED: Wording = Wording { expression: "true", group_by: Some("patch") };
+    const GROUPED: Wording =
+        Wording { expression: "true", group_by: Some("patch"), since_s: None, lists: &[] };
 
     fn opening(verdict: Verdict, json: &str) -> Opening {
         Opening { value: GroupValue::new(json), ..Opening::new(&SECRET, &QUERY, verdict) }
@@ -192,6 +194,26 @@ mod tests {
         assert_eq!(open(changed, GROUPED), None);
         assert_eq!(open(seal.hash.into(), GROUPED), None);
         assert_eq!(open(seal, "true".into()), None);
-        assert_eq!(open(seal, Wording { expression: "truep", group_by: Some("atch") }), None);
+        assert_eq!(
+            open(seal, Wording { expression: "truep", group_by: Some("atch"), ..GROUPED }),
+            None
+        );
+    }
+
+    #[test]
+    fn a_seal_covers_the_period_and_each_version_of_a_list() {
+        let list = |name: &str, version, byte| {
+            [crate::ListVersion { name: name.into(), version, digest: Bytes([byte; 16]) }]
+        };
+        let lists = [list("a", 1, 1), list("b", 1, 1), list("a", 2, 1), list("a", 1, 2)];
+        for plain in [GROUPED, "true".into()] {
+            let periods = [None, Some(0), Some(60)].map(|since_s| Wording { since_s, ..plain });
+            let all =
+                [&periods[..], &lists.each_ref().map(|lists| Wording { lists, ..plain })].concat();
+            for (sealed, opened) in all.iter().flat_map(|a| all.iter().map(move |b| (*a, *b))) {
+                let seal = opening(Verdict::Lacking, "").seal(sealed);
+                assert_eq!(open(seal, opened).is_some(), sealed == opened);
+            }
+        }
     }
 }

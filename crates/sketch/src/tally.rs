@@ -15,6 +15,10 @@ const MOSTLY_FAILED: f64 = 0.75;
 /// every host should be scanned.
 const UNSCANNED: f64 = 0.2;
 
+/// A question has not been answered if over one in this many of the heard hosts in its scope lack a
+/// list. Relays can withhold a list, so it is tolerated as little as silence is.
+const HEARD_PER_LACKING: u64 = 50;
+
 /// A question that fails on more than this share has a warning.
 const OFTEN_FAILED: f64 = 0.1;
 
@@ -82,6 +86,15 @@ pub enum Failure {
          been scanned for: ask again when the scans have finished"
     )]
     Unscanned { failed: u32, heard: u32 },
+    #[error(
+        "{lacking} of {heard} hosts do not have a list yet: ask again when it has reached them"
+    )]
+    Lacking { lacking: u32, heard: u32 },
+    #[error(
+        "in {stores} of the stores, most hosts do not have a list yet: ask again when it has \
+         reached them"
+    )]
+    LackingInStores { stores: u32 },
     #[error("the witnesses of {not_awaited} of {sampled} matches were not waited for: ask again")]
     NotAwaited { not_awaited: u32, sampled: u32 },
 }
@@ -99,9 +112,18 @@ impl Sample {
             interval: [count, count + self.most_missed(count)],
             likely_interval: [count, count + Self { coverage, ..*self }.most_missed(count)],
             alarm: self.silence_alarm().or_else(|| self.loss_alarm()),
-            failure: (f64::from(failed) / f64::from(heard.max(1)) >= limit)
-                .then_some(failure)
+            failure: (self.lacking())
+                .or((f64::from(failed) / f64::from(heard.max(1)) >= limit).then_some(failure))
                 .or_else(|| self.unproven()),
+        }
+    }
+
+    fn lacking(&self) -> Option<Failure> {
+        let Coverage { lacking_in_scope: lacking, lacking_stores: stores, scope, .. } =
+            self.coverage;
+        match u64::from(lacking) * HEARD_PER_LACKING > scope.heard.into() {
+            true => Some(Failure::Lacking { lacking, heard: scope.heard }),
+            false => (stores > 0).then_some(Failure::LackingInStores { stores }),
         }
     }
 
@@ -267,6 +289,19 @@ mod tests {
     fn a_question_about_an_indicator_is_not_answered_while_a_fifth_is_unscanned() {
         assert_eq!(failing(39, true).tally().failure, None);
         assert!(matches!(failing(40, true).tally().failure, Some(Failure::Unscanned { .. })));
+    }
+
+    #[test]
+    fn a_question_is_not_answered_while_over_2_percent_or_most_of_a_store_lack_a_list() {
+        let tally = |hosts, stores| {
+            let mut sample = failing(hosts, false);
+            (sample.coverage.lacking_in_scope, sample.coverage.lacking_stores) = (hosts, stores);
+            sample.tally()
+        };
+        assert_eq!((tally(4, 0).failure, tally(4, 0).interval), (None, [0, 4]));
+        assert_eq!(tally(5, 0).failure, Some(Failure::Lacking { lacking: 5, heard: 200 }));
+        assert_eq!(tally(200, 1).failure, Some(Failure::Lacking { lacking: 200, heard: 200 }));
+        assert_eq!(tally(1, 1).failure, Some(Failure::LackingInStores { stores: 1 }));
     }
 
     #[test]

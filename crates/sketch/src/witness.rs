@@ -61,4 +61,6 @@ pub enum Verdict {
     Match = 1,
     /// The expression failed on this host, which therefore does not match.
     Error = 2,
+    /// The host does not have a list that the question reads. It is one of the failed.
+    Lacking = 3,
 }

@@ -67,6 +67,8 @@ static GENUINE: LazyLock<Value> = LazyLock::new(|| {
         expression: EXPRESSION.into(),
         group_by: None,
         reads_indicators: false,
+        since_s: None,
+        lists: Vec::new(),
         asked_at: "2027-01-01T00:00:00.000Z".into(),
         answered_at: "2027-01-01T00:00:00.400Z".into(),
         query: query.to_bytes(),
@@ -87,6 +89,7 @@ static GENUINE: LazyLock<Value> = LazyLock::new(|| {
             ..Coverage::default()
         },
         hosts: HostSets {
+            lacking: Default::default(),
             matched: set(0..60),
             failed: set([]),
             unheard: set(UNHEARD),

@@ -420,7 +420,7 @@ fn worth(outcome: &Result<Reply>) -> Option<(bool, bool)> {
     outcome.as_ref().ok().map(|reply| (reply.status < 300, reply.status != 503))
 }
 
-fn question_json(expression: &str, AskOptions { group_by }: &AskOptions) -> Value {
+fn question_json(expression: &str, AskOptions { group_by, .. }: &AskOptions) -> Value {
     json!({ "where": expression, "group_by": group_by })
 }
 

@@ -53,7 +53,7 @@ pub(super) struct Due {
 
 impl Due {
     pub fn options(&self) -> AskOptions {
-        AskOptions { group_by: self.group_by.map(Grouping::expression) }
+        AskOptions::grouped_by(self.group_by.map(Grouping::expression))
     }
 }
 

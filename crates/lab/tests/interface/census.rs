@@ -104,7 +104,7 @@ fn groups_are_charted_and_a_key_or_a_bad_expression_never_gives_another_kind_of_
 
     let plain = client.ask_at(0, "true", Some("key")).unwrap();
     for (options, code) in
-        [(AskOptions::default(), 200), (AskOptions { group_by: Some("n".into()) }, 422)]
+        [(AskOptions::default(), 200), (AskOptions::grouped_by(Some("n".into())), 422)]
     {
         let reply = client.ask_with_at(1, "true", &options, Some("key")).unwrap();
         assert_eq!((reply.status, reply.body == plain.body), (code, code == 200), "{options:?}");

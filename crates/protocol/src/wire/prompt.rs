@@ -53,7 +53,7 @@ impl Prompt {
 
     /// Equal for prompts that ask the same.
     pub(crate) fn key(&self) -> impl Eq + Hash {
-        (&self.expression, self.options.group_by.as_deref(), self.errand.as_ref())
+        (&self.expression, &self.options, self.errand.as_ref())
     }
 }
 

@@ -1,12 +1,14 @@
 //! What a sweep encrypts: the indicator hint, the questions in DEFLATE (RFC 1951), the tags of
-//! the indicators that they read, their errands, and zeros. A later field must read zeros as "none".
+//! the indicators that they read, their errands, periods and lists, and zeros. A later field
+//! must read zeros as "none".
 //!
 //! Questions have most of their words in common. Their text goes to every store several times, so
 //! its size decides both how many share a datagram and what each costs a narrow uplink.
 
 use miniz_oxide::{deflate::compress_to_vec, inflate::decompress_to_vec_with_limit};
 use serde::{Deserialize, Serialize};
-use tallyproof_sketch::{AskOptions, Verdicts};
+use tallyproof_registry::Bytes;
+use tallyproof_sketch::{AskOptions, ListVersion, Verdicts};
 
 use super::{
     Prompt,
@@ -22,10 +24,11 @@ pub const MAX_PACKED_BYTES: usize = 928;
 /// Bounds what one sweep can make an agent inflate and compile.
 const MAX_TEXT_BYTES: usize = 8 << 10;
 
-/// These follow each question, and come before a `group_by`. UTF-8 has neither, and they compress
-/// better than lengths would.
+/// These follow each question, and come before a `group_by` and a list's name. UTF-8 has none of
+/// them, and they compress better than lengths would.
 const END: u8 = 0xff;
 const GROUP_BY: u8 = 0xfe;
+const LIST: u8 = 0xfd;
 
 const BEST_COMPRESSION: u8 = 9;
 
@@ -53,6 +56,24 @@ struct Packed {
     tags: Vec<Tag>,
     /// By the query's position. Each is encoded apart, so that an unknown one spoils no other.
     errands: Vec<(u8, Vec<u8>)>,
+    /// Only of the queries that have a period or a list.
+    terms: Vec<Terms>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Terms {
+    query: u8,
+    since_s: Option<u32>,
+    /// Each list's version and digest. Its name is among the texts, where it compresses well.
+    lists: Vec<(u32, Bytes<16>)>,
+}
+
+impl Terms {
+    fn of((query, Prompt { options, .. }): (u8, &&Prompt)) -> Option<Self> {
+        let lists = Vec::from_iter(options.lists.iter().map(|it| (it.version, it.digest)));
+        let since_s = options.since_s;
+        (since_s.is_some() || !lists.is_empty()).then_some(Self { query, since_s, lists })
+    }
 }
 
 /// One question of a sweep, decrypted.
@@ -101,6 +122,7 @@ fn pack(prompts: &[&Prompt], hint: IndicatorHint, tag: impl Fn(&str) -> Tag) -> 
             .map(tag)
             .collect(),
         errands: (0..).zip(prompts).filter_map(errand).collect(),
+        terms: (0..).zip(prompts).filter_map(Terms::of).collect(),
     };
     let mut bytes = postcard::to_stdvec(&packed).expect("bytes always encode");
     bytes.resize(bytes.len().next_multiple_of(PADDING_BYTES).max(2 * PADDING_BYTES), 0);
@@ -108,17 +130,28 @@ fn pack(prompts: &[&Prompt], hint: IndicatorHint, tag: impl Fn(&str) -> Tag) -> 
 }
 
 pub fn decode(bytes: &[u8]) -> Option<(Vec<QuestionText>, IndicatorHint)> {
-    let Packed { hint, deflated, tags, errands } = postcard::from_bytes(bytes).ok()?;
+    let Packed { hint, deflated, tags, errands, terms } = postcard::from_bytes(bytes).ok()?;
     let (text, mut tags) =
         (decompress_to_vec_with_limit(&deflated, MAX_TEXT_BYTES).ok()?, tags.into_iter());
     let question = |(at, bytes): (usize, &[u8])| {
+        let mut names = bytes.split(|&it| it == LIST);
         let mut texts =
-            bytes.splitn(2, |&it| it == GROUP_BY).map(|it| String::from_utf8(it.into()));
+            names.next()?.splitn(2, |&it| it == GROUP_BY).map(|it| String::from_utf8(it.into()));
         let (expression, group_by) = (texts.next()?.ok()?, texts.next().transpose().ok()?);
         let encoded = errands.iter().find(|it| usize::from(it.0) == at);
         let errand = encoded.and_then(|it| postcard::from_bytes(&it.1).ok());
         let has_unknown_errand = encoded.is_some() && errand.is_none();
-        let prompt = Prompt { expression, options: AskOptions { group_by }, errand };
+        let terms = terms.iter().find(|it| usize::from(it.query) == at);
+        let named = |&(version, digest)| {
+            Some(ListVersion {
+                name: String::from_utf8(names.next()?.into()).ok()?,
+                version,
+                digest,
+            })
+        };
+        let lists = terms.iter().flat_map(|it| &it.lists).map(named).collect::<Option<_>>()?;
+        let options = AskOptions { group_by, since_s: terms.and_then(|it| it.since_s), lists };
+        let prompt = Prompt { expression, options, errand };
         let tags = tagged_texts(&prompt.wording()).map(|text| text.and_then(|_| tags.next()));
         Some(QuestionText { prompt, has_unknown_errand, tags })
     };
@@ -134,6 +167,10 @@ fn text(prompts: &[&Prompt]) -> Vec<u8> {
             text.push(GROUP_BY);
             text.extend(group_by.as_bytes());
         }
+        for list in &options.lists {
+            text.push(LIST);
+            text.extend(list.name.as_bytes());
+        }
         text.push(END);
     }
     text
@@ -142,6 +179,29 @@ fn text(prompts: &[&Prompt]) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn each_question_keeps_its_own_period_and_lists() {
+        let list = |name: &str, version| ListVersion {
+            name: name.into(),
+            version,
+            digest: Bytes([version as u8; 16]),
+        };
+        let prompt = |group_by: Option<&str>, since_s, lists| {
+            Prompt::new(
+                "x in lists.a",
+                AskOptions { group_by: group_by.map(Into::into), since_s, lists },
+            )
+        };
+        let prompts = [
+            prompt(None, None, vec![list("a", 255)]),
+            prompt(None, None, vec![]),
+            prompt(Some("y in lists.b"), Some(0), vec![list("a", 253), list("b", 254)]),
+            prompt(Some("y"), Some(604_800), vec![]),
+        ];
+        let bytes = pack(&prompts.each_ref(), Default::default(), |_| Tag::default());
+        assert!(decode(&bytes).unwrap().0.into_iter().map(|it| it.prompt).eq(prompts));
+    }
 
     #[test]
     fn an_errand_of_a_later_release_spoils_only_its_own_question() {

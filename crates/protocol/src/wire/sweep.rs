@@ -167,7 +167,7 @@ mod tests {
         let (longest, other) = (noise(MAX_EXPRESSION_BYTES), noise(MAX_EXPRESSION_BYTES - 1));
         let (expression, group_by) = longest.split_at(300);
         let grouped = [group_by, ""]
-            .map(|it| Prompt::new(expression, AskOptions { group_by: Some(it.into()) }));
+            .map(|it| Prompt::new(expression, AskOptions::grouped_by(Some(it.into()))));
         let [longest, other, foreign] = [&*longest, &*other, "größe"].map(Prompt::from);
         assert!(!Sweep::can_carry(&[&longest, &other]));
         for prompt in [&longest, &grouped[0], &grouped[1], &foreign, &Prompt::trial()] {

@@ -240,7 +240,7 @@ impl World {
     }
 
     pub fn ask_by(&mut self, expression: &str, group_by: &str) -> Answer {
-        self.put(Prompt::new(expression, AskOptions { group_by: Some(group_by.into()) }))
+        self.put(Prompt::new(expression, AskOptions::grouped_by(Some(group_by.into()))))
     }
 
     pub fn put(&mut self, prompt: Prompt) -> Answer {

@@ -23,7 +23,9 @@ impl Matches {
             false => agent,
         };
         let before = AgentSet::from_iter(before.iter().map(present));
-        let is_open = |&agent: &AgentId| matches!(verdicts.of(agent), None | Some(Verdict::Error));
+        let is_open = |&agent: &AgentId| {
+            matches!(verdicts.of(agent), None | Some(Verdict::Error | Verdict::Lacking))
+        };
         let unconfirmed = Vec::from_iter(before.iter().filter(is_open));
         let matched = &verdicts.statement.hosts.matched;
         Self {

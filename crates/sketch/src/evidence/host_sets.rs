@@ -13,6 +13,9 @@ use crate::{AgentSet, Coverage, Verdict};
 pub struct HostSets {
     pub matched: AgentSet,
     pub failed: AgentSet,
+    /// Those of `failed` that lack a list.
+    #[serde(default, skip_serializing_if = "AgentSet::is_empty")]
+    pub lacking: AgentSet,
     /// Not heard, though they should be running.
     pub unheard: AgentSet,
     /// Those of `unheard` that have checked in since they fell silent. No other sets overlap.
@@ -34,6 +37,8 @@ impl HostSets {
             [&self.unheard, &self.away, &self.switched_off, &self.not_asked, &self.dormant];
         if self.matched.contains(agent) {
             Some(Verdict::Match)
+        } else if self.lacking.contains(agent) {
+            Some(Verdict::Lacking)
         } else if self.failed.contains(agent) {
             Some(Verdict::Error)
         } else {
@@ -73,6 +78,9 @@ impl HostSets {
             (set.len() == u64::from(size)).then_some(()).ok_or(Rejection::WrongCoverage)?;
         }
         let is_unheard = |agent| self.unheard.contains(agent);
-        self.cut_off.iter().all(is_unheard).then_some(()).ok_or(Rejection::WrongCoverage)
+        let is_sound = self.cut_off.iter().all(is_unheard)
+            && self.lacking.iter().all(|agent| self.failed.contains(agent))
+            && self.lacking.len() >= coverage.lacking_in_scope.into();
+        is_sound.then_some(()).ok_or(Rejection::WrongCoverage)
     }
 }

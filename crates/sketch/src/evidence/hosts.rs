@@ -16,6 +16,8 @@ pub enum HostState {
     Matched,
     /// The question failed on it.
     Failed,
+    /// It is `failed`, since it did not yet have a list that the question reads.
+    Lacking,
     /// It was asked, was not heard, and gave no notice.
     Unheard,
     /// It is `unheard`, and has for long been neither heard nor checked in.
@@ -53,9 +55,10 @@ pub struct AgentList {
 }
 
 impl HostState {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Matched,
         Self::Failed,
+        Self::Lacking,
         Self::Unheard,
         Self::Away,
         Self::CutOff,
@@ -68,6 +71,7 @@ impl HostState {
         match self {
             Self::Matched => "matched",
             Self::Failed => "failed",
+            Self::Lacking => "lacking",
             Self::Unheard => "unheard",
             Self::Away => "away",
             Self::CutOff => "cut_off",
@@ -138,6 +142,7 @@ impl Statement {
         let agents = match state {
             HostState::Matched => checker.members(hosts.matched.iter()),
             HostState::Failed => checker.members(hosts.failed.iter()),
+            HostState::Lacking => checker.members(hosts.lacking.iter()),
             HostState::Unheard => checker.members(hosts.silent()),
             HostState::Away => checker.members(hosts.away.iter()),
             HostState::CutOff => checker.members(hosts.cut_off.iter()),

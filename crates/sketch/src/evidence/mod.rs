@@ -21,8 +21,8 @@ pub use self::{
     version::Version,
 };
 use crate::{
-    AgentSet, Answer, Coverage, Cutoff, GroupValue, NamedRelay, Offence, Proof, QueryId, Rank,
-    RankKey, Status, Tolerance, Verdict, Wording,
+    AgentSet, Answer, Coverage, Cutoff, GroupValue, ListVersion, NamedRelay, Offence, Proof,
+    QueryId, Rank, RankKey, Status, Tolerance, Verdict, Wording,
 };
 pub(crate) use checks::signed_as;
 
@@ -50,6 +50,10 @@ pub struct Statement {
     pub expression: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub group_by: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub since_s: Option<u32>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lists: Vec<ListVersion>,
     pub asked_at: String,
     pub answered_at: String,
     /// The query whose digest the agents signed.
@@ -163,7 +167,12 @@ impl Statement {
     }
 
     fn checker<'a>(&'a self, registry: &'a Registry) -> Result<Checker<'a>, Rejection> {
-        let wording = Wording { expression: &self.expression, group_by: self.group_by.as_deref() };
+        let wording = Wording {
+            expression: &self.expression,
+            group_by: self.group_by.as_deref(),
+            since_s: self.since_s,
+            lists: &self.lists,
+        };
         // See `Query::answer_id`.
         let mut query_id = self.id;
         query_id.0[0] = *self.query.first().ok_or(Rejection::WrongQuery)?;

@@ -24,12 +24,12 @@ pub type QueryMask = u64;
 impl Verdicts {
     pub const MAX_QUERIES: usize = QueryMask::BITS as usize;
 
-    /// The spare fourth value, which only a hostile agent sends, counts as an error.
     pub fn get(self, query: usize) -> Verdict {
         match (self.0 >> (2 * query)) & 3 {
             0 => Verdict::NoMatch,
             1 => Verdict::Match,
-            _ => Verdict::Error,
+            2 => Verdict::Error,
+            _ => Verdict::Lacking,
         }
     }
 
@@ -155,7 +155,9 @@ mod tests {
 
     #[test]
     fn a_full_sweep_of_verdicts_comes_back_whole() {
-        let all = [Verdict::Match, Verdict::Error, Verdict::NoMatch].into_iter().cycle().take(64);
+        let all =
+            [Verdict::Match, Verdict::Error, Verdict::NoMatch, Verdict::Lacking, Verdict::Error];
+        let all = all.into_iter().cycle().take(64);
         let receipt = key().seal(&Bytes([2; 32]), AGENT, 64, all.clone().collect());
         let opened = key().decrypt(&Bytes([2; 32]), AGENT, 64, receipt.ciphertext);
         assert!((0..64).map(|query| opened.get(query)).eq(all.clone()));

@@ -84,7 +84,7 @@ impl Ask {
     pub fn run(mut self) -> Result<ExitCode> {
         let patient = self.connection.client()?;
         let client = patient.for_one_question();
-        let options = AskOptions { group_by: self.by };
+        let options = AskOptions::grouped_by(self.by);
         let (expression, reply) = self.wording.ask(&client, self.host.as_deref(), &options);
         // A host that is not in the fleet would otherwise seem to say no.
         if let Some(host) = &self.host

@@ -57,7 +57,7 @@ fn marking_a_fact_hides_the_answers_that_were_saved_before() {
     let auditor = rig.client_for("auditor", &["--role", "reader", "--sensitive"]);
     rig.set_facts("h0", json!({ "till": { "pin": SECRET } }));
     eventually("the fact is read", || rig.ask("has(till.pin)").1["count"] == 1);
-    let options = AskOptions { group_by: Some("till.pin".into()) };
+    let options = AskOptions::grouped_by(Some("till.pin".into()));
     let ask = || ann.ask_with_at(1, "true", &options, Some("key")).unwrap();
     let answer: Value = ask().json().unwrap();
     let id = answer["id"].as_str().unwrap();

@@ -185,6 +185,8 @@ impl Collected {
             id: query.answer_id(self.caller),
             expression: expression.clone(),
             group_by: self.asked.options.group_by.clone(),
+            since_s: self.asked.options.since_s,
+            lists: self.asked.options.lists.clone(),
             asked_at,
             answered_at,
             query: query.to_bytes(),
@@ -259,11 +261,17 @@ impl Collected {
             // Chance does not choose who switches off: whole stores close, or all their tills do.
             coverage.in_unheard_stores +=
                 if is_short { hosts.absent() as u32 } else { hosts.switched_off };
-            let [matched, failed] = [Verdict::Match, Verdict::Error].map(|verdict| {
+            let verdicts = [Verdict::Match, Verdict::Error, Verdict::Lacking];
+            let [matched, failed, lacking] = verdicts.map(|verdict| {
                 let said = |part| receipts.said(part, self.asked.index, verdict) & scope[part];
                 parts.clone().map(|part| said(part).len() as u32).sum()
             });
             coverage.failed_in_scope += failed;
+            // Only a hostile agent lacks a list where none is read. It has just failed.
+            if !self.asked.options.lists.is_empty() {
+                coverage.lacking_in_scope += lacking;
+                coverage.lacking_stores += u32::from(2 * lacking > hosts.heard);
+            }
             stores.push(StoreMatches { hosts, matched });
         }
         let missed = Missed::estimate(&stores, baseline);

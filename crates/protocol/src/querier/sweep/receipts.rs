@@ -44,6 +44,8 @@ pub struct Receipts {
 struct Findings {
     matched: Seats,
     failed: Seats,
+    /// Those of `failed` that lack a list.
+    lacking: Seats,
 }
 
 /// Receipts of one part that have been checked and decrypted.
@@ -85,7 +87,7 @@ impl Opened {
                 other_runs.push((agent, run));
             }
             if !known.is_with_leave(agent, run) {
-                let doubted = |it| if it == Verdict::Match { it } else { Verdict::Error };
+                let doubted = |it| if it == Verdict::NoMatch { Verdict::Error } else { it };
                 verdicts = (0..queries).map(|query| doubted(verdicts.get(query))).collect();
             }
             note(&mut findings, seat, verdicts);
@@ -96,7 +98,7 @@ impl Opened {
 
     /// Turns the matches of hosts that have none of these seats into failures, and returns them.
     pub fn fail_matches_outside(&mut self, query: usize, allowed: Seats) -> Vec<AgentId> {
-        let Some(Findings { matched, failed }) = self.findings.get_mut(query) else {
+        let Some(Findings { matched, failed, .. }) = self.findings.get_mut(query) else {
             return Vec::new();
         };
         let outside = *matched - allowed;
@@ -217,6 +219,7 @@ impl Receipts {
         for (known, new) in findings.iter_mut().zip(&new.findings) {
             known.matched |= new.matched;
             known.failed |= new.failed;
+            known.lacking |= new.lacking;
         }
         self.heard[new.part] |= new.seats;
         if !new.other_runs.is_empty() {
@@ -299,18 +302,19 @@ impl Receipts {
     /// `None` if the host was not heard.
     pub fn verdict(&self, agent: AgentId, query: usize) -> Option<Verdict> {
         let Place { part, seat } = self.topology.place(agent)?;
-        let all = [Verdict::NoMatch, Verdict::Match, Verdict::Error];
+        let all = [Verdict::NoMatch, Verdict::Match, Verdict::Lacking, Verdict::Error];
         all.into_iter().find(|&it| self.said(part as usize, query, it).contains(seat))
     }
 
-    /// The seats of a part whose hosts have given this verdict.
+    /// The seats of a part whose hosts have given this verdict. `Error` takes in `Lacking`.
     pub fn said(&self, part: usize, query: usize, verdict: Verdict) -> Seats {
-        let Findings { matched, failed } =
+        let Findings { matched, failed, lacking } =
             self.findings[part].get(query).copied().unwrap_or_default();
         match verdict {
             Verdict::NoMatch => self.heard[part] - matched - failed,
             Verdict::Match => self.heard[part] & matched,
             Verdict::Error => self.heard[part] & failed,
+            Verdict::Lacking => self.heard[part] & lacking,
         }
     }
 
@@ -329,6 +333,7 @@ impl Receipts {
         HostSets {
             matched: set(&|part| self.said(part, query, Verdict::Match)),
             failed: set(&|part| self.said(part, query, Verdict::Error)),
+            lacking: set(&|part| self.said(part, query, Verdict::Lacking)),
             unheard: self.agents(Presence::Unheard).collect(),
             cut_off: set(&|part| self.seats(part, Presence::Unheard) & self.cut_off[part]),
             away: set(&|part| self.seats(part, Presence::Away) - self.dormant[part]),
@@ -401,7 +406,10 @@ fn note(findings: &mut Vec<Findings>, seat: u8, verdicts: Verdicts) {
         if findings.len() <= query {
             findings.resize(query + 1, Findings::default());
         }
-        let Findings { matched, failed } = &mut findings[query];
+        let Findings { matched, failed, lacking } = &mut findings[query];
+        if verdict == Verdict::Lacking {
+            lacking.insert(seat);
+        }
         if verdict == Verdict::Match { matched } else { failed }.insert(seat);
     }
 }

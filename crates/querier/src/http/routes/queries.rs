@@ -166,7 +166,7 @@ async fn begin(
     check_groups(&ledger, &token, valid).await?;
     let timeout = ask.timeout_ms.map_or(REPLY_WITHIN, Duration::from_millis);
     let request = pipeline::Request {
-        prompt: Prompt::new(ask.expression, AskOptions { group_by }),
+        prompt: Prompt::new(ask.expression, AskOptions::grouped_by(group_by)),
         asker: token.name.clone(),
         idempotency_key: idempotency_key(headers)?,
         only_if_saved: ask.only_if_saved,

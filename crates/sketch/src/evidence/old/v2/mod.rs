@@ -153,7 +153,8 @@ impl Statement {
     }
 
     fn checker<'a>(&'a self, registry: &'a Registry) -> Result<Checker<'a>, Rejection> {
-        let wording = Wording { expression: &self.expression, group_by: self.group_by.as_deref() };
+        let wording =
+            Wording { group_by: self.group_by.as_deref(), ..self.expression.as_str().into() };
         Checker::new(registry, self.id, self.registry_version, &self.query, wording)
     }
 
