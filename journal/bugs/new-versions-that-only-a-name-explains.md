@@ -1,6 +1,6 @@
 # Some advisories number a product otherwise than its package does
 
-**State:** open
+**State:** fixed
 
 **How it shows.** Each of these is a no where the truth is yes, but for the last, which is the reverse.
 
@@ -16,6 +16,11 @@ Debian 12's and Ubuntu's `kernel` also hides its upstream patch level behind a 0
 
 **Cause.** The two texts do not say enough. `7.1.1-36` may be a revision of 7.1.1, and sudo's `1.9.5p1` really is newer than `1.9.5`. A comparison does not know its package's name.
 
-**Fix.** None yet. It needs a mark on each such package's version, from a table of names. [The guide](../../docs/questions.md#versions) says how to write these questions meanwhile.
+**Fix.** The mark on an installed version now names its product, from the package's name (`version/products.rs`). If the other side is written in that product's own numbering, the two are compared as numbers. Anything with an epoch or a distribution's revision still goes to the package's manager.
+Dates turned out to need no name, since eight digits that make a date are no ordinary revision. The kernel's mark carries the third number of the new fact `kernel_upstream`.
 
-**Test.** `a_number_after_upstreams_own_hyphen_is_no_revision` in `crates/question/tests/version_order.rs`, which is `should_panic`.
+Rewriting the installed text instead was simpler, but groups and exports would then show a version that no package manager prints. `17` is 17.0.0 and not every 17, so that `> "17"` keeps its meaning.
+
+**Left.** A product that the table lacks is ordered as before, and so are versions in osquery's rows.
+
+**Test.** `a_number_after_upstreams_own_hyphen_is_no_revision` and the four after it, in `crates/question/tests/version_order.rs`.

@@ -27,9 +27,10 @@ pub use watch::{Watcher, watch};
 pub type Facts = BTreeMap<String, Fact>;
 
 /// The facts that an agent gathers by itself, and what each holds.
-pub const KNOWN: [(&str, &str); 20] = [
+pub const KNOWN: [(&str, &str); 21] = [
     ("os", "the operating system: os.id, os.version, os.name"),
     ("kernel", "the running kernel's release"),
+    ("kernel_upstream", "the upstream release that it was built from, such as 6.1.76"),
     ("arch", "the processor's architecture"),
     ("hostname", "what the host calls itself"),
     ("booted_at", "when it started, for timestamp(booted_at)"),

@@ -6,14 +6,14 @@
 
 use crate::packed::{Edits, PackedMap};
 use crate::value::{List, Map, Value};
-use crate::version::Scheme;
+use crate::version::{Product, Rules, Scheme};
 
 /// What Linux keeps of a process's name.
 pub const KEPT_NAME_BYTES: usize = 15;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mark {
-    Version(Scheme),
+    Version(Rules),
     /// A process's name of more than [`KEPT_NAME_BYTES`], which `ps` shows cut.
     LongName,
     /// All that Linux kept of a process's name, which may have been longer.
@@ -25,11 +25,11 @@ pub enum Mark {
 
 impl Mark {
     pub const ALL: [Self; 9] = [
-        Self::Version(Scheme::Dpkg),
-        Self::Version(Scheme::Rpm),
-        Self::Version(Scheme::Apk),
-        Self::Version(Scheme::Kernel),
-        Self::Version(Scheme::Plain),
+        Self::Version(Rules::of(Scheme::Dpkg)),
+        Self::Version(Rules::of(Scheme::Rpm)),
+        Self::Version(Rules::of(Scheme::Apk)),
+        Self::Version(Rules::of(Scheme::Kernel)),
+        Self::Version(Rules::of(Scheme::Plain)),
         Self::LongName,
         Self::CutName,
         Self::Program,
@@ -43,9 +43,11 @@ pub fn mark(packed: &mut [u8]) {
     let facts = Value::Map(Map::Packed(PackedMap::new(packed)));
     let os = member(facts, "os").unwrap_or(Value::Null);
     let is_windows = text(os, "id") == Some("windows");
-    edits.mark(member(os, "version"), Mark::Version(Scheme::Plain));
+    edits.mark(member(os, "version"), Mark::Version(Rules::of(Scheme::Plain)));
     edits.mark(member(facts, "hostname"), Mark::AnyCase);
-    edits.mark(member(facts, "kernel"), Mark::Version(Scheme::Kernel));
+    let product = Product::of_kernel(text(facts, "kernel_upstream").unwrap_or_default());
+    edits.mark(member(facts, "kernel"), Mark::Version(Rules { scheme: Scheme::Kernel, product }));
+    edits.mark(member(facts, "kernel_upstream"), Mark::Version(Rules::of(Scheme::Plain)));
     mark_packages(facts, is_windows, &mut edits);
     for process in items(member(facts, "processes")) {
         let is_cut = matches!(member(process, "name_is_cut"), Some(Value::Bool(true)));
@@ -63,17 +65,24 @@ pub fn mark(packed: &mut [u8]) {
 }
 
 fn mark_packages(facts: Value<'_>, is_windows: bool, edits: &mut Edits) {
-    let by = |manager: Option<&str>| Mark::Version(Scheme::of_manager(manager.unwrap_or_default()));
+    let by = |manager: Option<&str>, name: Option<&str>| {
+        let scheme = Scheme::of_manager(manager.unwrap_or_default());
+        Mark::Version(Rules { scheme, product: Product::of_package(name.unwrap_or_default()) })
+    };
     let (oldest, newer) = (member(facts, "packages"), member(facts, "newer_packages"));
-    let usual = by(text(facts, "package_manager"));
-    for version in items(oldest).chain(items(newer).flat_map(|list| items(Some(list)))) {
-        edits.mark(Some(version), usual);
+    let usual = text(facts, "package_manager");
+    for all in [oldest, newer] {
+        let Some(Value::Map(Map::Packed(all))) = all else { continue };
+        for (name, versions) in (0..all.len()).map(|index| all.entry(index)) {
+            let mark = by(usual, str::from_utf8(name).ok());
+            items(Some(versions)).chain([versions]).for_each(|it| edits.mark(Some(it), mark));
+        }
     }
     for package in items(member(facts, "other_packages")) {
         let of = |all: Option<_>| member(all?, text(package, "name")?);
         let wanted = text(package, "version").map(str::as_bytes);
         let version = of(oldest).into_iter().chain(items(of(newer))).find(|it| it.text() == wanted);
-        edits.mark(version, by(text(package, "manager")));
+        edits.mark(version, by(text(package, "manager"), text(package, "name")));
     }
     if is_windows {
         [oldest, newer].into_iter().for_each(|map| edits.ignore_case_of_keys(map));

@@ -14,6 +14,7 @@ use serde_json::Value as Json;
 
 use crate::marks::Mark;
 use crate::value::{List, Map, Value};
+use crate::version::{Product, Rules};
 
 const NULL: u8 = 0;
 const FALSE: u8 = 1;
@@ -26,6 +27,8 @@ const LIST: u8 = 7;
 const MAP: u8 = 8;
 /// A text with the first of [`Mark::ALL`]. The others follow.
 const MARKED: u8 = 9;
+/// Added to a version's tag if the upper half of its length holds its [`Product`].
+const OF_A_PRODUCT: u8 = 0x80;
 /// The top bit of a map's count, if the case of its keys does not matter.
 const ANY_CASE: u8 = 0x80;
 
@@ -117,10 +120,18 @@ impl Edits {
 
     /// Does nothing unless `value` is a text.
     pub fn mark(&mut self, value: Option<Value<'_>>, mark: Mark) {
-        if let Some(Value::Text(text)) = value {
-            let tag = MARKED + Mark::ALL.iter().take_while(|it| **it != mark).count() as u8;
-            self.bytes.push((text.as_ptr().addr() - self.start - WORD - 1, tag));
+        let Some(Value::Text(text)) = value else { return };
+        let (mark, product) = match mark {
+            Mark::Version(rules) => (Mark::Version(Rules::of(rules.scheme)), rules.product),
+            _ => (mark, Product::Other),
+        };
+        let tag = MARKED + Mark::ALL.iter().take_while(|it| **it != mark).count() as u8;
+        let at = text.as_ptr().addr() - self.start - WORD - 1;
+        if product == Product::Other || text.len() > u16::MAX.into() {
+            return self.bytes.push((at, tag));
         }
+        let [low, high] = product.to_bits().to_le_bytes();
+        self.bytes.extend([(at, tag | OF_A_PRODUCT), (at + 3, low), (at + 4, high)]);
     }
 
     /// Does nothing unless `value` is a map.
@@ -232,8 +243,19 @@ fn read_value(bytes: &[u8]) -> Value<'_> {
         TEXT => Value::Text(read_text(rest).0),
         LIST => Value::List(List::Packed(PackedList(rest))),
         MAP => Value::Map(Map::Packed(PackedMap(rest))),
+        tag @ OF_A_PRODUCT.. => read_version_of_a_product(tag - OF_A_PRODUCT, rest),
         tag => Value::Marked(read_text(rest).0, Mark::ALL[usize::from(tag - MARKED)]),
     }
+}
+
+#[cold]
+fn read_version_of_a_product(tag: u8, bytes: &[u8]) -> Value<'_> {
+    let [length, product] = [0, 2].map(|at| u16::from_le_bytes(read_array(&bytes[at..])));
+    let mut mark = Mark::ALL[usize::from(tag - MARKED)];
+    if let Mark::Version(rules) = &mut mark {
+        rules.product = Product::from_bits(product);
+    }
+    Value::Marked(&bytes[WORD..][..length.into()], mark)
 }
 
 /// The text, and whatever follows it.

@@ -40,6 +40,9 @@ impl Spelled {
         {
             parts.extend(short.map(|root| Part::AnyCase([root, key].concat())));
         }
+        if let [Part::AnyCase(encoded)] = &parts[..] {
+            parts.extend(spelling::domain_in_own_alphabet(encoded).map(Part::AnyCase));
+        }
         let plain = spelling::refang(text);
         if plain != text && !matches!(parts[..], [Part::AnyCase(_), ..] if meaning.is_some()) {
             parts.push(Part::Refanged(plain.into()));
@@ -62,13 +65,13 @@ fn part(text: &str) -> Option<Part> {
     let hyphenated = spelling::with_hyphens(text);
     let is_of_a_cve = spelling::strip_prefix_in_any_case(&hyphenated, "cve-")
         .is_some_and(|rest| rest.bytes().all(|it| it.is_ascii_digit() || it == b'-'));
-    let is_end_of_a_domain = plain.starts_with('.')
-        && matches!(Meaning::of(&format!("a{plain}")), Some(Meaning::Domain(_)));
     let is_hex = plain.bytes().all(|it| it.is_ascii_hexdigit() || b":.-".contains(&it));
     if is_of_a_cve {
         Some(Part::AnyCase(hyphenated))
-    } else if is_end_of_a_domain {
-        Some(Part::AnyCase(plain.into()))
+    } else if plain.starts_with('.')
+        && let Some(Meaning::Domain(name)) = Meaning::of(&format!("a{plain}"))
+    {
+        Some(Part::AnyCase(if plain.is_ascii() { plain.into() } else { name[1..].into() }))
     } else if is_hex && plain.contains(|it: char| it.is_ascii_alphabetic() || it == ':') {
         Some(Part::OfAValue(shortened(&plain)))
     } else {

@@ -13,6 +13,7 @@ use crate::version;
 /// The rate for work that examines each byte separately.
 pub const SCANNED_BYTES_PER_STEP: usize = 4;
 const SEARCH_SETUP_STEPS: usize = 4;
+const STEPS_PER_BYTE_OF_A_FOREIGN_DOMAIN: usize = 12;
 /// What stands for the half of a letter at the end of a cut name.
 const HALF_A_LETTER: &[u8] = "\u{fffd}".as_bytes();
 
@@ -83,7 +84,14 @@ pub fn pay_for_reading<'a>(text: &'a [u8], meter: &Meter) -> Outcome<'static, &'
 #[inline]
 fn covers(literal: &Spelled, text: &[u8], meter: &Meter) -> Outcome<'static, bool> {
     Ok(match &literal.meaning {
-        Some(meaning) => meaning.may_cover(text) && meaning.covers(pay_for_reading(text, meter)?),
+        Some(meaning) if !meaning.may_cover(text) => false,
+        Some(meaning) => {
+            let text = pay_for_reading(text, meter)?;
+            if matches!(meaning, Meaning::Domain(_)) && spelling::may_be_a_foreign_domain(text) {
+                meter.spend(STEPS_PER_BYTE_OF_A_FOREIGN_DOMAIN * text.len())?;
+            }
+            meaning.covers(text)
+        }
         None => literal.refanged().is_some_and(|it| it.as_bytes() == text),
     })
 }
@@ -94,7 +102,11 @@ fn is_also_known_as<'a>(value: Value<'a>, other: Value<'a>, meter: &Meter) -> Ou
         // A version such as 1.2.3.4 is no address.
         Value::Spelled(_) if matches!(other, Marked(_, Mark::Version(_))) => Ok(false),
         Value::Spelled(literal) => covers(literal, asked, meter),
-        Marked(text, Mark::Version(_)) if !version::may_be_equal(text, asked, meter)? => Ok(false),
+        Marked(text, Mark::Version(rules))
+            if !version::may_be_equal((text, rules), asked, meter)? =>
+        {
+            Ok(false)
+        }
         Marked(_, Mark::Version(_)) => match version::order(value, other, meter) {
             Err(Failure::OverBudget) => Err(Failure::OverBudget),
             order => Ok(order.is_ok_and(|it| it.is_eq())),
@@ -201,6 +213,10 @@ fn search_in_any_case(
     meter: &Meter,
 ) -> Outcome<'static, bool> {
     if !part.is_ascii() {
+        meter.spend_bulk(text.len())?;
+        if text.is_ascii() {
+            return Ok(false);
+        }
         meter.spend(2 * (text.len() + part.len()))?;
         let [text, part] = [text, part].map(|it| String::from_utf8_lossy(it).to_lowercase());
         return find(text.as_bytes(), part.as_bytes(), place, meter);

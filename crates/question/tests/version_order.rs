@@ -153,11 +153,104 @@ fn an_upstream_version_is_read_as_its_authors_spell_it() {
     );
 }
 
-/// See journal/bugs/new-versions-that-only-a-name-explains.md.
+/// Each line is an installed version, and then comparisons that hold of it.
+fn check_product(manager: &str, name: &str, lines: &str) {
+    let fact = format!("packages['{name}']");
+    let sides = [
+        [&fact, "LITERAL"],
+        [&format!("version({fact})"), "version(LITERAL)"],
+        ["packages.map(name, packages[name])[0]", "LITERAL"],
+    ];
+    for mut words in lines.lines().map(str::split_whitespace) {
+        let host = host(json!({"package_manager": manager, "packages": {name: words.next()}}));
+        for (sign, literal) in words.map(|it| it.split_at(1)) {
+            check(&host, &sides, literal, sign.cmp("="));
+        }
+    }
+}
+
 #[test]
-#[should_panic(expected = "7.1.1-36")]
 fn a_number_after_upstreams_own_hyphen_is_no_revision() {
-    check_packages("dpkg", &[("8:7.1.1.29+dfsg1-1", Less, "7.1.1-36")]);
+    let holds = "<7.1.1-36 =7.1.1-29 >7.1.1-9 =7.1.1 >6.9.13-40 <7.1.2-0 =7.1.1.29 <7.1.1.30";
+    for (manager, name, installed) in [
+        ("dpkg", "imagemagick-7.q16", "8:7.1.1.29+dfsg1-1 <8:7.1.1.29+dfsg1-2"),
+        ("dpkg", "libmagickcore-7.q16-10", "8:7.1.1.29+dfsg1-1"),
+        ("rpm", "ImageMagick-libs", "1:7.1.1.29-2.fc40 <7.1.1.29-3.fc40 >7.1.1.29-1"),
+        ("apk", "imagemagick", "7.1.1.29-r0 <7.1.1.29-r1"),
+        ("windows", "ImageMagick 7.1.1-29 Q16-HDRI (64-bit)", "7.1.1.29"),
+    ] {
+        check_product(manager, name, &format!("{installed} {holds}"));
+    }
+    check_product("dpkg", "graphicsmagick", "7.1.1.29-1 >7.1.1-36");
+}
+
+#[test]
+fn openbsds_release_covers_its_portable_ones_and_sudos_does_not() {
+    let holds = "=9.7 <9.8 >9.6 =9.7p1 <9.7p2";
+    check_product("dpkg", "openssh-server", &format!("1:9.7p1-7 <1:9.7p1-8 {holds}"));
+    check_product("rpm", "openssh", &format!("9.7p1-1.el10 {holds}"));
+    check_product("apk", "openssh-client", &format!("9.7_p1-r4 {holds}"));
+    check_product("dpkg", "opensmtpd", "6.6.1p1-5 =6.6.1 <6.6.2");
+    check_product("dpkg", "sudo", "1.9.5p1-1 >1.9.5");
+}
+
+#[test]
+fn a_java_release_is_the_same_in_each_vendors_numbering() {
+    let of_8 = "=8u392 =1.8.0_392 =8.0.392 =8u392-b08 =8u392-ga =1.8.x =8.x <8u401 <1.8.0_401 \
+        <1.8.0_401-b10 >8u381 >8u91 >1.7.0_401 >7u401 >1.8 <9 <11.0.21 <17.0.9+9";
+    let of_17 = "=17.0.9 =17.0.9+9 =17.x <17.0.10 <17.0.10+7 >17.0.8.1 >17 >8u401 >1.8.0_401 <21";
+    for (manager, name, installed, holds) in [
+        ("dpkg", "openjdk-8-jre-headless", "8u392-ga-1~22.04 <8u392-ga-2", of_8),
+        ("rpm", "java-1.8.0-openjdk", "1:1.8.0.392.b08-4.el8 <1.8.0.392.b08-5.el8", of_8),
+        ("rpm", "java-1.8.0-amazon-corretto", "1:1.8.0_392.b08-1.amzn2", of_8),
+        ("rpm", "jdk1.8", "2000:1.8.0_392-fcs", of_8),
+        ("apk", "openjdk8-jre", "8.392.08-r0", of_8),
+        ("dpkg", "temurin-8-jdk", "8.0.392.0.0+8", of_8),
+        ("windows", "Java 8 Update 392 (64-bit)", "8.0.3920.13", of_8),
+        (
+            "windows",
+            "Java 8 Update 91",
+            "8.0.910.14",
+            "=8u91 <8u101 =8.0.910.14 <8.0.1010 >8.0.770",
+        ),
+        ("windows", "Eclipse Temurin JDK with Hotspot 8u392-b08 (x64)", "8.0.392.8", of_8),
+        ("rpm", "java-17-openjdk", "1:17.0.9.0.9-2.el9 <17.0.9.1 =17.0.9.0.9", of_17),
+        ("dpkg", "openjdk-17-jre", "17.0.9+9-1~deb12u1 <17.0.9+11 <17.0.9+9-2", of_17),
+        ("apk", "openjdk17", "17.0.9_p9-r0", of_17),
+        ("windows", "Java(TM) SE Development Kit 17.0.9 (64-bit)", "17.0.9.0", of_17),
+        ("dpkg", "openjdk-21-jdk", "21~35ea-1", "<21 >20.0.2"),
+        ("dpkg", "openjdk-11-jre", "11.0.20.1+1-0ubuntu1", "=11.0.20.1 =11.0.20 <11.0.21"),
+        ("dpkg", "default-jre", "2:1.17-74", "=1.17 <1.17-75"),
+    ] {
+        check_product(manager, name, &format!("{installed} {holds}"));
+    }
+}
+
+#[test]
+fn a_date_is_the_same_however_it_is_joined_on() {
+    let holds = "<6.4-20231001 =6.4-20230625 >6.4-20230408 <6.5-20200101 >6.3-20240101";
+    check_product("dpkg", "libtinfo6", &format!("6.4+20230625-2 {holds}\n6.4-4 <6.4-20230408"));
+    check_product(
+        "rpm",
+        "ncurses",
+        &format!("6.4-7.20230625.fc39 {holds}\n6.4.20230625-1 {holds}"),
+    );
+    check_product("apk", "ncurses", &format!("6.4_p20230625-r0 {holds}"));
+    check_product("dpkg", "libedit2", "3.1-20221030-2 =3.1-20221030 <3.1-20230828 >3.1-20210910");
+    let holds = "<2023-12-01 =2023-03-11 >2022-12-31 =2023.03.11 =20230311 <20230706";
+    for installed in ["20230311", "20230311ubuntu0.22.04.1", "2023.03.11-1"] {
+        check_product("dpkg", "p", &format!("{installed} {holds}"));
+    }
+}
+
+#[test]
+fn a_kernel_that_hides_its_upstream_release_is_ordered_by_it() {
+    let host = host(json!({"kernel": "6.1.0-18-amd64", "kernel_upstream": "6.1.76"}));
+    for word in ">6.1.50 =6.1.76 <6.1.77 <6.2 >5.15.300 =6.1.x =6.1.0-18 <6.1.0-20".split(' ') {
+        check(&host, &[["kernel", "LITERAL"]], &word[1..], word[..1].cmp("="));
+    }
+    assert_eq!(ask(&host, "string(kernel) == '6.1.0-18-amd64' && size(kernel) == 14"), Ok(true));
+    assert_eq!(ask(&host, "kernel_upstream < '6.1.100'"), Ok(true));
 }
 
 #[test]

@@ -9,7 +9,7 @@ use serde_json::Value;
 use super::{Reader, facts};
 use crate::{Facts, platform};
 
-pub const NAMES: &[&str] = &["os", "kernel", "arch", "hostname", "booted_at"];
+pub const NAMES: &[&str] = &["os", "kernel", "kernel_upstream", "arch", "hostname", "booted_at"];
 
 /// Holds the root of the host's file system.
 pub struct System(pub PathBuf);
@@ -19,16 +19,20 @@ pub struct Description {
     /// Has `id`, `version` and `name`.
     pub os: Value,
     pub kernel: String,
+    /// The release that the kernel was built from, as its authors number it.
+    pub kernel_upstream: String,
     pub hostname: String,
     pub booted_at_s: i64,
 }
 
 impl Reader for System {
     fn read(&mut self) -> Result<Facts> {
-        let Description { os, kernel, hostname, booted_at_s } = platform::describe_system(&self.0)?;
+        let Description { os, kernel, kernel_upstream, hostname, booted_at_s } =
+            platform::describe_system(&self.0)?;
         Ok(facts([
             ("os", os),
             ("kernel", kernel.into()),
+            ("kernel_upstream", kernel_upstream.into()),
             ("arch", std::env::consts::ARCH.into()),
             ("hostname", hostname.into()),
             ("booted_at", Timestamp::from_second(booted_at_s)?.to_string().into()),

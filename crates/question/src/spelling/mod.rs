@@ -4,12 +4,16 @@
 
 mod address;
 mod cve;
+mod domain;
 
 use std::borrow::Cow;
 
 pub use self::address::Addresses;
 pub(crate) use self::cve::cve;
 pub use self::cve::{cves_in, cves_in_field};
+use self::domain::domain;
+pub use self::domain::domain_in_ascii;
+pub(crate) use self::domain::{domain_in_own_alphabet, may_be_a_foreign_domain};
 
 /// No hash, CVE or domain is longer.
 pub(crate) const MAX_BYTES: usize = 512;
@@ -33,12 +37,6 @@ const DEFANGED: [(&str, &str); 14] = [
 /// The digits of MD5, SHA-1 and the SHA-2s, and of a MAC address.
 const HEX_LENGTHS: [usize; 7] = [12, 32, 40, 56, 64, 96, 128];
 const HEX_LABELS: [&str; 7] = ["0x", "md5:", "sha1:", "sha224:", "sha256:", "sha384:", "sha512:"];
-/// A dotted name is a domain if it ends in one of these, or in two letters that are not among the
-/// next. Any other may be a file's name, in which case matters.
-const GENERIC_DOMAINS: &str = "com net org edu gov mil int info biz xyz top site online club shop \
-    store cloud tech live icu pro space website link click onion local internal lan example test";
-const FILE_ENDINGS: &str = "am bz cc cs db el go gz hs in js ko la md mk ml mo pl pm po ps py rb \
-    rc rs sh so ts xz";
 const WINDOWS_ROOTS: [&str; 2] = [r"\\", "hkey_"];
 /// What Windows' own programs may put before a drive's letter.
 const DEVICE_PREFIXES: [&str; 2] = [r"\\?\", r"\??\"];
@@ -61,7 +59,7 @@ pub enum Meaning {
     Cve(String),
     /// A Suricata rule's ID, as `sid:2027501`.
     Sid(String),
-    /// In lower case, with no final dot.
+    /// In lower case, with `xn--` labels and no final dot.
     Domain(String),
     /// A path or a key of the registry, in lower case, with backslashes and its root in full.
     WindowsPath(String),
@@ -93,7 +91,9 @@ impl Meaning {
             Self::Hex(digits) => is(digits, hex_digits),
             Self::Cve(id) => is(id, cve),
             Self::Sid(id) => is(id, sid),
-            Self::Domain(name) => is_short && bare_domain(&refang(text)).eq_ignore_ascii_case(name),
+            Self::Domain(name) => {
+                is_short && domain_in_ascii(&refang(text)).eq_ignore_ascii_case(name)
+            }
             Self::WindowsPath(path) => is(path, windows_path),
         }
     }
@@ -177,22 +177,6 @@ fn sid(text: &str) -> Option<String> {
     };
     let id = strip_prefix_in_any_case(text, "sid:").or_else(logged)?;
     Some(format!("sid:{}", id.trim_end_matches(';').trim().parse::<u32>().ok()?))
-}
-
-fn domain(text: &str) -> Option<String> {
-    let plain = refang(text);
-    let name = bare_domain(&plain).to_ascii_lowercase();
-    let is_letter = |it: u8| it.is_ascii_alphanumeric() || matches!(it, b'-' | b'_');
-    let is_name = name.split('.').all(|label| !label.is_empty() && label.bytes().all(is_letter));
-    let last = name.rsplit_once('.')?.1;
-    let is_in = |list: &str| list.split_whitespace().any(|it| it == last);
-    let is_certain =
-        plain != text || is_in(GENERIC_DOMAINS) || last.len() == 2 && !is_in(FILE_ENDINGS);
-    (is_name && is_certain && last.bytes().all(|it| it.is_ascii_alphabetic())).then_some(name)
-}
-
-fn bare_domain(name: &str) -> &str {
-    name.strip_suffix('.').unwrap_or(name)
 }
 
 fn windows_path(text: &str) -> Option<String> {

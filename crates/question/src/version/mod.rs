@@ -1,14 +1,17 @@
 //! Versions, which order by number and not by letter, so that 7.10 comes after 7.2.
 //!
 //! A package is ordered as its own manager would (`scheme`). An advisory seldom gives an epoch or a
-//! revision, so what the question's side leaves out is not compared (`parts`).
+//! revision, so what the question's side leaves out is not compared (`parts`). A few products
+//! have a numbering of their own (`products`).
 
 mod parts;
+mod products;
 mod scheme;
 
 use std::cmp::Ordering;
 
 use self::parts::Parts;
+pub use self::products::Product;
 pub use self::scheme::Scheme;
 use crate::error::{Failure, Outcome};
 use crate::marks::Mark;
@@ -18,12 +21,25 @@ use crate::value::Value;
 const SETUP_STEPS: usize = 16;
 const BYTES_PER_STEP: usize = 2;
 
+/// How an installed version is ordered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rules {
+    pub scheme: Scheme,
+    pub product: Product,
+}
+
+impl Rules {
+    pub const fn of(scheme: Scheme) -> Self {
+        Self { scheme, product: Product::Other }
+    }
+}
+
 /// Where a version comes from, which says how much of it may have been left out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Origin {
     Question,
     Fact,
-    Installed(Scheme),
+    Installed(Rules),
 }
 
 impl Origin {
@@ -36,7 +52,8 @@ impl Origin {
 /// How two installed versions order, or `None` if either is not a version.
 pub fn compare_versions(scheme: Scheme, left: &str, right: &str) -> Option<Ordering> {
     let [left, right] = [left, right].map(|it| as_version(it.as_bytes()));
-    Some(compare((left?, Origin::Installed(scheme)), (right?, Origin::Installed(scheme))))
+    let origin = Origin::Installed(Rules::of(scheme));
+    Some(compare((left?, origin), (right?, origin)))
 }
 
 pub fn parse<'a>(value: Value<'a>, meter: &Meter) -> Outcome<'a, Value<'a>> {
@@ -47,12 +64,18 @@ pub fn parse<'a>(value: Value<'a>, meter: &Meter) -> Outcome<'a, Value<'a>> {
 pub fn order<'a>(left: Value<'a>, right: Value<'a>, meter: &Meter) -> Outcome<'a, Ordering> {
     let (left, right) = (read(left, meter)?, read(right, meter)?);
     meter.spend(SETUP_STEPS + (left.0.len() + right.0.len()) / BYTES_PER_STEP)?;
-    Ok(compare(left, right))
+    let by_product = products::order(left, right)
+        .or_else(|| products::order(right, left).map(Ordering::reverse));
+    Ok(by_product.unwrap_or_else(|| compare(left, right)))
 }
 
 /// False if the two are certainly not the same version, going by their first numbers. It spares a
 /// pass over all of a host's packages most of its cost.
-pub fn may_be_equal(left: &[u8], right: &[u8], meter: &Meter) -> Outcome<'static, bool> {
+pub fn may_be_equal(
+    (left, rules): (&[u8], Rules),
+    right: &[u8],
+    meter: &Meter,
+) -> Outcome<'static, bool> {
     meter.spend(2 + (left.len() + right.len()) / 16)?;
     let numbers = |text| {
         let text = without_epoch(text).unwrap_or(text);
@@ -61,7 +84,10 @@ pub fn may_be_equal(left: &[u8], right: &[u8], meter: &Meter) -> Outcome<'static
         numbers.take(3).map(|it| &it[it.iter().take_while(|it| **it == b'0').count()..])
     };
     let is_renumbered = |text: &[u8]| text.windows(6).any(|it| it == b"really");
+    let is_date = |text| numbers(text).next().is_some_and(|it| it.len() == 8);
     Ok(numbers(left).zip(numbers(right)).all(|(ours, theirs)| ours == theirs)
+        || rules.product != Product::Other
+        || is_date(left) != is_date(right)
         || is_renumbered(left)
         || is_renumbered(right))
 }
@@ -75,7 +101,8 @@ pub fn without_epoch(text: &[u8]) -> Option<&[u8]> {
 
 fn compare(left: (&str, Origin), right: (&str, Origin)) -> Ordering {
     let scheme = match (left.1, right.1) {
-        (Origin::Installed(scheme), _) | (_, Origin::Installed(scheme))
+        (Origin::Installed(Rules { scheme, .. }), _)
+        | (_, Origin::Installed(Rules { scheme, .. }))
             if scheme != Scheme::Plain =>
         {
             scheme
@@ -109,7 +136,7 @@ fn compare(left: (&str, Origin), right: (&str, Origin)) -> Ordering {
 fn read<'a>(value: Value<'a>, meter: &Meter) -> Outcome<'a, (&'a str, Origin)> {
     let (text, origin) = match value {
         Value::Version(text, origin) => return Ok((text, origin)),
-        Value::Marked(text, Mark::Version(scheme)) => (text, Origin::Installed(scheme)),
+        Value::Marked(text, Mark::Version(rules)) => (text, Origin::Installed(rules)),
         Value::Spelled(literal) => (literal.text.as_bytes(), Origin::Question),
         Value::Text(text) | Value::Marked(text, _) => (text, Origin::Fact),
         other => return Err(Failure::WrongType("version", other.kind(), None)),

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use super::{Origin, Scheme, without_epoch};
+use super::{Origin, Rules, Scheme, without_epoch};
 
 /// The words with which a version comes before its release, as in `2.0-beta9`.
 const PRE_RELEASES: [&str; 11] =
@@ -32,7 +32,8 @@ impl<'a> Parts<'a> {
     pub fn of(text: &'a str, origin: Origin, scheme: Scheme) -> Self {
         let start = without_epoch(text.as_bytes()).map_or(0, |rest| text.len() - rest.len());
         let (epoch, whole) = (text[..start].strip_suffix(':'), &text[start..]);
-        let is_managed = matches!(origin, Origin::Installed(Scheme::Dpkg | Scheme::Rpm));
+        let is_managed =
+            matches!(origin, Origin::Installed(Rules { scheme: Scheme::Dpkg | Scheme::Rpm, .. }));
         let mut hyphens = memchr::memchr_iter(b'-', whole.as_bytes());
         let is_revision = |at: &usize| is_managed || !is_pre_release(&whole[at + 1..]);
         let hyphen = match scheme {

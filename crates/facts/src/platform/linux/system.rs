@@ -19,12 +19,25 @@ pub fn describe_system(root: &Path) -> Result<Description> {
         .lines()
         .find_map(|line| line.strip_prefix("btime ")?.parse().ok())
         .context("/proc/stat gives no boot time")?;
+    let kernel = read("proc/sys/kernel/osrelease")?.trim().to_owned();
+    let builds = ["proc/version_signature", "proc/sys/kernel/version"].map(read);
     Ok(Description {
+        kernel_upstream: upstream(&kernel, builds.iter().flatten()).into(),
         os: read_release(root),
-        kernel: read("proc/sys/kernel/osrelease")?.trim().into(),
+        kernel,
         hostname: read("proc/sys/kernel/hostname")?.trim().into(),
         booted_at_s,
     })
+}
+
+/// Debian and Ubuntu call every kernel of a series `6.1.0-N`, and name its real release in the
+/// description of its build.
+fn upstream<'a>(kernel: &'a str, builds: impl Iterator<Item = &'a String>) -> &'a str {
+    let numbers = |text: &'a str| text.split(|it: char| !it.is_ascii_digit() && it != '.').next();
+    let shown = numbers(kernel).unwrap_or(kernel);
+    let Some(series) = shown.strip_suffix('0').filter(|it| it.ends_with('.')) else { return shown };
+    let mut words = builds.flat_map(|it| it.split_whitespace()).filter_map(numbers);
+    words.find(|it| it.starts_with(series) && *it != shown).unwrap_or(shown)
 }
 
 /// Has no members if the file is there and cannot be read, since the defaults would deny its system.
@@ -55,6 +68,18 @@ fn operating_system(release: &str) -> Value {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_upstream_release_is_found_where_each_distribution_keeps_it() {
+        for (kernel, build, expected) in [
+            ("6.1.0-18-amd64", "#1 SMP PREEMPT_DYNAMIC Debian 6.1.76-1 (2024-02-01)", "6.1.76"),
+            ("5.15.0-91-generic", "Ubuntu 5.15.0-91.101-generic 5.15.131\n", "5.15.131"),
+            ("5.14.0-362.el9.x86_64", "#1 SMP Tue Nov 7 14:54:22 EST 2023", "5.14.0"),
+            ("6.6.10-0-lts", "#1-Alpine SMP", "6.6.10"),
+        ] {
+            assert_eq!(upstream(kernel, [&build.to_owned()].into_iter()), expected);
+        }
+    }
 
     #[test]
     fn a_release_file_that_cannot_be_read_gives_no_default() {

@@ -1,0 +1,46 @@
+//! Domains, in any case and any alphabet.
+
+use std::borrow::Cow;
+
+use idna::AsciiDenyList;
+
+use super::{MAX_BYTES, refang};
+
+/// A dotted name is a domain if it ends in one of these, in another alphabet, or in two letters
+/// that are not among the next. Any other may be a file's name, in which case matters.
+const GENERIC_DOMAINS: &str = "com net org edu gov mil int info biz xyz top site online club shop \
+    store cloud tech live icu pro space website link click onion local internal lan example test";
+const FILE_ENDINGS: &str = "am bz cc cs db el go gz hs in js ko la md mk ml mo pl pm po ps py rb \
+    rc rs sh so ts xz";
+/// What starts a label that stands for one in another alphabet.
+const ENCODED: &str = "xn--";
+
+/// A name as DNS carries it: with `xn--` labels, and no final dot. ASCII keeps its case.
+pub fn domain_in_ascii(name: &str) -> Cow<'_, str> {
+    let name = name.strip_suffix(['.', '。']).unwrap_or(name);
+    let encode = || idna::domain_to_ascii_cow(name.as_bytes(), AsciiDenyList::URL).ok();
+    may_be_a_foreign_domain(name).then(encode).flatten().unwrap_or(name.into())
+}
+
+/// The name in its own alphabet, if it has `xn--` labels.
+pub(crate) fn domain_in_own_alphabet(name: &str) -> Option<String> {
+    let (decoded, outcome) = name.contains(ENCODED).then(|| idna::domain_to_unicode(name))?;
+    outcome.ok().map(|()| decoded)
+}
+
+pub(crate) fn may_be_a_foreign_domain(text: &str) -> bool {
+    text.len() <= MAX_BYTES && !text.is_ascii() && !text.trim().contains([' ', '/', '\\'])
+}
+
+pub(super) fn domain(text: &str) -> Option<String> {
+    let plain = refang(text);
+    let name = domain_in_ascii(&plain).to_ascii_lowercase();
+    let is_letter = |it: u8| it.is_ascii_alphanumeric() || matches!(it, b'-' | b'_');
+    let is_name = name.split('.').all(|label| !label.is_empty() && label.bytes().all(is_letter));
+    let last = name.rsplit_once('.')?.1;
+    let is_in = |list: &str| list.split_whitespace().any(|it| it == last);
+    let is_certain =
+        plain != text || is_in(GENERIC_DOMAINS) || last.len() == 2 && !is_in(FILE_ENDINGS);
+    let has_ending = is_certain && last.bytes().all(|it| it.is_ascii_alphabetic());
+    (is_name && (has_ending || last.starts_with(ENCODED))).then_some(name)
+}
