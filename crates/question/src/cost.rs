@@ -48,7 +48,11 @@ impl Estimate {
             Node::Fact(_) => Size { length: SMALL_FACT_LENGTH, inner_length: SMALL_FACT_LENGTH },
             Node::Variable(variable) => self.variables[*variable],
             Node::Field(map, _) => self.visit(map, times).item(),
-            Node::Has(operand, _) | Node::Not(operand) | Node::Matches(operand, _) => {
+            Node::Has(operand, _)
+            | Node::Not(operand)
+            | Node::Matches(operand, _)
+            | Node::InList(operand, _)
+            | Node::Hits(operand) => {
                 self.visit(operand, times);
                 Size::SCALAR
             }

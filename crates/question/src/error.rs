@@ -38,6 +38,8 @@ pub enum EvalError {
     MissingFact(String),
     #[error("there is no key `{0}`; test for one with `\"KEY\" in MAP`")]
     MissingKey(String),
+    #[error("this host does not have the list `{0}` yet")]
+    MissingList(String),
     #[error("`{operation}` does not apply to {types}")]
     WrongType { operation: &'static str, types: String },
     /// Division by zero, an overflow, an index out of range, text that is not a number...
@@ -59,6 +61,7 @@ pub enum EvalError {
 pub(crate) enum Failure<'a> {
     MissingFact(&'a [u8]),
     MissingKey(&'a [u8]),
+    MissingList(&'a [u8]),
     WrongType(&'static str, Kind, Option<Kind>),
     OutOfRange(&'static str),
     OverBudget,
@@ -75,6 +78,7 @@ impl From<Failure<'_>> for EvalError {
         };
         match failure {
             Failure::MissingFact(fact) => Self::MissingFact(name(fact)),
+            Failure::MissingList(list) => Self::MissingList(name(list)),
             Failure::MissingKey(key) => Self::MissingKey(name(key)),
             Failure::WrongType(operation, only, None) => {
                 Self::WrongType { operation, types: only.name().into() }

@@ -3,10 +3,11 @@
 use crate::error::{EvalError, Failure, Outcome};
 use crate::functions::Function;
 use crate::gaps::{self, Gaps};
-use crate::host::Host;
 use crate::installed::Choices;
 use crate::kind::Kind;
 use crate::library::MAX_ARGUMENTS;
+use crate::list::hits::{Hits, NOTING_STEPS};
+use crate::list::{self, Lists};
 use crate::marks::Mark;
 use crate::meter::Meter;
 use crate::operators::{self, Operator};
@@ -18,7 +19,7 @@ use crate::version::without_epoch;
 pub fn verdict<'a>(
     plan: &'a Node,
     reads_packages: bool,
-    host: &'a Host,
+    given: Given<'a>,
     gaps: Option<&'a Gaps<'a>>,
     meter: &'a Meter,
 ) -> Result<bool, EvalError> {
@@ -26,21 +27,16 @@ pub fn verdict<'a>(
         Value::Bool(matches) => Ok(matches),
         other => Err(EvalError::NotBoolean(other.kind().name())),
     };
-    if truth(gaps::value(plan, host.facts(), gaps, meter)?)? {
+    if truth(gaps::value(plan, given, gaps, meter)?)? {
         return Ok(true);
     }
     // A no must hold for every combination of the installed versions that it depends on.
-    let Some(choices) = &Choices::of(host.facts()).filter(|_| reads_packages) else {
+    let Some(choices) = &Choices::of(given.facts).filter(|_| reads_packages) else {
         return Ok(false);
     };
     let gaps = gaps.map(Gaps::afresh);
     loop {
-        if truth(gaps::value(
-            plan,
-            Versioned { facts: host.facts(), choices },
-            gaps.as_ref(),
-            meter,
-        )?)? {
+        if truth(gaps::value(plan, Versioned { given, choices }, gaps.as_ref(), meter)?)? {
             return Err(EvalError::SeveralVersions);
         }
         if !choices.try_next(0) {
@@ -62,6 +58,16 @@ pub fn value<'a>(
 pub trait Scope<'a>: Copy {
     fn fact(self, name: &'a [u8], meter: &Meter) -> Outcome<'a, Value<'a>>;
 
+    fn list(self, name: &'a str) -> Outcome<'a, &'a list::List<'a>> {
+        Err(Failure::MissingList(name.as_bytes()))
+    }
+
+    /// `None` unless the entries that are found are wanted.
+    #[inline(always)]
+    fn hits(self) -> Option<&'a Hits> {
+        None
+    }
+
     /// Fails if the loop variable's value is unknown, which happens only in partial evaluation.
     fn check_variable(self, _variable: usize) -> Outcome<'a, ()> {
         Ok(())
@@ -80,17 +86,58 @@ pub trait Scope<'a>: Copy {
     }
 }
 
+/// A host's facts and its lists.
+#[derive(Clone, Copy)]
+pub struct Given<'a> {
+    pub facts: PackedMap<'a>,
+    pub lists: Lists<'a>,
+}
+
+impl<'a> Scope<'a> for Given<'a> {
+    #[inline(always)]
+    fn fact(self, name: &'a [u8], meter: &Meter) -> Outcome<'a, Value<'a>> {
+        self.facts.fact(name, meter)
+    }
+
+    fn list(self, name: &'a str) -> Outcome<'a, &'a list::List<'a>> {
+        let found = self.lists.iter().find(|it| it.0 == name);
+        found.map(|it| &it.1).ok_or(Failure::MissingList(name.as_bytes()))
+    }
+}
+
+/// The same, with a note of each entry that is found.
+#[derive(Clone, Copy)]
+pub struct Noting<'a>(pub Given<'a>, pub &'a Hits);
+
+impl<'a> Scope<'a> for Noting<'a> {
+    fn fact(self, name: &'a [u8], meter: &Meter) -> Outcome<'a, Value<'a>> {
+        self.0.fact(name, meter)
+    }
+
+    fn list(self, name: &'a str) -> Outcome<'a, &'a list::List<'a>> {
+        self.0.list(name)
+    }
+
+    fn hits(self) -> Option<&'a Hits> {
+        Some(self.1)
+    }
+}
+
 /// A host's facts, with one choice among the versions of each package that has several.
 #[derive(Clone, Copy)]
 struct Versioned<'a> {
-    facts: PackedMap<'a>,
+    given: Given<'a>,
     choices: &'a Choices<'a>,
 }
 
 impl<'a> Scope<'a> for Versioned<'a> {
     #[inline(always)]
     fn fact(self, name: &'a [u8], meter: &Meter) -> Outcome<'a, Value<'a>> {
-        self.facts.fact(name, meter)
+        self.given.fact(name, meter)
+    }
+
+    fn list(self, name: &'a str) -> Outcome<'a, &'a list::List<'a>> {
+        self.given.list(name)
     }
 
     fn choices(self) -> Option<&'a Choices<'a>> {
@@ -179,7 +226,20 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
                 other => Err(Failure::WrongType("matches", other.kind(), None)),
             },
             Node::Loop(body) => self.run_loop(body),
+            Node::InList(value, name) => self.is_in_list(value, name),
+            Node::Hits(_) => Err(Failure::WrongType("hits", Kind::Bool, None)),
         }
+    }
+
+    #[inline(never)]
+    fn is_in_list(&mut self, value: &'a Node, name: &'a str) -> Outcome<'a, Value<'a>> {
+        let list = self.scope.list(name)?;
+        let found = list.find(self.value(value)?, self.meter)?;
+        if let (Some(hits), Some(key)) = (self.scope.hits(), &found) {
+            self.meter.spend(NOTING_STEPS + key.len())?;
+            hits.note(list.entry(key));
+        }
+        Ok(Value::Bool(found.is_some()))
     }
 
     fn truth(&mut self, node: &'a Node, operation: &'static str) -> Outcome<'a, bool> {
@@ -239,18 +299,19 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
             Value::Map(map) => map.keys(),
             other => return Err(Failure::WrongType(body.goal.name(), other.kind(), None)),
         };
+        let hits = self.scope.hits();
         match &body.goal {
-            Goal::All => settle(false, range.items().map(|item| self.admits(body, item))),
-            Goal::Exists => settle(true, range.items().map(|item| self.admits(body, item))),
+            Goal::All => settle(false, hits, range.items().map(|item| self.admits(body, item))),
+            Goal::Exists => settle(true, hits, range.items().map(|item| self.admits(body, item))),
             Goal::ExistsOne => {
-                let counts = range.items().map(|item| self.admits(body, item).map(usize::from));
+                let counts = range.items().map(|item| self.selects(body, item).map(usize::from));
                 Ok(Value::Bool(counts.sum::<Outcome<'a, usize>>()? == 1))
             }
             Goal::Collect(result) => {
                 let results = self.meter.allocate(range.len(), Value::Null)?;
                 let mut length = 0;
                 for item in range.items() {
-                    if self.admits(body, item)? {
+                    if self.selects(body, item)? {
                         results[length] = self.value(result)?;
                         length += 1;
                     }
@@ -271,6 +332,14 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
         }
     }
 
+    /// Like [`Self::admits`], for a loop on which an item that is not admitted has no effect.
+    fn selects(&mut self, body: &'a Loop, item: Value<'a>) -> Outcome<'a, bool> {
+        match self.scope.hits() {
+            Some(hits) => hits.keep_if_true(|| self.admits(body, item)),
+            None => self.admits(body, item),
+        }
+    }
+
     fn join(
         &mut self,
         decisive: bool,
@@ -278,7 +347,8 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
         operation: &'static str,
     ) -> Outcome<'a, Value<'a>> {
         let Some(choices) = self.scope.choices() else {
-            return settle(decisive, operands.iter().map(|it| self.truth(it, operation)));
+            let hits = self.scope.hits();
+            return settle(decisive, hits, operands.iter().map(|it| self.truth(it, operation)));
         };
         let before = choices.len();
         let first = self.truth(&operands[0], operation);
@@ -294,16 +364,21 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
         } else if is_settled {
             choices.truncate(between);
         }
-        settle(decisive, [first, second].into_iter())
+        settle(decisive, None, [first, second].into_iter())
     }
 }
 
 /// CEL's commutative `&&` and `||`: an operand equal to `decisive` decides the result, even if
 /// other operands fail.
+#[inline]
 fn settle<'a>(
     decisive: bool,
+    hits: Option<&Hits>,
     operands: impl Iterator<Item = Outcome<'a, bool>>,
 ) -> Outcome<'a, Value<'a>> {
+    if let Some(hits) = hits {
+        return hits.settle(decisive, operands);
+    }
     let mut first_failure = None;
     for operand in operands {
         match operand {

@@ -63,7 +63,7 @@ static CALENDAR: [[Function; 2]; 10] = [
 ];
 
 /// Macros and special forms, with their usage. They reach [`find`] only when they are misused.
-const SPECIAL_FORMS: [(&str, &str); 8] = [
+const SPECIAL_FORMS: [(&str, &str); 9] = [
     ("all", "LIST.all(x, CONDITION)"),
     ("exists", "LIST.exists(x, CONDITION)"),
     ("exists_one", "LIST.exists_one(x, CONDITION)"),
@@ -72,6 +72,7 @@ const SPECIAL_FORMS: [(&str, &str); 8] = [
     ("has", "has(MAP.key)"),
     ("matches", "TEXT.matches(\"PATTERN\")"),
     ("dyn", "dyn(VALUE)"),
+    ("hits", "hits(CONDITION), as the whole of `group_by`"),
 ];
 
 /// The function with this name and signature, or advice on what to call instead.

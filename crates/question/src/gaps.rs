@@ -227,6 +227,10 @@ impl<'a, S: Scope<'a>> Scope<'a> for WithGaps<'a, S> {
         self.0.fact(name, meter)
     }
 
+    fn list(self, name: &'a str) -> Outcome<'a, &'a crate::list::List<'a>> {
+        self.0.list(name)
+    }
+
     fn choices(self) -> Option<&'a Choices<'a>> {
         self.0.choices()
     }

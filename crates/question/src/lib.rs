@@ -16,6 +16,7 @@
 //! make it costly either. Conversions and calendars go back to the `cel` crate (`library`).
 //! Text is compared letter for letter, unless the question spells a value that has other spellings
 //! (`spelled`), or the host's fact is a version or a name (`marks`). `texts` compares those.
+//! `list` has the published lists, which are too long to write in a question.
 //! `partial` works out what the labels alone say about a host that has not answered.
 
 mod cause;
@@ -34,6 +35,7 @@ mod kind;
 mod labels;
 mod library;
 mod lint;
+pub mod list;
 mod lower;
 mod marks;
 mod meter;
@@ -58,6 +60,7 @@ pub use fact::Fact;
 pub use gaps::FACT_GAPS;
 pub use host::Host;
 pub use lint::{Lint, lint};
+pub use list::Lists;
 pub use partial::Prospect;
 pub use signature_sources::SIGNATURE_SOURCES;
 pub use suggest::nearest;
@@ -72,6 +75,8 @@ pub struct Question {
     plan: plan::Node,
     names: Vec<String>,
     reads_packages: bool,
+    /// In order, each once.
+    lists: Vec<String>,
     /// Only a querier needs it.
     shared: std::sync::OnceLock<partial::Shared>,
     /// Only a host that has gaps needs it.
@@ -88,6 +93,7 @@ impl Question {
         cost::check(&plan).map_err(|message| QuestionError::at(expression, 0, message))?;
         let reads_packages = names.iter().any(|it| it == "packages");
         Ok(Self {
+            lists: list::uses::names(&plan),
             plan,
             names,
             reads_packages,
@@ -98,19 +104,42 @@ impl Question {
 
     /// Whether the host matches. The same question and host always give the same result.
     pub fn evaluate(&self, host: &Host) -> Result<bool, EvalError> {
-        let (meter, gaps) = (meter::Meter::new(), self.gaps(host));
-        evaluate::verdict(&self.plan, self.reads_packages, host, gaps.as_ref(), &meter)
+        self.evaluate_with(host, &[])
+    }
+
+    /// Like [`Self::evaluate`]. A host that lacks one of the question's lists never says no.
+    pub fn evaluate_with(&self, host: &Host, lists: Lists<'_>) -> Result<bool, EvalError> {
+        let ((given, meter), gaps) = (begin(host, lists), self.gaps(host, lists));
+        let verdict =
+            evaluate::verdict(&self.plan, self.reads_packages, given, gaps.as_ref(), &meter);
+        match self.lists.iter().find(|name| lists.iter().all(|it| it.0 != *name)) {
+            Some(name) if verdict != Ok(true) => Err(EvalError::MissingList(name.clone())),
+            _ => verdict,
+        }
+    }
+
+    /// The entries of lists that make the host match, in order: all that the budget allows to find.
+    pub fn hits(&self, host: &Host, lists: Lists<'_>) -> Result<Vec<String>, EvalError> {
+        let ((given, meter), hits) = (begin(host, lists), list::hits::Hits::default());
+        let condition = if let plan::Node::Hits(it) = &self.plan { it } else { &self.plan };
+        let value = evaluate::value(condition, evaluate::Noting(given, &hits), &meter)?;
+        Ok(if matches!(value, value::Value::Bool(true)) { hits.take() } else { Vec::new() })
     }
 
     #[inline(always)]
-    fn gaps<'a>(&self, host: &'a Host) -> Option<gaps::Gaps<'a>> {
+    fn gaps<'a>(&self, host: &'a Host, lists: Lists<'_>) -> Option<gaps::Gaps<'a>> {
         let sought = || self.sought.get_or_init(|| signature_sources::Sought::by_loops(&self.plan));
-        host.may_have_gaps().then(|| gaps::Gaps::of(host.facts(), &self.names, *sought()))?
+        host.may_have_gaps()
+            .then(|| gaps::Gaps::of(host.facts(), &self.names, sought().with(lists)))?
     }
 
     /// Like [`Self::evaluate`], with what an analyst needs to know of a failure.
     pub fn explain(&self, host: &Host) -> Result<bool, Cause> {
-        self.evaluate(host).map_err(|error| cause::of(error, &self.plan, host))
+        self.explain_with(host, &[])
+    }
+
+    pub fn explain_with(&self, host: &Host, lists: Lists<'_>) -> Result<bool, Cause> {
+        self.evaluate_with(host, lists).map_err(|error| cause::of(error, &self.plan, host))
     }
 
     /// A few made-up hosts that match, with these labels unless it asks for others. There are none
@@ -125,8 +154,31 @@ impl Question {
     /// The first `limit` bytes of the JSON of the expression's value on the host, whatever its
     /// type. Versions, times and bytes are written as strings.
     pub fn value_as_json(&self, host: &Host, limit: usize) -> Result<String, EvalError> {
-        let (meter, gaps) = (meter::Meter::new(), self.gaps(host));
-        Ok(json::start_of(gaps::value(&self.plan, host.facts(), gaps.as_ref(), &meter)?, limit))
+        self.value_as_json_with(host, &[], limit)
+    }
+
+    pub fn value_as_json_with(
+        &self,
+        host: &Host,
+        lists: Lists<'_>,
+        limit: usize,
+    ) -> Result<String, EvalError> {
+        if let plan::Node::Hits(_) = self.plan {
+            let mut json = serde_json::Value::from(self.hits(host, lists)?).to_string();
+            json.truncate(json.floor_char_boundary(limit));
+            return Ok(json);
+        }
+        let ((given, meter), gaps) = (begin(host, lists), self.gaps(host, lists));
+        Ok(json::start_of(gaps::value(&self.plan, given, gaps.as_ref(), &meter)?, limit))
+    }
+
+    /// The names of the published lists that it reads, in order, each once.
+    pub fn lists(&self) -> &[String] {
+        &self.lists
+    }
+
+    pub fn list_uses(&self) -> Vec<list::ListUse<'_>> {
+        list::uses::all(&self.plan)
     }
 
     /// The facts and labels that the question reads, once each, in order of appearance.
@@ -161,7 +213,7 @@ impl Question {
 
     /// Whether its verdict can depend on anything but a host's labels.
     pub fn reads_facts(&self) -> bool {
-        self.facts().next().is_some()
+        self.facts().next().is_some() || !self.lists.is_empty()
     }
 
     /// Whether it reads this one of [`Host::LABELS`].
@@ -186,4 +238,10 @@ impl Question {
         *steps -= allowed - meter.steps_left();
         prospect
     }
+}
+
+/// What one evaluation starts with.
+#[inline(always)]
+fn begin<'a>(host: &'a Host, lists: Lists<'a>) -> (evaluate::Given<'a>, meter::Meter) {
+    (evaluate::Given { facts: host.facts(), lists }, meter::Meter::new())
 }

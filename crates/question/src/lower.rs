@@ -7,6 +7,7 @@ use cel::common::ast::{
 
 use crate::host::Host;
 use crate::kind::Kind;
+use crate::list::uses::LISTS;
 use crate::operators::Operator;
 use crate::pattern::PatternBudget;
 use crate::plan::{Goal, Loop, MAX_NESTED_LOOPS, Node};
@@ -15,6 +16,9 @@ use crate::value::Literal;
 use crate::{functions, version};
 
 pub const TOO_DEEP: &str = "the question is nested too deeply; flatten it";
+
+const ONLY_WITH_IN: &str = "a list can only be searched: write `VALUE in lists.NAME`, as in \
+    `signatures.exists(s, s in lists.NAME)`, or `lists[\"NAME\"]` if the name has a hyphen or a dot";
 
 /// Bounds the recursion depth of every function that walks a plan.
 const MAX_DEPTH: usize = 100;
@@ -57,6 +61,7 @@ impl<'a> Lowering<'a> {
         self.depth += 1;
         let node = match &tree.expr {
             Expr::Literal(value) => Node::Literal(self.literal(value)),
+            Expr::Ident(_) if self.is_lists(tree) => return Err(mistake(tree, ONLY_WITH_IN)),
             Expr::Ident(name) => self.name(name),
             Expr::Select(select) => {
                 let map = self.node(&select.operand)?;
@@ -100,6 +105,27 @@ impl<'a> Lowering<'a> {
         Node::Fact(name.as_bytes().into())
     }
 
+    fn is_lists(&self, tree: &IdedExpr) -> bool {
+        let Expr::Ident(name) = &tree.expr else { return false };
+        name.trim_start_matches('.') == LISTS && !self.variables.contains(&name.as_str())
+    }
+
+    /// The name in `lists.NAME` or `lists["NAME"]`.
+    fn name_of_list(&self, tree: &'a IdedExpr) -> Option<&'a str> {
+        let (map, name): (_, &str) = match &tree.expr {
+            Expr::Select(select) if !select.test => (&*select.operand, &select.field),
+            Expr::Call(call)
+                if call.func_name == symbols::INDEX
+                    && let [map, key] = &call.args[..]
+                    && let Expr::Literal(LiteralValue::String(name)) = &key.expr =>
+            {
+                (map, name.inner())
+            }
+            _ => return None,
+        };
+        self.is_lists(map).then_some(name)
+    }
+
     fn list(&mut self, items: &'a [IdedExpr]) -> Result<Node, Mistake> {
         let literals = items.iter().map(|item| match &item.expr {
             Expr::Literal(value) => Some(self.literal(value)),
@@ -129,6 +155,12 @@ impl<'a> Lowering<'a> {
             (symbols::LOGICAL_OR, [left, right]) => Node::Or(self.pair(left, right)?),
             (symbols::CONDITIONAL, [test, yes, no]) => {
                 Node::Conditional(Box::new([self.node(test)?, self.node(yes)?, self.node(no)?]))
+            }
+            (symbols::IN, [value, list]) if let Some(name) = self.name_of_list(list) => {
+                Node::InList(Box::new(self.node(value)?), name.into())
+            }
+            ("hits", [condition]) if self.depth == 1 && call.target.is_none() => {
+                Node::Hits(Box::new(self.node(condition)?))
             }
             (_, [left, right]) if let Some(operator) = Operator::named(name) => {
                 operation(operator, self.pair(left, right)?)

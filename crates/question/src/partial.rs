@@ -9,6 +9,7 @@ use self::Prospect::{Open, RuledOut, Spoiled};
 use crate::error::{Failure, Outcome};
 use crate::evaluate::{self, Scope};
 use crate::host::Host;
+use crate::list::List;
 use crate::meter::Meter;
 use crate::plan::{Goal, Loop, Node};
 use crate::value::Value;
@@ -160,6 +161,10 @@ impl<'a> Scope<'a> for Labels<'a> {
             Some(index) => Ok(Value::Text(self.labels[index].as_bytes())),
             None => self.unknown(),
         }
+    }
+
+    fn list(self, _: &'a str) -> Outcome<'a, &'a List<'a>> {
+        self.unknown()
     }
 
     fn check_variable(self, variable: usize) -> Outcome<'a, ()> {

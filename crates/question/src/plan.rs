@@ -30,6 +30,10 @@ pub enum Node {
     Call(&'static Function, Box<[Node]>),
     Matches(Box<Node>, Box<Pattern>),
     Loop(Box<Loop>),
+    /// `VALUE in lists.NAME`.
+    InList(Box<Node>, Box<str>),
+    /// `hits(CONDITION)`, which is only ever a whole plan.
+    Hits(Box<Node>),
 }
 
 #[derive(Debug)]
@@ -54,7 +58,12 @@ impl Node {
     pub fn children(&self) -> Vec<&Self> {
         match self {
             Self::Fact(_) | Self::Literal(_) | Self::Literals(_) | Self::Variable(_) => Vec::new(),
-            Self::Field(one, _) | Self::Has(one, _) | Self::Not(one) | Self::Matches(one, _) => {
+            Self::Field(one, _)
+            | Self::Has(one, _)
+            | Self::Not(one)
+            | Self::Matches(one, _)
+            | Self::InList(one, _)
+            | Self::Hits(one) => {
                 vec![one]
             }
             Self::And(both) | Self::Or(both) | Self::Operator(_, both) => both.iter().collect(),

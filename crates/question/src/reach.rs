@@ -57,7 +57,9 @@ impl<'a> Walk<'a> {
                 return self.holds(&one[0]).and(Ok(None));
             }
             Node::Literal(_) | Node::Literals(_) => &[],
-            Node::Not(one) | Node::Matches(one, _) => std::slice::from_ref(one),
+            Node::Not(one) | Node::Matches(one, _) | Node::InList(one, _) | Node::Hits(one) => {
+                std::slice::from_ref(one)
+            }
             Node::And(both) | Node::Or(both) | Node::Operator(_, both) => &both[..],
             Node::Conditional(three) => &three[..],
             Node::List(all) | Node::Map(all) | Node::Call(_, all) => all,

@@ -4,6 +4,7 @@
 //! Either may name a CVE, so a host that has one of the two answers for those.
 
 use crate::error::Outcome;
+use crate::list::Lists;
 use crate::meter::Meter;
 use crate::operators::Operator;
 use crate::packed::PackedMap;
@@ -47,6 +48,8 @@ impl Source {
 pub struct Sought {
     alert: bool,
     rule: bool,
+    /// Whatever the question's lists hold is sought too.
+    listed: bool,
 }
 
 impl Sought {
@@ -54,21 +57,37 @@ impl Sought {
         if source == Source::Suricata { self.alert } else { self.rule }
     }
 
+    pub fn with(self, lists: Lists<'_>) -> Self {
+        Self::any(lists.iter().filter(|_| self.listed).map(|it| it.1.sought).chain([self]))
+    }
+
+    pub fn to_byte(self) -> u8 {
+        u8::from(self.alert) | u8::from(self.rule) << 1
+    }
+
+    pub fn from_byte(byte: u8) -> Self {
+        Self { alert: byte & 1 > 0, rule: byte & 2 > 0, listed: false }
+    }
+
     pub fn paid_for<'a>(name: Value<'a>, meter: &Meter) -> Outcome<'a, Self> {
         let Some(name) = name.text() else { return Ok(Self::default()) };
         meter.spend(8 + name.len() / 2).map(|()| Self::whole(name))
     }
 
-    fn whole(name: &[u8]) -> Self {
+    pub fn whole(name: &[u8]) -> Self {
         let is_word = name.iter().all(|it| it.is_ascii_alphanumeric() || *it == b'_');
         let is_cve = str::from_utf8(name).ok().and_then(spelling::cve).is_some();
-        if is_cve { Self::default() } else { Self { alert: !is_word, rule: is_word } }
+        if is_cve {
+            Self::default()
+        } else {
+            Self { alert: !is_word, rule: is_word, listed: false }
+        }
     }
 
     /// Any text can be part of an alert's.
     fn part(text: &[u8]) -> Self {
         let may_be_cve = text.iter().all(|it| b"CVEcve-".contains(it) || it.is_ascii_digit());
-        Self { alert: text == b"sid" || !may_be_cve && Self::whole(text).alert, rule: false }
+        Self { alert: text == b"sid" || !may_be_cve && Self::whole(text).alert, ..Self::default() }
     }
 
     /// What the plan's loops over `signatures` look for, going by the texts in them.
@@ -97,12 +116,17 @@ impl Sought {
             Node::Operator(Operator::Equal | Operator::NotEqual | Operator::In, _) => {
                 within(Self::whole)
             }
+            Node::InList(..) => Self { listed: true, ..within(Self::whole) },
             _ => within(Self::part),
         }
     }
 
-    fn any(all: impl Iterator<Item = Self>) -> Self {
-        let both = |a: Self, b: Self| Self { alert: a.alert || b.alert, rule: a.rule || b.rule };
+    pub fn any(all: impl Iterator<Item = Self>) -> Self {
+        let both = |a: Self, b: Self| Self {
+            alert: a.alert || b.alert,
+            rule: a.rule || b.rule,
+            listed: a.listed || b.listed,
+        };
         all.fold(Self::default(), both)
     }
 }

@@ -1,0 +1,140 @@
+//! Looks a host's value up in a list, at a cost that hardly grows with the list.
+
+use super::kind::{address_key, domain_key, hash_key, in_common};
+use super::table::Key;
+use super::{List, ListKind, host_in};
+use crate::error::{Failure, Outcome};
+use crate::kind::Kind;
+use crate::marks::Mark;
+use crate::meter::Meter;
+use crate::operators;
+use crate::spelled::Spelled;
+use crate::spelling::{self, Addresses, domain_in_ascii, refang};
+use crate::texts::{self, SCANNED_BYTES_PER_STEP};
+use crate::value::Value;
+
+/// What a search of the largest list takes.
+pub const SEARCH_STEPS: usize = 20;
+/// Working out what an unusual spelling stands for takes these, and a step for each byte.
+const READING_STEPS: usize = 40;
+/// For each byte of a name in another alphabet.
+const ALPHABET_STEPS: usize = 8;
+
+impl List<'_> {
+    /// The key of an entry that is `value`, or holds it.
+    pub(crate) fn find(&self, value: Value<'_>, meter: &Meter) -> Outcome<'static, Option<Key>> {
+        let text = match value {
+            Value::Int(it) if self.kind == ListKind::Text => {
+                return self.find(Value::Text(it.to_string().as_bytes()), meter);
+            }
+            Value::Version(text, _) => text.as_bytes(),
+            _ => value.text().ok_or(Failure::WrongType("in", value.kind(), Some(Kind::List)))?,
+        };
+        meter.spend(text.len() / SCANNED_BYTES_PER_STEP)?;
+        let text = str::from_utf8(text).unwrap_or_default();
+        match self.kind {
+            ListKind::Addresses => self.holder(address_in(text, meter)?, meter),
+            ListKind::Domains => self.find_domain(text, meter),
+            ListKind::Hashes => {
+                if text.len() != 64 || !text.bytes().all(|it| it.is_ascii_hexdigit()) {
+                    pay_for_reading(text, meter)?;
+                }
+                self.holder(hash_key(text), meter)
+            }
+            ListKind::Text => self.find_text(value, text, meter),
+        }
+    }
+
+    pub(crate) fn entry(&self, key: &[u8]) -> String {
+        self.kind.entry(key)
+    }
+
+    fn holder(&self, probe: Option<Key>, meter: &Meter) -> Outcome<'static, Option<Key>> {
+        meter.spend(SEARCH_STEPS)?;
+        let Some(mut probe) = probe else { return Ok(None) };
+        let length = probe.len();
+        if self.kind == ListKind::Addresses {
+            // A range that starts at this address sorts after it.
+            probe.resize(2 * length, u8::MAX);
+        }
+        Ok(self.searched.floor(&probe).filter(|key| self.kind.covers(key, &probe[..length])))
+    }
+
+    fn find_domain(&self, text: &str, meter: &Meter) -> Outcome<'static, Option<Key>> {
+        // This comes first, since a subdomain that smuggles data out may have any bytes.
+        let found = self.holder(Some(domain_key(text.as_bytes())), meter)?;
+        if found.is_some()
+            || text.bytes().all(|it| it.is_ascii_alphanumeric() || b".-_".contains(&it))
+        {
+            return Ok(found);
+        }
+        pay_for_reading(text, meter)?;
+        let plain = refang(text.trim());
+        // Label by label, so that one which cannot be encoded spoils no other.
+        let labels = host_in(&plain).split(['.', '。', '．', '｡']).map(domain_in_ascii);
+        self.holder(Some(domain_key(Vec::from_iter(labels).join(".").as_bytes())), meter)
+    }
+
+    /// Finds what `value in ["a", "b"]` would, by comparing only the entries that may be equal.
+    fn find_text(
+        &self,
+        value: Value<'_>,
+        text: &str,
+        meter: &Meter,
+    ) -> Outcome<'static, Option<Key>> {
+        pay_for_reading(text, meter)?;
+        for start in starts_of_keys(value, text) {
+            meter.spend(SEARCH_STEPS)?;
+            for key in self.searched.starting_with(start.as_bytes()) {
+                let entry = self.entry(&key);
+                pay_for_reading(&entry, meter)?;
+                match operators::equal(value, Value::Spelled(&Spelled::new(&entry)), meter) {
+                    Ok(true) => return Ok(Some(key)),
+                    Err(Failure::OverBudget) => return Err(Failure::OverBudget),
+                    _ => {}
+                }
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn starts_of_keys(value: Value<'_>, text: &str) -> Vec<String> {
+    let whole = |text: &str| in_common(text) + "\0";
+    let mut starts = vec![whole(text)];
+    match value {
+        // Versions that are equal need have no letter in common.
+        Value::Version(..) | Value::Marked(_, Mark::Version(_)) => starts.push(String::new()),
+        Value::Marked(_, Mark::LongName | Mark::CutName) => {
+            let cut = String::from_utf8_lossy(texts::cut(text.as_bytes()));
+            starts.push(cut.trim().trim_end_matches('.').to_lowercase());
+        }
+        Value::Marked(_, Mark::Program) => {
+            starts.extend(text.rsplit_once('.').map(|it| whole(it.0)))
+        }
+        _ => {}
+    }
+    // An interface's address has a mask.
+    starts.extend(
+        text.split_once('/').filter(|it| Addresses::parse(it.0).is_some()).map(|it| whole(it.0)),
+    );
+    if !text.is_ascii() {
+        starts.push(whole(&domain_in_ascii(text)));
+    }
+    starts
+}
+
+fn address_in(text: &str, meter: &Meter) -> Outcome<'static, Option<Key>> {
+    if let Ok(address) = text.parse::<std::net::IpAddr>() {
+        return Ok(Some(address_key(address.to_canonical())));
+    }
+    pay_for_reading(text, meter)?;
+    Ok(Addresses::parse(host_in(&refang(text.trim()))).map(|it| address_key(it.first)))
+}
+
+fn pay_for_reading(text: &str, meter: &Meter) -> Outcome<'static, ()> {
+    let is_name = text.len() <= spelling::MAX_BYTES;
+    meter.spend(
+        READING_STEPS + text.len() * if is_name && !text.is_ascii() { ALPHABET_STEPS } else { 1 },
+    )
+}
