@@ -50,6 +50,7 @@ put /usr/share/doc/tallyproof/examples/rsyslog rsyslog/*
 put /usr/share/doc/tallyproof-agent/examples config/agent.toml systemd/read-all-files.conf systemd/unprivileged.conf
 
 # Installing starts nothing, an upgrade restarts what was running, and removing stops it.
+# The recorder is not restarted, since that would put a gap in every host's record.
 # $1 is how many versions of the package will be left.
 %post
 systemd-sysusers tallyproof.conf
@@ -66,7 +67,7 @@ systemd-sysusers tallyproof-agent.conf
 [ ! -d /run/systemd/system ] || systemctl daemon-reload || :
 
 %preun agent
-[ "$1" != 0 ] || [ ! -d /run/systemd/system ] || systemctl disable --now tallyproof-agent || :
+[ "$1" != 0 ] || [ ! -d /run/systemd/system ] || systemctl disable --now tallyproof-agent tallyproof-recorder || :
 
 %postun agent
 [ "$1" = 0 ] || [ ! -d /run/systemd/system ] || systemctl try-restart tallyproof-agent || :
@@ -86,10 +87,12 @@ systemd-sysusers tallyproof-agent.conf
 %files agent
 %license LICENSE
 /usr/bin/tallyproof-agent
+/usr/bin/tallyproof-recorder
 /usr/libexec/tallyproof
 %dir /etc/tallyproof
 %dir /etc/tallyproof/facts.d
 %{units}/tallyproof-agent*.service
+%{units}/tallyproof-recorder.service
 %{units}/sleep.target.wants/tallyproof-agent-sleep.service
 %{dispatcher}/50-tallyproof
 %{dispatcher}/pre-down.d/50-tallyproof

@@ -111,8 +111,9 @@ fn answer_as(
         tallyproof_facts::watch(&facts, Some(indicators.scans())).context("cannot gather facts")?;
     let mut findings = FindingsReporter::new(waker.clone());
     let mut why = WhyReporter::new(waker.clone());
-    let new_facts =
-        || watcher.changed().map(|facts| Arc::new(Host::from_facts(&host, &store, &region, facts)));
+    let record = tallyproof_facts::record(&facts);
+    let as_host = |all| Host::from_facts(&host, &store, &region, all).with_record(record.clone());
+    let new_facts = || watcher.changed().map(as_host).map(Arc::new);
     let refresh = |agent: &mut Agent| {
         if let Some(host) = new_facts() {
             agent.set_host(host);

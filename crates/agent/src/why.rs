@@ -77,13 +77,14 @@ fn send(
     let route = format!("/v1/why/{digest:032x}");
     let request: WhyRequest = client.get(&route)?.success()?.json()?;
     ensure!(request.digest() == digest, "a querier sent another question than it signed for");
-    let report = report(&request.expression, host, problems).shortened();
+    let report = report(&request, host, problems).shortened();
     client.put(&route, &report)?.success().map(drop)
 }
 
 /// `problems` says why each of the agent's own facts is missing, if it is.
-fn report(expression: &str, host: &Host, problems: &BTreeMap<&str, String>) -> WhyReport {
-    let (verdict, cause, detail) = match Question::compile(expression).map(|it| it.explain(host)) {
+fn report(request: &WhyRequest, host: &Host, problems: &BTreeMap<&str, String>) -> WhyReport {
+    let explain = |it: Question| it.explain(&it.during(host, request.since_s));
+    let (verdict, cause, detail) = match Question::compile(&request.expression).map(explain) {
         Ok(Ok(true)) => (HostVerdict::Match, None, None),
         Ok(Ok(false)) => (HostVerdict::NoMatch, None, None),
         Ok(Err(cause)) => {

@@ -17,6 +17,7 @@ pub mod keys;
 pub mod monitor;
 pub mod notice;
 pub mod outages;
+pub mod period;
 pub mod restore;
 pub mod rollout;
 pub mod signed_request;

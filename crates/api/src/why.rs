@@ -15,6 +15,10 @@ pub struct AskWhy {
     #[serde(rename = "where")]
     #[schema(example = "packages.nginx < \"1.24\"")]
     pub expression: String,
+    /// The period that `seen` covers, in seconds before now.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(minimum = 1, maximum = 4294967295u32)]
+    pub since_s: Option<u32>,
 }
 
 /// What a host makes of a question now. It is the host's own word, and is in no evidence.
@@ -40,6 +44,7 @@ pub enum HostVerdict {
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct WhyRequest {
     pub expression: String,
+    pub since_s: Option<u32>,
     /// Tells apart two requests about one question.
     pub nonce: u64,
 }
@@ -59,7 +64,8 @@ impl WhyRequest {
     pub fn digest(&self) -> u128 {
         let mut hasher = blake3::Hasher::new_derive_key("tallyproof why v1");
         let mut digest = [0; 16];
-        hasher.update(&self.nonce.to_le_bytes()).update(self.expression.as_bytes());
+        hasher.update(&self.nonce.to_le_bytes()).update(&self.since_s.unwrap_or(0).to_le_bytes());
+        hasher.update(self.expression.as_bytes());
         hasher.finalize_xof().fill(&mut digest);
         u128::from_le_bytes(digest)
     }

@@ -29,6 +29,7 @@ pub fn bound_s(fact: &str) -> u32 {
         "processes" | "ports" | "listeners" => 5,
         "packages" | "newer_packages" | "package_manager" | "other_packages" => 60,
         "connections" => 60,
+        "seen" => tallyproof_history::MAX_AGE_S,
         "os" | "kernel" | "kernel_upstream" | "arch" | "hostname" | "booted_at" => 120,
         "signatures" | "signature_files" | "signature_sources" => SIGNATURES_S,
         "indicators" | "indicator_scans" => INDICATORS_S,

@@ -23,6 +23,9 @@ pub struct Config {
     pub root: PathBuf,
     /// Each `*.json` file here is an object whose members become facts.
     pub directory: PathBuf,
+    /// Where `tallyproof-recorder` keeps its record.
+    #[serde(skip_serializing_if = "is_usual_history")]
+    pub history: PathBuf,
     /// Where a running agent keeps what its sources must remember across a restart.
     #[serde(skip)]
     pub data_dir: Option<PathBuf>,
@@ -101,7 +104,7 @@ impl Config {
             self.yara.iter_mut().flat_map(|yara| yara.rules.iter_mut().chain(&mut yara.paths));
         let Limits { paths, hash_paths, name_paths, .. } = &mut self.indicators;
         let scanned = paths.iter_mut().chain(hash_paths.iter_mut().flatten()).chain(name_paths);
-        [&mut self.root, &mut self.directory]
+        [&mut self.root, &mut self.directory, &mut self.history]
             .into_iter()
             .chain(osquery)
             .chain(suricata)
@@ -115,6 +118,7 @@ impl Default for Config {
         Self {
             root: "/".into(),
             directory: tallyproof_files::config_root().join("facts.d"),
+            history: tallyproof_files::data_root().join("history"),
             data_dir: None,
             process_interval_s: None,
             indicators: Limits::default(),
@@ -136,6 +140,10 @@ impl Default for SuricataConfig {
     fn default() -> Self {
         Self { log: SURICATA_LOG.into(), window_s: 24 * 3600, max_silence_s: 600 }
     }
+}
+
+fn is_usual_history(path: &PathBuf) -> bool {
+    *path == Config::default().history
 }
 
 fn is_default(limits: &Limits) -> bool {

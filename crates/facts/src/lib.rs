@@ -9,6 +9,7 @@ mod config;
 mod merge;
 mod platform;
 mod scans;
+mod seen;
 mod sources;
 mod stamp;
 mod tail;
@@ -20,14 +21,17 @@ use tallyproof_question::Fact;
 
 pub use age::max_age_s;
 pub use config::{Config, OsqueryConfig, SuricataConfig, YaraConfig};
+#[cfg(target_os = "linux")]
+pub use platform::ProcessName;
 pub use scans::Scans;
+pub use seen::record;
 pub use watch::{Watcher, watch};
 
 /// Facts by name.
 pub type Facts = BTreeMap<String, Fact>;
 
 /// The facts that an agent gathers by itself, and what each holds.
-pub const KNOWN: [(&str, &str); 21] = [
+pub const KNOWN: [(&str, &str); 22] = [
     ("os", "the operating system: os.id, os.version, os.name"),
     ("kernel", "the running kernel's release"),
     ("kernel_upstream", "the upstream release that it was built from, such as 6.1.76"),
@@ -42,6 +46,7 @@ pub const KNOWN: [(&str, &str); 21] = [
     ("ports", "TCP ports that are listening"),
     ("listeners", "listening sockets, each with protocol, address and port"),
     ("connections", "established TCP, each with local_ and remote_address and _port"),
+    ("seen", "what it did in a period: seen.processes, seen.connections and seen.domains"),
     ("osquery", "scheduled osquery queries, from name to rows"),
     ("signatures", "YARA rules that match, and recent Suricata alerts"),
     ("signature_files", "the files that the host's own YARA rules match, each with rule and path"),

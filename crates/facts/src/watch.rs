@@ -88,6 +88,8 @@ impl Watcher {
             let mut owners = owners.peekable();
             if scans::NAMES.contains(&name) {
                 return Some("its scans are turned off, or it has yet to fetch their list".into());
+            } else if name == tallyproof_question::SEEN {
+                return Some("`tallyproof-recorder`, which needs Linux, has not run there".into());
             } else if owners.peek().is_none() {
                 return Some("its agent is not set up to gather it".into());
             }

@@ -1,16 +1,19 @@
 //! Hosts and their facts, one JSON object a line.
 
+mod seen;
+
 use std::{
     collections::HashMap,
     fs::File,
     io::{BufRead, BufReader, BufWriter, Write},
     path::Path,
+    sync::Arc,
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
-use tallyproof_question::Host;
+use serde_json::{Map, Value, value::RawValue};
+use tallyproof_question::{Host, SEEN};
 
 const EXAMPLE: &str =
     r#"{"host": "s0017-pos-04", "store": "s0017", "region": "west", "facts": {"patch": "7.2"}}"#;
@@ -27,9 +30,14 @@ pub struct Entry {
 impl Entry {
     /// What this host's agent evaluates questions on.
     pub fn to_host(&self) -> Result<Host> {
-        let facts = serde_json::from_str(self.facts.get())
+        let mut facts: Map<_, _> = serde_json::from_str(self.facts.get())
             .with_context(|| format!("cannot read the facts of {}", self.host))?;
-        Ok(Host::new(&self.host, &self.store, &self.region, facts))
+        let seen = facts.get_mut(SEEN).filter(|it| it.is_object()).map(Value::take);
+        let host = Host::new(&self.host, &self.store, &self.region, facts);
+        Ok(match seen {
+            Some(seen) => host.with_record(Arc::new(seen::Listed(seen))),
+            None => host,
+        })
     }
 
     /// Whether both have the same host, store and region.

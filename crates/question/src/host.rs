@@ -2,21 +2,25 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::sync::Arc;
 
 use smallvec::SmallVec;
 
 use crate::packed::{self, PackedMap};
-use crate::{Fact, marks};
+use crate::{Fact, Record, marks};
 
 /// About a dozen small facts are stored inline, which saves a cache miss in each evaluation.
 const INLINE_BYTES: usize = 592;
 
 /// One host's labels and facts, fixed at one moment.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone)]
 pub struct Host {
     packed: SmallVec<[u8; INLINE_BYTES]>,
     /// Worked out once, so that other hosts pay for no lookup in each evaluation.
     may_have_gaps: bool,
+    /// What a question may cost on top of the usual limit, for the size of `seen`.
+    more_steps: u32,
+    record: Option<Arc<dyn Record>>,
 }
 
 impl Host {
@@ -56,8 +60,27 @@ impl Host {
         Self::packed(out.into())
     }
 
+    /// Takes `seen` from `record`, in place of any fact of that name. A question reads it through
+    /// [`Question::during`](crate::Question::during).
+    pub fn with_record(self, record: Arc<dyn Record>) -> Self {
+        Self { record: Some(record), ..self }
+    }
+
     fn packed(packed: SmallVec<[u8; INLINE_BYTES]>) -> Self {
-        Self { may_have_gaps: crate::gaps::may_have_gaps(PackedMap::new(&packed)), packed }
+        let may_have_gaps = crate::gaps::may_have_gaps(PackedMap::new(&packed));
+        Self { packed, may_have_gaps, more_steps: 0, record: None }
+    }
+
+    pub(crate) fn with_more_steps(packed: Vec<u8>, steps: usize) -> Self {
+        Self { more_steps: steps.try_into().unwrap_or(u32::MAX), ..Self::packed(packed.into()) }
+    }
+
+    pub(crate) fn more_steps(&self) -> usize {
+        self.more_steps as usize
+    }
+
+    pub(crate) fn record(&self) -> Option<&dyn Record> {
+        self.record.as_deref()
     }
 
     pub(crate) fn may_have_gaps(&self) -> bool {
@@ -74,6 +97,15 @@ impl Host {
         PackedMap::new(&self.packed)
     }
 }
+
+impl PartialEq for Host {
+    fn eq(&self, other: &Self) -> bool {
+        let record = |host: &Self| host.record.as_ref().map(|it| Arc::as_ptr(it).addr());
+        self.packed == other.packed && record(self) == record(other)
+    }
+}
+
+impl Eq for Host {}
 
 impl fmt::Debug for Host {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

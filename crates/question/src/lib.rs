@@ -46,6 +46,7 @@ mod partial;
 mod pattern;
 mod plan;
 mod reach;
+mod seen;
 mod signature_sources;
 mod spelled;
 pub mod spelling;
@@ -61,7 +62,9 @@ pub use gaps::FACT_GAPS;
 pub use host::Host;
 pub use lint::{Lint, lint};
 pub use list::Lists;
+pub use packed::extend::Cell;
 pub use partial::Prospect;
+pub use seen::{Covered, Record, Rows, SEEN, SEEN_LISTS};
 pub use signature_sources::SIGNATURE_SOURCES;
 pub use suggest::nearest;
 pub use version::{Scheme, compare_versions};
@@ -77,6 +80,7 @@ pub struct Question {
     reads_packages: bool,
     /// In order, each once.
     lists: Vec<String>,
+    reads_history: bool,
     /// Only a querier needs it.
     shared: std::sync::OnceLock<partial::Shared>,
     /// Only a host that has gaps needs it.
@@ -92,11 +96,13 @@ impl Question {
         lint::check_addresses(&tree).map_err(locate)?;
         cost::check(&plan).map_err(|message| QuestionError::at(expression, 0, message))?;
         let reads_packages = names.iter().any(|it| it == "packages");
+        let reads_history = names.iter().any(|it| it == SEEN || it == FACT_GAPS);
         Ok(Self {
             lists: list::uses::names(&plan),
             plan,
             names,
             reads_packages,
+            reads_history,
             shared: Default::default(),
             sought: Default::default(),
         })
@@ -243,5 +249,5 @@ impl Question {
 /// What one evaluation starts with.
 #[inline(always)]
 fn begin<'a>(host: &'a Host, lists: Lists<'a>) -> (evaluate::Given<'a>, meter::Meter) {
-    (evaluate::Given { facts: host.facts(), lists }, meter::Meter::new())
+    (evaluate::Given { facts: host.facts(), lists }, meter::Meter::for_host(host))
 }

@@ -49,10 +49,7 @@ pub fn mark(packed: &mut [u8]) {
     edits.mark(member(facts, "kernel"), Mark::Version(Rules { scheme: Scheme::Kernel, product }));
     edits.mark(member(facts, "kernel_upstream"), Mark::Version(Rules::of(Scheme::Plain)));
     mark_packages(facts, is_windows, &mut edits);
-    for process in items(member(facts, "processes")) {
-        let is_cut = matches!(member(process, "name_is_cut"), Some(Value::Bool(true)));
-        mark_process(process, is_windows, is_cut, &mut edits);
-    }
+    mark_processes(member(facts, "processes"), is_windows, &mut edits);
     // A query that has these two columns lists processes, and osquery restores no names.
     let is_process = |row: &Value<'_>| member(*row, "pid").and(member(*row, "name")).is_some();
     for rows in items(member(facts, "osquery")) {
@@ -62,6 +59,26 @@ pub fn mark(packed: &mut [u8]) {
         }
     }
     edits.apply(packed);
+}
+
+/// Marks `seen`, among facts whose others are marked already.
+pub fn mark_seen(packed: &mut [u8]) {
+    let mut edits = Edits::of(packed);
+    let facts = Value::Map(Map::Packed(PackedMap::new(packed)));
+    let is_windows = member(facts, "os").and_then(|os| text(os, "id")) == Some("windows");
+    let seen = member(facts, crate::SEEN).unwrap_or(Value::Null);
+    mark_processes(member(seen, "processes"), is_windows, &mut edits);
+    for domain in items(member(seen, "domains")) {
+        edits.mark(member(domain, "name"), Mark::AnyCase);
+    }
+    edits.apply(packed);
+}
+
+fn mark_processes(list: Option<Value<'_>>, is_windows: bool, edits: &mut Edits) {
+    for process in items(list) {
+        let is_cut = matches!(member(process, "name_is_cut"), Some(Value::Bool(true)));
+        mark_process(process, is_windows, is_cut, edits);
+    }
 }
 
 fn mark_packages(facts: Value<'_>, is_windows: bool, edits: &mut Edits) {

@@ -5,6 +5,7 @@ use std::cell::Cell;
 
 use bumpalo::Bump;
 
+use crate::Host;
 use crate::error::{Failure, Outcome};
 
 /// A step is meant to take 10 ns or so. The `worst_questions` example checks the total.
@@ -24,6 +25,12 @@ pub struct Meter {
 impl Meter {
     pub fn new() -> Self {
         Self::with_at_most(MAX_STEPS)
+    }
+
+    pub fn for_host(host: &Host) -> Self {
+        let [steps_left, bytes_left] =
+            [MAX_STEPS, MAX_SCRATCH_BYTES].map(|it| Cell::new(it + host.more_steps()));
+        Self { steps_left, bytes_left, scratch: Bump::new() }
     }
 
     pub fn with_at_most(steps: usize) -> Self {

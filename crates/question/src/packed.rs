@@ -10,6 +10,8 @@
 //! Counts, lengths and offsets take 4 bytes, and an offset is from the start of its list or map.
 //! These bytes never leave the process, so the readers trust them.
 
+pub mod extend;
+
 use serde_json::Value as Json;
 
 use crate::marks::Mark;
@@ -177,16 +179,9 @@ pub fn write_list<V>(
     write: impl Fn(V, &mut Vec<u8>),
     out: &mut Vec<u8>,
 ) {
-    out.push(LIST);
-    let start = out.len();
-    let mut offsets = Vec::new();
-    for item in items {
-        offsets.push(out.len() - start);
-        write(item, out);
-    }
-    let index_bytes = WORD * (1 + offsets.len());
-    let index = offsets.iter().flat_map(|offset| word(index_bytes + offset));
-    out.splice(start..start, word(offsets.len()).into_iter().chain(index));
+    let mut list = extend::ListWriter::new(out);
+    items.into_iter().for_each(|item| write(item, list.item()));
+    list.finish();
 }
 
 /// Writes a map without its tag, for [`PackedMap::new`].
@@ -198,15 +193,7 @@ pub fn write_entries<'a, V: 'a>(
     // Sort explicitly, because any crate in the build can turn on serde_json's `preserve_order`.
     let mut entries: Vec<_> = entries.into_iter().collect();
     entries.sort_unstable_by_key(|&(key, _)| key);
-    let start = out.len();
-    out.extend(word(entries.len()));
-    out.resize(out.len() + 2 * WORD * entries.len(), 0);
-    for (index, (key, value)) in entries.into_iter().enumerate() {
-        let row = [prefix(key.as_bytes()).to_be_bytes(), word(out.len() - start)];
-        out[start + WORD * (1 + 2 * index)..][..2 * WORD].copy_from_slice(row.as_flattened());
-        write_text(key, out);
-        write(value, out);
-    }
+    extend::write_sorted(entries.into_iter().map(|(key, value)| (&**key, value)), write, out);
 }
 
 /// The JSON that [`write_value`] was given.

@@ -7,6 +7,7 @@ use anyhow::{Result, anyhow};
 use clap::Args;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use tallyproof_api::period::seconds;
 use tallyproof_daemon::cli::default_config;
 use tallyproof_daemon::logging;
 use tallyproof_files as files;
@@ -29,6 +30,9 @@ pub struct ShowFacts {
     /// Print `true` or `false`. If the question fails on this host, say why and exit with 1
     #[arg(long, value_name = "EXPR", allow_hyphen_values = true)]
     test: Option<String>,
+    /// How far back `seen` goes, such as 12h or 7d
+    #[arg(long, value_name = "TIME", value_parser = seconds, requires = "test")]
+    since: Option<u32>,
     /// An agent's config, or a file with just its [facts] table [default: the agent's, if any]
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
@@ -60,7 +64,7 @@ impl ShowFacts {
         let facts = tallyproof_facts::collect(&settings.facts);
         let text = match question {
             Some(question) => question
-                .explain(&settings.host(facts))
+                .explain(&question.during(&settings.host(facts), self.since))
                 .map_err(|cause| anyhow!("{cause}"))?
                 .to_string(),
             None if self.json => serde_json::to_string_pretty(&facts)?,
@@ -93,7 +97,7 @@ impl Settings {
             let hostname = facts.get("hostname").and_then(Value::as_str);
             Labels { host: hostname.unwrap_or_default().into(), ..Labels::default() }
         });
-        Host::new(&host, &store, &region, facts)
+        Host::new(&host, &store, &region, facts).with_record(tallyproof_facts::record(&self.facts))
     }
 }
 

@@ -25,7 +25,8 @@ pub const OUT_OF_DATE: &str = "This may be out of date, since no querier could c
 /// The question with its options, as they would be given to `ask`.
 pub fn question(answer: &Answer) -> String {
     let by = answer.group_by.as_ref().map(|by| format!("  --by {by}")).unwrap_or_default();
-    format!("{}{by}", answer.expression)
+    let since = answer.since_s.map(|it| format!("  --since {}", crate::period::as_typed(it)));
+    format!("{}{by}{}", answer.expression, since.unwrap_or_default())
 }
 
 /// Which part of an answer the evidence proves, and which rests on the querier's word.

@@ -89,7 +89,9 @@ impl OpenedSweep {
             // A check of keys is about this agent, and not about its host.
             let may_deny =
                 !may_be_a_clone || matches!(text.prompt.errand, Some(Errand::CheckKey(_)));
-            let holds = question.and_then(|it| it.evaluate(host).ok()).filter(|&it| it || may_deny);
+            let since_s = text.prompt.options.since_s;
+            let holds = question.and_then(|it| it.evaluate(&it.during(host, since_s)).ok());
+            let holds = holds.filter(|&it| it || may_deny);
             holds.map_or(Verdict::Error, |it| if it { Verdict::Match } else { Verdict::NoMatch })
         };
         let verdict_on = |(at, text): (usize, &QuestionText)| match self.questions.get(at) {
@@ -111,7 +113,9 @@ impl OpenedSweep {
         definitions: Option<&Definitions>,
     ) -> Option<GroupValue> {
         self.texts[query].means(definitions)[1].then_some(())?;
-        let json = self.groupings[query].as_ref()?.value_as_json(host, GroupValue::BYTES);
+        let grouping = self.groupings[query].as_ref()?;
+        let host = grouping.during(host, self.texts[query].prompt.options.since_s);
+        let json = grouping.value_as_json(&host, GroupValue::BYTES);
         Some(GroupValue::new(&json.ok()?))
     }
 }

@@ -86,7 +86,7 @@ pub async fn check_where(
 ) -> Result<(), Refusal> {
     // An expression that does not compile is refused later, with what is wrong with it.
     let Ok(question) = Question::compile(expression) else { return Ok(()) };
-    if !Hidden::from(ledger, token)?.0.iter().any(|path| question.reads(path)) {
+    if !Hidden::from(ledger, token)?.0.iter().any(|path| question.reads_now_or_seen(path)) {
         return Ok(());
     }
     catch_up.await;
@@ -98,7 +98,10 @@ pub fn check_question(ledger: &Ledger, token: &Token, question: &Question) -> Re
     if token.may_see_sensitive() {
         return Ok(());
     }
-    match list(ledger)?.difference(&searchable(ledger)?).find(|path| question.reads(path)) {
+    match list(ledger)?
+        .difference(&searchable(ledger)?)
+        .find(|path| question.reads_now_or_seen(path))
+    {
         None => Ok(()),
         Some(path) => Err(Refusal::forbidden(format!(
             "the question reads `{path}`, which is sensitive: ask an admin for the right to see \
@@ -124,7 +127,11 @@ impl Hidden {
     pub fn check(&self, group_by: &str) -> Result<(), Refusal> {
         // An expression that this release cannot compile might read anything.
         let question = Question::compile(group_by).ok();
-        match self.0.iter().find(|path| question.as_ref().is_none_or(|it| it.reads(path))) {
+        match self
+            .0
+            .iter()
+            .find(|path| question.as_ref().is_none_or(|it| it.reads_now_or_seen(path)))
+        {
             None => Ok(()),
             Some(path) => Err(Refusal::forbidden(format!(
                 "`group_by` reads `{path}`, so its groups need the right to see sensitive facts: \

@@ -34,8 +34,9 @@ pub async fn save(
     agent: &AgentEntry,
     by: &str,
     expression: &str,
+    since_s: Option<u32>,
 ) -> Result<u128, Refusal> {
-    let request = WhyRequest { expression: expression.into(), nonce: rand::random() };
+    let request = WhyRequest { expression: expression.into(), since_s, nonce: rand::random() };
     let (digest, at) = (request.digest(), tables::now());
     let mut change = tables::audited(by, "host.why", &agent.host);
     let is_old = |it: Asked| at.duration_since(it.at) > KEPT_FOR;

@@ -32,6 +32,9 @@ pub struct Watch {
     /// How often to ask, such as 30s or 5m
     #[arg(long, value_name = "TIME", default_value = "10s", value_parser = seconds)]
     every: u32,
+    /// How far back `seen` goes, such as 12h or 7d
+    #[arg(long, value_name = "TIME", value_parser = seconds)]
+    since: Option<u32>,
     /// Stop after asking this many times
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     times: Option<u64>,
@@ -51,12 +54,13 @@ impl Watch {
         let period = Duration::from_secs(self.every.max(1).into());
         let (mut due, mut trend, mut code) = (Instant::now(), Trend::default(), REFUSED);
         let (mut first, mut earlier_lists) = (true, [false; 4]);
+        let options = AskOptions { since_s: self.since, ..AskOptions::default() };
         let mut earlier_warnings = Vec::new();
         for _ in 0..self.times.unwrap_or(u64::MAX) {
             thread::sleep(due.saturating_duration_since(Instant::now()));
             due = Instant::now() + period;
             let client = client.for_one_question();
-            let (expression, reply) = self.wording.ask(&client, None, &AskOptions::default());
+            let (expression, reply) = self.wording.ask(&client, None, &options);
             let worth_repeating = matches!(reply.status, 429 | 500..);
             if self.json {
                 print_json(&reply.body)?;

@@ -7,7 +7,7 @@ use tallyproof_api::why::{AskWhy, Why};
 use tallyproof_question::Question;
 
 use super::terminal::{harmless, print, print_json, with_progress, wrap};
-use crate::arguments::escaped;
+use crate::arguments::{escaped, seconds};
 
 /// Ask a host why a question fails on it
 #[derive(Args)]
@@ -17,16 +17,19 @@ pub struct HostWhy {
     host: String,
     #[arg(value_name = "QUESTION", allow_hyphen_values = true)]
     expression: String,
+    /// How far back `seen` goes, such as 12h or 7d
+    #[arg(long, value_name = "TIME", value_parser = seconds)]
+    since: Option<u32>,
     #[arg(long)]
     json: bool,
 }
 
 impl HostWhy {
     pub fn run(self, client: &Client) -> Result<()> {
-        let Self { host, expression, json } = self;
+        let Self { host, expression, since: since_s, json } = self;
         Question::compile(&expression).map_err(|it| anyhow!("{it}\n{}", it.caret(&expression)))?;
         let route = format!("/v1/hosts/{}/why", escaped(&host));
-        let ask = || client.post(&route, &AskWhy { expression })?.success();
+        let ask = || client.post(&route, &AskWhy { expression, since_s })?.success();
         let reply = with_progress("Asking the host", ask)?;
         if json {
             return Ok(print_json(&reply.body)?);

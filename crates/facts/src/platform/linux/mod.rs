@@ -17,6 +17,7 @@ use std::{fs, io};
 use nix::time::ClockId;
 
 pub use self::packages::{PACKAGES_EVERY_S, Packages};
+pub use self::process_name::Name as ProcessName;
 pub use self::processes::Processes;
 pub use self::sockets::Sockets;
 pub use self::system::describe_system;

@@ -6,6 +6,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
 use axum::{Extension, Json};
+use tallyproof_api::period;
 use tallyproof_api::why::{AskWhy, Why, WhyReport, WhyRequest};
 use tallyproof_ledger::Ledger;
 use tallyproof_protocol::Errand;
@@ -36,15 +37,16 @@ pub async fn ask_why(
     Extension(Received(received)): Extension<Received>,
     Analyst(token): Analyst,
     Path(host): Path,
-    Body(AskWhy { expression }): Body<AskWhy>,
+    Body(AskWhy { expression, since_s }): Body<AskWhy>,
 ) -> Result<Json<Why>, Refusal> {
     let question = Question::compile(&expression)?;
+    period::check(since_s, std::slice::from_ref(&question)).map_err(Refusal::bad_request)?;
     ledger.sync(ledger_deadline()).await?;
     sensitive::check_question(&ledger, &token, &question)?;
     indicators::check(&ledger, &question).await?;
     let may_see_details = Hidden::from(&ledger, &token)?.check(&expression).is_ok();
     let agent = present(&edits, &host).await?;
-    let digest = why::save(&ledger, &agent, &token.name, &expression).await?;
+    let digest = why::save(&ledger, &agent, &token.name, &expression, since_s).await?;
     let deadline = received + REPLY_WITHIN;
     let sent = send_errand(
         &pipeline,

@@ -1,0 +1,122 @@
+//! `seen`, from the files that `tallyproof-recorder` keeps. They are read only for a question that
+//! needs them, so a record takes none of an idle agent's memory.
+
+use std::fmt::from_fn;
+use std::io;
+use std::path::PathBuf;
+use std::sync::mpsc::{self, Receiver, TryRecvError};
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::Duration;
+
+use jiff::Timestamp;
+use serde_json::Value;
+use tallyproof_history::{Cause, Direction, Gap, Kind, Moment, Reading, Sighting, Tally};
+use tallyproof_question::{Cell, Covered, Record, Rows};
+
+use crate::Config;
+
+/// A disk that hangs fails questions about `seen`, and holds up the others for this long, once.
+const LONGEST_READ: Duration = Duration::from_millis(1500);
+
+/// What to give [`Host::with_record`](tallyproof_question::Host::with_record).
+pub fn record(config: &Config) -> Arc<dyn Record> {
+    Arc::new(Recorded { directory: config.history.clone(), overdue: Mutex::default() })
+}
+
+struct Recorded {
+    directory: PathBuf,
+    overdue: Mutex<Option<Receiver<io::Result<Reading>>>>,
+}
+
+impl Record for Recorded {
+    fn read(&self, list: &str, since_s: Option<u32>, rows: &mut Rows<'_>) -> Covered {
+        let kind = Kind::ALL.into_iter().find(|it| it.name() == list);
+        let mut visit = |kind| {
+            let now = Moment::now()?;
+            Ok(self.take(kind)?.visit(since_s, now, |sighting, tally| push(sighting, tally, rows)))
+        };
+        match kind.ok_or(io::ErrorKind::NotFound.into()).and_then(&mut visit) {
+            Ok(None) => Covered::All,
+            Ok(Some(Gap { cause: Cause::BeforeTheRecord, until })) => {
+                Covered::Part(format!("the record goes back only to {}", time(until)))
+            }
+            Ok(Some(Gap { cause, until })) => {
+                Covered::Part(format!("there is a gap until {}: {cause}", time(until)))
+            }
+            Err::<_, io::Error>(error) if error.kind() == io::ErrorKind::NotFound => {
+                Covered::Nothing
+            }
+            Err(error) => Covered::Part(format!("the record cannot be read: {error}")),
+        }
+    }
+}
+
+impl Recorded {
+    fn take(&self, kind: Kind) -> io::Result<Reading> {
+        let mut overdue = self.overdue.lock().expect("nothing here panics");
+        overdue.take_if(|it| !matches!(it.try_recv(), Err(TryRecvError::Empty)));
+        if overdue.is_none() {
+            let ((sender, receiver), directory) = (mpsc::sync_channel(1), self.directory.clone());
+            thread::Builder::new()
+                .spawn(move || _ = sender.send(Reading::take(&directory, kind)))?;
+            match receiver.recv_timeout(LONGEST_READ) {
+                Ok(reading) => return reading,
+                Err(_) => *overdue = Some(receiver),
+            }
+        }
+        Err(io::ErrorKind::TimedOut.into())
+    }
+}
+
+fn time(milliseconds: i64) -> Timestamp {
+    Timestamp::from_second(milliseconds.div_euclid(1000)).unwrap_or_default()
+}
+
+fn push(sighting: Sighting<'_>, tally: Tally, rows: &mut Rows<'_>) {
+    let [first, last] = [tally.first, tally.last].map(time);
+    let first_seen = ("first_seen", Some(Cell::Shown(&first)));
+    let last_seen = ("last_seen", Some(Cell::Shown(&last)));
+    let times = ("times", Some(Cell::Int(tally.starts.max(1).try_into().unwrap_or(i64::MAX))));
+    match sighting {
+        Sighting::Process(it) => {
+            let sha256 = from_fn(|out| out.write_str(&hex::encode(it.sha256.unwrap_or_default())));
+            rows.push(&[
+                ("command", it.command.map(Cell::Text)),
+                first_seen,
+                last_seen,
+                ("name", Some(Cell::Text(it.name))),
+                ("name_is_cut", it.name_is_cut.then_some(Cell::Json(&Value::Bool(true)))),
+                ("path", it.path.map(Cell::Text)),
+                ("sha256", it.sha256.and(Some(Cell::Shown(&sha256)))),
+                times,
+                ("uid", Some(Cell::Int(it.uid.into()))),
+            ]);
+        }
+        Sighting::Connection(it) => {
+            let (direction, local_port, remote_port) = match it.direction {
+                Direction::Outbound => ("outbound", 0, it.port),
+                Direction::Inbound => ("inbound", it.port, 0),
+            };
+            let protocol = match it.protocol {
+                6 => Cell::Text("tcp"),
+                17 => Cell::Text("udp"),
+                1 | 58 => Cell::Text("icmp"),
+                _ => Cell::Shown(&it.protocol),
+            };
+            rows.push(&[
+                ("direction", Some(Cell::Text(direction))),
+                first_seen,
+                last_seen,
+                ("local_port", Some(Cell::Int(local_port.into()))),
+                ("protocol", Some(protocol)),
+                ("remote_address", Some(Cell::Shown(&it.remote_address))),
+                ("remote_port", Some(Cell::Int(remote_port.into()))),
+                times,
+            ]);
+        }
+        Sighting::Domain(name) => {
+            rows.push(&[first_seen, last_seen, ("name", Some(Cell::Text(name))), times]);
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! `seen`: what a host has run, reached and looked up in a question's period.
+//!
+//! A week of it is far larger than all other facts, so a [`Host`] holds only the way to its record.
+//! For one question, the entries of the period are packed beside the other facts, with only the
+//! members that the question can tell are there. A gap in the period becomes one in `fact_gaps`.
+
+use std::borrow::Cow;
+
+use serde_json::{Map as JsonMap, Value as Json};
+use smallvec::SmallVec;
+
+use crate::operators::Operator;
+use crate::packed::extend::{Cell, Extended, ListWriter, write_map};
+use crate::plan::Node;
+use crate::value::{Map, Value};
+use crate::{FACT_GAPS, Host, Question, marks, packed};
+
+pub const SEEN: &str = "seen";
+/// The members of `seen`, in order.
+pub const SEEN_LISTS: [&str; 3] = ["connections", "domains", "processes"];
+
+/// What does not fit in this is a gap.
+const MAX_PACKED_BYTES: usize = 48 << 20;
+const TOO_LARGE: &str = "the period holds too much: ask about a shorter one, or fewer members";
+
+/// Where a host's `seen` comes from.
+pub trait Record: Send + Sync {
+    /// Gives `rows` the entries of one of [`SEEN_LISTS`] that were seen in the last `since_s`, or
+    /// else all that it has.
+    fn read(&self, list: &str, since_s: Option<u32>, rows: &mut Rows<'_>) -> Covered;
+}
+
+/// How much of a period a record covers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Covered {
+    All,
+    /// With the reason.
+    Part(String),
+    /// The host keeps no such record.
+    Nothing,
+}
+
+/// Takes the entries of one list.
+pub struct Rows<'a> {
+    /// `None` if the question does not read this list.
+    list: Option<ListWriter<'a>>,
+    is_needed: &'a dyn Fn(&str) -> bool,
+    /// Which members [`Self::push`] keeps.
+    needed: Vec<bool>,
+}
+
+impl Rows<'_> {
+    /// Every entry of a list must name the same members, in alphabetical order.
+    pub fn push(&mut self, members: &[(&str, Option<Cell<'_>>)]) {
+        if self.needed.is_empty() {
+            debug_assert!(members.is_sorted_by_key(|it| it.0));
+            self.needed.extend(members.iter().map(|it| (self.is_needed)(it.0)));
+        }
+        let kept = members.iter().zip(&self.needed).filter(|it| *it.1);
+        let kept = SmallVec::<[_; 8]>::from_iter(kept.filter_map(|(it, _)| Some((it.0, it.1?))));
+        if let Some(out) = self.next() {
+            write_map(kept.into_iter(), Cell::write, out);
+        }
+    }
+
+    pub fn push_json(&mut self, entry: &Json) {
+        if let Some(out) = self.next() {
+            packed::write_value(entry, out);
+        }
+    }
+
+    fn next(&mut self) -> Option<&mut Vec<u8>> {
+        self.list.as_mut().filter(|it| it.bytes() <= MAX_PACKED_BYTES).map(ListWriter::item)
+    }
+}
+
+impl Question {
+    /// Whether a period can change its value.
+    pub fn reads_history(&self) -> bool {
+        self.reads_history
+    }
+
+    /// Like [`Self::reads`], for the part of a fact and for the same part of `seen`.
+    pub fn reads_now_or_seen(&self, path: &str) -> bool {
+        let mut lists = SEEN_LISTS.into_iter();
+        let is_recorded =
+            lists.any(|it| path.split('.').next() == Some(it)) || path.starts_with('*');
+        self.reads(path) || is_recorded && self.reads(&format!("{SEEN}.{path}"))
+    }
+
+    /// The host as this question sees it over the last `since_s`, or else over its whole record.
+    /// No other question may be evaluated on the result.
+    #[inline]
+    pub fn during<'a>(&self, host: &'a Host, since_s: Option<u32>) -> Cow<'a, Host> {
+        match self.reads_history.then(|| host.record()).flatten() {
+            Some(record) => Cow::Owned(self.with_seen(host, record, since_s)),
+            None => Cow::Borrowed(host),
+        }
+    }
+
+    fn with_seen(&self, host: &Host, record: &dyn Record, since_s: Option<u32>) -> Host {
+        let (mut facts, mut gaps) = (Extended::new(host.facts(), 2), other_gaps(host));
+        let (keys, reads_gaps) = (self.keys_of(SEEN), self.names.iter().any(|it| it == FACT_GAPS));
+        let is_read = |list: &str| keys.as_ref().is_none_or(|keys| keys.contains(&list));
+        let mut has_record = None;
+        let write = |name: &str, out: &mut Vec<u8>| {
+            let is_needed = &|member: &str| {
+                self.reads(&format!("{SEEN}.{name}.{member}")) || may_notice(&self.plan, member)
+            };
+            let mut list = Some(ListWriter::new(out));
+            let mut rows =
+                Rows { list: list.take_if(|_| is_read(name)), is_needed, needed: vec![] };
+            if is_read(name) || reads_gaps {
+                let covered = record.read(name, since_s, &mut rows);
+                has_record = has_record.max(Some(covered != Covered::Nothing));
+                let is_cut = rows.list.as_ref().is_some_and(|it| it.bytes() > MAX_PACKED_BYTES);
+                let reason = match covered {
+                    Covered::All => is_cut.then(|| TOO_LARGE.into()),
+                    Covered::Part(reason) => Some(reason),
+                    Covered::Nothing => Some(format!("it keeps no record of {name}")),
+                };
+                gaps.extend(reason.map(|it| (format!("{SEEN}.{name}"), it.into())));
+            }
+            list.into_iter().chain(rows.list).for_each(ListWriter::finish);
+        };
+        let out = facts.insert(SEEN);
+        let start = out.len();
+        write_map(SEEN_LISTS.into_iter().map(|it| (it, it)), write, out);
+        // A step for each byte is about 50 for a short member, and more for a long text.
+        let more_steps = out.len() - start;
+        if has_record == Some(false) {
+            facts.remove(SEEN);
+        }
+        if !gaps.is_empty() {
+            packed::write_value(&gaps.into(), facts.insert(FACT_GAPS));
+        }
+        let mut packed = facts.finish();
+        marks::mark_seen(&mut packed);
+        Host::with_more_steps(packed, more_steps)
+    }
+}
+
+fn other_gaps(host: &Host) -> JsonMap<String, Json> {
+    let Some(Value::Map(Map::Packed(gaps))) = host.facts().get(FACT_GAPS.as_bytes()) else {
+        return JsonMap::new();
+    };
+    let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
+    let entries = (0..gaps.len()).map(|at| gaps.entry(at));
+    entries.map(|(path, reason)| (text(path), text(reason.text().unwrap_or(path)).into())).collect()
+}
+
+/// Whether the plan could tell that an entry has this member, without reading it.
+fn may_notice(node: &Node, member: &str) -> bool {
+    let may_be_an_entry =
+        |node: &Node| matches!(node, Node::Variable(_) | Node::Operator(Operator::Index, _));
+    let notices = match node {
+        Node::Has(_, key) => **key == *member.as_bytes(),
+        Node::Call(function, arguments) => {
+            function.name == "size" && arguments.iter().any(may_be_an_entry)
+        }
+        Node::Loop(body) => may_be_an_entry(&body.range),
+        _ => false,
+    };
+    notices || node.children().into_iter().any(|it| may_notice(it, member))
+}

@@ -1,0 +1,113 @@
+//! A question over a record gives what it would over the same entries as an ordinary fact.
+
+use std::sync::Arc;
+
+use serde_json::{Value, json};
+use tallyproof_question::{Cell, Covered, EvalError, Host, Question, Record, Rows};
+
+struct Kept(Value, Covered);
+
+impl Record for Kept {
+    fn read(&self, list: &str, _: Option<u32>, rows: &mut Rows<'_>) -> Covered {
+        for entry in self.0[list].as_array().into_iter().flatten() {
+            rows.push(&["command", "name", "times"].map(|it| (it, entry.get(it).map(Cell::Json))));
+        }
+        if list == "domains" && self.1 != Covered::Nothing { Covered::All } else { self.1.clone() }
+    }
+}
+
+fn seen() -> Value {
+    json!({
+        "connections": [],
+        "domains": [{"name": "c2.example", "times": 2}],
+        "processes": [{"name": "sh", "command": "sh -c id", "times": 1}, {"name": "cc", "times": 9}],
+    })
+}
+
+fn host(facts: Value) -> Host {
+    Host::new("h", "s", "r", serde_json::from_value(facts).unwrap())
+}
+
+fn value(expression: &str, host: &Host) -> Result<String, EvalError> {
+    let question = Question::compile(expression).unwrap();
+    question.value_as_json(&question.during(host, Some(60)), 4096)
+}
+
+#[test]
+fn leaving_out_the_members_that_a_question_does_not_read_changes_no_value() {
+    let plain = host(json!({"seen": seen(), "a": 1, "z": [2]}));
+    let recorded = host(json!({"seen": "hidden", "a": 1, "z": [2]}));
+    let recorded = recorded.with_record(Arc::new(Kept(seen(), Covered::All)));
+    let lists = [
+        "seen.processes",
+        "seen['processes']",
+        "seen['proc' + 'esses']",
+        "[seen][0].processes",
+        "seen.processes.filter(q, q.times > 0)",
+        "(seen.processes + seen.domains)",
+    ];
+    let uses = [
+        "E",
+        "1",
+        "E.name",
+        "E['na' + 'me']",
+        "E.command",
+        "has(E.command)",
+        "'command' in E",
+        "size(E)",
+        "E.size()",
+        "E.map(k, 1)",
+        "E.exists(k, true)",
+        "E == {}",
+        "size([E][0])",
+        "size({'k': E}.k)",
+        "size(a == 1 ? E : {})",
+        "[a, z, host]",
+    ];
+    for (list, used) in lists.into_iter().flat_map(|list| uses.map(|used| (list, used))) {
+        let looped = format!("{list}.map(p, {})", used.replace('E', "p"));
+        for expression in [looped, used.replace('E', &format!("{list}[0]"))] {
+            assert_eq!(value(&expression, &recorded), value(&expression, &plain), "{expression}");
+        }
+    }
+}
+
+#[test]
+fn a_gap_spoils_only_what_more_entries_of_that_list_could_change() {
+    let facts = json!({"ports": [], "fact_gaps": {"ports": "hidden"}});
+    let host = host(facts).with_record(Arc::new(Kept(seen(), Covered::Part("stopped".into()))));
+    let fails = |reason: &str| Err(EvalError::Incomplete(reason.into()));
+    for (expression, expected) in [
+        ("seen.processes.exists(p, p.name == 'sh')", Ok("true")),
+        ("seen.processes.exists(p, p.name == 'nc')", fails("stopped")),
+        ("seen.exists(list, seen[list].exists(it, it.name == 'nc'))", fails("stopped")),
+        ("size(seen.connections) == 0", fails("stopped")),
+        ("seen.domains.exists(d, d.name == 'other.example')", Ok("false")),
+        ("seen.domains.exists(d, d.name == 'C2.Example')", Ok("true")),
+        ("size(seen.domains) == 0 || 22 in ports", fails("hidden")),
+        ("'seen.processes' in fact_gaps && !('seen.domains' in fact_gaps)", Ok("true")),
+    ] {
+        assert_eq!(value(expression, &host), expected.map(String::from), "{expression}");
+    }
+}
+
+#[test]
+fn without_a_record_seen_is_missing_whatever_other_facts_say() {
+    let host =
+        host(json!({"seen": seen()})).with_record(Arc::new(Kept(json!({}), Covered::Nothing)));
+    for expression in ["size(seen.domains)", "has(seen.domains)"] {
+        assert_eq!(value(expression, &host), Err(EvalError::MissingFact("seen".into())));
+    }
+}
+
+#[test]
+fn a_question_may_go_through_a_long_record_but_not_through_its_square() {
+    let entries = Value::from_iter((0..100_000).map(|n| json!({"name": format!("n{n}.example")})));
+    let host =
+        host(json!({})).with_record(Arc::new(Kept(json!({"domains": entries}), Covered::All)));
+    let once = "seen.domains.exists(d, d.name == 'a.example' || d.name.endsWith('.b.example'))";
+    assert_eq!(value(once, &host).unwrap(), "false");
+    assert_eq!(value("size(seen.domains.filter(d, d.name != ''))", &host).unwrap(), "100000");
+    let squared = "seen.domains.exists(d, seen.domains.exists(e, d.name == e.name + 'x'))";
+    assert_eq!(value(squared, &host), Err(EvalError::OverBudget));
+}

@@ -1,0 +1,91 @@
+//! Loads the probes into the kernel, and takes their events. They go when this process does.
+
+use std::fs::{self, File};
+use std::os::fd::{AsFd, AsRawFd};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use aya::maps::{Array, MapData, RingBuf};
+use aya::programs::{CgroupAttachMode, CgroupSkb, CgroupSkbAttachType, RawTracePoint};
+use aya::{Ebpf, EbpfLoader};
+use nix::poll::{PollFd, PollFlags, poll};
+
+use crate::cgroup::Cgroup;
+use crate::events::Event;
+
+const IN_THE_OBJECT: &str = "probes.c defines it";
+
+pub struct Kernel {
+    _probes: Ebpf,
+    events: RingBuf<MapData>,
+    lost: Array<MapData, u64>,
+    /// The file in `/proc` that describes the probe of programs.
+    exec_info: String,
+}
+
+impl Kernel {
+    pub fn attach(cgroup: &Cgroup) -> Result<Self> {
+        Self::try_attach(cgroup).context(
+            "cannot listen to the kernel's events, which takes Linux 5.8 with BTF, and \
+             CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN",
+        )
+    }
+
+    fn try_attach(cgroup: &Cgroup) -> Result<Self> {
+        let mut probes = EbpfLoader::new()
+            .override_global("only_cgroup", &cgroup.id.unwrap_or(0), true)
+            .load(aya::include_bytes_aligned!("../probes/probes.o"))?;
+        let exec: &mut RawTracePoint =
+            probes.program_mut("on_exec").expect(IN_THE_OBJECT).try_into()?;
+        exec.load()?;
+        exec.attach("sched_process_exec")?;
+        let exec_info = format!("/proc/self/fdinfo/{}", exec.fd()?.as_fd().as_raw_fd());
+        let group = File::open(&cgroup.path)?;
+        for (name, way) in
+            [("on_receive", CgroupSkbAttachType::Ingress), ("on_send", CgroupSkbAttachType::Egress)]
+        {
+            let probe: &mut CgroupSkb =
+                probes.program_mut(name).expect(IN_THE_OBJECT).try_into()?;
+            probe.load()?;
+            // This makes a link, which takes no flags and always leaves others' programs in place.
+            probe.attach(&group, way, CgroupAttachMode::Single)?;
+        }
+        let events = probes.take_map("events").expect(IN_THE_OBJECT).try_into()?;
+        let lost = probes.take_map("lost").expect(IN_THE_OBJECT).try_into()?;
+        Ok(Self { _probes: probes, events, lost, exec_info })
+    }
+
+    /// Returns sooner if a program starts, the ring is filling, or a signal comes.
+    pub fn wait(&self, longest: Duration) {
+        let mut ring = [PollFd::new(self.events.as_fd(), PollFlags::POLLIN)];
+        _ = poll(&mut ring, longest.as_millis() as u16);
+    }
+
+    pub fn next_event(&mut self) -> Result<Option<Event>> {
+        let parse = |bytes: &[u8]| Event::parse(bytes).context("the probes sent a malformed event");
+        self.events.next().map(|bytes| parse(&bytes)).transpose()
+    }
+
+    /// How many events of each [`Kind`](tallyproof_history::Kind) have ever been lost.
+    pub fn lost(&self) -> Result<[u64; 3]> {
+        // The kernel skips a probe that has been pre-empted on the same processor.
+        let info = fs::read_to_string(&self.exec_info)?;
+        let skipped = info.lines().find_map(|it| it.strip_prefix("recursion_misses:"));
+        let skipped: u64 = skipped.map_or(Ok(0), |it| it.trim().parse())?;
+        Ok([self.lost.get(&0, 0)? + skipped, self.lost.get(&1, 0)?, self.lost.get(&2, 0)?])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sha2::{Digest, Sha256};
+
+    #[test]
+    fn the_committed_probes_were_built_from_the_committed_source() {
+        let [source, object] =
+            [&include_bytes!("../probes/probes.c")[..], include_bytes!("../probes/probes.o")]
+                .map(|it| hex::encode(Sha256::digest(it)));
+        let expected = format!("{source}  probes.c\n{object}  probes.o\n");
+        assert_eq!(include_str!("../probes/probes.sha256"), expected, "run probes/build");
+    }
+}

@@ -1,0 +1,61 @@
+//! One run of a program, as an event or `/proc` tells of it.
+
+use std::fs::Metadata;
+use std::os::unix::fs::MetadataExt;
+
+use tallyproof_history::{Process, Sighting, Tally};
+
+/// As in `probes.c`. A longer command is left out, since a part of it would look like the whole.
+pub const MAX_COMMAND_BYTES: usize = 16 << 10;
+
+pub struct Run {
+    pub program: Program,
+    pub pid: u32,
+    pub file: Option<FileVersion>,
+    /// In milliseconds since boot.
+    pub seen: Tally,
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub struct Program {
+    pub name: String,
+    pub name_is_cut: bool,
+    pub path: Option<String>,
+    pub uid: u32,
+    pub command: Option<String>,
+}
+
+/// Differs whenever a file's contents do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct FileVersion {
+    pub device: u64,
+    pub inode: u64,
+    pub size: u64,
+    /// Its `ctime`, which only the kernel sets, in seconds and nanoseconds.
+    pub changed: (i64, i64),
+}
+
+impl Program {
+    pub fn sighting(&self, sha256: Option<[u8; 32]>) -> Sighting<'_> {
+        Sighting::Process(Process {
+            name: &self.name,
+            name_is_cut: self.name_is_cut,
+            path: self.path.as_deref(),
+            uid: self.uid,
+            sha256,
+            command: self.command.as_deref(),
+        })
+    }
+}
+
+/// One line from arguments that each end in a zero byte.
+pub fn command(arguments: &[u8]) -> String {
+    String::from_utf8_lossy(arguments).trim_end_matches('\0').replace('\0', " ")
+}
+
+impl From<&Metadata> for FileVersion {
+    fn from(file: &Metadata) -> Self {
+        let changed = (file.ctime(), file.ctime_nsec());
+        Self { device: file.dev(), inode: file.ino(), size: file.size(), changed }
+    }
+}

@@ -1,0 +1,145 @@
+//! Takes events to the logs, and notes each way in which one can have been missed.
+
+use std::io;
+use std::path::Path;
+use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use tallyproof_history::{Cause, Direction, Kind, Log, Moment, Occasion, Sighting, Tally};
+
+use crate::cgroup::{self, Cgroup};
+use crate::events::Event;
+use crate::hashes::Hashes;
+use crate::kernel::Kernel;
+use crate::running::{self, Found};
+
+/// How often the logs may be written.
+const TURN: Duration = Duration::from_millis(250);
+/// More than the kernel's ring holds. So whoever has taken this many has all that came before.
+const RING_EVENTS: usize = 100_000;
+/// How many turns a recorder that is stopping waits for hashes.
+const LAST_TURNS: usize = 8;
+/// DNS over TLS, and over QUIC.
+const ENCRYPTED_DNS_PORT: u16 = 853;
+
+pub struct Recorder {
+    kernel: Kernel,
+    hashes: Hashes,
+    running: Receiver<Found>,
+    /// When the last whole look at the running programs began. This clock stops while they are suspended.
+    looked_at: Option<Instant>,
+    may_lose_sockets: bool,
+    /// These two are by [`Kind`].
+    logs: [Log; 3],
+    lost: [u64; 3],
+    /// Why the last write failed, so that it is logged once.
+    problem: Option<io::ErrorKind>,
+}
+
+impl Recorder {
+    /// `occasion` is asked once events are coming.
+    pub fn start(dir: &Path, cgroup: Cgroup, occasion: impl FnOnce() -> Occasion) -> Result<Self> {
+        let kernel = Kernel::attach(&cgroup)?;
+        let (now, started) = (Moment::now()?, occasion());
+        let [processes, connections, domains] = Kind::ALL.map(|kind| {
+            Log::open(dir, (kind, kind.max_bytes()), started, now)
+                .with_context(|| format!("cannot read {}", dir.join(kind.name()).display()))
+        });
+        Ok(Self {
+            kernel,
+            hashes: Hashes::start()?,
+            running: running::watch(cgroup)?,
+            looked_at: None,
+            may_lose_sockets: cgroup::may_lose_sockets(),
+            logs: [processes?, connections?, domains?],
+            lost: [0; 3],
+            problem: None,
+        })
+    }
+
+    pub fn turn(&mut self) -> Result<()> {
+        let began = Instant::now();
+        while let Some(left) = TURN.checked_sub(began.elapsed()).filter(|it| it.as_millis() > 0) {
+            self.kernel.wait(left);
+            self.take_events()?;
+        }
+        let now = self.catch_up()?;
+        // The log of processes is not whole until it has those that were already running.
+        let logs = self.logs.iter_mut().skip(self.looked_at.is_none().into());
+        for error in logs.filter_map(|log| log.advance(now).err()) {
+            if self.problem.replace(error.kind()) != Some(error.kind()) {
+                tracing::warn!("cannot write the record, and so keeping it in memory: {error}");
+            }
+        }
+        Ok(())
+    }
+
+    pub fn stop(mut self, occasion: Occasion) -> Result<()> {
+        for _ in 0..LAST_TURNS {
+            if self.hashes.is_busy() {
+                self.turn()?;
+            }
+        }
+        let now = self.catch_up()?;
+        let closed = self.logs.map(|log| log.close(occasion, now));
+        closed.into_iter().collect::<io::Result<()>>().context("cannot write the record")
+    }
+
+    /// Returns a moment before which all is in the logs, as an entry or as a gap.
+    fn catch_up(&mut self) -> Result<Moment> {
+        let now = Moment::now()?;
+        self.take_events()?;
+        let [processes, connections, domains] = &mut self.logs;
+        let is_overdue = |it: Instant| it.elapsed().as_millis() as i64 > Kind::Processes.slack_ms();
+        if self.looked_at.is_some_and(is_overdue) {
+            processes.add_gap(Cause::OutOfSight, now.since_boot_ms);
+        }
+        for found in self.running.try_iter() {
+            match found {
+                Found::Run(run) => self.hashes.record(run, processes),
+                Found::All(began) => {
+                    self.looked_at = Some(began);
+                    self.may_lose_sockets |= cgroup::may_lose_sockets();
+                }
+            }
+        }
+        self.hashes.collect(processes);
+        for log in [connections, domains].into_iter().filter(|_| self.may_lose_sockets) {
+            log.add_gap(Cause::OutOfSight, now.since_boot_ms);
+        }
+        let lost = self.kernel.lost()?;
+        for at in (0..lost.len()).filter(|&at| lost[at] > self.lost[at]) {
+            self.logs[at].add_gap(Cause::Lost, Moment::now()?.since_boot_ms);
+        }
+        self.lost = lost;
+        Ok(now)
+    }
+
+    fn take_events(&mut self) -> Result<()> {
+        let [processes, connections, domains] = &mut self.logs;
+        self.hashes.collect(processes);
+        for _ in 0..RING_EVENTS {
+            match self.kernel.next_event()? {
+                None => break,
+                Some(Event::Ran(run)) => self.hashes.record(run, processes),
+                Some(Event::Sent(it, seen)) => {
+                    connections.add(&Sighting::Connection(it), seen);
+                    if (it.direction, it.port) == (Direction::Outbound, ENCRYPTED_DNS_PORT) {
+                        let slack_ms = Kind::Connections.slack_ms();
+                        domains.add_gap(Cause::EncryptedLookup, seen.last + slack_ms);
+                    }
+                }
+                Some(Event::LookedUp(lookups, at)) => {
+                    for name in &lookups.names {
+                        domains.add(&Sighting::Domain(name), Tally::started(at));
+                    }
+                    if !lookups.is_all {
+                        domains.add_gap(Cause::UnreadableLookup, at);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}

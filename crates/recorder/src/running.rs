@@ -1,0 +1,92 @@
+//! The programs that are still running. Events tell only when one starts, but a program that has
+//! run for a month has also run this week.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::path::PathBuf;
+use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use nix::libc::ESRCH;
+use tallyproof_facts::ProcessName;
+use tallyproof_history::{Moment, Tally};
+
+use crate::cgroup::Cgroup;
+use crate::program::{self, MAX_COMMAND_BYTES, Program, Run};
+
+/// Well within the slack of [`Kind::Processes`](tallyproof_history::Kind).
+const PAUSE: Duration = Duration::from_secs(20);
+
+pub enum Found {
+    Run(Run),
+    /// Every process that was running then has been sent, or has ended.
+    All(Instant),
+}
+
+/// Looks on a thread of its own, since reading a process's arguments can wait for its memory.
+pub fn watch(cgroup: Cgroup) -> io::Result<Receiver<Found>> {
+    let (sender, receiver) = mpsc::sync_channel(2048);
+    thread::Builder::new().name("running".into()).spawn(move || {
+        loop {
+            if let Err(error) = look(&cgroup, &sender) {
+                tracing::warn!("cannot list the running programs: {error}");
+            }
+            thread::sleep(PAUSE);
+        }
+    })?;
+    Ok(receiver)
+}
+
+fn look(cgroup: &Cgroup, sender: &SyncSender<Found>) -> io::Result<()> {
+    let (began, now) = (Instant::now(), Moment::now()?);
+    for pid in cgroup.pids()? {
+        match read(pid, now.since_boot_ms) {
+            Ok(Some(run)) => _ = sender.send(Found::Run(run)),
+            Ok(None) => {}
+            Err(it) if it.kind() == io::ErrorKind::NotFound || it.raw_os_error() == Some(ESRCH) => {
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    _ = sender.send(Found::All(began));
+    Ok(())
+}
+
+/// `None` for the kernel's own threads, and for a process that has ended or is starting another program.
+fn read(pid: u32, since_boot_ms: i64) -> io::Result<Option<Run>> {
+    let has_program = |task: &PathBuf| {
+        !fs::read_link(task.join("exe")).is_err_and(|it| it.kind() == io::ErrorKind::NotFound)
+    };
+    let mut task = PathBuf::from(format!("/proc/{pid}"));
+    if !has_program(&task) {
+        // Its first thread may have ended, while others run on.
+        let mut threads = fs::read_dir(task.join("task"))?.flatten().map(|it| it.path());
+        let Some(thread) = threads.find(has_program) else { return Ok(None) };
+        task = thread;
+    }
+    let link = fs::read_link(task.join("exe")).ok();
+    let file = fs::metadata(task.join("exe")).ok().map(|it| (&it).into());
+    let mut arguments = Vec::new();
+    let limit = MAX_COMMAND_BYTES as u64 + 1;
+    File::open(task.join("cmdline"))?.take(limit).read_to_end(&mut arguments)?;
+    let status = String::from_utf8_lossy(&fs::read(task.join("status"))?).into_owned();
+    if fs::read_link(task.join("exe")).ok() != link || !has_program(&task) {
+        return Ok(None);
+    }
+    let field = |name| status.lines().find_map(|it| it.strip_prefix(name)).unwrap_or_default();
+    let uid = field("Uid:\t").split('\t').next().unwrap_or_default();
+    let (name, name_is_cut) =
+        match ProcessName::of(field("Name:\t"), &String::from_utf8_lossy(&arguments), &task) {
+            ProcessName::Whole(name) => (name, false),
+            ProcessName::Cut(name) => (name, true),
+        };
+    let program = Program {
+        name,
+        name_is_cut,
+        path: link.map(|it| it.to_string_lossy().trim_end_matches(" (deleted)").into()),
+        uid: uid.parse().map_err(io::Error::other)?,
+        command: (arguments.len() <= MAX_COMMAND_BYTES).then(|| program::command(&arguments)),
+    };
+    Ok(Some(Run { program, pid, file, seen: Tally::under_way(since_boot_ms) }))
+}
