@@ -47,8 +47,13 @@ impl SecretKey {
     /// This is X25519 on the signing keys, which is safe to do with one key pair: see Thormarker,
     /// "On using the same key pair for Ed25519 and an X25519 based KEM" (2021).
     pub fn agree(&self, other: &PublicKey) -> Option<Secret> {
-        let shared = other.point()?.mul_clamped(self.scalar().0).to_montgomery();
-        Some(Bytes(blake3::derive_key("tallyproof link key v1", shared.as_bytes())))
+        let agree = || {
+            let shared = other.point()?.mul_clamped(self.scalar().0).to_montgomery();
+            Some(Bytes(blake3::derive_key("tallyproof link key v1", shared.as_bytes())))
+        };
+        #[cfg(feature = "test-hooks")]
+        let agree = || crate::meter::agreed([self.public(), *other], agree);
+        agree()
     }
 
     /// This key as an X25519 secret.

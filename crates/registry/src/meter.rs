@@ -2,13 +2,19 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::HashSet,
+    collections::{HashMap, HashSet},
+    sync::{LazyLock, Mutex},
 };
 
-use crate::{PublicKey, Signature};
+use crate::{PublicKey, Secret, Signature};
 
 /// With this many remembered, all are forgotten.
 const MOST_REMEMBERED: usize = 1 << 21;
+
+/// By the two public keys, in order.
+type Agreed = HashMap<[[u8; 32]; 2], Option<Secret>>;
+
+static AGREED: LazyLock<Mutex<Agreed>> = LazyLock::new(Mutex::default);
 
 thread_local! {
     static CHECKED: Cell<u64> = const { Cell::new(0) };
@@ -26,7 +32,8 @@ pub fn signatures_made() -> u64 {
 }
 
 /// From now on, this thread knows the signatures that it makes, and takes them for valid without
-/// the arithmetic. Any other is checked in full, so no verdict changes.
+/// the arithmetic. Any other is checked in full, so no verdict changes. The threads that call this
+/// also work out each link's secret only once between them.
 ///
 /// That takes a quarter off a simulation that runs all its nodes on one thread. It is off by default,
 /// since it spoils measurements of CPU time. See `journal/scoreboard.md`.
@@ -52,6 +59,25 @@ pub(crate) fn note_checked<M: AsRef<[u8]>>(items: &[(PublicKey, M, Signature)]) 
         remembered.as_ref().is_some_and(|remembered| {
             items.iter().all(|(key, text, it)| remembered.contains(&digest(key, text.as_ref(), it)))
         })
+    })
+}
+
+/// The secret of the link between two keys, which `agree` works out.
+pub(crate) fn agreed(ends: [PublicKey; 2], agree: impl FnOnce() -> Option<Secret>) -> Option<Secret> {
+    if REMEMBERED.with_borrow(Option::is_none) {
+        return agree();
+    }
+    let mut ends = ends.map(|it| it.0.0);
+    ends.sort_unstable();
+    let all = || AGREED.lock().expect("no holder panics");
+    let known = all().get(&ends).copied();
+    known.unwrap_or_else(|| {
+        let (secret, mut all) = (agree(), all());
+        if all.len() == MOST_REMEMBERED / 3 {
+            all.clear();
+        }
+        all.insert(ends, secret);
+        secret
     })
 }
 

@@ -1,9 +1,11 @@
 //! A whole fleet in memory, on virtual time, over links that lose, repeat and reorder.
 
 use std::{
+    cell::Cell,
     collections::BTreeMap,
     net::{IpAddr, Ipv4Addr, SocketAddr},
     ops::Range,
+    panic::{RefUnwindSafe, catch_unwind},
     sync::Arc,
     time::Duration,
 };
@@ -17,7 +19,7 @@ use tallyproof_protocol::{
 use tallyproof_question::Host;
 use tallyproof_registry::{
     AgentId, Credentials, Edit, QuerierEntry, QuerierId, Registry, RelayId, RelayViews, SecretKey,
-    Settings, direct_address,
+    Settings, direct_address, meter::remember_own_signatures,
 };
 use tallyproof_sketch::{Answer, AskOptions, Evidence, Proof, Status};
 
@@ -85,6 +87,45 @@ fn reseed() -> u64 {
     std::env::var("RESEED").map_or(0, |it| it.parse().expect("RESEED is a number"))
 }
 
+/// Adds the ports of the nodes that want to be woken by now.
+fn add_due(nodes: &[impl Node], first_port: usize, now: Time, due: &mut Vec<usize>) {
+    for (at, node) in nodes.iter().enumerate() {
+        if node.wake_at().is_some_and(|it| it.micros <= now.micros) {
+            due.push(first_port + at);
+        }
+    }
+}
+
+/// For an outcome that chance now and then spoils: `scene` must not panic on at least `needed` of
+/// `of` seeds, which count up from `first`. It stops once enough have passed.
+#[track_caller]
+pub fn on_most_seeds((needed, of): (u64, u64), first: u64, scene: impl Fn(u64) + RefUnwindSafe) {
+    let (mut passed, mut failed) = (0, Vec::new());
+    for seed in first..first + of {
+        match catch_unwind(|| scene(seed)) {
+            Ok(()) => passed += 1,
+            Err(_) => failed.push(seed),
+        }
+        assert!(!BROKE_A_PROMISE.get(), "seed {seed} broke what must hold on every seed");
+        assert!(failed.len() as u64 <= of - needed, "seeds {failed:?} failed, of {of}");
+        if passed == needed {
+            return;
+        }
+    }
+}
+
+thread_local! {
+    static BROKE_A_PROMISE: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs checks of safety. If one panics, [`on_most_seeds`] does not put that down to chance.
+pub fn on_every_seed<T>(checks: impl FnOnce() -> T) -> T {
+    let before = BROKE_A_PROMISE.replace(true);
+    let result = checks();
+    BROKE_A_PROMISE.set(before);
+    result
+}
+
 #[track_caller]
 pub fn assert_exactly(answer: &Answer, count: u64) {
     let found = (answer.status, answer.count, answer.exact);
@@ -99,6 +140,7 @@ impl World {
 
     /// Agent `n` is host `h{n}` in store `s{n % stores}`, and its one fact is `n`. None is on a LAN.
     pub fn with_stores(agents: usize, stores: usize, relays: usize, paths: u8, seed: u64) -> Self {
+        remember_own_signatures();
         // `max_children: 0` gives three layers whenever there are enough relays.
         let settings = Settings { paths, max_children: 0, ..Settings::default() };
         let mut registry = Registry::new(key(0).public(), settings);
@@ -251,7 +293,7 @@ impl World {
     fn answer(&mut self, ticket: Ticket, mut each_tick: impl FnMut(&mut Self)) -> Answer {
         let deadline = self.now + BUDGET;
         while !self.replies.contains_key(&ticket) {
-            assert!(self.now < deadline, "no answer within the budget");
+            on_every_seed(|| assert!(self.now < deadline, "no answer within the budget"));
             self.tick();
             each_tick(self);
         }
@@ -299,6 +341,10 @@ impl World {
     }
 
     pub fn tick(&mut self) {
+        on_every_seed(|| self.run_nodes());
+    }
+
+    fn run_nodes(&mut self) {
         self.now = self.now + TICK;
         let (now, mut out, ports) =
             (self.now, Outbox::default(), self.agent_port(self.agents.len()));
@@ -309,13 +355,15 @@ impl World {
                 self.send(to, &mut out);
             }
         }
-        for port in 0..ports {
+        let mut due = Vec::new();
+        add_due(std::slice::from_ref(&self.querier), 0, now, &mut due);
+        add_due(&self.relays, 1, now, &mut due);
+        add_due(&self.agents, self.agent_port(0), now, &mut due);
+        for port in due {
             let node = self.node(port);
-            if node.wake_at().is_some_and(|at| at <= now) {
-                node.wake(now, &mut out);
-                assert!(node.wake_at().is_none_or(|at| at > now), "a driver would spin");
-                self.send(port, &mut out);
-            }
+            node.wake(now, &mut out);
+            assert!(node.wake_at().is_none_or(|at| at > now), "a driver would spin");
+            self.send(port, &mut out);
         }
         while let Some(event) = self.querier.poll() {
             match event {
