@@ -63,7 +63,10 @@ pub(crate) fn note_checked<M: AsRef<[u8]>>(items: &[(PublicKey, M, Signature)]) 
 }
 
 /// The secret of the link between two keys, which `agree` works out.
-pub(crate) fn agreed(ends: [PublicKey; 2], agree: impl FnOnce() -> Option<Secret>) -> Option<Secret> {
+pub(crate) fn agreed(
+    ends: [PublicKey; 2],
+    agree: impl FnOnce() -> Option<Secret>,
+) -> Option<Secret> {
     if REMEMBERED.with_borrow(Option::is_none) {
         return agree();
     }

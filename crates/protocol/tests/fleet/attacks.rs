@@ -143,22 +143,22 @@ fn hosts_that_claim_to_match_an_idle_sweep_cannot_make_later_answers_suspect() {
 
 #[test]
 fn hosts_that_claim_to_match_an_idle_sweep_cannot_make_later_ones_repeat() {
-    let rounds = |have_claimed: bool| {
+    let requests = |have_claimed: bool| {
         let mut world = World::new(1200, 12, 3, 25);
         world.loss = 0.0;
         world.watch();
         (0..2).filter(|_| have_claimed).for_each(|n| world.claim_and_never_sign(n));
         world.wait(8);
         world.unplug(|n| n < 2);
-        let orders = world.tap(|sent| sent.orders());
+        let requests = world.tap_requests();
         while world.sweeps.len() < 2 {
             world.tick();
         }
         world.wait(5);
-        orders.try_iter().map(|order| order.task.round).max().unwrap()
+        requests.try_iter().count()
     };
-    let (with_claims, without) = (rounds(true), rounds(false));
-    assert!(with_claims <= without, "{with_claims} rounds, against {without}");
+    let (with_claims, without) = (requests(true), requests(false));
+    assert!(with_claims <= without, "{with_claims} requests, against {without}");
 }
 
 #[test]

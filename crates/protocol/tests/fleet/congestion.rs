@@ -1,6 +1,6 @@
 //! Narrow links and full queues, and what relays and agents can add to them.
 
-use std::{cell::Cell, collections::BTreeMap, rc::Rc};
+use std::{cell::Cell, collections::BTreeMap, mem::replace, rc::Rc, time::Duration};
 
 use tallyproof_protocol::wire::{FromAgent, Kind, Request, Stamp, Work};
 use tallyproof_sketch::Status;
@@ -34,7 +34,7 @@ fn witnesses_that_are_only_queued_are_not_sent_again_and_again() {
 
 /// A part's witnesses can take two orders, and they are lacking for about 1.5 s.
 #[test]
-fn nor_are_they_ordered_more_often_than_every_100_ms() {
+fn witnesses_that_are_only_queued_cost_their_routes_few_orders() {
     let (mut new, mut warm) = (World::new(1200, 40, 3, 1), World::new(1200, 40, 3, 1));
     warm.warm_up();
     for world in [&mut new, &mut warm] {
@@ -51,19 +51,20 @@ fn nor_are_they_ordered_more_often_than_every_100_ms() {
 
 /// A starved fleet is silent too, and asking it without pause keeps it starved.
 #[test]
-fn a_fleet_that_stays_silent_is_asked_far_less_and_in_no_more_sweeps() {
+fn a_fleet_that_stays_silent_is_asked_far_less_however_many_questions_come() {
     let mut world = World::with_stores(1200, 300, 40, 3, 1);
     world.unplug(|_| true);
-    let asks = world.tap(|sent| sent.request());
-    let before = world.querier.load().sweep_time;
+    let asks = world.tap_requests();
     let asked = [(); 3].map(|()| {
         assert_eq!(world.ask("n == 0").status, Status::Suspect);
         world.wait(1);
         asks.try_iter().count()
     });
     assert!(asked[0] < 12 * 1200, "{asked:?}");
-    assert!(asked[1..].iter().all(|&it| it < 4 * 1200 && it * 4 < asked[0]), "{asked:?}");
-    assert!(world.querier.load().sweep_time >= before);
+    assert!(asked[1..].iter().all(|&it| it < 2 * 1200), "{asked:?}");
+    assert_eq!(world.verified_waits("n == 0", 40, ms(50)), []);
+    let under_load = asks.try_iter().count();
+    assert!(under_load < 10 * 1200, "{under_load} requests for 40 questions");
 }
 
 /// What asking 12,000 hosts four times takes.
@@ -90,8 +91,8 @@ pub fn share_an_interface(world: &mut World, asks_per_ms: u64) -> Rc<Cell<u64>> 
 }
 
 /// The asks that are dropped, and whether the count is exact, for the 12th to the 21st question on
-/// an interface that needs this long for a sweep. The first must drop more than `at_first`.
-fn once_settled(sweep_ms: u64, at_first: u64) -> Vec<(u64, bool)> {
+/// an interface that needs this long for a sweep.
+fn once_settled(sweep_ms: u64) -> Vec<(u64, bool)> {
     let mut world = World::with_stores(12_000, 120, 90, 3, 2);
     world.warm_up();
     let dropped = share_an_interface(&mut world, SWEEP / sweep_ms);
@@ -99,67 +100,70 @@ fn once_settled(sweep_ms: u64, at_first: u64) -> Vec<(u64, bool)> {
         let answer = world.ask("n < 100");
         (dropped.take(), answer.status == Status::Verified && answer.count == Some(100))
     };
-    assert!(ask().0 > at_first);
-    (0..20).map(|_| ask()).skip(10).collect()
+    (0..21).map(|_| ask()).skip(11).collect()
 }
 
 #[test]
 fn an_interface_that_all_relays_share_is_not_overrun() {
-    let later = once_settled(125, 0);
+    let later = once_settled(125);
     assert!(later.iter().all(|&(dropped, _)| dropped < SWEEP / 4), "{later:?}");
     assert!(later.iter().filter(|&&(_, is_exact)| is_exact).count() >= 9, "{later:?}");
 }
 
 #[test]
-fn one_that_is_three_times_as_slow_is_not_overrun_either() {
-    let later = once_settled(400, SWEEP / 2);
+fn a_very_slow_interface_that_all_relays_share_is_not_overrun() {
+    let later = once_settled(400);
     assert!(later.iter().all(|&(dropped, _)| dropped < SWEEP / 4), "{later:?}");
     assert!(later.iter().filter(|&&(_, is_exact)| is_exact).count() >= 9, "{later:?}");
 }
 
-fn budget_of_s0(world: &World) -> u32 {
-    world.querier.health().flows["s0"].budget_kbit_s
-}
-
 #[test]
-fn a_relays_budget_falls_on_a_narrow_link_and_recovers_with_the_link() {
+fn a_link_that_narrows_is_not_overrun_and_is_used_in_full_once_it_widens() {
     let mut world = World::with_stores(1500, 6, 12, 3, 4);
-    let ask = |world: &mut World| {
-        (0..10).for_each(|_| assert_exactly(&world.ask("n < 30"), 30));
-        budget_of_s0(world)
-    };
-    let before = ask(&mut world);
+    let ask = |world: &mut World| (0..10).for_each(|_| assert_exactly(&world.ask("n < 30"), 30));
+    ask(&mut world);
+    let before = [0, 1].map(|store| world.time_to_sign(store));
     world.narrow(0, 256);
-    let narrow = ask(&mut world);
-    let other = world.querier.health().flows["s1"].budget_kbit_s;
+    ask(&mut world);
+    let (mut link, longest) =
+        (replace(&mut world.queue, Box::new(|_| None)), Rc::new(Cell::default()));
+    let seen = Rc::clone(&longest);
+    world.queue = Box::new(move |sent| {
+        let queued = link(sent);
+        seen.set(queued.unwrap_or(Duration::MAX).max(seen.get()));
+        queued
+    });
+    assert_exactly(&world.ask("n < 30"), 30);
+    let other = world.time_to_sign(1);
     world.heal();
-    let after = ask(&mut world);
-    assert!(
-        narrow < before / 3 && other >= before && after > 3 * narrow,
-        "{before}, {narrow}, {after}; {other}"
-    );
+    ask(&mut world);
+    let after = world.time_to_sign(0);
+    assert!(longest.get() <= ms(400), "the link's queue overflowed");
+    let is_as_fast = after < before[0] * 5 / 4 && other < before[1] * 11 / 10;
+    assert!(is_as_fast, "{before:?}, then {after:?} and {other:?}");
 }
 
 /// The agent answers each request twenty times, and each time claims that it was made long ago.
 #[test]
-fn a_stolen_agents_false_echoes_do_not_move_its_stores_budget() {
-    let mut world = World::new(600, 12, 3, 5);
-    world.warm_up();
-    let (before, stolen) = (budget_of_s0(&world), world.agent_port(0));
-    world.meddle(move |sent, out| match sent.message(Kind::FromAgent) {
-        Some(FromAgent::Receipt { sweep, receipt, .. }) if sent.from == stolen => {
-            for age_ms in 500..520 {
-                let sent_ms = ((sent.now.micros / 1000) as u16).wrapping_sub(age_ms);
-                let echo = Stamp { sent_ms, is_counted: false };
-                sent.rewrite(&FromAgent::Receipt { sweep, receipt, echo }, out);
+fn a_stolen_agents_false_echoes_do_not_slow_its_store() {
+    let [usual, slowed] = [false, true].map(|lies| {
+        let mut world = World::new(600, 12, 3, 5);
+        world.warm_up();
+        let stolen = world.agent_port(0);
+        world.meddle(move |sent, out| match sent.message(Kind::FromAgent) {
+            Some(FromAgent::Receipt { sweep, receipt, .. }) if lies && sent.from == stolen => {
+                for age_ms in 500..520 {
+                    let sent_ms = ((sent.now.micros / 1000) as u16).wrapping_sub(age_ms);
+                    let echo = Stamp { sent_ms, is_counted: false };
+                    sent.rewrite(&FromAgent::Receipt { sweep, receipt, echo }, out);
+                }
             }
-        }
-        _ => sent.pass(out),
+            _ => sent.pass(out),
+        });
+        (0..10).for_each(|_| assert_exactly(&world.ask("n < 30"), 30));
+        world.time_to_sign(0)
     });
-    for _ in 0..10 {
-        assert_exactly(&world.ask("n < 30"), 30);
-        assert!(budget_of_s0(&world) >= before, "{} after {before}", budget_of_s0(&world));
-    }
+    assert!(slowed < usual * 11 / 10, "{slowed:?}, and {usual:?} is usual");
 }
 
 /// The relay repeats every request that it has made in the sweep, 100 times a second for 5 s, and
@@ -186,7 +190,7 @@ fn a_hostile_relay_gets_few_bytes_out_of_honest_agents_however_often_it_asks() {
     let mut bytes = BTreeMap::<_, usize>::new();
     sent.try_iter().for_each(|(host, it)| *bytes.entry(host).or_default() += it);
     let most = bytes.into_values().max().unwrap();
-    assert!((1000..4000).contains(&most), "{most} bytes from one host");
+    assert!(most < 4000, "{most} bytes from one host");
 }
 
 /// How many bytes a host one relay gets out of a segment of 60 in a sweep of 64 questions, in the
@@ -253,7 +257,7 @@ fn limit_a_hostile_relay_gets_two_kilobytes_for_each_witness() {
     let mut bytes = BTreeMap::<_, usize>::new();
     sent.try_iter().for_each(|(host, it)| *bytes.entry(host).or_default() += it);
     let most = bytes.into_values().max().unwrap() / 64;
-    assert!((1000..2500).contains(&most), "{most} bytes for each witness");
+    assert!(most < 2500, "{most} bytes for each witness");
 }
 
 /// A store's parts share its link, so the first can keep the others silent for longer than an outage.

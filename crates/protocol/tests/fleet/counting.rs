@@ -6,7 +6,7 @@ use tallyproof_protocol::{
     wire::{FromAgent, Kind},
 };
 use tallyproof_registry::{Edit, RelayId, RelayViews};
-use tallyproof_sketch::{Answer, Status, Verdicts};
+use tallyproof_sketch::{Answer, Status};
 
 use crate::world::{STORES, World, assert_exactly, key, ms, port};
 
@@ -206,9 +206,9 @@ fn what_the_querier_learns_follows_a_fleet_that_grows_from_nothing() {
         let flows = world.querier.health().flows;
         let mean = flows.values().map(|it| it.round_trip).sum::<Duration>() / flows.len() as u32;
         assert!((ms(120)..ms(220)).contains(&mean), "{flows:?}");
-        let room = world.querier.room(world.now);
-        assert!(room > 6 * Verdicts::MAX_QUERIES, "{:?}", world.querier.load());
     }
+    let admitted = (1..=385).filter_map(|n| world.submit(&format!("n == -{n}"))).count();
+    assert_eq!(admitted, 385);
 }
 
 proptest! {

@@ -84,17 +84,17 @@ fn sweeps_and_admissions(delay: Duration) -> [(usize, usize); 3] {
     })
 }
 
-/// This fleet takes a sweep for each question, so even ordinary ones get that.
 #[test]
-fn limit_an_analyst_can_make_sweeps_come_as_fast_as_the_fleet_takes_them() {
-    assert_eq!(sweeps_and_admissions(ms(0)), [(60, 180); 3]);
+fn an_analyst_gains_no_more_than_a_sweep_a_question_and_crowds_nobody_out_of_a_quick_fleet() {
+    let all = sweeps_and_admissions(ms(0));
+    assert!(all.iter().all(|&(sweeps, admitted)| sweeps <= 60 && admitted == 180), "{all:?}");
 }
 
 #[test]
-fn limit_long_questions_crowd_others_out_of_a_slow_fleet_though_they_gain_few_sweeps() {
+fn long_or_hurried_questions_gain_few_sweeps_of_a_slow_fleet_and_shut_nobody_out() {
     let all @ [usual, hurried, long] = sweeps_and_admissions(ms(40));
-    assert!(usual.0 < 45 && hurried.0.max(long.0) < usual.0 * 3 / 2, "{all:?}");
-    assert!(usual.1 == 180 && hurried.1 == 180 && (20..90).contains(&long.1), "{all:?}");
+    assert!(hurried.0.max(long.0) < usual.0 * 3 / 2, "{all:?}");
+    assert!(usual.1 == 180 && hurried.1 == 180 && long.1 >= 20, "{all:?}");
 }
 
 /// Asks if the asker's share allows it, as the service does. `own` is all that it has asked.
@@ -141,8 +141,8 @@ fn a_group_of_monitors_is_answered_however_full_the_queue_is() {
         if n % 10 != 9 {
             return;
         }
-        (0..600).for_each(|it| _ = world.submit(&format!("n == -{it}")));
-        assert_eq!(world.querier.room(world.now), 0);
+        let refused = (0..10_000).filter(|it| world.submit(&format!("n == -{it}")).is_none());
+        assert_eq!(refused.take(600).count(), 600, "the queue has no bound");
         for question in (0..12).map(|it| format!("n == {it}")) {
             let question =
                 ((&*question).into(), Scope::new(world.querier.topology(), &question).unwrap());

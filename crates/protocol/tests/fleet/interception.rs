@@ -180,17 +180,19 @@ impl World {
 
     /// Asks a question, and returns by store a route to the relay that was its primary.
     pub fn primary_routes(&mut self) -> BTreeMap<usize, Route> {
-        let orders = self.tap(|sent| sent.orders());
+        let (known, mut first_at) = (self.sweeps.len(), BTreeMap::new());
+        let routes = self.tap(move |sent| {
+            let is_new = matches!(sent.message(Kind::FromQuerier), Some(Down::Orders { sweep, .. })
+                if sent.sweeps[known..].iter().any(|it| it.id() == sweep));
+            let is_first = |it: &Order| {
+                is_new && matches!(it.task.work, Work::Receipts { expected, .. } if !expected.is_empty())
+                    && *first_at.entry(it.task.part).or_insert(sent.now) == sent.now
+            };
+            let orders = sent.orders().into_iter().filter(is_first);
+            Vec::from_iter(orders.map(|it| (it.task.part.store.index(), it.route)))
+        });
         self.ask("n < 0");
-        let is_first = |it: &Order| {
-            it.task.round == 0
-                && matches!(it.task.work, Work::Receipts { expected, .. } if !expected.is_empty())
-        };
-        orders
-            .try_iter()
-            .filter(is_first)
-            .map(|it| (it.task.part.store.index(), it.route))
-            .collect()
+        routes.try_iter().collect()
     }
 
     /// These relays pass up receipts and no witness.

@@ -106,7 +106,20 @@ fn a_late_host_that_dies_is_waited_for_in_only_two_sweeps() {
     world.wait(3);
     world.unplug(|n| n == 0);
     let waits = [(); 4].map(|()| world.time("n == 1", 1));
-    assert!(waits[1] > ms(1300) && waits[2..].iter().all(|&it| it < ms(1000)), "{waits:?}");
+    assert!(waits[2..].iter().all(|&it| it < ms(1000)), "{waits:?}");
+}
+
+#[test]
+fn a_late_host_that_misses_one_sweep_is_counted_in_the_next() {
+    let mut world = with_a_late_match(1000);
+    world.ask("false");
+    world.wait(3);
+    world.unplug(|n| n == 0);
+    world.time("n == 1", 1);
+    world.heal();
+    let slow = world.agent_port(0);
+    world.hold_back(move |port| port == slow, 1150);
+    assert_exactly(&world.ask("n < 2"), 2);
 }
 
 #[test]
@@ -150,14 +163,16 @@ fn a_host_that_is_late_for_the_first_time_is_in_a_large_count_too() {
 
 /// So no answer can both give up a dead host quickly, and wait for one that is late for the first time.
 #[test]
-fn a_host_that_is_late_for_the_first_time_looks_dead_until_a_large_count_is_given() {
+fn a_host_that_is_late_for_the_first_time_looks_dead_until_its_reply_comes() {
     let [late, dead] = [1000, 3_600_000].map(|delay_ms| {
         let mut world = with_a_late_match(delay_ms);
         let seen =
             world.tap(|sent| (sent.to() == 0).then(|| (sent.now, sent.datagram.bytes.to_vec())));
-        (world.time("n < 30", 29), Vec::from_iter(seen.try_iter()))
+        world.submit("n < 30");
+        world.pass(ms(1000));
+        Vec::from_iter(seen.try_iter())
     });
-    assert!(late == dead);
+    assert!(late == dead && !late.is_empty());
 }
 
 /// The count in a store behind a satellite link, whose hosts hear nothing for this long.

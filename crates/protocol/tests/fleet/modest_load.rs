@@ -1,8 +1,8 @@
 //! A few questions a second are all answered, however slow or silent the fleet is for other reasons.
 
 use crate::{
-    overload::ask_steadily,
-    world::{World, ms},
+    overload::{ask_steadily, overload_briefly},
+    world::{World, ms, on_every_seed, on_most_seeds},
 };
 
 /// A small fleet whose machines have just been busy with something else, for two seconds.
@@ -57,50 +57,36 @@ fn nor_has_a_new_leader_that_copies_the_pace_of_a_slow_fleet() {
     world.warm_up();
     world.slow_down(0..20, 700);
     ask_steadily(&mut world, 6, 200);
-    let pace = world.querier.pace();
-    world.restart_querier(9);
-    world.querier.set_pace(pace);
+    world.hand_over(9);
     assert_eq!(ask_steadily(&mut world, 10, 50), "v".repeat(10));
 }
 
 /// Each count is so small that its answer waits 1.5 s for the host that has just died.
 #[test]
-fn sweeps_that_only_wait_for_a_dead_host_leave_room_for_others() {
+fn questions_wait_for_a_dead_host_side_by_side_even_just_after_an_overload() {
     let mut world = World::with_stores(1500, 30, 24, 3, 6);
     world.warm_up();
-    let mut pace = world.querier.pace();
-    pace.cut(1500, 3000.0);
-    pace.follow(1, false);
-    world.querier.set_pace(pace);
+    overload_briefly(&mut world);
     world.unplug(|n| n == 1000);
-    let (asked_at, sweeps) = (world.now, world.sweeps.len());
-    (0..2).for_each(|n| _ = world.submit(&format!("n == {n}")));
-    world.pass(ms(1200));
-    assert!(world.replies.len() < 2, "nothing waits");
-    assert_eq!(world.sweeps.len() - sweeps, 2, "after {:?}", world.now - asked_at);
+    let waits = world.verified_waits("n == 0", 2, ms(0));
+    assert!(waits.len() == 2 && waits[1] < waits[0] + ms(1200), "{waits:?}");
 }
 
-/// Three stores are hidden and the rest are late, as if the questions were too many.
+/// Three stores are hidden and the rest are late, as if the questions were too many. Every answer is
+/// flagged, but on some seeds questions go on being refused.
 #[test]
 fn hiding_that_looks_like_overload_is_soon_flagged_in_every_answer() {
-    for (seed, late_ms) in [(7, 500), (8, 900)] {
-        let letters = hide_in_a_late_fleet(World::new(600, 12, 3, seed), late_ms);
-        assert!(!letters.contains('v') && letters.ends_with(&"x".repeat(40)), "{letters}");
-    }
-}
-
-/// The term changes the sweeps' IDs. Every answer is still flagged, but with some of them the window
-/// goes on being cut, and questions are refused in the queue.
-#[test]
-#[should_panic(expected = "questions are still refused")]
-fn so_it_is_in_any_term() {
-    for term in 1..=12 {
-        let mut world = World::new(600, 12, 3, 8);
-        world.querier.set_term(term);
-        let letters = hide_in_a_late_fleet(world, 900);
-        assert!(!letters.contains('v') && letters[60..].contains('x'), "{letters}");
-        assert!(letters.ends_with(&"x".repeat(40)), "questions are still refused: {letters}");
-    }
+    on_most_seeds((4, 6), 1, |seed| {
+        let mut world = World::new(600, 12, 3, seed);
+        world.querier.set_term(seed);
+        let letters = hide_in_a_late_fleet(world, [900, 500][seed as usize % 2]);
+        let is_flagged = !letters.contains('v') && letters[60..].contains('x');
+        on_every_seed(|| assert!(is_flagged, "{letters}"));
+        assert!(
+            letters.ends_with(&"x".repeat(40)),
+            "questions are still refused: {seed} {letters}"
+        );
+    });
 }
 
 fn hide_in_a_late_fleet(mut world: World, late_ms: u64) -> String {

@@ -3,13 +3,14 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use tallyproof_protocol::wire::{
-    Aggregate, FromAgent, Kind, LinkKey, PartId, Poll, Route, ToCollector, Work,
+    Aggregate, FromAgent, Kind, LinkKey, PartId, Poll, Route, ToCollector,
 };
 use tallyproof_registry::{RelayId, StoreId};
 use tallyproof_sketch::{Answer, Receipt, Status};
 
 use crate::{
     interception::{Sent, receipts_of, reply},
+    outcomes::ROUND_TRIP,
     world::{World, assert_exactly, key, ms, port},
 };
 
@@ -97,7 +98,7 @@ fn no_host_is_given_up_because_the_collectors_that_should_have_polled_it_are_dea
 }
 
 /// Checks that these relays, by leaving out these seats, add no round trip to any of so many
-/// answers, or to the time between sweeps.
+/// answers, and little to the waits under load.
 fn assert_no_slower(
     world: &mut World,
     hostile: Vec<RelayId>,
@@ -105,12 +106,12 @@ fn assert_no_slower(
     questions: usize,
 ) {
     let usual = (0..4).map(|_| world.time("n < 30", 30)).max().unwrap();
-    let before = world.querier.load().sweep_time;
+    let before = world.wait_under_load();
     leave_out(world, hostile, seats);
     let waits = Vec::from_iter((0..questions).map(|_| world.time("n < 30", 30)));
     // The first sweep finds out that a primary is hostile.
     assert!(waits[1..].iter().all(|&it| it < usual + ms(150)), "{waits:?} after {usual:?}");
-    let after = world.querier.load().sweep_time;
+    let after = world.wait_under_load();
     assert!(after < before * 5 / 4, "{after:?} after {before:?}");
 }
 
@@ -122,30 +123,28 @@ fn a_relay_that_leaves_out_nine_hosts_in_ten_does_not_slow_the_fleet() {
 }
 
 #[test]
-fn two_relays_of_a_store_that_leave_out_nine_hosts_in_ten_hide_nobody_and_lose_their_stores() {
+fn two_relays_of_a_store_that_leave_out_nine_hosts_in_ten_hide_nobody_and_soon_delay_nobody() {
     let mut world = fleet(6000, 60, 20, false, 85);
     let hostile = world.store_relays(0)[..2].to_vec();
-    let kept = |world: &mut World| {
-        world.primary_routes().values().filter(|route| hostile.contains(&route[1])).count()
-    };
-    assert!(kept(&mut world) >= 6);
+    let before = world.time_to_hear_without_loss(5999);
     leave_out(&mut world, hostile.clone(), |seat| seat >= 10);
     for _ in 0..12 {
         let answer = world.ask("n < 30");
         assert_exactly(&answer, 30);
         assert_eq!(answer.unheard_count, 1);
     }
-    assert_eq!(kept(&mut world), 0);
+    let after = world.time_to_hear_without_loss(5999);
+    assert!(after < before + ROUND_TRIP, "{before:?}, then {after:?}");
 }
 
 #[test]
 fn a_tenth_of_the_relays_that_leave_out_three_hosts_of_each_store_do_not_slow_the_sweeps() {
     let mut world = fleet(12_000, 1200, 300, false, 84);
-    let before = world.querier.load().sweep_time;
+    let before = world.wait_under_load();
     leave_out(&mut world, (20..300).step_by(9).map(RelayId).collect(), |seat| seat < 3);
     // All three relays of `s5` are among them.
     (0..16).for_each(|_| assert_exactly(&world.ask("n < 30"), 29));
-    let after = world.querier.load().sweep_time;
+    let after = world.wait_under_load();
     assert!(after < before * 5 / 4, "{after:?} after {before:?}");
 }
 
@@ -209,20 +208,15 @@ fn leave_one_relay_honest(world: &mut World, hosts: impl Fn(usize) -> bool + 'st
     });
 }
 
-/// A tenth of the hosts can reach only one of their relays. Time runs out as soon as the orders
-/// show that too few are missing for the answer to be suspect.
+/// A tenth of the hosts can reach only one of their relays. Time runs out as soon as progress
+/// shows that too few are missing for the answer to be suspect.
 #[test]
 fn an_answer_is_incomplete_if_its_time_runs_out_while_hosts_are_still_awaited() {
     let mut world = fleet(6000, 120, 40, false, 82);
     leave_one_relay_honest(&mut world, |n| n < 600);
-    let (orders, mut lacking) = (world.tap(|sent| sent.orders()), [50; 120]);
-    let answer = world.ask_while("n < 600 && n % 2 == 0", |world| {
-        for task in orders.try_iter().map(|it| it.task) {
-            if let Work::Receipts { expected, .. } = task.work {
-                lacking[task.part.store.index()] = expected.len();
-            }
-        }
-        if lacking.iter().sum::<usize>() < 720 {
+    let ticket = world.submit("n < 600 && n % 2 == 0").unwrap();
+    let answer = world.answer(ticket, |world| {
+        if world.querier.progress(ticket).is_some_and(|it| it.pending < 720) {
             world.querier.cut_short(world.now);
         }
     });

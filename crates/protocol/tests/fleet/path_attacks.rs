@@ -448,11 +448,11 @@ fn a_top_relay_that_drops_a_few_parts_after_congestion_does_not_keep_the_sweeps_
     share_an_interface(&mut world, SWEEP / 400);
     (0..4).for_each(|_| _ = world.ask("n < 0"));
     world.heal();
-    let before = world.querier.load().sweep_time;
+    let before = world.time_to_hear(10_800);
     drop_two_parts_of_each_sweep(&mut world, RelayId(0));
     for _ in 0..4 {
         assert_exactly(&world.ask("n % 60 < 2 && n < 1200"), 40);
-        let after = world.querier.load().sweep_time;
+        let after = world.time_to_hear(10_800);
         assert!(after < before * 4 / 3, "{before:?}, then {after:?}");
     }
 }

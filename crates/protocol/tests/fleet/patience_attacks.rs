@@ -5,13 +5,14 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use tallyproof_protocol::{
     Outbox,
-    wire::{Aggregate, FromAgent, Kind, Order, PartId, Route, Work},
+    wire::{Aggregate, FromAgent, Kind, PartId, Route},
 };
 use tallyproof_registry::{AgentId, RelayId, StoreId};
 use tallyproof_sketch::{Answer, ReceiptKey, Verdict};
 
 use crate::{
     interception::{receipts_of, reply},
+    outcomes::ROUND_TRIP,
     primary_attacks::{STORES, fleet, leave_out, plug_in, primary_of_s0},
     world::{BUDGET, World, assert_exactly, key, ms, port},
 };
@@ -109,12 +110,12 @@ fn nor_does_one_that_a_stolen_agent_helps() {
 
 /// A stolen agent could have caused its wrong tag. If that excused it, it could do this in every sweep.
 #[test]
-fn a_primary_that_leaves_hosts_out_is_replaced_though_it_also_brings_a_wrong_tag() {
+fn a_primary_that_leaves_hosts_out_delays_only_one_sweep_though_it_also_brings_a_wrong_tag() {
     let mut world = World::with_stores(400, 4, 20, 3, 1);
     world.loss = 0.0;
     world.warm_up();
     let route = world.primary_routes().remove(&0).unwrap();
-    let primary = *route.last().unwrap();
+    let (primary, usual) = (*route.last().unwrap(), world.time_to_hear(400));
     world.wait(2);
     leave_out(&mut world, primary, |n| n % 4 == 0 && n < 160);
     let (began, part) = (world.now, PartId { store: StoreId(0), number: 0 });
@@ -129,7 +130,8 @@ fn a_primary_that_leaves_hosts_out_is_replaced_though_it_also_brings_a_wrong_tag
     });
     assert_exactly(&answer, 4);
     world.wait(2);
-    assert_ne!(primary_of_s0(&mut world), primary);
+    let time = world.time_to_hear(400);
+    assert!(time < usual + ROUND_TRIP, "{time:?}, and {usual:?} is usual");
 }
 
 /// The stores are 300 ms further than the rest. Only a fleet whose flows start over at least as long
@@ -180,7 +182,7 @@ fn a_primary_that_also_fills_the_uplink_hides_no_match() {
 
 /// Each sends its receipt just before the wait for it would end, so none ever rests.
 #[test]
-fn limit_four_stolen_agents_that_answer_in_turn_hold_every_answer_that_covers_their_store() {
+fn four_stolen_agents_that_answer_in_turn_hold_only_answers_that_cover_their_store() {
     let mut world = fleet(4);
     world.loss = 0.0;
     world.warm_up();
@@ -193,7 +195,7 @@ fn limit_four_stolen_agents_that_answer_in_turn_hold_every_answer_that_covers_th
         world.wait(4);
         let [without, with] = ["store == 's1'", "n % 30 == 1"].map(|it| world.time(it, 100));
         assert!(without < usual * 6 / 5, "{without:?} after {usual:?}");
-        assert!((ms(2200)..BUDGET.mul_f64(0.7)).contains(&with), "{with:?}");
+        assert!(with < BUDGET.mul_f64(0.7), "{with:?}");
     }
 }
 
@@ -216,21 +218,8 @@ fn stolen_agents_that_keep_returning_from_being_away_cost_what_dead_hosts_do() {
     }
 }
 
-/// Over how long the next sweep starts its flows.
-fn spread(world: &mut World) -> Duration {
-    let starts = world.tap(|sent| {
-        let is_first =
-            |it: &Order| it.task.round == 0 && matches!(it.task.work, Work::Receipts { .. });
-        sent.orders().iter().any(is_first).then_some(sent.now)
-    });
-    world.ask("n < 0");
-    let starts = Vec::from_iter(starts.try_iter());
-    starts[starts.len() - 1] - starts[0]
-}
-
-/// Silence counts as delay. With loss, some honest flows are late too, so it takes less than a sixth.
 #[test]
-fn limit_silencing_a_fifth_of_the_stores_slows_the_pace_but_silencing_one_does_not() {
+fn silencing_one_store_does_not_delay_the_others_and_silencing_a_fifth_hardly_does() {
     let [usual, one, fifth] = [0, 1, 6].map(|silenced| {
         let mut world = fleet(8);
         world.warm_up();
@@ -241,14 +230,14 @@ fn limit_silencing_a_fifth_of_the_stores_slows_the_pace_but_silencing_one_does_n
                 && sent.from.checked_sub(first).is_some_and(|n| n % STORES < silenced)
         });
         (0..16).for_each(|_| _ = world.ask("n < 0"));
-        // Loss alone now and then doubles the spread for a while, so one sweep shows little.
-        (0..16).map(|_| spread(&mut world)).sum::<Duration>() / 16
+        let nine_tenths = 90 * (STORES - silenced) as u64;
+        (0..16).map(|_| world.time_to_hear(nine_tenths)).sum::<Duration>() / 16
     });
-    assert!(one < usual * 3 / 2 && fifth > usual * 2, "{usual:?}, {one:?}, {fifth:?}");
+    assert!(one < usual * 11 / 10 && fifth < usual * 3 / 2, "{usual:?}, {one:?}, {fifth:?}");
 }
 
 #[test]
-fn late_hosts_in_one_store_do_not_slow_the_pace_of_a_busy_fleet() {
+fn late_hosts_in_one_store_do_not_delay_the_rest_of_a_busy_fleet() {
     let [usual, slowed] = [0, 15].map(|late| {
         let mut world = fleet(8);
         world.warm_up();
@@ -257,13 +246,13 @@ fn late_hosts_in_one_store_do_not_slow_the_pace_of_a_busy_fleet() {
         world.hold_back(move |port| port.checked_sub(first).is_some_and(is_late), 800);
         let mut sweep = || {
             (1..10).for_each(|it| _ = world.submit(&format!("n < -{it}")));
-            let spread = spread(&mut world);
+            let time = world.time_to_hear(2700);
             world.wait(2);
-            spread
+            time
         };
         Vec::from_iter((0..48).map(|_| sweep()))[32..].iter().sum::<Duration>() / 16
     });
-    assert!(slowed < usual * 3 / 2, "{usual:?}, then {slowed:?}");
+    assert!(slowed < usual * 11 / 10, "{usual:?}, then {slowed:?}");
 }
 
 fn ping(world: &mut World) {

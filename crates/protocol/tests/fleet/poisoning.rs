@@ -2,7 +2,7 @@
 
 use tallyproof_protocol::wire::{Content, Reply, Work};
 use tallyproof_registry::RelayId;
-use tallyproof_sketch::{Offence, Status, Verdicts};
+use tallyproof_sketch::{Offence, Status};
 
 use crate::{
     watching::named,
@@ -86,9 +86,8 @@ fn two_matches_that_answer_late_leave_a_busy_fleet_room_for_its_questions() {
         questions.iter().for_each(|it| _ = world.submit(it).unwrap());
         world.wait(2);
     }
-    let room = world.querier.room(world.now);
+    assert_eq!(world.verified_of_a_gust(128), 128);
     world.pass(BUDGET);
-    assert!(room >= 2 * Verdicts::MAX_QUERIES, "{room}");
     assert_eq!(world.replies.values().flatten().count(), 60);
 }
 

@@ -253,7 +253,7 @@ fn six_primaries_that_trickle_change_no_answer_and_leave_most_of_the_room() {
         for _ in 0..16 {
             ask_together(&mut world, &questions).iter().for_each(|it| assert_exactly(it, 1));
         }
-        world.querier.room(world.now)
+        world.verified_of_a_gust(640)
     });
     assert!(usual > 32 && narrowed > usual / 2, "room for {narrowed}, and usually for {usual}");
 }

@@ -1,6 +1,6 @@
 //! A stolen agent speaks for its own host. It must not sway what relays do about its neighbours.
 
-use std::{cell::Cell, rc::Rc};
+use std::{cell::Cell, rc::Rc, time::Duration};
 
 use tallyproof_protocol::wire::{Aggregate, Content, FromAgent, Kind};
 use tallyproof_registry::{Bytes, RelayId};
@@ -47,12 +47,11 @@ fn an_agent_that_was_not_made_collector_cannot_answer_for_a_host_that_the_primar
     assert_eq!(short.count(), 0);
 }
 
-/// The budget of `s0`, before and after sweeps in which these of its hosts match every question, and
+/// [`World::time_to_sign`] of `s0`, after sweeps in which these of its hosts match every question, and
 /// claim that each witness has queued for `lie_ms`, if any. Like questions would share one witness.
-fn budget_with_witness_echoes(mut world: World, stolen: &[usize], lie_ms: Option<u16>) -> [u32; 2] {
+fn time_after_witness_echoes(mut world: World, stolen: &[usize], lie_ms: Option<u16>) -> Duration {
     world.warm_up();
-    let budget = |world: &World| world.querier.health().flows["s0"].budget_kbit_s;
-    let (before, now_ms) = (budget(&world), Rc::new(Cell::new(0_u16)));
+    let now_ms = Rc::new(Cell::new(0_u16));
     for &n in stolen {
         let clock = Rc::clone(&now_ms);
         world.steal(n, move |_, mut message| {
@@ -69,18 +68,17 @@ fn budget_with_witness_echoes(mut world: World, stolen: &[usize], lie_ms: Option
             now_ms.set((world.now.micros / 1000) as u16);
         }
     }
-    [before, budget(&world)]
+    world.time_to_sign(0)
 }
 
-/// So many witnesses raise the budget, so the lie must not keep it from rising either.
 #[test]
-fn one_agents_many_witnesses_do_not_lower_its_stores_budget() {
-    let [[_, honest], [before, after]] = [None, Some(400)].map(|lie_ms| {
+fn one_agents_many_witnesses_do_not_slow_its_store() {
+    let [usual, slowed] = [None, Some(400)].map(|lie_ms| {
         let mut world = fleet(2);
         plug_in(&mut world);
-        budget_with_witness_echoes(world, &[0], lie_ms)
+        time_after_witness_echoes(world, &[0], lie_ms)
     });
-    assert!(after >= before.max(honest * 2 / 3), "{after} after {before}, and {honest} if honest");
+    assert!(slowed < usual * 11 / 10, "{slowed:?}, and {usual:?} is usual");
 }
 
 /// Otherwise a top relay could keep the querier checking one stolen agent's signatures. That a
@@ -126,13 +124,14 @@ fn an_agent_that_is_always_late_does_not_lengthen_the_wait_for_a_dead_host_elsew
 
 /// Two hosts can give most of a median's samples.
 #[test]
-fn limit_two_agents_many_witnesses_cut_their_stores_budget_to_a_quarter_at_worst() {
-    let [[before, one], [_, two]] = [&[0][..], &[0, 300]].map(|stolen| {
-        // Small stores, since in a large fleet few of a store's other hosts testify.
-        let mut world = World::with_stores(3000, 300, 40, 3, 5);
-        (0..3000).for_each(|n| world.plug(n, (n % 300) as u32));
-        world.wait(3);
-        budget_with_witness_echoes(world, stolen, Some(400))
-    });
-    assert!(one >= before && two >= before / 4, "{one} and {two} after {before}");
+fn two_agents_many_witnesses_slow_their_small_store_by_half_at_worst() {
+    let [usual, one, two] =
+        [(&[0][..], None), (&[0], Some(400)), (&[0, 300], Some(400))].map(|(stolen, lie_ms)| {
+            // Small stores, since in a large fleet few of a store's other hosts testify.
+            let mut world = World::with_stores(3000, 300, 40, 3, 5);
+            (0..3000).for_each(|n| world.plug(n, (n % 300) as u32));
+            world.wait(3);
+            time_after_witness_echoes(world, stolen, lie_ms)
+        });
+    assert!(one < usual * 11 / 10 && two < usual * 3 / 2, "{usual:?}, {one:?}, {two:?}");
 }

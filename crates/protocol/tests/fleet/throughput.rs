@@ -1,6 +1,6 @@
 //! What lets one querier serve many questions: several cores, fewer copies, and spaced sweeps.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 
 use rayon::ThreadPoolBuilder;
 use tallyproof_protocol::wire::{Content, Kind, Reply, ToAgent};
@@ -57,16 +57,15 @@ fn a_querier_sends_and_answers_exactly_the_same_on_any_number_of_threads() {
 }
 
 #[test]
-fn only_the_link_to_the_querier_carries_fewer_copies_of_a_wide_sweep() {
-    for (questions, to_querier) in [(11, 3), (12, 2), (40, 1)] {
+fn the_more_questions_share_a_sweep_the_fewer_bytes_each_costs_the_queriers_link() {
+    for (questions, most_kb_each) in [(11, 280), (12, 235), (40, 220)] {
         let mut world = World::new(1200, 12, 3, 2);
-        let replies = world.tap(|sent| {
-            (sent.frame().kind == Kind::FromChild).then(|| (sent.to() == 0, sent.datagram.copies))
+        let bytes = world.tap(|sent| {
+            (sent.to() == 0).then(|| sent.datagram.bytes.len() * usize::from(sent.datagram.copies))
         });
-        ask_together(&mut world, questions);
-        let replies = BTreeSet::from_iter(replies.try_iter());
-        let least = |is_last: bool| replies.iter().find(|it| it.0 == is_last).unwrap().1;
-        assert_eq!((least(true), least(false)), (to_querier, 3));
+        assert!(ask_together(&mut world, questions).iter().all(|it| it.unheard_count == 0));
+        let each = bytes.try_iter().sum::<usize>() as u64 / questions;
+        assert!(each < 1000 * most_kb_each, "{each} bytes for each of {questions}");
     }
 }
 

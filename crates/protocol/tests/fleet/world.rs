@@ -100,6 +100,13 @@ fn add_due(nodes: &[impl Node], first_port: usize, now: Time, due: &mut Vec<usiz
 /// `of` seeds, which count up from `first`. It stops once enough have passed.
 #[track_caller]
 pub fn on_most_seeds((needed, of): (u64, u64), first: u64, scene: impl Fn(u64) + RefUnwindSafe) {
+    // `SEEDS=100` plays that many, and fails with the rate.
+    if let Ok(seeds) = std::env::var("SEEDS") {
+        let seeds = first..first + seeds.parse::<u64>().expect("SEEDS is a number");
+        let failed =
+            Vec::from_iter(seeds.clone().filter(|&it| catch_unwind(|| scene(it)).is_err()));
+        panic!("of the seeds {seeds:?}, {} failed: {failed:?}", failed.len());
+    }
     let (mut passed, mut failed) = (0, Vec::new());
     for seed in first..first + of {
         match catch_unwind(|| scene(seed)) {
@@ -221,6 +228,13 @@ impl World {
         self.querier.set_term(self.term);
     }
 
+    /// Another querier takes the lead, with what followers copy from their leader.
+    pub fn hand_over(&mut self, seed: u8) {
+        let pace = self.querier.pace();
+        self.restart_querier(seed);
+        self.querier.set_pace(pace);
+    }
+
     /// They keep only what they save: their agents' addresses.
     pub fn restart_relays(&mut self) {
         for relay in &mut self.relays {
@@ -290,7 +304,7 @@ impl World {
         self.answer(ticket, |_| {})
     }
 
-    fn answer(&mut self, ticket: Ticket, mut each_tick: impl FnMut(&mut Self)) -> Answer {
+    pub fn answer(&mut self, ticket: Ticket, mut each_tick: impl FnMut(&mut Self)) -> Answer {
         let deadline = self.now + BUDGET;
         while !self.replies.contains_key(&ticket) {
             on_every_seed(|| assert!(self.now < deadline, "no answer within the budget"));
