@@ -6,6 +6,7 @@ use axum::http::StatusCode;
 use prometheus::core::Collector;
 use prometheus::proto::MetricFamily;
 use prometheus::{Histogram, HistogramOpts, IntCounterVec, Opts, Registry};
+use tallyproof_sketch::WaitedFor;
 
 const BUCKETS_S: [f64; 16] =
     [0.005, 0.01, 0.025, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.75, 1.0, 1.5, 2.0, 3.0, 4.0, 5.0];
@@ -13,6 +14,7 @@ const BUCKETS_S: [f64; 16] =
 pub struct Metrics {
     registry: Registry,
     answers: IntCounterVec,
+    waits: IntCounterVec,
     responses: IntCounterVec,
     webhook_calls: IntCounterVec,
     check_ins: IntCounterVec,
@@ -37,6 +39,10 @@ impl Metrics {
             answers.with_label_values(&[status, "true"]).reset();
             answers.with_label_values(&[status, "false"]).reset();
         }
+        let waits = counter("waited_for_total", "Answers, by their last wait.", &["cause"]);
+        for cause in WaitedFor::ALL {
+            waits.with_label_values(&[&cause.to_string()]).reset();
+        }
         let webhook_calls = counter("webhook_calls_total", "Calls made here.", &["accepted"]);
         let check_ins = counter("check_ins_total", "Agents' check-ins here.", &["recorded"]);
         for outcome in ["true", "false"] {
@@ -45,6 +51,7 @@ impl Metrics {
         }
         Self {
             answers,
+            waits,
             webhook_calls,
             check_ins,
             responses: counter("http_responses_total", "Replies sent.", &["route", "code"]),
@@ -66,6 +73,10 @@ impl Metrics {
         self.answers.with_label_values(&[status, &saved.to_string()]).inc();
         self.answer_seconds.observe(waited.as_secs_f64());
         self.save_seconds.observe(saving.as_secs_f64());
+    }
+
+    pub fn waited_for(&self, cause: WaitedFor) {
+        self.waits.with_label_values(&[&cause.to_string()]).inc();
     }
 
     pub fn called_webhook(&self, accepted: bool) {

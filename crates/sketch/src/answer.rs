@@ -5,10 +5,12 @@
 //! formats. The querier's `asking/pipeline.rs` adds the rest. A field that none of them sets
 //! silently keeps its default.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{AskOptions, Group, HostCounts, ListVersion, OtherGroups, QueryId, Version};
+use crate::{AskOptions, Group, HostCounts, ListVersion, OtherGroups, QueryId, Version, WaitedFor};
 
 /// The warning on an answer whose querier could not confirm what it knows of the fleet. Queriers
 /// of different releases know such an answer by these very words, so they must not change.
@@ -49,6 +51,12 @@ pub struct Answer {
     /// The version of each list that the question reads. No host answered from another.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lists: Vec<ListVersion>,
+    /// How long the asker chose to wait for a host that was late for the first time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub patience_ms: Option<u32>,
+    /// Why it came no sooner. Answers saved before evidence version 4 lack it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waited_for: Option<WaitedFor>,
     /// RFC 3339.
     pub asked_at: String,
     /// RFC 3339.
@@ -238,7 +246,12 @@ impl Answer {
 
     /// What the analyst chose, so without the versions of lists.
     pub fn options(&self) -> AskOptions {
-        AskOptions { group_by: self.group_by.clone(), since_s: self.since_s, lists: Vec::new() }
+        AskOptions {
+            group_by: self.group_by.clone(),
+            since_s: self.since_s,
+            lists: Vec::new(),
+            patience: self.patience_ms.map(|it| Duration::from_millis(it.into())),
+        }
     }
 }
 

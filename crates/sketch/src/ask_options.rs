@@ -1,5 +1,7 @@
 //! What an analyst can ask for.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::Bytes;
 use utoipa::ToSchema;
@@ -14,6 +16,24 @@ pub struct AskOptions {
     pub since_s: Option<u32>,
     /// The lists that its texts read, in order of name. The querier fills them in.
     pub lists: Vec<ListVersion>,
+    /// How long to wait for a host that is late for the first time, once every path to it has been
+    /// tried. `None` leaves that to the querier. Agents are not told.
+    #[serde(rename = "patience_ms", with = "milliseconds")]
+    pub patience: Option<Duration>,
+}
+
+mod milliseconds {
+    use std::time::Duration;
+
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<S: Serializer>(time: &Option<Duration>, to: S) -> Result<S::Ok, S::Error> {
+        time.map(|it| it.as_millis() as u64).serialize(to)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Option<Duration>, D::Error> {
+        Ok(Option::deserialize(from)?.map(Duration::from_millis))
+    }
 }
 
 /// The version of a list that a question was asked with. No host answers from another.
@@ -40,8 +60,12 @@ impl AskOptions {
         Self { group_by, ..Self::default() }
     }
 
+    pub fn patience_ms(&self) -> Option<u32> {
+        self.patience.map(|it| it.as_millis().try_into().unwrap_or(u32::MAX))
+    }
+
     pub fn wording<'a>(&'a self, expression: &'a str) -> Wording<'a> {
-        let Self { group_by, since_s, lists } = self;
+        let Self { group_by, since_s, lists, patience: _ } = self;
         Wording { expression, group_by: group_by.as_deref(), since_s: *since_s, lists }
     }
 }

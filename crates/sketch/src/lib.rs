@@ -16,6 +16,7 @@ mod report;
 mod seal;
 mod sketch;
 mod tally;
+mod waited_for;
 mod witness;
 
 pub use agent_set::AgentSet;
@@ -39,4 +40,5 @@ pub use report::{Proof, Report};
 pub use seal::{Opening, Seal};
 pub use sketch::Sketch;
 pub use tally::{Alarm, Failure, NO_HOST_IN_SCOPE, STANDARD_ERRORS, Sample, Tally};
+pub use waited_for::WaitedFor;
 pub use witness::{Checked, Verdict, Witness};

@@ -66,6 +66,8 @@ static GENUINE: LazyLock<Value> = LazyLock::new(|| {
         id: query.id,
         expression: EXPRESSION.into(),
         group_by: None,
+        patience_ms: None,
+        waited_for: None,
         reads_indicators: false,
         since_s: None,
         lists: Vec::new(),

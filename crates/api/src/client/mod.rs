@@ -420,8 +420,8 @@ fn worth(outcome: &Result<Reply>) -> Option<(bool, bool)> {
     outcome.as_ref().ok().map(|reply| (reply.status < 300, reply.status != 503))
 }
 
-fn question_json(expression: &str, AskOptions { group_by, .. }: &AskOptions) -> Value {
-    json!({ "where": expression, "group_by": group_by })
+fn question_json(expression: &str, options: &AskOptions) -> Value {
+    json!({ "where": expression, "group_by": options.group_by, "patience_ms": options.patience_ms() })
 }
 
 fn was_reset(error: &io::Error) -> bool {

@@ -8,6 +8,7 @@ mod monitor;
 mod reading;
 mod sentences;
 mod trend;
+mod waiting;
 
 use clap::ValueEnum;
 use serde::Serialize;
@@ -22,6 +23,7 @@ pub use self::monitor::*;
 pub use self::reading::*;
 pub use self::sentences::*;
 pub use self::trend::*;
+pub use self::waiting::*;
 use crate::hosts::HostState;
 
 /// An answer in words, for a person to read. It is not saved, and its wording may change.
@@ -57,6 +59,9 @@ pub struct Explanation {
     charges: Vec<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     facts_age: Option<String>,
+    /// What the answer waited for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    waiting: Option<String>,
     /// For `/v1/trend`. Null if there is no count.
     level: Option<Level>,
     /// What the one host said, if the question is `host == "NAME" && (...)`.
@@ -95,6 +100,7 @@ impl Explanation {
             hosts_to_check: hosts_to_check(answer),
             charges: answer.named_relays.iter().map(charge).collect(),
             facts_age: facts_age(answer),
+            waiting: waiting(answer),
             level: Level::of(answer),
             account: account(answer),
             advice: advice(answer),

@@ -23,6 +23,9 @@ pub(super) struct Extras {
     /// Break every question down by these, in turn, and check each group
     #[arg(long, value_name = "FACT,...", value_delimiter = ',')]
     group_by: Vec<Grouping>,
+    /// Ask every question with this `patience_ms`
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(..=5000))]
+    patience_ms: Option<u64>,
 }
 
 /// The censuses of one question.
@@ -42,6 +45,8 @@ pub(super) struct Censuses {
 
 impl Extras {
     pub fn add_to(&self, schedule: &mut Vec<Due>, catalogue: &Catalogue, span: Duration) {
+        let patience = self.patience_ms.map(Duration::from_millis);
+        schedule.iter_mut().for_each(|due| due.patience = patience);
         for (due, &grouping) in schedule.iter_mut().zip(self.group_by.iter().cycle()) {
             due.group_by = Some(grouping);
         }
@@ -52,7 +57,7 @@ impl Extras {
         {
             let probe = catalogue.matching((share * catalogue.hosts() as f64).round() as usize);
             let group_by = groupings.next();
-            schedule.push(Due { at, in_burst: false, probe, census: true, group_by });
+            schedule.push(Due { at, in_burst: false, probe, census: true, group_by, patience });
         }
         schedule.sort_by_key(|due| due.at);
     }

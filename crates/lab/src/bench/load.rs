@@ -49,11 +49,15 @@ pub(super) struct Due {
     pub probe: Probe,
     pub census: bool,
     pub group_by: Option<Grouping>,
+    pub patience: Option<Duration>,
 }
 
 impl Due {
     pub fn options(&self) -> AskOptions {
-        AskOptions::grouped_by(self.group_by.map(Grouping::expression))
+        AskOptions {
+            patience: self.patience,
+            ..AskOptions::grouped_by(self.group_by.map(Grouping::expression))
+        }
     }
 }
 
@@ -104,8 +108,14 @@ impl Load {
         let steady = iter::repeat_with(|| (span.mul_f64(rng.random()), false));
         let mut times: Vec<_> = bursts.chain(steady).take(probes.len()).collect();
         times.sort_unstable();
-        let due =
-            |((at, in_burst), probe)| Due { at, in_burst, probe, census: false, group_by: None };
+        let due = |((at, in_burst), probe)| Due {
+            at,
+            in_burst,
+            probe,
+            census: false,
+            group_by: None,
+            patience: None,
+        };
         times.into_iter().zip(probes).map(due).collect()
     }
 

@@ -2,9 +2,11 @@
 
 use std::fs;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use tallyproof_api::client::Progress;
+use tallyproof_sketch::AskOptions;
 
 use crate::forwarding::leader;
 use crate::rig::{Rig, eventually, host, text};
@@ -56,5 +58,34 @@ fn every_querier_says_whether_a_hosts_path_with_no_relay_is_open() {
         }
         let shown = String::from_utf8(rig.tallyproof(&["host", "show", "h3"]).stdout).unwrap();
         assert!(shown.contains(&format!("Path with no relay: {state}")), "{shown}");
+    }
+}
+
+#[test]
+fn a_callers_patience_reaches_the_sweeper_and_is_part_of_the_question() {
+    let rig = Rig::with_inventory(&[]);
+    let (client, follower) = (rig.client(), leader(&rig).1[0]);
+    let ask = |patience_ms: Option<u64>| {
+        let patience = patience_ms.map(Duration::from_millis);
+        let options = AskOptions { patience, ..AskOptions::default() };
+        client.ask_with_at(follower, "n < 3", &options, Some("key")).unwrap()
+    };
+    let first = ask(Some(250));
+    let answer: Value = first.json().unwrap();
+    assert_eq!(answer["patience_ms"], 250, "{answer}");
+    assert_eq!(ask(Some(250)).body, first.body);
+    assert_eq!([ask(Some(0)).status, ask(None).status, ask(Some(5001)).status], [422, 422, 400]);
+    let metrics = client.get_at(follower, "/metrics").unwrap().body;
+    let line = format!("tallyproof_waited_for_total{{cause={}}} 0", answer["waited_for"]);
+    let metrics = String::from_utf8_lossy(&metrics);
+    assert!(metrics.contains(&line[..line.len() - 1]) && !metrics.contains(&line), "{metrics}");
+    for bad in [json!(-1), json!("0"), json!(0.5)] {
+        let reply = client.post("/v1/queries", &json!({"where": "true", "patience_ms": bad}));
+        assert_eq!(reply.unwrap().status, 400);
+    }
+    for (typed, shown) in [("0", "only its tries"), ("1.5s", "1,500 ms")] {
+        let printed = rig.tallyproof(&["ask", "n < 3", "--patience", typed]).stdout;
+        let printed = String::from_utf8(printed).unwrap().replace('\n', " ");
+        assert!(printed.contains(shown), "{printed}");
     }
 }

@@ -25,7 +25,7 @@ use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyproof_registry::{AgentId, Bytes, QuerierId, Registry, RelayId};
-use tallyproof_sketch::{AskOptions, Proof, Serial, Statement};
+use tallyproof_sketch::{AskOptions, Proof, Serial, Statement, WaitedFor};
 
 use self::{
     blame::Accusations,
@@ -400,9 +400,10 @@ impl Querier {
             self.fleet.account(sweep);
         }
         for index in 0..sweep.queries.len() {
-            let query = &sweep.queries[index];
-            if !query.is_answered && (query.request.deadline <= now || sweep.is_ready(now, index)) {
-                self.answer(now, sweep, index);
+            if !sweep.queries[index].is_answered
+                && let Some(waited_for) = sweep.ended_wait(now, index)
+            {
+                self.answer(now, sweep, index, waited_for);
             }
         }
         sweep.shortfall.take_if(|_| sweep.queries.iter().all(|it| it.is_answered));
@@ -420,7 +421,7 @@ impl Querier {
         false
     }
 
-    fn answer(&mut self, now: Time, sweep: &mut OpenSweep, index: usize) {
+    fn answer(&mut self, now: Time, sweep: &mut OpenSweep, index: usize, waited_for: WaitedFor) {
         sweep.queries[index].is_answered = true;
         let (topology, unheard) = (&sweep.receipts.topology, sweep.receipts.counts().unheard);
         let is_calm = !self.fleet.pace.is_behind() && !sweep.queries[index].is_trial();
@@ -445,6 +446,7 @@ impl Querier {
         let mut collected =
             Collected::new(asked, sampled, Arc::clone(&sweep.receipts), self.earlier.clone());
         (collected.complete, collected.was_interrupted) = (complete, sweep.is_cut_short);
+        collected.waited_for = waited_for;
         collected.direct_path = sweep.direct.account(now, query, &sweep.receipts, &self.paths);
         let unsigned = if complete { withheld.len() } else { query.unsigned_matches() };
         // The hosts that have filled the direct path's bound count, wherever they are.

@@ -150,7 +150,12 @@ pub fn decode(bytes: &[u8]) -> Option<(Vec<QuestionText>, IndicatorHint)> {
             })
         };
         let lists = terms.iter().flat_map(|it| &it.lists).map(named).collect::<Option<_>>()?;
-        let options = AskOptions { group_by, since_s: terms.and_then(|it| it.since_s), lists };
+        let options = AskOptions {
+            group_by,
+            since_s: terms.and_then(|it| it.since_s),
+            lists,
+            patience: None,
+        };
         let prompt = Prompt { expression, options, errand };
         let tags = tagged_texts(&prompt.wording()).map(|text| text.and_then(|_| tags.next()));
         Some(QuestionText { prompt, has_unknown_errand, tags })
@@ -190,7 +195,7 @@ mod tests {
         let prompt = |group_by: Option<&str>, since_s, lists| {
             Prompt::new(
                 "x in lists.a",
-                AskOptions { group_by: group_by.map(Into::into), since_s, lists },
+                AskOptions { group_by: group_by.map(Into::into), since_s, lists, patience: None },
             )
         };
         let prompts = [

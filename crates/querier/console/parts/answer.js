@@ -34,6 +34,7 @@ export function answerView(answer, reword, regroup) {
       answer.groups?.some((group) => group.failed) && likelyMistakes(answer.group_by, regroup),
       answer.scanned?.map((sentence) => h("p.quiet.small", withCode(sentence))),
       breakdown(answer),
+      answer.explanation.waiting && h("p.quiet.small.waited-for", answer.explanation.waiting),
       h("p.asked", h("span.quiet", "Asked "), h("code", answer.where), optionBadges(answer)),
       actions(answer),
     ),

@@ -228,6 +228,7 @@ impl Pipeline {
         };
         let (waited, saving) = (request.received.elapsed(), collected.elapsed());
         self.metrics.answered(status, answer.saved, waited, saving);
+        answer.waited_for.inspect(|&cause| self.metrics.waited_for(cause));
         tracing::info!(
             id = %answer.id,
             asked_by = request.asker,
@@ -280,7 +281,7 @@ fn replay(request: &Request, earlier: Keyed) -> Result<Bytes, Refusal> {
     if_same_options(request, earlier.answer)
 }
 
-/// The ledger compares only expressions, so this also checks that `group_by` matches.
+/// The ledger compares only expressions, so this also checks that the options match.
 fn if_same_options(request: &Request, saved: Bytes) -> Result<Bytes, Refusal> {
     let answer = serde_json::from_slice::<Answer>(&saved);
     let is_same = answer.is_ok_and(|answer| answer.options() == request.prompt.options);

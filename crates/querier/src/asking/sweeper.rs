@@ -85,7 +85,7 @@ impl Counted {
 /// See [`wire`] for how calls and replies may grow.
 #[derive(Serialize, Deserialize)]
 enum Call {
-    Count(CountRequest),
+    Count(Box<CountRequest>),
     Health,
     Reach { from: NodeId, stores: usize },
     VersionInForce,
@@ -196,7 +196,7 @@ impl Sweeper {
             let outcome = if leader == self.ledger.id() {
                 self.count_as_leader(count_request(until, &partial)).await
             } else {
-                let call = Call::Count(count_request(until - REPLY_TRAVEL, &partial));
+                let call = Call::Count(count_request(until - REPLY_TRAVEL, &partial).into());
                 let (began, silent) = (Instant::now(), Arc::new(Notify::new()));
                 let mut reply = self.forward_patiently(&call, reply_by, silent.clone());
                 tokio::select! {
@@ -570,7 +570,7 @@ impl Sweeper {
 
     async fn reply(&self, call: Call) -> Bytes {
         match call {
-            Call::Count(count_request) => encode(self.count_as_leader(count_request).await),
+            Call::Count(count_request) => encode(self.count_as_leader(*count_request).await),
             Call::Reach { from, stores } => {
                 encode(Some(self.handover.take_report(from, stores).await))
             }

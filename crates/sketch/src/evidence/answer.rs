@@ -41,6 +41,8 @@ impl Statement {
             group_by: self.group_by.clone(),
             since_s: self.since_s,
             lists: self.lists.clone(),
+            patience_ms: self.patience_ms,
+            waited_for: self.waited_for,
             asked_at: self.asked_at.clone(),
             answered_at: self.answered_at.clone(),
             status,

@@ -54,6 +54,10 @@ pub struct Statement {
     pub since_s: Option<u32>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lists: Vec<ListVersion>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub patience_ms: Option<u32>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waited_for: Option<crate::WaitedFor>,
     pub asked_at: String,
     pub answered_at: String,
     /// The query whose digest the agents signed.

@@ -1,6 +1,7 @@
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use anstream::eprintln;
 use anyhow::{Context, Error, Result, ensure};
@@ -48,6 +49,10 @@ pub struct Ask {
     /// Break the matches down by the value of this CEL expression
     #[arg(long, value_name = "EXPR")]
     by: Option<String>,
+    /// How long to wait for a host that is late for the first time, once every path to it has been
+    /// tried, such as 0 or 800ms. With 0 the answer comes soonest, and lists such a host as unheard
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    patience: Option<Duration>,
     /// Write the answer's hosts to a .csv or .jsonl file
     #[arg(long, value_name = "FILE", value_parser = Export::parse)]
     export: Option<Export>,
@@ -84,7 +89,7 @@ impl Ask {
     pub fn run(mut self) -> Result<ExitCode> {
         let patient = self.connection.client()?;
         let client = patient.for_one_question();
-        let options = AskOptions::grouped_by(self.by);
+        let options = AskOptions { patience: self.patience, ..AskOptions::grouped_by(self.by) };
         let (expression, reply) = self.wording.ask(&client, self.host.as_deref(), &options);
         // A host that is not in the fleet would otherwise seem to say no.
         if let Some(host) = &self.host

@@ -165,7 +165,7 @@ fn summary(answer: &Answer) -> Vec<String> {
     lines.extend(wrap("", text.split(' ')));
     lines
         .extend(explain::facts_age(answer).map(|age| paint(DIM, format!("The facts were {age}."))));
-    for sentence in answer.scanned.iter().map(|it| harmless(it)) {
+    for sentence in answer.scanned.iter().map(|it| harmless(it)).chain(explain::waiting(answer)) {
         lines.extend(wrap("", sentence.split(' ')).into_iter().map(|line| paint(DIM, line)));
     }
     lines

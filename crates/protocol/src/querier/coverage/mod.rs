@@ -16,7 +16,7 @@ use tallyproof_registry::{AgentId, StoreId};
 use tallyproof_sketch::{
     AgentSet, Answer, AskOptions, Checked, Coverage, DirectPath, Evidence, HostCounts, HostSets,
     MAX_LISTED_HOSTS, Missed, OpenedWitness, Opening, Proof, Query, Sketch, Statement,
-    StoreMatches, Verdict,
+    StoreMatches, Verdict, WaitedFor,
 };
 
 use super::{
@@ -49,6 +49,7 @@ pub struct Collected {
     pub(super) parts_not_awaited: Vec<usize>,
     pub(super) complete: bool,
     pub(super) direct_path: DirectPath,
+    pub(super) waited_for: WaitedFor,
     /// Whether the querier was frozen in the sweep, or ended it early.
     pub was_interrupted: bool,
     pub(super) proofs: Vec<Proof>,
@@ -122,6 +123,7 @@ impl Collected {
             parts_not_awaited: Vec::new(),
             complete: false,
             direct_path: DirectPath::default(),
+            waited_for: WaitedFor::default(),
             was_interrupted: false,
             proofs: Vec::new(),
             suspected_relays: Vec::new(),
@@ -187,6 +189,8 @@ impl Collected {
             group_by: self.asked.options.group_by.clone(),
             since_s: self.asked.options.since_s,
             lists: self.asked.options.lists.clone(),
+            patience_ms: self.asked.options.patience_ms(),
+            waited_for: Some(self.waited_for),
             asked_at,
             answered_at,
             query: query.to_bytes(),

@@ -280,7 +280,7 @@ impl OpenSweep {
         let topology = &*receipts.topology;
         let is_final = direct.latest_at <= now || self.awaited.is_empty();
         let (mut due, mut in_use) = (Vec::new(), 0);
-        for (part, flow) in self.flows.iter().enumerate() {
+        for (part, flow) in self.flows.iter_mut().enumerate() {
             let unheard = receipts.seats(part, Presence::Unheard);
             let asked = direct.asked.get(&part).map(|it| it.receipts.seats).unwrap_or_default();
             in_use += (asked & (unheard | receipts.bypassed[part])).len();
@@ -290,6 +290,7 @@ impl OpenSweep {
                 let reachable = direct.reachable[part]
                     .get_or_insert_with(|| unheard.iter().filter(has_path).collect());
                 let seats = (*reachable & unheard) - asked;
+                flow.is_asked_directly = seats.is_empty();
                 due.extend((!seats.is_empty()).then_some((part, seats, is_needed)));
             }
         }

@@ -5,8 +5,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, seq::IteratorRandom};
 use tallyproof_registry::RelayId;
-use tallyproof_sketch::QueryMask;
+use tallyproof_sketch::{QueryMask, WaitedFor};
 
+use super::query::OpenQuery;
 use crate::{
     Time,
     querier::blame::FAILURES_TO_NAME,
@@ -65,6 +66,8 @@ pub struct Flow {
     /// Whether so few parts are silent that this one, if it is, can be given longer.
     pub is_sought: bool,
     pub may_lack_routes: bool,
+    /// Whether each missing host that has a path with no relay has been asked over it.
+    pub is_asked_directly: bool,
     /// Whether its first news came only after an outage.
     woke_late: bool,
     pub round_trip: Duration,
@@ -192,6 +195,7 @@ impl Flow {
             asked_ahead: Seats::default(),
             is_sought: false,
             may_lack_routes: false,
+            is_asked_directly: false,
             woke_late: false,
             round_trip,
             fleet_trip: Duration::ZERO,
@@ -428,6 +432,30 @@ impl Flow {
         let has_very_slow = !(self.very_slow & self.expected).is_empty();
         let for_slow = if has_very_slow { last_moment } else { self.slow_until().min(last_moment) };
         self.allows(TUNING.patience, last_moment).max(for_slow).max(self.sought_until(last_moment))
+    }
+
+    /// Like [`Self::waits_until`], but a caller's own patience may end the wait sooner.
+    pub fn holds_until(&self, query: &OpenQuery) -> Time {
+        let usual = self.waits_until(query.last_moment);
+        let patience = (query.request.prompt.options.patience)
+            .filter(|_| self.is_asked_directly && self.wait() == WaitedFor::MissingHosts);
+        patience.map_or(usual, |it| usual.min(self.tried_at(query.last_moment) + it))
+    }
+
+    /// When every relay has had the time to bring the missing hosts.
+    pub fn tried_at(&self, last_moment: Time) -> Time {
+        self.allows(Duration::ZERO, last_moment)
+    }
+
+    /// What an answer that waits for this part is waiting for.
+    pub fn wait(&self) -> WaitedFor {
+        if self.heard == 0 {
+            WaitedFor::SilentStores
+        } else if ((self.slow | self.very_slow) & (self.expected | self.resting)).is_empty() {
+            WaitedFor::MissingHosts
+        } else {
+            WaitedFor::SlowHosts
+        }
     }
 
     /// A part that was running and is now silent may only have had a run of losses. A far one gets

@@ -12,6 +12,7 @@ mod receipts;
 mod replies;
 mod reports;
 mod strain;
+mod waits;
 
 use std::{
     cmp::Reverse,
@@ -64,9 +65,6 @@ const LEAST_SCOUTS: usize = 8;
 /// Up to one part in this many can be silent, and still be repeated often and over every route. More
 /// share that many repeats.
 const PARTS_PER_RESCUE: usize = 10;
-
-/// A count of up to this many is over 15% out if it lacks one match.
-const SMALL_COUNT: u32 = 5;
 
 /// A sweep asks this many very slow hosts for their witnesses ahead of their receipts, at most.
 const MAX_ASKED_AHEAD: usize = 128;
@@ -415,23 +413,6 @@ impl OpenSweep {
         unanswered.map(|it| it.request.deadline).fold(self.tick_at, Time::min)
     }
 
-    /// Whether the query at `index` has all that is worth waiting for.
-    pub fn is_ready(&self, now: Time, index: usize) -> bool {
-        let query = &self.queries[index];
-        self.has_enough(now, index)
-            && !self.direct.holds_up(query)
-            && !self.depends_on_late_hosts(now, query)
-    }
-
-    /// A missing host has most likely crashed, and few answers wait long for it. But a count so
-    /// small that it would be wrong without that one host gives it all the time that it can.
-    fn depends_on_late_hosts(&self, now: Time, query: &OpenQuery) -> bool {
-        let (scope, limits) =
-            (&query.request.scope.seats, (query.last_moment, query.request.deadline));
-        let is_hoped_for = |&it: &usize| now < self.flows[it].hopes_until(scope[it], limits);
-        query.matched <= SMALL_COUNT && self.short.iter().any(is_hoped_for)
-    }
-
     fn has_enough(&self, now: Time, index: usize) -> bool {
         let (query, topology) = (&self.queries[index], &self.receipts.topology);
         let part = |agent| topology.place(agent).map(|it| it.part as usize);
@@ -585,7 +566,7 @@ impl OpenSweep {
 /// Whether a query still waits for any of these parts. It goes by its own last moment, so a caller
 /// who is in a hurry shortens no other's wait.
 fn lacks_receipts(now: Time, query: &OpenQuery, parts: &[usize], flows: &[Flow]) -> bool {
-    parts.iter().any(|&it| query.waits_for(it) && now < flows[it].waits_until(query.last_moment))
+    parts.iter().any(|&it| query.waits_for(it) && now < flows[it].holds_until(query))
 }
 
 /// The flows start one after another, and the farthest first. The rest are interleaved, since stores

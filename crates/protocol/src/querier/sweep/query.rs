@@ -4,7 +4,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use rand::{CryptoRng, RngExt, SeedableRng, rngs::StdRng};
 use tallyproof_registry::{AgentId, Bytes};
-use tallyproof_sketch::{Checked, Cutoff, Digest, Opening, Query, Sketch, Witness};
+use tallyproof_sketch::{Checked, Cutoff, Digest, Opening, Query, Sketch, WaitedFor, Witness};
 
 use super::{Receipts, receipts::Opened};
 use crate::{
@@ -49,6 +49,7 @@ pub struct OpenQuery {
     pub has_shown_more: bool,
     /// Whether it waits for its matches' witnesses for as long as it has.
     pub is_held_up: bool,
+    pub last_wait: WaitedFor,
     pub is_answered: bool,
     /// For batch verification.
     pub rng: StdRng,
@@ -92,6 +93,7 @@ impl OpenQuery {
             requested_share: None,
             has_shown_more: false,
             is_held_up: false,
+            last_wait: WaitedFor::Replies,
             is_answered: false,
             rng: StdRng::from_rng(rng),
         }

@@ -36,6 +36,7 @@ use crate::overlay::WatchId;
 use crate::refusal::Refusal;
 
 const MAX_KEY_BYTES: usize = 255;
+const MAX_PATIENCE_MS: u64 = 5000;
 const LEAST_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Deserialize, ToSchema)]
@@ -55,6 +56,10 @@ pub struct Ask {
     group_by: Option<String>,
     /// Reply within this many milliseconds. The value is clamped to between 500 and 4,600.
     timeout_ms: Option<u64>,
+    /// How long to wait for a host that is late for the first time, once every path to it has been
+    /// tried. With 0 the answer comes soonest, and lists such a host as unheard.
+    #[schema(maximum = 5000)]
+    patience_ms: Option<u64>,
     /// Do not ask the fleet. Return the answer saved under the Idempotency-Key, or refuse if there
     /// is none.
     #[serde(default)]
@@ -158,6 +163,12 @@ async fn begin(
         Question::compile(&ask.expression)?;
         ask.expression = explain::of_one_host(host, &ask.expression);
     }
+    if ask.patience_ms > Some(MAX_PATIENCE_MS) {
+        return Err(Refusal::bad_request(format!(
+            "`patience_ms` may be {MAX_PATIENCE_MS} at most, since every answer comes within 5 s"
+        )));
+    }
+    let patience = ask.patience_ms.map(Duration::from_millis);
     let group_by = ask.group_by.map(|it| it.trim().to_owned());
     // The pipeline refuses an expression that does not compile, and says what is wrong with it.
     let valid = group_by.as_deref().filter(|it| Question::compile(it).is_ok());
@@ -166,7 +177,10 @@ async fn begin(
     check_groups(&ledger, &token, valid).await?;
     let timeout = ask.timeout_ms.map_or(REPLY_WITHIN, Duration::from_millis);
     let request = pipeline::Request {
-        prompt: Prompt::new(ask.expression, AskOptions::grouped_by(group_by)),
+        prompt: Prompt::new(
+            ask.expression,
+            AskOptions { patience, ..AskOptions::grouped_by(group_by) },
+        ),
         asker: token.name.clone(),
         idempotency_key: idempotency_key(headers)?,
         only_if_saved: ask.only_if_saved,
