@@ -78,7 +78,7 @@ impl Log {
             table,
             coverage,
             written: None,
-            write_due: 0,
+            write_due: i64::MIN,
             carried_forward_ms: 0,
         })
     }
@@ -148,7 +148,7 @@ impl Log {
     /// A whole file is not hurried, since it may be large, or the disk full.
     fn write_soon(&mut self) {
         if self.written.is_some() {
-            self.write_due = 0;
+            self.write_due = i64::MIN;
         }
     }
 

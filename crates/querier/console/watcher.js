@@ -19,13 +19,15 @@ const USUAL_PERIOD_S = 10;
  * An answer with its explanation, or a time at which there was none.
  * @typedef {Record<string, any>} Point
  * @typedef {{ direction: string, first: Point, last: Point }} Trend
- * @typedef {{ where: string, points: Point[], trend: Trend | null }} Series
+ * @typedef {{ where: string, sinceS?: number, points: Point[], trend: Trend | null }} Series
  */
 
 /** Emits "change" when any of this changes. */
 export const watcher = Object.assign(new EventTarget(), {
   /** The question that is being asked. @type {string | null} */
   running: null,
+  /** How far back it reads `seen`. @type {number | undefined} */
+  sinceS: undefined,
   periodS: USUAL_PERIOD_S,
   /** The answers of the present run, or else of the last. @type {Series | null} */
   series: null,
@@ -38,18 +40,19 @@ let nap = new AbortController();
 /**
  * Ends any other watch. Returns when this one ends, with the refusal if its question has a mistake.
  * @param {string} where
+ * @param {number} [sinceS]
  * @returns {Promise<Error | undefined>}
  */
-export async function startWatch(where) {
+export async function startWatch(where, sinceS) {
   run.abort();
   const { signal: ended } = (run = new AbortController());
-  change({ running: where });
-  let series = await earlierSeries(where);
+  change({ running: where, sinceS });
+  let series = await earlierSeries(where, sinceS);
   if (!ended.aborted) change({ series });
   while (!ended.aborted) {
     const asked = Date.now();
-    const point = await ask(where).catch((refusal) => gap(asked, refusal));
-    series = await seriesOf(where, [...series.points, point].slice(-MAX_POINTS));
+    const point = await ask(where, { since_s: sinceS }).catch((refusal) => gap(asked, refusal));
+    series = await seriesOf(series, [...series.points, point].slice(-MAX_POINTS));
     if (ended.aborted) return;
     if (point.refusal?.line) {
       stopWatch();
@@ -83,39 +86,40 @@ export function setPeriod(periodS) {
 
 /** Carries on with the watch that this tab was running before it was reloaded. */
 export function resumeWatch() {
-  const { running, periodS = USUAL_PERIOD_S } = JSON.parse(sessionStorage.watch ?? "{}");
+  const { running, sinceS, periodS = USUAL_PERIOD_S } = JSON.parse(sessionStorage.watch ?? "{}");
   watcher.periodS = periodS;
-  if (running && !watcher.running) startWatch(running);
+  if (running && !watcher.running) startWatch(running, sinceS);
 }
 
 /**
  * The answers to this question that were saved lately.
  * @param {string} where
+ * @param {number} [sinceS]
  * @returns {Promise<Series>}
  */
-export async function earlierSeries(where) {
+export async function earlierSeries(where, sinceS) {
   const search = new URLSearchParams({ where, limit: `${EARLIER_POINTS}`, explain: "true" });
   /** @type {{ answers: Point[] }} */
   const { answers } = await get(`/v1/queries?${search}`).catch(() => ({ answers: [] }));
   const time = (/** @type {Point} */ answer) => Date.parse(answer.asked_at);
-  const recent = answers.filter((answer) => Date.now() - time(answer) < EARLIER_MS);
+  const recent = answers.filter((answer) => (answer.since_s ?? undefined) === sinceS && Date.now() - time(answer) < EARLIER_MS);
   return seriesOf(
-    where,
+    { where, sinceS },
     recent.sort((a, b) => time(a) - time(b)),
   );
 }
 
 /**
- * @param {string} where
+ * @param {{ where: string, sinceS?: number }} question
  * @param {Point[]} points
  * @returns {Promise<Series>}
  */
-async function seriesOf(where, points) {
+async function seriesOf({ where, sinceS }, points) {
   const counted = points.filter((point) => point.explanation?.level).slice(-POINTS_IN_A_TREND);
   const levels = counted.map((point) => point.explanation.level);
   const { trend } = await post("/v1/trend", { levels }).catch(() => ({ trend: null }));
   const [first, last] = [counted[trend?.from], counted[trend?.to]];
-  return { where, points, trend: trend && { direction: trend.direction, first, last } };
+  return { where, sinceS, points, trend: trend && { direction: trend.direction, first, last } };
 }
 
 /**
@@ -131,8 +135,8 @@ function gap(asked, refusal) {
 
 /** @param {Partial<typeof watcher>} fields */
 function change(fields) {
-  const { running, periodS } = Object.assign(watcher, fields);
-  if (running) sessionStorage.watch = JSON.stringify({ running, periodS });
+  const { running, sinceS, periodS } = Object.assign(watcher, fields);
+  if (running) sessionStorage.watch = JSON.stringify({ running, sinceS, periodS });
   else sessionStorage.removeItem("watch");
   watcher.dispatchEvent(new Event("change"));
 }

@@ -421,7 +421,7 @@ fn worth(outcome: &Result<Reply>) -> Option<(bool, bool)> {
 }
 
 fn question_json(expression: &str, options: &AskOptions) -> Value {
-    json!({ "where": expression, "group_by": options.group_by, "patience_ms": options.patience_ms() })
+    json!({ "where": expression, "group_by": options.group_by, "since_s": options.since_s, "patience_ms": options.patience_ms() })
 }
 
 fn was_reset(error: &io::Error) -> bool {

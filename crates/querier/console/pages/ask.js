@@ -6,8 +6,9 @@ import { fill, h, link } from "../dom.js";
 import { ask } from "../failover.js";
 import { answerView, refusalView } from "../parts/answer.js";
 import { editor } from "../parts/editor.js";
+import { periodField } from "../parts/period.js";
 
-export function askPage({ where, by, answer: id }, left) {
+export function askPage({ where, by, since_s, answer: id }, left) {
   const result = h("div.stack", { "aria-live": "polite" });
   const submit = h("button.primary", { disabled: !mayAsk() }, "Ask");
   const byInput = h("input", {
@@ -17,7 +18,8 @@ export function askPage({ where, by, answer: id }, left) {
     spellcheck: "false",
     autocapitalize: "off",
   });
-  const options = h("div.row.options", h("label.inline", "Group by", byInput));
+  const period = periodField(since_s);
+  const options = h("div.row.options", h("label.inline", "Group by", byInput), period.element);
   const box = editor({ where, controls: submit, options, onSubmit: askNow });
   /** The latest request, while its reply is awaited. The reply to any earlier one is dropped. */
   let awaited = null;
@@ -35,12 +37,12 @@ export function askPage({ where, by, answer: id }, left) {
   }
 
   function askNow(where) {
-    const by = byInput.value.trim();
+    const [by, since_s] = [byInput.value.trim(), period.get()];
     // A held Enter key must not ask again and again.
-    if (awaited?.where === where && awaited.by === by) return;
-    const reply = ask(where, { group_by: by || null });
-    show("Asking the fleet…", { where, by, reply }, (answer) => {
-      const address = link("ask", answer?.saved ? { answer: answer.id } : { where, by });
+    if (awaited?.where === where && awaited.by === by && awaited.since_s === since_s) return;
+    const reply = ask(where, { group_by: by || null, since_s });
+    show("Asking the fleet…", { where, by, since_s, reply }, (answer) => {
+      const address = link("ask", answer?.saved ? { answer: answer.id } : { where, by, since_s });
       if (!left.aborted) history.pushState(null, "", address);
     });
   }
@@ -50,7 +52,8 @@ export function askPage({ where, by, answer: id }, left) {
     byInput.focus();
   }
 
-  function showQuestion({ where, group_by = "" }) {
+  function showQuestion({ where, group_by = "", since_s }) {
+    period.set(since_s);
     box.set(where);
     byInput.value = group_by;
   }

@@ -7,6 +7,7 @@ import { clock, moment, number, percent, sentence } from "../format.js";
 import { accountView, statusBadge, warningsView } from "../parts/answer.js";
 import { chart } from "../parts/chart.js";
 import { editor } from "../parts/editor.js";
+import { periodBadge, periodField, seconds } from "../parts/period.js";
 import * as explain from "../explain.js";
 import { earlierSeries, setPeriod, startWatch, stopWatch, watcher } from "../watcher.js";
 
@@ -28,7 +29,10 @@ const COLUMNS = [
   ["th.wide", "Remarks"],
 ];
 
-export function watchPage({ where = watcher.running ?? undefined }, left) {
+export function watchPage({ where, since_s }, left) {
+  let sinceS = where === undefined && watcher.running ? watcher.sinceS : seconds(since_s);
+  where ??= watcher.running ?? undefined;
+  const since = periodField(sinceS);
   const option = ([value, label]) =>
     h("option", { value, selected: value === watcher.periodS }, `every ${label}`);
   const period = h(
@@ -41,31 +45,32 @@ export function watchPage({ where = watcher.running ?? undefined }, left) {
     stopWatch();
     start.focus();
   });
-  const box = editor({ where, controls: [period, start, stop], onSubmit: watch });
+  const options = h("div.row.options", since.element);
+  const box = editor({ where, controls: [period, start, stop], options, onSubmit: watch });
   const result = h("div.stack");
   /** The answers that are already saved, which may be newer than this tab's own. */
   let saved = null;
 
   function show() {
-    const isRunning = where != null && watcher.running === where;
+    const isRunning = where != null && watcher.running === where && watcher.sinceS === sinceS;
     [start.hidden, stop.hidden] = [isRunning, !isRunning];
-    const known = [watcher.series, saved].filter((it) => it && it.where === where);
+    const known = [watcher.series, saved].filter((it) => it && it.where === where && it.sinceS === sinceS);
     const age = ({ points }) => Date.now() - new Date(points.at(-1)?.asked_at ?? 0);
     const [series] = isRunning ? known : known.sort((a, b) => age(a) - age(b));
     fill(result, series?.points.length > 0 && watchView(series, isRunning));
   }
 
   async function watch(question) {
-    where = question;
-    history.replaceState(null, "", link("watch", { where }));
-    const mistake = await startWatch(where);
+    [where, sinceS] = [question, since.get()];
+    history.replaceState(null, "", link("watch", { where, since_s: sinceS }));
+    const mistake = await startWatch(where, sinceS);
     if (mistake) box.markMistake(mistake);
   }
 
   watcher.addEventListener("change", show, { signal: left });
   show();
-  if (where && where !== watcher.running) {
-    earlierSeries(where).then((series) => {
+  if (where && (where !== watcher.running || sinceS !== watcher.sinceS)) {
+    earlierSeries(where, sinceS).then((series) => {
       saved = series;
       show();
     });
@@ -73,7 +78,7 @@ export function watchPage({ where = watcher.running ?? undefined }, left) {
   return [h("h1.unseen", "Watch"), box.element, result, box.help];
 }
 
-function watchView({ where, points, trend }, isRunning) {
+function watchView({ where, sinceS, points, trend }, isRunning) {
   const latest = points.at(-1);
   const stopped = `This watch is not running. Its last answer is from ${moment(latest.asked_at)}.`;
   const key = (kind, label) => h("li", h(`span.swatch.${kind}`), label);
@@ -84,6 +89,7 @@ function watchView({ where, points, trend }, isRunning) {
         "div.row",
         statusBadge(latest),
         h("code", where),
+        periodBadge(sinceS),
         h("span.quiet.end", moment(latest.asked_at)),
       ),
       !isRunning && h("p.notable.stopped", { role: "status" }, stopped),

@@ -9,6 +9,7 @@ import { fixButton, slip } from "./editor.js";
 import { groupsView } from "./groups.js";
 import { hostLink, hostsView, nameList } from "./hosts.js";
 import { lateView } from "./late.js";
+import { periodBadge } from "./period.js";
 import { exportHosts, exportMatches, listsView } from "./lists.js";
 import { namingForm } from "./questions.js";
 
@@ -48,8 +49,8 @@ export function answerView(answer, reword, regroup) {
 
 const hasLists = (answer) => explain.hasFullLists(answer) && answer.saved;
 
-export function optionBadges({ group_by }) {
-  return group_by && [" ", h("span.quiet", "by "), h("code", group_by)];
+export function optionBadges({ group_by, since_s }) {
+  return [group_by && [" ", h("span.quiet", "by "), h("code", group_by)], periodBadge(since_s)];
 }
 
 export function refusalView(refusal) {
@@ -200,7 +201,7 @@ function actions(answer) {
       button("", "Download evidence", save(evidence, `/v1/queries/${id}/evidence`)),
       button("", "Download registry", save(registry, `/v1/fleet?answer=${id}`)),
     ],
-    h("a.button.end", { href: link("watch", { where }) }, "Watch"),
+    h("a.button.end", { href: link("watch", { where, since_s: answer.since_s }) }, "Watch"),
     mayAsk() &&
       button("", "Name this question", (element) => {
         const naming = namingForm(where);

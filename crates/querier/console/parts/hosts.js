@@ -58,7 +58,7 @@ export function hostsView(answer) {
     sampled &&
       h(
         "a",
-        { href: link("ask", { where: answer.where, by: "region" }) },
+        { href: link("ask", { where: answer.where, by: "region", since_s: answer.since_s }) },
         "For each region’s count, group by region",
       ),
     regions,

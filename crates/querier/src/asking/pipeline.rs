@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
 use bytes::Bytes;
+use tallyproof_api::period;
 use tallyproof_ledger::{Keyed, Ledger, Record, Saved, Summary, Unavailable};
 use tallyproof_protocol::Prompt;
 use tallyproof_question::{MAX_EXPRESSION_BYTES, Question, lint};
@@ -160,6 +161,8 @@ impl Pipeline {
     pub async fn collect_as(&self, asker: Asker, request: &Request) -> Result<Counted, Refusal> {
         let allowed = request.deadline - request.received;
         let questions = request.compile()?;
+        let no_period = period::check(request.prompt.options.since_s, &questions)
+            .map_err(Refusal::bad_request)?;
         for question in &questions {
             indicators::check(&self.ledger, question).await?;
         }
@@ -177,6 +180,7 @@ impl Pipeline {
         let texts =
             [&request.prompt.expression].into_iter().chain(&request.prompt.options.group_by);
         answer.warnings.extend(texts.flat_map(|text| lint(text).warnings));
+        answer.warnings.extend(no_period.map(Into::into));
         answer.warnings.extend(indicators::warning(answer));
         answer.scanned = indicators::scanned(&self.ledger, &questions);
         Ok(counted)

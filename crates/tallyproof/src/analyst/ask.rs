@@ -18,7 +18,7 @@ use tallyproof_sketch::{Answer, AskOptions, Status};
 use super::export::Export;
 use super::terminal::{RED, harmless, paint, print_json, with_news};
 use super::{display, late};
-use crate::arguments::escaped;
+use crate::arguments::{escaped, seconds};
 
 pub const REFUSED: u8 = 5;
 const ONLY_A_FLOOR: u8 = 7;
@@ -35,6 +35,7 @@ const ONLY_A_FLOOR: u8 = 7;
   tallyproof ask 'region == "west" && version(patch) < "7.10"' --all
   tallyproof ask 'size(signatures) > 0' --by patch
   tallyproof ask 'patch == "7.2"' --by region --export unpatched.csv
+  tallyproof ask 'seen.domains.exists(d, d.name == "c2.example")' --since 7d
   tallyproof ask --host s0017-pos-04 true --by os.name
   tallyproof ask --named unpatched --json | jq -r '.hosts[]'"#)]
 pub struct Ask {
@@ -53,6 +54,9 @@ pub struct Ask {
     /// tried, such as 0 or 800ms. With 0 the answer comes soonest, and lists such a host as unheard
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     patience: Option<Duration>,
+    /// How far back `seen` goes, such as 12h or 7d
+    #[arg(long, value_name = "TIME", value_parser = seconds)]
+    since: Option<u32>,
     /// Write the answer's hosts to a .csv or .jsonl file
     #[arg(long, value_name = "FILE", value_parser = Export::parse)]
     export: Option<Export>,
@@ -89,7 +93,11 @@ impl Ask {
     pub fn run(mut self) -> Result<ExitCode> {
         let patient = self.connection.client()?;
         let client = patient.for_one_question();
-        let options = AskOptions { patience: self.patience, ..AskOptions::grouped_by(self.by) };
+        let options = AskOptions {
+            patience: self.patience,
+            since_s: self.since,
+            ..AskOptions::grouped_by(self.by)
+        };
         let (expression, reply) = self.wording.ask(&client, self.host.as_deref(), &options);
         // A host that is not in the fleet would otherwise seem to say no.
         if let Some(host) = &self.host

@@ -30,6 +30,7 @@ mod replay;
 mod restore;
 mod revocation;
 mod rig;
+mod seen;
 mod sensitive;
 mod settings;
 mod signed_requests;

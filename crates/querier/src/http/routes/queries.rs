@@ -54,6 +54,10 @@ pub struct Ask {
     /// sensitive fact needs the right to see those.
     #[schema(example = "patch")]
     group_by: Option<String>,
+    /// The period that `seen` covers, in seconds before now. A host whose record has a gap in it
+    /// fails, unless it matches.
+    #[schema(minimum = 1, maximum = 4294967295u32)]
+    since_s: Option<u32>,
     /// Reply within this many milliseconds. The value is clamped to between 500 and 4,600.
     timeout_ms: Option<u64>,
     /// How long to wait for a host that is late for the first time, once every path to it has been
@@ -179,7 +183,7 @@ async fn begin(
     let request = pipeline::Request {
         prompt: Prompt::new(
             ask.expression,
-            AskOptions { patience, ..AskOptions::grouped_by(group_by) },
+            AskOptions { patience, since_s: ask.since_s, ..AskOptions::grouped_by(group_by) },
         ),
         asker: token.name.clone(),
         idempotency_key: idempotency_key(headers)?,
