@@ -61,7 +61,11 @@ function showSession() {
     document.querySelector("#session"),
     detour && h("span.badge.warn", { role: "status" }, `Switched to ${new URL(queriers[0]).host}`),
     watcher.running &&
-      h("a.badge", { href: link("watch", { where: watcher.running, since_s: watcher.sinceS }) }, "A watch is running"),
+      h(
+        "a.badge",
+        { href: link("watch", { where: watcher.running, since_s: watcher.sinceS }) },
+        "A watch is running",
+      ),
     user && h("span.quiet", `${plural(registered, "host")} · ${user.name.replace(/^person:/, "")}`),
     button(".plain", `Theme: ${document.documentElement.dataset.theme}`, nextTheme),
     user && button(".plain", "Sign out", signOut),

@@ -102,7 +102,9 @@ export async function earlierSeries(where, sinceS) {
   /** @type {{ answers: Point[] }} */
   const { answers } = await get(`/v1/queries?${search}`).catch(() => ({ answers: [] }));
   const time = (/** @type {Point} */ answer) => Date.parse(answer.asked_at);
-  const recent = answers.filter((answer) => (answer.since_s ?? undefined) === sinceS && Date.now() - time(answer) < EARLIER_MS);
+  const recent = answers.filter(
+    (answer) => (answer.since_s ?? undefined) === sinceS && Date.now() - time(answer) < EARLIER_MS,
+  );
   return seriesOf(
     { where, sinceS },
     recent.sort((a, b) => time(a) - time(b)),

@@ -54,7 +54,9 @@ export function watchPage({ where, since_s }, left) {
   function show() {
     const isRunning = where != null && watcher.running === where && watcher.sinceS === sinceS;
     [start.hidden, stop.hidden] = [isRunning, !isRunning];
-    const known = [watcher.series, saved].filter((it) => it && it.where === where && it.sinceS === sinceS);
+    const known = [watcher.series, saved].filter(
+      (it) => it && it.where === where && it.sinceS === sinceS,
+    );
     const age = ({ points }) => Date.now() - new Date(points.at(-1)?.asked_at ?? 0);
     const [series] = isRunning ? known : known.sort((a, b) => age(a) - age(b));
     fill(result, series?.points.length > 0 && watchView(series, isRunning));
