@@ -17,7 +17,7 @@ These were weighed by reasoning. Only the last was built.
 | the interval's upper end is at most `above` | With 0.7% of 400,000 hosts unheard it is about 2,800 in every answer, so no monitor would recover. |
 | every host has said no since the alarm began | The second store had said no during the alarm, before it went offline. |
 | every host has said no since the count fell, but for those that are away now | Malware that stops an agent would end the alarm half an hour later. A daily expiry would do the same for dormant hosts. |
-| the same, but for those that were away or dormant when it fired | Chosen. Its price is that one host which dies during an alarm holds a monitor with a threshold of 0 until an admin revokes it. That masks nothing, since a clearing monitor fires again. |
+| the same, but for those that were away or dormant when it fired | Chosen. Its price is that one host which dies during an alarm holds a monitor with a threshold of 0 until its owner excuses it. That masks nothing, since a clearing monitor fires again. |
 
 ## Smaller decisions
 
@@ -29,6 +29,24 @@ These were weighed by reasoning. Only the last was built.
 - **`monitor.changed` can come at every check.** With only the last 100 events kept, it would have pushed out the last alarm, which reads as "the webhook was never told" and fires again. It would also have dropped calls that were still owed. Both are now kept.
 - **A store that is closed changes no monitor's health.** Its answers are incomplete, which would have sent `monitor.stopped` every night.
 - **An alarm that an earlier release left open** takes its excused hosts from the saved answer of its first event. If that has gone, nobody is excused.
+
+## Hosts that die during an alarm
+
+At first only revoking released such a host. That needs an admin, and takes a machine that may be infected out of every interval. Letting it lapse after a day would let malware end an alarm by stopping the agent.
+So the monitor's owner can excuse hosts and stores, for this alarm alone, with a line in the audit log. There is no "excuse all that are awaited": that set changes between reading it and sending the request.
+
+## Late verdicts
+
+A host that was late for every check never fired a monitor, and held up every recovery. These were weighed on paper.
+
+| Option | Why not |
+|---|---|
+| Each check waits for its late record | In a large fleet every record runs its full time, so every alarm would come 10 s later. |
+| Carry late verdicts into the next check | A daily monitor would fire a day late, and a change of leader would lose them. |
+| Check again at once when a record has news | The slow host is late for that check too, and a changing fact would keep the checks coming. |
+| **Work out the last check again, with the late verdicts** | Chosen. It costs no sweep, and a write only if some host's standing changes. |
+
+The amended check must not count as a second one, or one sweep would confirm its own recovery.
 
 ## An honest fleet still recovers
 

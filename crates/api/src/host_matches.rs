@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 use tallyproof_sketch::Status;
 use utoipa::ToSchema;
 
+use crate::monitor::AlarmState;
+
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct HostMatches {
     /// The monitors that count the host as a match now.
@@ -22,6 +24,8 @@ pub struct MatchedMonitor {
     pub name: String,
     #[serde(rename = "where")]
     pub expression: String,
+    #[serde(default)]
+    pub state: AlarmState,
     #[schema(value_type = Option<String>, format = DateTime)]
     pub firing_since: Option<Timestamp>,
     /// It is not being checked, so this is as of its last check.

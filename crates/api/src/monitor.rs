@@ -41,6 +41,15 @@ pub struct NewMonitor {
     pub owner: Option<String>,
 }
 
+/// Hosts that an alarm is not to wait for. There may be 1,000 names in all.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Excuse {
+    pub hosts: Vec<String>,
+    /// Every host that these stores have now.
+    pub stores: Vec<String>,
+}
+
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum Format {
@@ -93,13 +102,13 @@ pub struct Monitor {
     #[serde(default)]
     pub figure: Option<String>,
     /// Up to 100 hosts that matched before, and are now unheard, switched off or fail the question.
-    /// Each counts as a match until it says no, or is revoked.
+    /// Each counts as a match until it says no, or is excused or revoked.
     pub unconfirmed_hosts: Vec<String>,
     /// How many such hosts there are in all.
     #[serde(default)]
     pub unconfirmed_count: u64,
     /// Up to 100 other hosts that could match, and have not said no since the count fell. Each
-    /// counts against recovery until it says no, or is revoked.
+    /// counts against recovery until it says no, or is excused or revoked.
     #[serde(default)]
     pub awaited_hosts: Vec<String>,
     /// How many such hosts there are in all.
@@ -159,7 +168,8 @@ pub struct Check {
     /// alarm was open, and `count` plus `unconfirmed` is at most `above`.
     #[serde(default)]
     pub awaited: Option<u64>,
-    /// How many hosts `awaited` leaves out, since they have been away or dormant from before the alarm.
+    /// How many hosts `awaited` leaves out, since they have been away or dormant from before the alarm,
+    /// or a person has excused them.
     #[serde(default)]
     pub excused: u64,
     /// The upper end of the answer's `interval`: `count`, plus every host that could match and said

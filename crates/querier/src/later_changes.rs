@@ -16,7 +16,7 @@ use crate::fleet::keys::{self, Salted};
 use crate::fleet::registry::Numbered;
 use crate::monitors::owners::NEWEST;
 use crate::monitors::stored::{
-    CHECKS, CLEARED, DEFINITIONS, EVENTS, EXCUSED, MATCHES, OUTBOX, STATES,
+    CHECKS, CLEARED, DEFINITIONS, EVENTS, EXCUSED, MATCHES, OUTBOX, STATES, WAIVED,
 };
 use crate::tables::{
     self, AMENDMENTS, AUDIT, AuditEntry, BARS, HARDWARE, INDICATOR_DEFINITIONS, INDICATOR_VERSION,
@@ -52,7 +52,9 @@ pub fn judge(write: &LaterWrite) -> Replay {
         _ if !write.is_logged => Replay::Never,
         (TOKENS | TOKEN_NAMES | VOUCHER_KEYS | WARRANTS | SESSIONS | MARKS | SEARCHABLE, _)
         | (DEFINITIONS | STATES | INDICATORS | INDICATOR_DEFINITIONS | INDICATOR_VERSION, _)
-        | (MATCHES | EXCUSED | CLEARED | CHECKS | EVENTS | OUTBOX, None) => Replay::IfUnchanged,
+        | (MATCHES | EXCUSED | CLEARED | WAIVED | CHECKS | EVENTS | OUTBOX, None) => {
+            Replay::IfUnchanged
+        }
         (table, _) if table == NEWEST.0 => Replay::IfUnchanged,
         _ => Replay::Never,
     }

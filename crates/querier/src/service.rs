@@ -159,8 +159,13 @@ async fn serve<L: Link>(
     let (sweeper, pipeline) =
         core.start_asking(standing.clone(), handover.clone(), admission.clone());
     let trust = Trust::start(core.ledger(), &core.config);
-    let webhooks =
-        core.start_monitors(standing, handover, pipeline.clone(), outbound, trust.clone());
+    let webhooks = core.start_monitors(
+        standing,
+        handover,
+        (&sweeper, pipeline.clone()),
+        outbound,
+        trust.clone(),
+    );
     let indicators = Indicators::default();
     tokio::spawn(indicators::follow(
         indicators.clone(),
@@ -321,14 +326,14 @@ impl Core {
         &self,
         standing: Arc<Standing>,
         handover: Arc<Handover>,
-        pipeline: Arc<Pipeline>,
+        (sweeper, pipeline): (&Sweeper, Arc<Pipeline>),
         outbound: Outbound,
         trust: Arc<Trust>,
     ) -> Arc<Webhooks> {
         let console_url = self.config.console_url().into();
         let webhooks = Arc::new(Webhooks::new(outbound, self.metrics.clone(), console_url));
         let schedule = Schedule::new(standing, handover, pipeline, webhooks.clone());
-        tokio::spawn(Arc::new(schedule).run());
+        tokio::spawn(Arc::new(schedule).run(sweeper.late.verdicts()));
         tokio::spawn(delivery::run(self.ledger(), self.fleet(), webhooks.clone()));
         tokio::spawn(outage::run(
             self.ledger(),

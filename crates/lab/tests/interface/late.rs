@@ -8,7 +8,7 @@ use crate::forwarding::leader;
 use crate::rig::{Rig, eventually, host, text};
 
 /// Later than any answer, and well within what a record takes.
-fn slow_down(rig: &Rig, hosts: &[usize]) {
+pub fn slow_down(rig: &Rig, hosts: &[usize]) {
     let file = rig.dir.path().join("slow.jsonl");
     fs::write(&file, String::from_iter(hosts.iter().map(|&n| host(n, json!({}))))).unwrap();
     rig.fault(&["slow", "7000", file.to_str().unwrap()]);

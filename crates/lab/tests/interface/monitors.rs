@@ -17,6 +17,7 @@ use jiff::Timestamp;
 use serde_json::{Value, json};
 use standardwebhooks::Webhook;
 
+use crate::late::{closed, slow_down};
 use crate::rig::{Rig, eventually, host, list, text};
 
 const SECRET: &str = "whsec_dGhpcyBpcyBvbmx5IGEgdGVzdCwgYW5kIG5vIHNlY3JldA==";
@@ -270,6 +271,74 @@ fn an_alarm_awaits_unheard_switched_off_and_failing_hosts_through_a_restart_and_
     assert_eq!(types(&events), ["firing", "firing", "recovered"]);
     assert_eq!(events[1]["data"]["new_hosts"], json!(["h80"]));
     assert!(text(&events[1]["data"]["text"]).contains("firing again"));
+}
+
+#[test]
+fn a_match_that_is_late_for_every_check_fires_a_rare_monitor_and_its_late_no_ends_the_alarm() {
+    let rig = Rig::with_inventory(&["--loss", "0"]);
+    infect(&rig, 1);
+    slow_down(&rig, &[0, 1]);
+    put(&rig, "m", json!({ "where": "infected", "every_s": 604_800 }));
+    eventually("it fires", || get(&rig, "/v1/monitors/m")["state"] == "firing");
+    let fired = get(&rig, "/v1/monitors/m/history")["events"][0]["data"].take();
+    assert_eq!([&fired["count"], &fired["new_hosts"]], [&json!(0), &json!(["h0"])], "{fired}");
+    assert_eq!(closed(&rig, &json!({ "id": fired["answer_id"] }), &[0])["matched"], json!(["h0"]));
+
+    put(&rig, "m", json!({ "where": "infected", "every_s": 1 }));
+    await_checks(&rig, "m", 3);
+    assert_eq!(get(&rig, "/v1/monitors/m")["state"], "firing");
+    infect(&rig, 0);
+    assert_eq!(types(&await_recovery(&rig)), ["firing", "recovered"]);
+}
+
+#[test]
+fn an_owner_can_excuse_hosts_that_died_in_an_alarm_and_one_that_comes_back_fires_it_again() {
+    let rig = Rig::with_inventory(&["--loss", "0", "--tolerance", "0.1"]);
+    let [ann, bob] = ["ann", "bob"].map(|name| {
+        rig.client_with(printed(&rig, &["token", "create", name, "--role", "analyst"]).trim())
+    });
+    let excuse = |body: Value| ann.post("/v1/monitors/m/excuse", &body).unwrap().status;
+    infect(&rig, 0);
+    put(&rig, "m", json!({ "where": "infected", "every_s": 1, "owner": "ann" }));
+    assert_eq!(excuse(json!({ "hosts": ["h50"] })), 409, "no alarm is open");
+    infect(&rig, 2);
+    await_check(&rig, "count", 2);
+    strike(&rig, "unplug", 1..2, json!({}));
+    strike(&rig, "unplug", 50..53, json!({}));
+    strike(&rig, "facts", 0..1, json!({ "infected": false }));
+    await_check(&rig, "count", 0);
+
+    let named = json!({ "hosts": ["h1"] });
+    assert_eq!(bob.post("/v1/monitors/m/excuse", &named).unwrap().status, 403);
+    assert_eq!([json!({}), json!({ "hosts": ["h50", "h5O"] }), named].map(excuse), [400, 404, 200]);
+    await_awaited(&rig, 50..53);
+    printed(&rig, &["monitor", "excuse", "m", "h50", "--store", "s1"]);
+    rig.fault(&["kill", &leader(&rig)]);
+    await_awaited(&rig, [52]);
+    assert_eq!(excuse(json!({ "stores": ["s2"] })), 200);
+    let recovered = await_recovery(&rig).pop().unwrap();
+    assert!(text(&recovered["data"]["text"]).contains("not wait for 4"), "{recovered}");
+    assert!(printed(&rig, &["audit"]).contains("m: h50, store s1"));
+
+    rig.fault(&["heal"]);
+    eventually("it fires again", || get(&rig, "/v1/monitors/m")["state"] == "firing");
+    strike(&rig, "unplug", 50..51, json!({}));
+    infect(&rig, 0);
+    await_awaited(&rig, [50]);
+}
+
+#[test]
+fn the_page_of_a_host_that_still_matches_says_that_its_monitor_is_clearing() {
+    let rig = Rig::with_inventory(&["--loss", "0"]);
+    infect(&rig, 2);
+    put(&rig, "m", json!({ "where": "infected", "every_s": 1, "above": 1 }));
+    await_check(&rig, "count", 2);
+    strike(&rig, "facts", 80..81, json!({}));
+    strike(&rig, "facts", 1..2, json!({ "infected": false }));
+    await_awaited(&rig, [80]);
+    assert_eq!(get(&rig, "/v1/hosts/h0/matches")["monitors"][0]["state"], "clearing");
+    let shown = printed(&rig, &["host", "show", "h0"]);
+    assert!(shown.contains("clearing") && !shown.contains("firing"), "{shown}");
 }
 
 #[test]

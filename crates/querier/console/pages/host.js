@@ -93,10 +93,12 @@ function matchesView(path) {
   const [monitorList, rows] = [h("ul.stack"), h("tbody")];
   const answersTable = Object.assign(table(COLUMNS, rows), { hidden: true });
   const footer = h("p.quiet.small", { role: "status" }, "Searching…");
-  const monitor = ({ name, where, firing_since, overdue }) =>
+  const monitor = ({ name, where, state, overdue }) =>
     h(
       "li.row",
-      firing_since ? h("span.badge.bad", "Firing") : h("span.badge", "Not firing"),
+      state === "firing" && h("span.badge.bad", "Firing"),
+      state === "clearing" && h("span.badge.warn", "Clearing"),
+      state === "ok" && h("span.badge", "Not firing"),
       overdue && h("span.badge.warn", "Not being checked"),
       h("a", { href: link("monitors", { name }) }, `Monitor ${name}`),
       h("code", where),

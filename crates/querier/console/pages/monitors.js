@@ -1,6 +1,6 @@
 // Questions that the queriers keep asking, whether or not anybody is looking.
 
-import { get, mayAsk, remove, session, trigger } from "../api.js";
+import { get, mayAsk, post, remove, session, trigger } from "../api.js";
 import { button, fill, h, link, sleep, table, withCode } from "../dom.js";
 import { clock, moment, number, plural, sentence } from "../format.js";
 import { statusBadge } from "../parts/answer.js";
@@ -110,7 +110,14 @@ function actionsFor(name) {
     await remove(monitorPath(name));
     location.hash = link("monitors");
   };
+  /** @param {string[]} hosts */
+  const excuse = async (hosts) => {
+    const which = plural(hosts.length, "host");
+    if (!confirm(`Let ${name} recover without a no from ${which}? They may still match.`)) return;
+    await post(`${monitorPath(name)}/excuse`, { hosts });
+  };
   return {
+    excuse,
     test: h("span.row", button("", "Test the webhook", test), outcome),
     edit: h("a.button", { href: link("monitors", { name, edit: 1 }) }, "Edit"),
     erase: h("span.row.end", button(".danger", "Delete", erase)),
@@ -121,6 +128,8 @@ function detailView(monitor, { checks, events }, actions) {
   const { name, owner, where, above, webhook, webhook_error, last_check, firing_since } = monitor;
   const isAdmin = session.user.role === "admin";
   const mayChange = isAdmin || (!webhook && mayAsk() && owner === session.user.name);
+  const mayExcuse = isAdmin || (mayAsk() && owner === session.user.name);
+  const open = firing_since ? [...monitor.unconfirmed_hosts, ...monitor.awaited_hosts] : [];
   const key = (kind, label) => h("li", h(`span.swatch.${kind}`), label);
   const points = checks.toReversed().map((check) => ({
     ...check,
@@ -151,12 +160,12 @@ function detailView(monitor, { checks, events }, actions) {
       ),
       monitor.warnings.map((warning) => h("p.notable", withCode(sentence(warning)))),
       namedHosts(
-        "These matched, and count until they say no or are revoked: ",
+        "These matched, and count until they say no or are excused: ",
         monitor.unconfirmed_hosts,
         monitor.unconfirmed_count,
       ),
       namedHosts(
-        "These could match, and hold up its recovery until they say no or are revoked: ",
+        "These could match, and hold up its recovery until they say no or are excused: ",
         monitor.awaited_hosts,
         monitor.awaited_count,
       ),
@@ -179,6 +188,7 @@ function detailView(monitor, { checks, events }, actions) {
       h(
         "div.row",
         h("a.button", { href: link("ask", { where }) }, "Ask it now"),
+        mayExcuse && open.length > 0 && button("", "Excuse these hosts", () => actions.excuse(open)),
         mayChange && [actions.edit, webhook && actions.test, actions.erase],
       ),
     ),

@@ -62,11 +62,11 @@ pub struct Sweeper {
     handover: Arc<Handover>,
     clones: Arc<Clones>,
     standing: Arc<Standing>,
-    late: Arc<LateRecords>,
+    pub late: Arc<LateRecords>,
 }
 
 /// An answer that has yet to be saved.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Counted {
     #[serde(with = "as_json")]
     pub answer: Answer,

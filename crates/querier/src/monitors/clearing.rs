@@ -2,8 +2,8 @@
 //!
 //! Any host that could match may have been caught by the outbreak unseen, so its no counts only once
 //! the known matches are down to the threshold. The no's add up over checks, since a large fleet is
-//! never heard all at once. Only a host that has been gone since before the alarm is *excused*.
-//! See journal/monitor-clearing.md.
+//! never heard all at once. Only a host that has been gone since before the alarm is *excused*,
+//! unless a person [says so](super::waivers). See journal/monitor-clearing.md.
 
 use std::collections::HashMap;
 
@@ -28,7 +28,7 @@ pub struct Clearing {
 impl Clearing {
     pub fn after(
         cleared: &AgentSet,
-        excused: &AgentSet,
+        [excused, waived]: [&AgentSet; 2],
         matches: &AgentSet,
         verdicts: &Verdicts,
     ) -> Self {
@@ -43,7 +43,7 @@ impl Clearing {
             };
             if has_said_no || verdicts.has_left(agent) || rules_out(agent) {
                 now_cleared.push(agent);
-            } else if excused.contains(agent) && is_gone(hosts, agent) {
+            } else if waived.contains(agent) || (excused.contains(agent) && is_gone(hosts, agent)) {
                 now_excused += 1;
             } else {
                 awaited.push(agent);

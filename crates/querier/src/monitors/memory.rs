@@ -6,19 +6,19 @@
 use jiff::Timestamp;
 use tallyproof_api::monitor::Check;
 use tallyproof_ledger::{Change, Ledger};
-use tallyproof_sketch::{AgentSet, Answer, Sample};
+use tallyproof_sketch::{AgentSet, Answer, HostSets, Sample, Verdict};
 
 use super::clearing::{Clearing, excused_from, still_excused};
 use super::matches::Matches;
 use super::state;
-use super::stored::{CLEARED, EXCUSED, MATCHES};
+use super::stored::{CLEARED, EXCUSED, MATCHES, WAIVED};
 use super::verdicts::{MAX_NAMED, Verdicts};
 use crate::fleet::registry::Fleet;
 use crate::refusal::Refusal;
 use crate::tables;
 
 /// `None` stands for a missing row.
-#[derive(Clone)]
+#[derive(Clone, Default, PartialEq)]
 pub struct Memory {
     /// See [`Matches::all`].
     pub matches: Option<AgentSet>,
@@ -26,6 +26,8 @@ pub struct Memory {
     pub excused: Option<AgentSet>,
     /// Present while an open alarm has no more matches than its threshold. See [`Clearing::cleared`].
     pub cleared: Option<AgentSet>,
+    /// The hosts that a person has excused from the open alarm, until they say yes or no.
+    pub waived: Option<AgentSet>,
 }
 
 /// One answer, and all else that a check depends on.
@@ -44,6 +46,7 @@ pub struct Sighting<'a> {
 pub struct Findings {
     pub check: Check,
     pub memory: Memory,
+    pub hosts: HostSets,
     pub unconfirmed_hosts: Vec<String>,
     pub awaited_hosts: Vec<String>,
     pub new_hosts: Vec<String>,
@@ -52,7 +55,12 @@ pub struct Findings {
 impl Memory {
     pub fn read(ledger: &Ledger, name: &str) -> Result<Self, Refusal> {
         let get = |table| tables::get(ledger, table, name);
-        Ok(Self { matches: get(MATCHES)?, excused: get(EXCUSED)?, cleared: get(CLEARED)? })
+        Ok(Self {
+            matches: get(MATCHES)?,
+            excused: get(EXCUSED)?,
+            cleared: get(CLEARED)?,
+            waived: get(WAIVED)?,
+        })
     }
 
     /// Makes `change` replace the rows that differ from `saved`.
@@ -65,14 +73,18 @@ impl Memory {
     }
 
     pub fn end_alarm(&mut self) {
-        (self.excused, self.cleared) = (None, None);
+        (self.excused, self.cleared, self.waived) = (None, None, None);
     }
 
     pub fn take_in(self, sighting: Sighting, fleet: &Fleet) -> Findings {
         let Sighting { at, above, answer, verdicts, mut turned_away, doubted } = sighting;
         let undoubted = |set: AgentSet| set.iter().filter(|&it| !doubted.contains(it)).collect();
         let hosts = &verdicts.statement.hosts;
-        let matches = Matches::after(&self.matches.unwrap_or_default(), &verdicts, fleet);
+        let is_open = |&it: &_| !matches!(verdicts.of(it), Some(Verdict::Match | Verdict::NoMatch));
+        let waived: AgentSet = self.waived.unwrap_or_default().iter().filter(is_open).collect();
+        let known = self.matches.unwrap_or_default();
+        let known = known.iter().filter(|&it| !waived.contains(it)).collect();
+        let matches = Matches::after(&known, &verdicts, fleet);
         let mut check = state::answered(at, answer, matches.unconfirmed.len() as u64);
         check.new_matches = matches.new.len() as u64;
         check.reason = check.reason.or_else(|| blind_spot(&verdicts.statement.sample()));
@@ -82,7 +94,7 @@ impl Memory {
         let excused = self.excused.map(|it| undoubted(still_excused(&it, hosts)));
         if let Some(excused) = excused.as_ref().filter(|_| !is_above) {
             let before = undoubted(self.cleared.unwrap_or_default());
-            let clearing = Clearing::after(&before, excused, &matches.all, &verdicts);
+            let clearing = Clearing::after(&before, [excused, &waived], &matches.all, &verdicts);
             turned_away.truncate(answer.unregistered as usize);
             check.awaited = Some((clearing.awaited.len() + turned_away.len()) as u64);
             check.excused = clearing.excused;
@@ -90,17 +102,24 @@ impl Memory {
             (cleared, awaited_hosts) = (Some(clearing.cleared), names.take(MAX_NAMED).collect());
         }
         let excused = excused.or_else(|| is_above.then(|| excused_from(hosts)));
+        let waived = Some(waived).filter(|it| !it.is_empty());
         Findings {
             check,
             awaited_hosts,
             unconfirmed_hosts: verdicts.names(&matches.unconfirmed),
             new_hosts: verdicts.names(&matches.new),
-            memory: Self { matches: Some(matches.all), excused, cleared },
+            memory: Self { matches: Some(matches.all), excused, cleared, waived },
+            hosts: verdicts.statement.hosts,
         }
     }
 
-    fn rows(&self) -> [(&'static str, &Option<AgentSet>); 3] {
-        [(MATCHES, &self.matches), (EXCUSED, &self.excused), (CLEARED, &self.cleared)]
+    fn rows(&self) -> [(&'static str, &Option<AgentSet>); 4] {
+        [
+            (MATCHES, &self.matches),
+            (EXCUSED, &self.excused),
+            (CLEARED, &self.cleared),
+            (WAIVED, &self.waived),
+        ]
     }
 }
 

@@ -8,7 +8,9 @@
 mod clearing;
 pub mod delivery;
 mod destination;
+mod draft;
 pub mod event_log;
+mod late;
 mod matches;
 mod memory;
 pub mod outage;
@@ -20,23 +22,27 @@ mod state;
 pub mod stored;
 mod upgrade;
 mod verdicts;
+mod waivers;
 pub mod webhook;
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use serde::de::DeserializeOwned;
-use tallyproof_api::monitor::{DeliveryState, Monitor, MonitorHistory, NewMonitor};
+use tallyproof_api::monitor::{DeliveryState, Excuse, Monitor, MonitorHistory, NewMonitor};
 use tallyproof_api::token::{Role, Token};
 use tallyproof_ledger::{Change, Ledger, Scan};
 use tallyproof_question::Question;
 
 use self::stored::{
     CHECKS, CLEARED, DEFINITIONS, Definition, EVENTS, EXCUSED, MATCHES, OUTBOX, STATES, Stored,
-    find, missing, read, read_all, rows_of,
+    WAIVED, find, missing, read, read_all, rows_of,
 };
 use crate::access::sensitive;
 use crate::access::tokens::TokenStore;
+use crate::blocking::run_queued;
 use crate::deadlines::ledger_deadline;
+use crate::fleet::registry::Fleet;
 use crate::refusal::Refusal;
 use crate::{indicators, tables};
 
@@ -70,7 +76,8 @@ pub async fn set(
         origin.as_deref().unwrap_or("none"),
         new.expression
     );
-    change(ledger, by, name, |old| {
+    change(ledger, name, |old| {
+        old.iter().try_for_each(|old| owners::check_change(by, &old.definition))?;
         sensitive::check_question(ledger, by, &question)?;
         owners::check_settings(tokens, by, &new)?;
         let change = tables::audited(&by.name, "monitor.set", &subject);
@@ -107,13 +114,29 @@ pub async fn set(
 
 /// Deletes a monitor and its history. The answers that it saved stay.
 pub async fn delete(ledger: &Ledger, by: &Token, name: &str) -> Result<(), Refusal> {
-    change(ledger, by, name, |old| {
-        old.ok_or_else(|| missing(name))?;
+    change(ledger, name, |old| {
+        owners::check_change(by, &old.ok_or_else(|| missing(name))?.definition)?;
         let change = tables::audited(&by.name, "monitor.delete", name);
-        let rows = [DEFINITIONS, STATES, MATCHES, EXCUSED, CLEARED];
+        let rows = [DEFINITIONS, STATES, MATCHES, EXCUSED, CLEARED, WAIVED];
         let change = rows.into_iter().fold(change, |change, table| change.delete(table, name));
         let clear = |change, table| clear(ledger, change, table, name);
         [CHECKS, EVENTS, OUTBOX].into_iter().try_fold(change, clear)
+    })
+    .await
+}
+
+/// Has a monitor's open alarm wait for these hosts no longer.
+pub async fn excuse(
+    ledger: &Ledger,
+    fleet: Arc<Fleet>,
+    by: &Token,
+    name: &str,
+    excuse: Excuse,
+) -> Result<(), Refusal> {
+    let named = excuse.clone();
+    let hosts = run_queued(move || waivers::hosts_of(&fleet, &named)).await?;
+    change(ledger, name, |old| {
+        waivers::grant(ledger, by, old.ok_or_else(|| missing(name))?, (&excuse, &hosts))
     })
     .await
 }
@@ -135,11 +158,10 @@ pub async fn history(ledger: &Ledger, name: &str, limit: usize) -> Result<Monito
     })
 }
 
-/// Commits what `make` builds from the monitor as it stands, if `by` may change that monitor. It
-/// tries again if a check, or another new monitor, is recorded in between.
+/// Commits what `make` builds from the monitor as it stands. It tries again if a check, or another
+/// new monitor, is recorded in between.
 async fn change(
     ledger: &Ledger,
-    by: &Token,
     name: &str,
     make: impl Fn(Option<&Stored>) -> Result<Change, Refusal>,
 ) -> Result<(), Refusal> {
@@ -147,7 +169,6 @@ async fn change(
     loop {
         ledger.sync(ledger_deadline()).await?;
         let old = read(ledger, name)?;
-        old.iter().try_for_each(|old| owners::check_change(by, &old.definition))?;
         let change = match &old {
             Some(old) => old.expected_by(make(Some(old))?),
             None => make(None)?.expect(DEFINITIONS, name, None),

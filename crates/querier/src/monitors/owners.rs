@@ -39,13 +39,17 @@ pub fn check_settings(tokens: &TokenStore, by: &Token, new: &NewMonitor) -> Resu
 
 /// Checks that `by` may replace or delete this monitor.
 pub fn check_change(by: &Token, monitor: &Definition) -> Result<(), Refusal> {
-    let (name, owner) = (&monitor.name, monitor.owner());
-    if by.role == Role::Admin {
-        Ok(())
-    } else if monitor.webhook.is_some() {
+    if by.role != Role::Admin && monitor.webhook.is_some() {
         // Otherwise its owner could have anything sent to the receiver.
-        Err(Refusal::forbidden(format!("{name} has a webhook, so only an admin can change it")))
-    } else if owner != by.name {
+        let reason = format!("{} has a webhook, so only an admin can change it", monitor.name);
+        return Err(Refusal::forbidden(reason));
+    }
+    check_owner(by, monitor)
+}
+
+pub fn check_owner(by: &Token, monitor: &Definition) -> Result<(), Refusal> {
+    let (name, owner) = (&monitor.name, monitor.owner());
+    if by.role != Role::Admin && owner != by.name {
         Err(Refusal::forbidden(format!(
             "{name} belongs to {owner}, so only they or an admin can change it"
         )))

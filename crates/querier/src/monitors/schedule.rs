@@ -7,32 +7,32 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use jiff::Timestamp;
-use tallyproof_api::monitor::{Delivery, DeliveryState, Event, Health};
-use tallyproof_ledger::{Change, Changed, Ledger, Revision};
+use tallyproof_api::monitor::{DeliveryState, Health};
+use tallyproof_ledger::{Changed, Ledger, Revision};
 use tallyproof_sketch::{Answer, Evidence, Query, Serial};
+use tokio::sync::broadcast::Receiver;
 use tokio::task::JoinSet;
 
-use super::event_log::{self, LoggedEvent};
+use super::draft::Draft;
+use super::late::{News, RecentChecks, Recorded};
 use super::memory::{Findings, Memory, Sighting};
 use super::overlap::ask_beside;
 use super::rest::Rest;
-use super::stored::{
-    CHECKS, DEFINITIONS, Definition, EVENTS, KEPT_CHECKS, OUTBOX, STATES, Stored, numbered,
-    prune_events, read, read_all,
-};
-use super::verdicts::Verdicts;
-use super::webhook::{self, Particulars, Webhooks};
+use super::state::State;
+use super::stored::{DEFINITIONS, Definition, Stored, read, read_all};
+use super::verdicts::{Verdicts, names};
+use super::webhook::Webhooks;
 use super::{state, upgrade};
 use crate::asking::handover::{Handover, PING_EVERY};
+use crate::asking::late::LateVerdicts;
 use crate::asking::pipeline::{self, Pipeline};
 use crate::asking::standing::Standing;
 use crate::asking::sweeper::Counted;
 use crate::blocking::run_blocking;
-use crate::deadlines::{REPLY_WITHIN, ledger_deadline};
+use crate::deadlines::REPLY_WITHIN;
 use crate::fleet::registry::Fleet;
 use crate::overlay::Asker;
 use crate::refusal::Refusal;
-use crate::tables;
 
 /// Well under what a sweep carries, so that analysts' questions can still join it.
 const MAX_TOGETHER: usize = 12;
@@ -63,6 +63,7 @@ struct Progress {
     running: HashSet<String>,
     /// The latest spell of trouble, and when it was noticed.
     trouble: Option<(u32, Timestamp)>,
+    recent: RecentChecks,
 }
 
 #[derive(Default)]
@@ -101,12 +102,13 @@ impl Schedule {
         Self { ledger, fleet, standing, handover, pipeline, webhooks, progress: Mutex::default() }
     }
 
-    pub async fn run(self: Arc<Self>) {
+    pub async fn run(self: Arc<Self>, mut late: Receiver<Arc<LateVerdicts>>) {
         self.fleet.settled().await;
         let mut definitions = self.ledger.watch(DEFINITIONS);
         let mut rest = Rest::new(self.ledger.watch_leader());
         loop {
             definitions.mark_unchanged();
+            self.take_late_verdicts(&mut late).await;
             let now = Timestamp::now();
             let due = next_group(self.monitors().await, now);
             if due.is_empty() {
@@ -230,78 +232,89 @@ impl Schedule {
         at: Timestamp,
         counted: impl Future<Output = Result<Counted, Refusal>>,
     ) -> Result<bool, Refusal> {
-        let mut change = monitor.expected_by(Change::new());
-        let (definition, name) = (&monitor.definition, &monitor.definition.name);
+        let (name, above) = (&monitor.definition.name, monitor.definition.above);
         let (saved, registry) = (Memory::read(&self.ledger, name)?, self.fleet.registry());
         let before =
             upgrade::inherit(&self.ledger, registry, name, &mut monitor.state, saved.clone());
         let before = before.await?;
-        let mut state = monitor.state.clone();
-        let mut about = Particulars { clearing_since: state.clearing_since, ..<_>::default() };
-        let asked =
-            async { self.compare(counted.await?, before.clone(), at, definition.above).await };
-        let (mut check, counted, mut after) = match asked.await {
-            Ok((counted, found)) => {
-                state.unconfirmed_count = found.check.unconfirmed;
-                state.unconfirmed_hosts = found.unconfirmed_hosts;
-                state.awaited_count = found.check.awaited.unwrap_or(0);
-                state.awaited_hosts = found.awaited_hosts;
-                state.warnings = counted.answer.warnings.clone();
-                about.new_hosts = found.new_hosts;
-                (found.check, Some(counted), found.memory)
+        let asked = async { self.compare(counted.await?, before.clone(), at, above).await };
+        let (mut draft, answered) = match asked.await {
+            Ok((counted, mut found)) => {
+                let hosts = std::mem::take(&mut found.hosts);
+                (Draft::answered(&monitor, found, &counted.answer), Some((counted, hosts)))
             }
-            Err(refusal) => (state::refused(at, refusal.reason), None, before),
+            Err(it) => (Draft::new(&monitor, state::refused(at, it.reason), before), None),
         };
-        let has_told = monitor.has_told(&self.ledger, &check)?;
-        if definition.webhook.is_some() && state.health != Health::Verified {
+        let (has_told, state) = (monitor.has_told(&self.ledger, &draft.check)?, &mut draft.state);
+        if monitor.definition.webhook.is_some() && state.health != Health::Verified {
             let call = monitor.health_call(&self.ledger)?;
             state.owes_health |= matches!(call, None | Some(DeliveryState::Failed));
         }
-        let events = state.update(check.clone(), definition.above, has_told);
-        if state.firing_since.is_none() {
-            after.end_alarm();
-            (state.awaited_count, state.awaited_hosts) = (0, Vec::new());
+        let events = state.update(draft.check.clone(), above, has_told);
+        (state.checks, state.has_new_waivers) = (state.checks + 1, false);
+        let (is_unconfirmed, place) =
+            (state.is_doubted_by(&draft.check), (monitor.revision, state.checks));
+        if let Some((counted, _)) = answered.as_ref().filter(|_| !events.is_empty()) {
+            draft.check.answer_id = self.save(&monitor, counted.clone()).await;
         }
-        change = after.write(&saved, name, change);
-
-        if let Some(counted) = counted.filter(|_| !events.is_empty()) {
-            about.hosts = counted.answer.hosts.clone();
-            check.answer_id = self.save(&monitor, counted).await;
-        }
-
-        change = change.put(CHECKS, &numbered(name, state.checks), tables::encode(&check));
-        if let Some(oldest) = state.checks.checked_sub(KEPT_CHECKS) {
-            change = change.delete(CHECKS, &numbered(name, oldest));
-        }
-        for &kind in &events {
-            // The ID is random and not the event's number, which would be reused after a restore.
-            let id = webhook::new_id();
-            let payload = self.webhooks.payload(definition, kind, Some(&check), &about);
-            let logged = LoggedEvent { id: id.clone(), payload: payload.clone() };
-            change = event_log::append(&self.ledger, change, &logged)?;
-            let delivery = definition.webhook.as_ref().map(|_| Delivery::default());
-            let key = numbered(name, state.events);
-            if delivery.is_some() {
-                change = change.put(OUTBOX, &key, Vec::new());
-            }
-            change = change.put(EVENTS, &key, tables::encode(&Event { id, payload, delivery }));
-            state.events += 1;
-        }
-        if !events.is_empty() {
-            change = prune_events(&self.ledger, change, name, &state)?;
-        }
-        let is_unconfirmed = state.is_doubted_by(&check);
-        (state.last_check, state.checked_revision) = (Some(check), monitor.revision);
-        state.checks += 1;
-        change = change.put(STATES, name, tables::encode(&state));
+        let (is_saved, was_clearing) =
+            (draft.check.answer_id.is_some(), draft.memory.cleared.is_some());
 
         // After a conflict the monitor is due again, unless another leader has just checked it.
-        if self.ledger.change(change, ledger_deadline()).await? != Changed::Conflict {
-            events
-                .iter()
-                .for_each(|event| tracing::info!(monitor = name, ?event, "a monitor changed"));
+        if draft.commit(&events, &saved, &self.ledger, &self.webhooks).await? != Changed::Conflict
+            && let Some((counted, hosts)) = answered
+        {
+            let at = Instant::now();
+            let check = Recorded { place, counted, is_saved, hosts, was_clearing, at };
+            self.progress().recent.note(name, check);
         }
         Ok(is_unconfirmed)
+    }
+
+    /// Call it only while no check is under way, since that would then conflict.
+    async fn take_late_verdicts(&self, inbox: &mut Receiver<Arc<LateVerdicts>>) {
+        while !inbox.is_empty() {
+            let news = inbox.try_recv().ok().and_then(|it| self.progress().recent.take(it));
+            if let Some(news) = news
+                && let Err(refusal) = Box::pin(self.amend(news)).await
+            {
+                tracing::warn!(refusal.reason, "a monitor's late verdicts were not recorded");
+            }
+        }
+        self.progress().recent.forget_old(Instant::now());
+    }
+
+    /// Saves a monitor's last check again, if late verdicts change what it knows of any host.
+    async fn amend(&self, news: News) -> Result<(), Refusal> {
+        let is_as_left = |it: &Stored| (it.revision, it.state.checks) == news.latest.place;
+        let monitor = read(&self.ledger, &news.monitor)?.filter(is_as_left);
+        let Some(monitor @ Stored { state: State { last_check: Some(last), .. }, .. }) = &monitor
+        else {
+            return Ok(());
+        };
+        let (saved, above) = (Memory::read(&self.ledger, &news.monitor)?, monitor.definition.above);
+        let mut memory = saved.clone();
+        let new = news.add_to(&mut memory);
+        if memory == saved {
+            return Ok(());
+        }
+        let (counted, mut found) =
+            self.compare(news.latest.counted.clone(), memory, last.at, above).await?;
+        found.new_hosts = names(&self.fleet.registry(), &new);
+        found.check.new_matches = new.len() as u64;
+        found.check.answer_id = last.answer_id.clone();
+        let mut draft = Draft::answered(monitor, found, &counted.answer);
+        draft.about.hosts.splice(..0, draft.about.new_hosts.clone());
+        let has_told = monitor.has_told(&self.ledger, &draft.check)?;
+        let events = draft.state.amend(draft.check.clone(), above, has_told);
+        if !events.is_empty() {
+            // This is the answer whose late record names the hosts.
+            draft.check.answer_id = match news.of.is_saved {
+                true => Some(news.of.counted.answer.id.to_string()),
+                false => self.save(monitor, news.of.counted.clone()).await,
+            };
+        }
+        draft.commit(&events, &saved, &self.ledger, &self.webhooks).await.map(drop)
     }
 
     async fn compare(
@@ -353,7 +366,9 @@ impl Schedule {
 }
 
 fn is_due(Stored { definition, state, revision, .. }: &Stored, now: Timestamp) -> bool {
-    state.checked_revision != *revision || state.is_due(definition.every_s, definition.above, now)
+    state.checked_revision != *revision
+        || state.has_new_waivers
+        || state.is_due(definition.every_s, definition.above, now)
 }
 
 /// Whether a monitor is healthy, and so frequent that one slow answer can outlast its period.
@@ -457,7 +472,7 @@ mod tests {
             checked("rare", 60, Status::Verified),
             checked("patchy", 2, Status::Suspect),
         ];
-        let mut progress = Progress { running: ["running".into()].into(), trouble: None };
+        let mut progress = Progress { running: ["running".into()].into(), ..Progress::default() };
         progress.notice(7, Timestamp::UNIX_EPOCH);
         assert!(early_names(&mut progress, &all, 7).is_empty(), "it has passed since");
         assert_eq!(early_names(&mut progress, &all, 8), ["passed"]);

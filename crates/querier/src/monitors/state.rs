@@ -7,7 +7,7 @@
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use tallyproof_api::monitor::{Check, EventType, Health};
+use tallyproof_api::monitor::{AlarmState, Check, EventType, Health};
 use tallyproof_ledger::Revision;
 use tallyproof_sketch::{ALL_SWITCHED_OFF, Answer, Status};
 
@@ -54,9 +54,19 @@ pub struct State {
     pub owes_health: bool,
     /// The number of the last `suspect` or `stopped` event.
     pub last_trouble: Option<u64>,
+    /// Whether a person has excused hosts since the last check.
+    pub has_new_waivers: bool,
 }
 
 impl State {
+    pub fn alarm(&self) -> AlarmState {
+        match (self.firing_since, self.clearing_since) {
+            (None, _) => AlarmState::Ok,
+            (Some(_), None) => AlarmState::Firing,
+            (Some(_), Some(_)) => AlarmState::Clearing,
+        }
+    }
+
     /// Periods are counted from the epoch, so that monitors fall due together and share sweeps. A
     /// last check stamped in a later period, by a querier whose clock was ahead, does not delay the
     /// next.
@@ -113,6 +123,15 @@ impl State {
             });
         }
         self.is_first_check = self.last_check.replace(check).is_none();
+        events
+    }
+
+    /// Takes the last check again, with what late verdicts add. That can raise an alarm, but it is
+    /// not a second check, and so confirms nothing.
+    pub fn amend(&mut self, check: Check, above: u32, has_told: bool) -> Vec<EventType> {
+        self.last_check = None;
+        let events = self.update_alarm(&check, above, has_told);
+        self.last_check = Some(check);
         events
     }
 
@@ -339,6 +358,16 @@ mod tests {
             events(2, checks.map(new)),
             [(1, Firing), (2, Changed), (3, Spread), (3, Changed), (4, Changed), (5, Changed)]
         );
+    }
+
+    #[test]
+    fn late_verdicts_can_fire_a_monitor_and_do_not_confirm_its_recovery() {
+        let mut state = State::default();
+        assert_eq!(state.update(verified(0), 0, true), []);
+        assert_eq!(state.amend(check(Status::Verified, 0, 1), 0, true), [Firing]);
+        assert_eq!(state.update(verified(0), 0, true), []);
+        assert_eq!(state.amend(verified(0), 0, true), []);
+        assert_eq!(state.update(verified(0), 0, true), [Recovered]);
     }
 
     #[test]

@@ -4,7 +4,7 @@ use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tallyproof_api::explain;
 use tallyproof_api::monitor::{
-    AlarmState, Check, DeliveryState, Event, EventType, Health, Monitor, NewMonitor,
+    Check, DeliveryState, Event, EventType, Health, Monitor, NewMonitor,
 };
 use tallyproof_api::token::{Role, Token};
 use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan};
@@ -24,6 +24,7 @@ pub const STATES: &str = "monitor-states";
 pub const MATCHES: &str = "monitor-matches";
 pub const EXCUSED: &str = "monitor-excused";
 pub const CLEARED: &str = "monitor-cleared";
+pub const WAIVED: &str = "monitor-waived";
 /// Checks and events are keyed by [`numbered`].
 pub const CHECKS: &str = "monitor-checks";
 pub const EVENTS: &str = "monitor-events";
@@ -238,11 +239,7 @@ impl Stored {
             secret: None,
             set_by: definition.set_by,
             set_at: definition.set_at,
-            state: match (state.firing_since, state.clearing_since) {
-                (None, _) => AlarmState::Ok,
-                (Some(_), None) => AlarmState::Firing,
-                (Some(_), Some(_)) => AlarmState::Clearing,
-            },
+            state: state.alarm(),
             firing_since: state.firing_since,
             clearing_since: state.clearing_since,
             health: if overdue { Health::Stopped } else { state.shown_health() },

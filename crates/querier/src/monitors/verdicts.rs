@@ -38,13 +38,17 @@ impl Verdicts {
         until.is_some_and(|it| it <= self.statement.registry_version)
     }
 
-    /// The names of the first [`MAX_NAMED`].
     pub fn names(&self, agents: &[AgentId]) -> Vec<String> {
-        let names = agents.iter().filter_map(|&it| Some(self.entry(it)?.host.clone()));
-        names.take(MAX_NAMED).collect()
+        names(&self.registry, agents)
     }
 
     fn entry(&self, agent: AgentId) -> Option<&AgentEntry> {
         self.registry.agents.get(agent.index())
     }
+}
+
+/// The names of the first [`MAX_NAMED`].
+pub fn names(registry: &Registry, agents: &[AgentId]) -> Vec<String> {
+    let names = agents.iter().filter_map(|it| Some(registry.agents.get(it.index())?.host.clone()));
+    names.take(MAX_NAMED).collect()
 }

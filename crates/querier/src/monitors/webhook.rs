@@ -33,6 +33,8 @@ pub struct Particulars {
     pub new_hosts: Vec<String>,
     /// As it was before the check.
     pub clearing_since: Option<Timestamp>,
+    /// Whether a person has excused any of the hosts that are not waited for.
+    pub has_waivers: bool,
 }
 
 pub struct Webhooks {
@@ -113,9 +115,10 @@ impl Webhooks {
             0 => String::new(),
             hosts => format!(", and {hosts} more may"),
         };
+        let waived = if about.has_waivers { "excused, or " } else { "" };
         let excused = match check.map_or(0, |check| check.excused) {
             0 => String::new(),
-            hosts => format!(". It did not wait for {hosts} away since before the alarm"),
+            hosts => format!(". It did not wait for {hosts} {waived}away since before the alarm"),
         };
         let hosts = if kind == EventType::Changed { &about.new_hosts } else { &about.hosts };
         let text = match kind {

@@ -101,6 +101,7 @@ impl Named {
                 monitors.push(MatchedMonitor {
                     name: definition.name,
                     expression: definition.expression,
+                    state: state.alarm(),
                     firing_since: state.firing_since,
                     overdue,
                 });

@@ -13,6 +13,7 @@ use tallyproof_api::explain;
 use tallyproof_api::findings::{Findings, HostScan, Progress};
 use tallyproof_api::host_matches::HostMatches;
 use tallyproof_api::hosts::{HostState, ListedHost};
+use tallyproof_api::monitor::AlarmState;
 use tallyproof_indicators::Match;
 
 use super::terminal::{
@@ -196,11 +197,13 @@ fn scan(scan: HostScan) -> Vec<String> {
 
 fn matched(HostMatches { monitors, answers, searched_from, next }: HostMatches) -> Vec<String> {
     let monitors = monitors.into_iter().map(|it| {
-        let state = match (it.firing_since.is_some(), it.overdue) {
-            (true, false) => (RED, "firing"),
-            (true, true) => (RED, "firing, not being checked"),
-            (false, false) => (DIM, "not firing"),
-            (false, true) => (YELLOW, "not being checked"),
+        let state = match (it.state, it.overdue) {
+            (AlarmState::Firing, false) => (RED, "firing"),
+            (AlarmState::Firing, true) => (RED, "firing, not being checked"),
+            (AlarmState::Clearing, false) => (YELLOW, "clearing"),
+            (AlarmState::Clearing, true) => (YELLOW, "clearing, not being checked"),
+            (AlarmState::Ok, false) => (DIM, "not firing"),
+            (AlarmState::Ok, true) => (YELLOW, "not being checked"),
         };
         [(BOLD, format!("monitor {}", it.name)), (state.0, state.1.into()), (PLAIN, it.expression)]
     });

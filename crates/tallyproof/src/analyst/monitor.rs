@@ -12,8 +12,8 @@ use tallyproof_api::client::Client;
 use tallyproof_api::explain;
 use tallyproof_api::figures::number;
 use tallyproof_api::monitor::{
-    self, AlarmState, Check, Delivery, DeliveryState, Format, Health, MonitorHistory, Monitors,
-    NewMonitor,
+    self, AlarmState, Check, Delivery, DeliveryState, Excuse, Format, Health, MonitorHistory,
+    Monitors, NewMonitor,
 };
 use tallyproof_daemon::cli::Connection;
 
@@ -80,6 +80,18 @@ enum Action {
         #[arg(long, short = 'n', value_name = "N", default_value_t = 10)]
         limit: usize,
     },
+    /// Let a monitor's open alarm end without a no from these hosts
+    ///
+    /// For hosts that have died, or cannot answer. They stay in every answer's interval, and fire the
+    /// monitor again if they come back and match.
+    Excuse {
+        name: String,
+        #[arg(value_name = "HOST", required_unless_present = "stores")]
+        hosts: Vec<String>,
+        /// Also every host of this store
+        #[arg(long = "store", value_name = "STORE")]
+        stores: Vec<String>,
+    },
     /// Call a monitor's webhook once, and say whether that worked
     Test { name: String },
     /// Delete a monitor and its history
@@ -134,6 +146,15 @@ impl Monitor {
                 }
             }
             Action::Show { name, limit } => show(&client, &name, limit, self.json)?,
+            Action::Excuse { name, hosts, stores } => {
+                let reply =
+                    client.post(&format!("{}/excuse", path(&name)), &Excuse { hosts, stores });
+                let reply = reply?.success()?;
+                match self.json {
+                    true => print_json(&reply.body)?,
+                    false => println!("this alarm of {name} no longer waits for them"),
+                }
+            }
             Action::Test { name } => {
                 client.post(&format!("{}/test", path(&name)), &json!({}))?.success()?;
                 println!("the webhook of {name} accepted the call");
@@ -217,15 +238,19 @@ fn show(client: &Client, name: &str, limit: usize, json: bool) -> Result<()> {
     lines.extend(extra_headers(&monitor));
     lines.extend(display::warnings(&monitor.warnings));
     lines.extend(named(
-        "These matched, and count until they say no or are revoked:",
+        "These matched, and count until they say no or are excused:",
         &monitor.unconfirmed_hosts,
         monitor.unconfirmed_count,
     ));
     lines.extend(named(
-        "These could match, and hold up its recovery until they say no or are revoked:",
+        "These could match, and hold up its recovery until they say no or are excused:",
         &monitor.awaited_hosts,
         monitor.awaited_count,
     ));
+    if monitor.state != AlarmState::Ok && monitor.unconfirmed_count + monitor.awaited_count > 0 {
+        let name = harmless(name);
+        lines.push(format!("If one will not answer: tallyproof monitor excuse {name} HOST"));
+    }
 
     let mut events = vec![heading(["EVENT AT", "CALL", "WHAT HAPPENED"])];
     events.extend(history.events.into_iter().map(|event| {

@@ -140,6 +140,21 @@ test("a monitor is clearing, and names the hosts that have yet to say no", async
   await see(".events tr", "Recovered");
 });
 
+test("a host that died in an alarm can be excused, and the monitor then recovers", async (t) => {
+  const page = await signedIn(t, lab.token, "monitors?name=worm");
+  const see = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+  await lab.setFacts(hosts(1));
+  await lab.tallyproof("monitor", "set", "worm", QUESTION, "--every", "1s");
+  await see("article .badge", "Firing");
+  await lab.stopHosts("switch-off", hosts(0).slice(100, 101));
+  await lab.setFacts(hosts(0));
+  await see("article.warn .badge", "Clearing");
+  page.once("dialog", (dialog) => dialog.accept());
+  await page.getByRole("button", { name: "Excuse these hosts" }).click();
+  await see(".events tr", "It did not wait for 1 excused");
+  await lab.fault("heal");
+});
+
 async function signedIn(t, token, path) {
   const page = await openPage(t, browser);
   await page.goto(`${lab.queriers[0].url}/#/${path}`);

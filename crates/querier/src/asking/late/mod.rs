@@ -14,8 +14,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tallyproof_ledger::Ledger;
 use tallyproof_protocol::{LATE_WITHIN, Late};
-use tallyproof_sketch::{Answer, LateRecord, QueryId};
-use tokio::sync::oneshot;
+use tallyproof_registry::AgentId;
+use tallyproof_sketch::{AgentSet, Answer, LateRecord, QueryId};
+use tokio::sync::{broadcast, oneshot};
 use tokio::time::{sleep, timeout};
 
 pub use self::followed::Followed;
@@ -33,7 +34,8 @@ const FIRST_EVIDENCE_WITH_RECORDS: u64 = 4;
 
 /// Counted from the answer. After this, the other queriers are told that its record is not coming.
 const COMING_FOR: Duration = LATE_WITHIN.saturating_add(Duration::from_millis(1500));
-/// An answer that is not in a working ledger this long after it was made is not being saved.
+/// An answer that is not in a working ledger this long after its record closed is not being saved. A
+/// monitor saves one only then, if a late match causes an event.
 const SAVED_WITHIN: Duration = Duration::from_secs(10);
 /// How long a record waits for a ledger that cannot take it.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
@@ -43,6 +45,23 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const LOST: &str = "the querier that was listening for late hosts was lost";
 const NEVER_KEPT: &str = "the answer is from a release that did not listen for late hosts";
 
+/// The most records that wait for the monitors to read them.
+const MAX_UNREAD: usize = 4096;
+
+/// What an answer's record says, whether or not that is saved.
+pub struct LateVerdicts {
+    pub answer: QueryId,
+    pub matched: AgentSet,
+    pub failed: AgentSet,
+    pub not_matched: AgentSet,
+}
+
+impl LateVerdicts {
+    pub fn has(&self, agent: AgentId) -> bool {
+        [&self.matched, &self.failed, &self.not_matched].iter().any(|it| it.contains(agent))
+    }
+}
+
 pub struct LateRecords {
     ledger: Ledger,
     fleet: Arc<Fleet>,
@@ -51,6 +70,7 @@ pub struct LateRecords {
     rows: Rows,
     /// The answers whose records this querier is about to close.
     open: Mutex<HashSet<QueryId>>,
+    verdicts: broadcast::Sender<Arc<LateVerdicts>>,
 }
 
 impl LateRecords {
@@ -67,7 +87,13 @@ impl LateRecords {
             overlay,
             clones,
             open: Mutex::default(),
+            verdicts: broadcast::Sender::new(MAX_UNREAD),
         }
+    }
+
+    /// Each record that this querier closes from now on, unless it names no host.
+    pub fn verdicts(&self) -> broadcast::Receiver<Arc<LateVerdicts>> {
+        self.verdicts.subscribe()
     }
 
     /// Returns at once. The record is saved only if the answer is.
@@ -92,19 +118,26 @@ impl LateRecords {
             answer.doubted.extend(self.clones.doubts(answer.asked).hosts());
         }
         let now_ms = self.ledger.agreed_time_ms();
-        let (record, matches) = run_blocking(move || {
-            (answer.record(&mut late), answer.to_remember(late.matched, now_ms))
+        let (record, verdicts, matches) = run_blocking(move || {
+            let record = answer.record(&mut late);
+            let [matched, failed, not_matched] = [&late.matched, &late.failed, &late.not_matched]
+                .map(|hosts| hosts.iter().copied().collect());
+            let verdicts = LateVerdicts { answer: id, matched, failed, not_matched };
+            (record, verdicts, answer.to_remember(late.matched, now_ms))
         })
         .await;
+        if record.heard > 0 {
+            self.verdicts.send(verdicts.into()).ok();
+        }
         if let Some(matches) = matches.clone() {
             matches.remember(&self.overlay).await;
         }
-        let mut pause = FIRST_PAUSE;
+        let (mut pause, closed_at) = (FIRST_PAUSE, Instant::now());
         while answered.elapsed() < GIVE_UP_AFTER {
             let is_in_touch =
                 self.ledger.is_caught_up() && self.ledger.watch_leader().borrow().is_some();
             match self.ledger.summary(&id.to_string()).await {
-                Ok(None) if is_in_touch && answered.elapsed() > SAVED_WITHIN => return,
+                Ok(None) if is_in_touch && closed_at.elapsed() > SAVED_WITHIN => return,
                 Ok(Some(_)) => {
                     let closed = Closed::new(&self.sign(record.clone()), matches.clone());
                     if self.rows.save(closed).await.is_ok() {

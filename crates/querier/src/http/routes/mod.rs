@@ -118,6 +118,7 @@ fn documented() -> OpenApiRouter<AppState> {
         .routes(routes!(feeds::hashes).layer(DefaultBodyLimit::max(feeds::MAX_BODY_BYTES)))
         .routes(routes!(monitors::list))
         .routes(routes!(monitors::show, monitors::set, monitors::delete))
+        .routes(routes!(monitors::excuse))
         .routes(routes!(monitors::history))
         .routes(routes!(monitors::test))
         .routes(routes!(fleet::registry))

@@ -7,13 +7,14 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use serde::Deserialize;
-use tallyproof_api::monitor::{Monitor, MonitorHistory, Monitors, NewMonitor};
+use tallyproof_api::monitor::{Excuse, Monitor, MonitorHistory, Monitors, NewMonitor};
 use tallyproof_ledger::Ledger;
 use utoipa::IntoParams;
 
 use super::extract::{Admin, Analyst, Body, Path, Query, Reader, bearer, check_name};
 use super::question_help::FactNames;
 use crate::access::tokens::TokenStore;
+use crate::fleet::registry::Fleet;
 use crate::monitors;
 use crate::monitors::stored::KEPT_CHECKS;
 use crate::monitors::webhook::Webhooks;
@@ -100,6 +101,25 @@ pub async fn delete(
     check_name(NAME, &name)?;
     monitors::delete(&ledger, &token, &name).await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// Excuse hosts from a monitor's alarm
+///
+/// The alarm can then end without their no. That lasts until they say yes or no, or the alarm ends.
+/// Needs the monitor's owner or the admin role. The reply is 409 if no alarm is open.
+#[utoipa::path(post, path = "/v1/monitors/{name}/excuse", tag = "monitors", operation_id = "excuse_hosts",
+    params(("name" = String, Path)), request_body = Excuse,
+    responses((status = 200, description = "The monitor, which is about to be checked again.", body = Monitor)))]
+pub async fn excuse(
+    State(ledger): State<Ledger>,
+    State(fleet): State<Arc<Fleet>>,
+    Analyst(token): Analyst,
+    Path(name): Path,
+    Body(excuse): Body<Excuse>,
+) -> Result<Json<Monitor>, Refusal> {
+    check_name(NAME, &name)?;
+    monitors::excuse(&ledger, fleet, &token, &name, excuse).await?;
+    monitors::show(&ledger, token.role, &name).await.map(Json)
 }
 
 /// Read a monitor's history
