@@ -14,6 +14,10 @@ pub struct NewMonitor {
     #[serde(rename = "where")]
     #[schema(example = r#""till-skimmer" in signatures"#)]
     pub expression: String,
+    /// The period that `seen` covers, in seconds before each check.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(minimum = 1, maximum = 4294967295u32)]
+    pub since_s: Option<u32>,
     /// How often to ask, in seconds. 60 if not given.
     #[serde(default = "default_every_s")]
     #[schema(minimum = 1, maximum = 604800)]
@@ -65,6 +69,9 @@ pub struct Monitor {
     pub name: String,
     #[serde(rename = "where")]
     pub expression: String,
+    /// The period that `seen` covers, in seconds before each check.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub since_s: Option<u32>,
     pub every_s: u32,
     pub above: u32,
     /// A URL's path is often its password, so only admins see more than the scheme and host.
@@ -222,6 +229,9 @@ pub struct EventData {
     pub monitor: String,
     #[serde(rename = "where")]
     pub expression: String,
+    /// The period that `seen` covers, in seconds before each check.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub since_s: Option<u32>,
     pub above: u32,
     /// The count from the check that caused the event.
     pub count: Option<u64>,

@@ -9,6 +9,7 @@ import { likelyMistakes, refusalView, statusBadge, warningsView } from "../parts
 import { findingsView } from "../parts/findings.js";
 import { pairs, TONES } from "../parts/fleet-detail.js";
 import { label } from "../parts/groups.js";
+import { periodField } from "../parts/period.js";
 import sentences from "../sentences.js";
 
 const REFRESH_MS = 10_000;
@@ -133,15 +134,16 @@ function askView(name, path) {
   const result = h("div.stack", { "aria-live": "polite" });
   const input = (name, placeholder) =>
     h("input", { name, placeholder, spellcheck: "false", autocapitalize: "off" });
+  const period = periodField();
   let latest;
 
   async function submit({ where, by }) {
     fill(result, h("p.card.waiting", "Asking the host…"));
-    const options = { host: name, group_by: by.trim() || null };
+    const options = { host: name, group_by: by.trim() || null, since_s: period.get() };
     const question = where.trim() ? where : "true";
     const asked = (latest = ask(question, options));
     const askWhy = async (element) => {
-      const { sentence } = await post(`${path}/why`, { where: question });
+      const { sentence } = await post(`${path}/why`, { where: question, since_s: options.since_s });
       element.replaceWith(h("p.why", withCode(sentence)));
     };
     const view = await asked.then((answer) => verdictView(answer, askWhy), refusalView);
@@ -153,6 +155,7 @@ function askView(name, path) {
     submit,
     h("label.wide", "Question", input("where", "22 in ports")),
     h("label.wide", "Show the value of", input("by", "os.name")),
+    period.element,
     h("button.primary", "Ask"),
   );
   return [h("section.card", h("h2", "Ask this host alone"), fields), result];

@@ -6,7 +6,8 @@ import { clock, moment, number, plural, sentence } from "../format.js";
 import { statusBadge } from "../parts/answer.js";
 import { chart } from "../parts/chart.js";
 import { hostLink, nameList } from "../parts/hosts.js";
-import { monitorForm, monitorPath, period } from "../parts/monitor-form.js";
+import { monitorForm, monitorPath } from "../parts/monitor-form.js";
+import { period, periodBadge } from "../parts/period.js";
 
 const REFRESH_MS = 2000;
 const CHECKS_DRAWN = 240;
@@ -22,7 +23,7 @@ const EVENTS = {
 };
 
 /** `name` shows one monitor, and `edit` its form. `where` or `create` starts a new one. */
-export function monitorsPage({ name, edit, create, where, every_s }, left) {
+export function monitorsPage({ name, edit, create, where, since_s, every_s }, left) {
   const body = h("div.stack");
   const failure = h("p.problem", { role: "alert" });
   const complain = (error) => fill(failure, sentence(error.message));
@@ -43,7 +44,7 @@ export function monitorsPage({ name, edit, create, where, every_s }, left) {
     }
   }
 
-  if (where || create) fill(body, monitorForm({ where, every_s }));
+  if (where || create) fill(body, monitorForm({ where, since_s, every_s }));
   else if (edit) get(monitorPath(name)).then((it) => fill(body, monitorForm(it)), complain);
   else if (name) {
     const paths = [monitorPath(name), `${monitorPath(name)}/history?limit=${CHECKS_DRAWN}`];
@@ -146,6 +147,7 @@ function detailView(monitor, { checks, events }, actions) {
         stateBadges(monitor),
         h("strong", name),
         h("code", where),
+        periodBadge(monitor.since_s),
         last_check && h("span.quiet.end", `Checked ${moment(last_check.at)}`),
       ),
       h("h2.headline", monitor.headline ?? "Waiting for the first check"),
@@ -187,8 +189,10 @@ function detailView(monitor, { checks, events }, actions) {
       ],
       h(
         "div.row",
-        h("a.button", { href: link("ask", { where }) }, "Ask it now"),
-        mayExcuse && open.length > 0 && button("", "Excuse these hosts", () => actions.excuse(open)),
+        h("a.button", { href: link("ask", { where, since_s: monitor.since_s }) }, "Ask it now"),
+        mayExcuse &&
+          open.length > 0 &&
+          button("", "Excuse these hosts", () => actions.excuse(open)),
         mayChange && [actions.edit, webhook && actions.test, actions.erase],
       ),
     ),

@@ -110,7 +110,11 @@ function watchView({ where, sinceS, points, trend }, isRunning) {
       mayAsk() &&
         h(
           "div.row",
-          h("a.button", { href: link("monitors", { where }) }, "Make this a monitor"),
+          h(
+            "a.button",
+            { href: link("monitors", { where, since_s: sinceS }) },
+            "Make this a monitor",
+          ),
           h("span.quiet.small", "A watch ends with this tab. A monitor goes on, and can alert."),
         ),
     ),

@@ -2,25 +2,14 @@
 
 import { get, mayAsk, put, session } from "../api.js";
 import { fill, form, h, link, withCode } from "../dom.js";
-import { plural, sentence } from "../format.js";
+import { sentence } from "../format.js";
 import { expressionBox } from "./editor.js";
+import { period, periodField } from "./period.js";
 
 const PERIODS_S = [10, 60, 300, 900, 3600, 86_400];
-const UNITS = [
-  [86_400, "day"],
-  [3600, "hour"],
-  [60, "minute"],
-  [1, "second"],
-];
 const FORMATS = { json: "JSON", slack: "A Slack message" };
 
 export const monitorPath = (name) => `/v1/monitors/${encodeURIComponent(name)}`;
-
-/** A period in words, such as "minute" or "5 minutes", to follow "every". */
-export function period(seconds) {
-  const [size, unit] = UNITS.find(([size]) => seconds % size === 0);
-  return seconds === size ? unit : plural(seconds / size, unit);
-}
 
 /** Takes a monitor, or whatever is known of a new one. */
 export function monitorForm(monitor) {
@@ -30,6 +19,7 @@ export function monitorForm(monitor) {
   const [isNew, isAdmin] = [!name, session.user.role === "admin"];
   const failure = h("p.problem", { role: "alert" });
   const box = expressionBox({ where });
+  const since = periodField(monitor.since_s);
   const question = box.input;
   // A textarea rewrites line endings, and a question that differs by a byte loses its counts.
   const untouched = question.value;
@@ -43,6 +33,7 @@ export function monitorForm(monitor) {
       const hook = url ? { webhook: url, format } : {};
       if (url && headers !== keptHeaders) hook.headers = parseHeaders(headers);
       const body = { where, every_s: Number(every_s), above: Number(above), owner, ...hook };
+      body.since_s = since.get();
       if (question.value !== untouched) body.where = question.value;
       const { secret } = await put(monitorPath(name), body);
       if (secret && !webhook) element.replaceWith(secretView(name, secret));
@@ -72,6 +63,7 @@ export function monitorForm(monitor) {
       placeholder: "till-skimmer",
     }),
     box.element,
+    h("div.row", since.element),
     h(
       "div.row",
       h(

@@ -30,6 +30,7 @@ use std::time::Instant;
 
 use serde::de::DeserializeOwned;
 use tallyproof_api::monitor::{DeliveryState, Excuse, Monitor, MonitorHistory, NewMonitor};
+use tallyproof_api::period;
 use tallyproof_api::token::{Role, Token};
 use tallyproof_ledger::{Change, Ledger, Scan};
 use tallyproof_question::Question;
@@ -62,6 +63,12 @@ pub async fn set(
     if !(1..=MAX_EVERY_S).contains(&new.every_s) {
         return Err(Refusal::bad_request(format!("`every_s` must be from 1 to {MAX_EVERY_S}")));
     }
+    period::check(new.since_s, std::slice::from_ref(&question)).map_err(Refusal::bad_request)?;
+    if new.since_s.is_some_and(|it| it < new.every_s) {
+        return Err(Refusal::bad_request(
+            "the period is shorter than the time between checks, so much would pass unseen: lengthen it",
+        ));
+    }
     let origin = new.webhook.as_deref().map(destination::check_url).transpose()?;
     new.secret.as_deref().map(destination::check_secret).transpose()?;
     let headers = new.headers.as_ref().map(destination::check_headers).transpose()?;
@@ -69,12 +76,13 @@ pub async fn set(
         return Err(Refusal::bad_request("`headers` needs a `webhook` to send them to"));
     }
     let subject = format!(
-        "{name} (owner {}, every {} s, above {}, webhook {}): {}",
+        "{name} (owner {}, every {} s, above {}, webhook {}): {}{}",
         new.owner.as_ref().unwrap_or(&by.name),
         new.every_s,
         new.above,
         origin.as_deref().unwrap_or("none"),
-        new.expression
+        new.expression,
+        new.since_s.map_or(String::new(), |it| format!(", over {it} s"))
     );
     change(ledger, name, |old| {
         old.iter().try_for_each(|old| owners::check_change(by, &old.definition))?;
@@ -91,7 +99,7 @@ pub async fn set(
         state.has_new_webhook |=
             is_moved && delivery.is_none_or(|it| it.state != DeliveryState::Pending);
         state.owes_health |= is_moved && old.health_call(ledger)? == Some(DeliveryState::Delivered);
-        if old.definition.expression != new.expression {
+        if old.definition.expression != new.expression || old.definition.since_s != new.since_s {
             // The old question's counts would mislead. Its matches stay if they are what keeps the
             // monitor firing, or rewording the question would end the alert.
             if state.firing_since.is_none() {

@@ -9,7 +9,8 @@ use futures_util::FutureExt;
 use jiff::Timestamp;
 use tallyproof_api::monitor::{DeliveryState, Health};
 use tallyproof_ledger::{Changed, Ledger, Revision};
-use tallyproof_sketch::{Answer, Evidence, Query, Serial};
+use tallyproof_protocol::Prompt;
+use tallyproof_sketch::{Answer, AskOptions, Evidence, Query, Serial};
 use tokio::sync::broadcast::Receiver;
 use tokio::task::JoinSet;
 
@@ -345,7 +346,7 @@ impl Schedule {
         let (name, began) = (format!("{ASKER}{}", definition.owner()), Instant::now());
         loop {
             let asker = Asker { held: 0, name: name.clone(), goes_first: true, watched: None };
-            let request = request(ASKER.into(), &definition.expression);
+            let request = request(ASKER.into(), definition);
             match self.pipeline.collect_as(asker, &request).await {
                 Err(refusal) if refusal.is_overload() && began.elapsed() < RETRY_FOR => {
                     tokio::time::sleep(RETRY_EVERY).await;
@@ -358,7 +359,7 @@ impl Schedule {
     /// Returns the answer's ID if it was saved. An alarm goes out even if it was not.
     async fn save(&self, monitor: &Stored, counted: Counted) -> Option<String> {
         let asker = format!("{ASKER}{}", monitor.definition.name);
-        let request = request(asker, &monitor.definition.expression);
+        let request = request(asker, &monitor.definition);
         let json = self.pipeline.save(&request, counted).await.ok()?;
         let answer: Answer = serde_json::from_slice(&json).ok()?;
         answer.saved.then(|| answer.id.to_string())
@@ -419,11 +420,12 @@ fn are_in_turn(evidence: [Bytes; 2]) -> bool {
     (first.querier, first.boot) == (second.querier, second.boot) && first.number < second.number
 }
 
-fn request(asker: String, expression: &str) -> pipeline::Request {
+fn request(asker: String, monitor: &Definition) -> pipeline::Request {
+    let options = AskOptions { since_s: monitor.since_s, ..AskOptions::default() };
     let received = Instant::now();
     pipeline::Request {
         watched: None,
-        prompt: expression.into(),
+        prompt: Prompt::new(&monitor.expression, options),
         asker,
         idempotency_key: None,
         only_if_saved: false,

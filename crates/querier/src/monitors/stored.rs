@@ -51,6 +51,8 @@ pub struct Definition {
     /// Random, so that a later monitor of the same name uses different IDs for its outage events.
     pub id: String,
     pub expression: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub since_s: Option<u32>,
     pub every_s: u32,
     pub above: u32,
     pub webhook: Option<Webhook>,
@@ -137,6 +139,7 @@ impl Definition {
             name: name.into(),
             id: old.map_or_else(|| hex::encode(rand::random::<[u8; 12]>()), |old| old.id.clone()),
             expression: new.expression.clone(),
+            since_s: new.since_s,
             every_s: new.every_s,
             above: new.above,
             webhook,
@@ -194,11 +197,12 @@ impl Stored {
     /// Whether the last alarm has reached the webhook or still may, and covers this check. A new
     /// question needs an alarm of its own once its own matches are too many.
     pub fn has_told(&self, ledger: &Ledger, check: &Check) -> Result<bool, Refusal> {
-        let Definition { expression, above, webhook, .. } = &self.definition;
+        let Definition { expression, since_s, above, webhook, .. } = &self.definition;
         Ok(self.alarm(ledger)?.is_some_and(|Event { payload, delivery, .. }| {
             let is_sent = delivery.is_some_and(|it| it.state != DeliveryState::Failed)
                 && !self.state.has_new_webhook;
-            (payload.data.expression == *expression || check.count <= Some((*above).into()))
+            (payload.data.expression == *expression && payload.data.since_s == *since_s
+                || check.count <= Some((*above).into()))
                 && (is_sent || webhook.is_none())
         }))
     }
@@ -232,6 +236,7 @@ impl Stored {
             owner: definition.owner().into(),
             name: definition.name,
             expression: definition.expression,
+            since_s: definition.since_s,
             every_s: definition.every_s,
             above: definition.above,
             format: definition.webhook.as_ref().map(|it| it.format).unwrap_or_default(),

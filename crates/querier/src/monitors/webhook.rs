@@ -150,6 +150,7 @@ impl Webhooks {
         let data = EventData {
             monitor: name.clone(),
             expression: monitor.expression.clone(),
+            since_s: monitor.since_s,
             above: *above,
             count,
             status: check.map(|check| check.status),

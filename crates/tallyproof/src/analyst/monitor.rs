@@ -51,6 +51,9 @@ enum Action {
         /// How often to ask, such as 30s or 1h
         #[arg(long, value_parser = seconds, value_name = "TIME", default_value = "1m")]
         every: u32,
+        /// How far back `seen` goes at each check, such as 12h or 7d
+        #[arg(long, value_name = "TIME", value_parser = seconds)]
+        since: Option<u32>,
         /// Fire when more hosts than this match
         #[arg(long, value_name = "N", default_value_t = 0)]
         above: u32,
@@ -106,6 +109,7 @@ impl Monitor {
                 name,
                 expression,
                 every,
+                since,
                 above,
                 webhook,
                 format,
@@ -116,6 +120,7 @@ impl Monitor {
                 let new = NewMonitor {
                     expression,
                     every_s: every,
+                    since_s: since,
                     above,
                     webhook,
                     format,
@@ -320,7 +325,9 @@ fn delivery(delivery: Option<Delivery>) -> (Style, String) {
 
 fn rule(monitor: &monitor::Monitor) -> String {
     let above = number(monitor.above.into());
-    format!("asked every {}, and fires above {above}", period(monitor.every_s))
+    let since =
+        monitor.since_s.map_or(String::new(), |it| format!(" about the last {}", period(it)));
+    format!("asked every {}{since}, and fires above {above}", period(monitor.every_s))
 }
 
 fn period(every_s: u32) -> String {

@@ -112,3 +112,16 @@ fn what_is_sensitive_now_is_sensitive_in_the_record() {
     assert_eq!(status("size(seen.connections) > 0", None), 403);
     assert_eq!(status("size(seen.domains) > 0", None), 200);
 }
+
+#[test]
+fn a_monitor_asks_about_its_period_which_must_reach_back_to_the_check_before() {
+    let (rig, _keepers) = fleet();
+    let set = |since| ["monitor", "set", "m", RAN, "--every", "2s", "--since", since];
+    for (since, since_s, count) in [("1d", 86_400, 0), ("7d", 604_800, 1)] {
+        rig.run(&set(since));
+        eventually("it is checked", || rig.get("/v1/monitors/m")["last_check"]["count"] == count);
+        assert_eq!(rig.get("/v1/monitors/m")["since_s"], since_s);
+    }
+    assert_eq!(rig.get("/v1/monitors/m")["state"], "firing");
+    assert!(rig.refusal(&set("1s")).contains("shorter than the time between checks"));
+}
