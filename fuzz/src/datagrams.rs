@@ -9,7 +9,10 @@ use arbitrary::{Arbitrary, Unstructured};
 use serde::{Serialize, de::DeserializeOwned};
 use tallyproof_protocol::{
     Event, addressee,
-    wire::{Aggregate, Down, Frame, FromAgent, Kind, Poll, Pong, Sweep, ToAgent, ToCollector, Up},
+    wire::{
+        Aggregate, Call, Down, Frame, FromAgent, Kind, Missing, Poll, Pong, Sweep, ToAgent,
+        ToCollector, Up,
+    },
 };
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{Answer, Evidence};
@@ -46,6 +49,8 @@ pub const FRAME: Target = Target {
             Kind::Pong => _ = decoded::<Pong>(frame),
             Kind::Poll => _ = decoded::<Poll>(frame),
             Kind::ToCollector => _ = decoded::<ToCollector>(frame),
+            Kind::Call => _ = decoded::<Call>(frame),
+            Kind::ToSource => _ = decoded::<Missing>(frame),
             Kind::FromAgent => {
                 if let Some(FromAgent::Collected { receipts, .. }) = decoded(frame) {
                     let mut merged = Aggregate::default();

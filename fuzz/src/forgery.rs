@@ -76,7 +76,7 @@ impl Forger<'_> {
             }
         }
         let link = match frame.kind {
-            Kind::Poll | Kind::ToCollector => {
+            kind if kind.is_for_lan() => {
                 let store = REGISTRY.agents[packet.from - AGENTS.start].store;
                 LinkKey::of_store(&key(0).question_secret(), store)
             }
@@ -136,7 +136,7 @@ impl Forger<'_> {
                 }
                 encode(ToAgent::Ask { relay, sweep: sweep.id(), stamp, copies, request })
             }
-            Kind::Pong => None,
+            Kind::Pong | Kind::Call | Kind::ToSource => None,
             Kind::Poll => {
                 let poll: Poll = decode(body)?;
                 encode(Poll { sweep: find(poll.sweep)?.id(), ..poll })
@@ -147,8 +147,10 @@ impl Forger<'_> {
                 encode(ToCollector { receipt, ..reply })
             }
             Kind::FromAgent => encode(match decode(body)? {
-                other
-                @ (FromAgent::Hello { .. } | FromAgent::Greeting(_) | FromAgent::Knock(_)) => other,
+                other @ (FromAgent::Hello { .. }
+                | FromAgent::Greeting(_)
+                | FromAgent::Knock(_)
+                | FromAgent::Want(_)) => other,
                 FromAgent::Receipt { sweep, receipt: Receipt { ciphertext, .. }, echo } => {
                     FromAgent::Receipt {
                         sweep,

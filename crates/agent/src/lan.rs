@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use tallyproof_net::{Link, UdpLink};
-use tallyproof_protocol::wire::{Frame, Kind};
+use tallyproof_protocol::wire::Frame;
 use tallyproof_protocol::{Agent, Datagram, MAX_DATAGRAM_BYTES, Outbox, Subnet, Time};
 use tallyproof_registry::{Bytes, Credentials};
 
@@ -190,7 +190,7 @@ impl Link for LanLink {
 }
 
 fn is_for_lan(datagram: &[u8]) -> bool {
-    Frame::parse(datagram).is_some_and(|frame| matches!(frame.kind, Kind::Poll | Kind::ToCollector))
+    Frame::parse(datagram).is_some_and(|frame| frame.kind.is_for_lan())
 }
 
 fn drain(socket: &UdpSocket, each: &mut dyn FnMut(SocketAddr, &[u8])) {

@@ -5,12 +5,12 @@
 mod backlog;
 pub mod cli;
 mod config;
+mod content;
 mod enrol;
 mod findings;
 mod first_boot;
 mod guard;
 mod identity;
-mod indicators;
 mod key_fetch;
 mod lan;
 mod machine;

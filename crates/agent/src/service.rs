@@ -18,9 +18,9 @@ use tallyproof_registry::SecretKey;
 
 use crate::backlog::Backlog;
 use crate::config::AgentConfig;
+use crate::content::ContentKeeper;
 use crate::findings::FindingsReporter;
 use crate::guard::{Gate, Guarded};
-use crate::indicators::IndicatorUpdater;
 use crate::lan::LanLink;
 use crate::machine::Machine;
 use crate::notices::Notices;
@@ -104,11 +104,11 @@ fn answer_as(
     machine.keep(key.public(), config);
 
     config.facts.check()?;
-    let mut indicators = IndicatorUpdater::new(config, &credentials, waker.clone());
+    let mut content = ContentKeeper::new(config, &mut agent, waker.clone(), saver.clone());
     let data_dir = Some(config.data_dir.clone());
     let facts = tallyproof_facts::Config { data_dir, ..config.facts.clone() };
     let watcher =
-        tallyproof_facts::watch(&facts, Some(indicators.scans())).context("cannot gather facts")?;
+        tallyproof_facts::watch(&facts, Some(content.scans())).context("cannot gather facts")?;
     let mut findings = FindingsReporter::new(waker.clone());
     let mut why = WhyReporter::new(waker.clone());
     let record = tallyproof_facts::record(&facts);
@@ -150,16 +150,15 @@ fn answer_as(
         notices.follow(now, &mut agent);
         updater.save_if_retired(agent.retire_keys(now));
         driver.link().update(&mut agent, updater.credentials(), now);
-        agent.set_definitions(indicators.definitions());
+        let download_at = content.due(now, &agent);
         let mut node =
             Guarded { agent: &mut agent, refresh, gate: &mut gate, backlog: &mut backlog };
-        let due = [Some(updater.due()), indicators.due(), findings.due(), why.due()]
+        let due = [Some(updater.due()), download_at, findings.due(), why.due()]
             .into_iter()
             .flatten()
             .min();
         driver.run_once_until(&mut node, due).context("the agent's socket failed")?;
-        indicators.is_outdated |= agent.take_has_other_list();
-        indicators.update(agent.indicator_hint(), updater.credentials(), updater.caller());
+        content.update(driver.now(), &mut agent, updater.caller());
         findings.update(&agent, &watcher, updater.caller());
         why.update(&agent, &watcher, updater.caller());
         if let Some(next) = updater.update(&mut agent, &notices) {

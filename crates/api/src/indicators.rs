@@ -1,9 +1,7 @@
-//! Published indicators, and the list of them that agents fetch.
+//! Published indicators.
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use tallyproof_indicators::Delta;
-use tallyproof_registry::Signature;
 use utoipa::ToSchema;
 
 /// An indicator without its definition, which can be long.
@@ -54,12 +52,4 @@ pub struct Act {
     pub at: Timestamp,
     /// The version of the indicator list that this action created.
     pub version: u32,
-}
-
-/// The reply to an agent that is behind. It travels as postcard.
-#[derive(Serialize, Deserialize)]
-pub struct SignedDelta {
-    pub delta: Delta,
-    /// The fleet key's signature on the list that results from applying the delta.
-    pub signature: Signature,
 }

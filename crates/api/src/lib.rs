@@ -4,6 +4,7 @@
 
 pub mod client;
 pub mod clones;
+pub mod content;
 pub mod enrolment;
 pub mod explain;
 pub mod figures;

@@ -4,6 +4,7 @@
 pub mod background_fetch;
 pub mod cli;
 mod closed_pipe;
+pub mod content;
 pub mod enrol;
 mod log_queue;
 pub mod logging;

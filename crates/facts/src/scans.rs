@@ -11,7 +11,7 @@ use std::{fs, thread};
 use anyhow::Result;
 use serde_json::{Map, Value, json};
 use tallyproof_indicators::scanner::{self, Listing, Memory, Outcome, Scan, Scanned};
-use tallyproof_indicators::{Finding, Indicator, Limits, List, Match};
+use tallyproof_indicators::{Finding, Indicator, Limits, Match};
 
 use crate::age::{INDICATORS_S, MARGIN};
 use crate::platform::since_boot;
@@ -87,7 +87,7 @@ impl Scans {
     }
 
     /// Replaces the list of indicators. Results are kept for the indicators that have not changed.
-    pub fn set(&self, list: &List) -> Result<()> {
+    pub fn set(&self, list: &[Indicator]) -> Result<()> {
         // Without the directory, every scan reads every file.
         fs::create_dir_all(&self.0.directory).ok();
         let mut state = self.0.state();
@@ -102,7 +102,7 @@ impl Scans {
         self.0.wake.notify_one();
         drop(state);
 
-        let digests = list.indicators.iter().map(|it| it.definition.digest());
+        let digests = list.iter().map(|it| it.definition.digest());
         let wanted = Vec::from_iter(digests.chain([HASH_INDEX.into()]));
         for file in fs::read_dir(&self.0.directory).into_iter().flatten().flatten() {
             if wanted.iter().all(|digest| file.file_name() != **digest) {
@@ -190,14 +190,14 @@ impl Shared {
 }
 
 impl State {
-    fn set(&mut self, list: &List) {
+    fn set(&mut self, list: &[Indicator]) {
         let mut old = std::mem::take(&mut self.entries);
         let entry =
             |indicator: &Indicator| match old.iter().position(|it| *it.indicator == *indicator) {
                 Some(at) => old.swap_remove(at),
                 None => Entry::new(indicator.clone(), &self.limits),
             };
-        self.entries = list.indicators.iter().map(entry).collect();
+        self.entries = list.iter().map(entry).collect();
         self.has_changed = true;
     }
 
@@ -346,12 +346,12 @@ mod tests {
 
     const HOUR: Duration = Duration::from_secs(3600);
 
-    fn list(indicators: &[(&str, &str)]) -> List {
+    fn list(indicators: &[(&str, &str)]) -> Vec<Indicator> {
         let indicator = |&(name, path): &(&str, &str)| Indicator {
             name: name.into(),
             definition: Definition { paths: vec![path.into()], ..Definition::default() },
         };
-        List { version: 1, indicators: indicators.iter().map(indicator).collect() }
+        indicators.iter().map(indicator).collect()
     }
 
     fn finish_next(state: &mut State, outcome: Option<Outcome>) {

@@ -1,12 +1,18 @@
 //! What an admin publishes.
 
 use anyhow::{Result, ensure};
+use miniz_oxide::{deflate::compress_to_vec, inflate::decompress_to_vec_with_limit};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::paths::meanings;
 
 pub const MAX_DEFINITION_BYTES: usize = 256 << 10;
+/// Each indicator costs every host one walk over its files in every scan interval.
+pub const MAX_INDICATORS: usize = 64;
+/// Every agent holds all that are in force in memory.
+pub const MAX_LIST_BYTES: usize = 1 << 20;
+const COMPRESSION: u8 = 6;
 const MAX_PATHS: usize = 1000;
 /// In hex digits: MD5, SHA-1 and SHA-256.
 pub(crate) const HASH_LENGTHS: [usize; 3] = [32, 40, 64];
@@ -15,6 +21,17 @@ pub(crate) const HASH_LENGTHS: [usize; 3] = [32, 40, 64];
 pub struct Indicator {
     pub name: String,
     pub definition: Definition,
+}
+
+impl Indicator {
+    /// As it is handed to hosts: postcard, in DEFLATE.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        compress_to_vec(&postcard::to_stdvec(self).expect("text always encodes"), COMPRESSION)
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(&decompress_to_vec_with_limit(bytes, MAX_LIST_BYTES).ok()?).ok()
+    }
 }
 
 /// A host matches if it has a file that matches any of these.

@@ -7,6 +7,7 @@
 //! of its own, which repeats its orders over several routes until it lacks nothing.
 
 mod agent;
+pub mod content;
 mod node;
 mod querier;
 mod rate_limiter;

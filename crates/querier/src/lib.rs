@@ -5,6 +5,7 @@
 //! - `http`: the server, the routes and the console
 //! - `monitors`: questions on a schedule, and their webhooks
 //! - `asking`: from a question to its saved answer
+//! - `content`: what every host is handed
 //! - `indicators`: what hosts scan for
 //! - `fleet`: who is enrolled, and who is on
 //! - `access`: who may do what
@@ -14,6 +15,7 @@ mod asking;
 mod blocking;
 mod callers;
 pub mod config;
+mod content;
 mod deadlines;
 mod fleet;
 mod freshness;

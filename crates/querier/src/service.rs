@@ -29,6 +29,7 @@ use crate::asking::standing::Standing;
 use crate::asking::sweeper::Sweeper;
 use crate::asking::{earlier_matches, learning};
 use crate::config::QuerierConfig;
+use crate::content::Content;
 use crate::fleet::builds::Builds;
 use crate::fleet::clones::Clones;
 use crate::fleet::edits::Edits;
@@ -48,7 +49,6 @@ use crate::http::connections::Connections;
 use crate::http::routes;
 use crate::http::server::Server;
 use crate::http::state::AppState;
-use crate::indicators::{self, Indicators};
 use crate::metrics::Metrics;
 use crate::monitors::schedule::Schedule;
 use crate::monitors::webhook::Webhooks;
@@ -166,13 +166,7 @@ async fn serve<L: Link>(
         outbound,
         trust.clone(),
     );
-    let indicators = Indicators::default();
-    tokio::spawn(indicators::follow(
-        indicators.clone(),
-        core.ledger(),
-        core.fleet(),
-        core.overlay(),
-    ));
+    let content = Content::start(core.ledger(), core.fleet(), core.overlay());
 
     let (Core { config, ledger, fleet, overlay, metrics }, connections) =
         (core, Connections::default());
@@ -205,7 +199,7 @@ async fn serve<L: Link>(
         admission,
         sweeper,
         pipeline,
-        indicators,
+        content,
         webhooks,
     });
     let stop = async {

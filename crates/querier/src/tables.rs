@@ -86,6 +86,11 @@ pub const INDICATOR_DEFINITIONS: &str = "indicator-definitions";
 /// One row, which every change to an indicator expects and replaces, so that such changes are
 /// serialised.
 pub const INDICATOR_VERSION: &str = "indicator-version";
+/// The items that every host is handed, and their bytes, both by their hash. See [`crate::content`].
+pub const CONTENT: &str = "content";
+pub const CONTENT_BYTES: &str = "content-bytes";
+/// One row, which every change to those replaces. Its revision is their version.
+pub const CONTENT_VERSION: &str = "content-version";
 /// An empty row for each restore of the whole ledger, by the ID of the history that it began.
 pub const RESTORES: &str = "restores";
 /// One row, while a restored ledger may lack hosts and revocations. See [`crate::fleet::restore`].

@@ -84,6 +84,10 @@ impl RelayViewUpdater {
         }
     }
 
+    pub fn caller(&self) -> &Caller {
+        &self.fetcher.caller
+    }
+
     pub fn due(&self) -> Option<Instant> {
         self.fetcher.due()
     }

@@ -11,6 +11,7 @@ use tallyproof_protocol::{Node, Relay};
 use tallyproof_registry::{RelayView, SecretKey};
 
 use crate::config::RelayConfig;
+use crate::content::Restocker;
 use crate::relay_view::{self, RelayViewUpdater};
 use crate::window::WindowFile;
 
@@ -44,6 +45,7 @@ pub fn run<L: Link, N: RelayNode>(
     let stop = Stop::on_signal(&link.waker())?;
     let saver = Saver::default();
     let mut updater = RelayViewUpdater::new(&config, &key, &view, link.waker(), saver.clone());
+    let mut restocker = Restocker::new(link.waker());
     let mut driver = Driver::new(wrap_link(link));
 
     let mut relay = Relay::new(key.clone(), view.clone(), rand::random());
@@ -78,6 +80,7 @@ pub fn run<L: Link, N: RelayNode>(
         let until = updater.due().map_or(save_at, |due| due.min(save_at));
         driver.run_once_until(&mut node, Some(until)).context("the relay's socket failed")?;
         updater.update(node.relay());
+        restocker.update(driver.now(), node.relay().supply(), updater.caller());
         window.update(node.relay());
         if node.relay().take_has_new_contact() {
             save_at = save_at.min(Instant::now() + SHORTEST_PAUSE);

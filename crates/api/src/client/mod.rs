@@ -37,7 +37,7 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 /// Other requests get the shorter timeout, since a querier that loses power in mid-reply never
 /// closes the connection.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(300);
-const DOWNLOADS: [&str; 3] = ["/v1/fleet", "/v1/chart", "/v1/indicator-list"];
+const DOWNLOADS: [&str; 3] = ["/v1/fleet", "/v1/chart", "/v1/content/"];
 const CHALLENGE: &str = "/v1/challenge";
 const QUERIES: &str = "/v1/queries";
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(120);

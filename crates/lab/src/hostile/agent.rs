@@ -171,7 +171,11 @@ impl HostileAgent {
         let id = match frame.kind {
             Kind::ToAgent => match frame.peek()? {
                 ToAgent::Ask { sweep, .. } => sweep,
-                ToAgent::Welcome { .. } | ToAgent::Greeting { .. } | ToAgent::Knocked { .. } => {
+                ToAgent::Welcome { .. }
+                | ToAgent::Greeting { .. }
+                | ToAgent::Knocked { .. }
+                | ToAgent::Piece { .. }
+                | ToAgent::Queued { .. } => {
                     return None;
                 }
                 ToAgent::Challenge { nonce, cookie, .. } => {
@@ -239,7 +243,10 @@ impl HostileAgent {
     /// The message to send over a path in place of `honest`, if any.
     fn rewrite(&mut self, path: usize, honest: FromAgent) -> Option<FromAgent> {
         Some(match honest {
-            FromAgent::Hello { .. } | FromAgent::Greeting(_) | FromAgent::Knock(_) => honest,
+            FromAgent::Hello { .. }
+            | FromAgent::Greeting(_)
+            | FromAgent::Knock(_)
+            | FromAgent::Want(_) => honest,
             FromAgent::Receipt { sweep, receipt, echo } => {
                 FromAgent::Receipt { sweep, receipt: self.receipt(sweep, path, receipt)?, echo }
             }

@@ -8,10 +8,7 @@ use std::{collections::BTreeMap, io};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use tallyproof_net::UdpLink;
-use tallyproof_protocol::{
-    Datagram, Subnet, Time,
-    wire::{Frame, Kind},
-};
+use tallyproof_protocol::{Datagram, Subnet, Time, wire::Frame};
 use tallyproof_registry::{AgentId, StoreId};
 
 use crate::{
@@ -76,7 +73,7 @@ impl Lan {
     /// The loss of a broadcast is drawn later, for each receiver.
     pub fn send(&mut self, ideally_at: Time, sender: usize, datagram: Datagram<'_>) {
         let copies = match Frame::parse(datagram.bytes).map(|frame| frame.kind) {
-            Some(Kind::Poll) => datagram.copies,
+            Some(kind) if kind.is_broadcast() => datagram.copies,
             _ => self.link.survivors(sender, datagram.bytes, datagram.copies),
         };
         self.link.send(ideally_at, Datagram { copies, ..datagram });
@@ -88,7 +85,7 @@ impl Lan {
         let Some(frame) = Frame::parse(bytes) else { return };
         let collector = frame.id.wrapping_sub(self.first_id) as usize;
         let Some(&Some(segment)) = self.segment_of.get(collector) else { return };
-        if frame.kind != Kind::Poll {
+        if !frame.kind.is_broadcast() {
             return receivers.push((collector, copies));
         }
         let others = self.members[segment].iter().filter(|&&member| member != collector);

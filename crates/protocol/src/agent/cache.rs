@@ -5,7 +5,7 @@ use tallyproof_registry::PublicKey;
 use tallyproof_sketch::{GroupValue, Serial, Verdict, Verdicts};
 
 use super::{MAX_OPEN_SWEEPS, keyring::Keyring};
-use crate::wire::{Definitions, Errand, IndicatorHint, QuestionText, SignedSweep, SweepId};
+use crate::wire::{Definitions, Errand, Hint, QuestionText, SignedSweep, SweepId};
 
 /// Checks, decrypts and compiles sweeps.
 ///
@@ -19,7 +19,7 @@ pub(super) struct OpenedSweep {
     pub signed: SignedSweep,
     pub signed_by: PublicKey,
     pub texts: Vec<QuestionText>,
-    pub hint: IndicatorHint,
+    pub hint: Hint,
     /// `None` for a question that this release cannot compile. Empty unless agents share the cache:
     /// one that is alone uses each question once, and drops it at once.
     questions: Vec<Option<Question>>,

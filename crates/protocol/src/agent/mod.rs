@@ -3,6 +3,7 @@
 
 mod allowance;
 mod cache;
+mod content;
 mod direct;
 mod keyring;
 mod run;
@@ -37,13 +38,13 @@ pub use self::{
 };
 use crate::{
     Node, Outbox, Time,
+    content::Holdings,
     rate_limiter::SweepChecks,
     replay_window::{ReplayWindow, least_needed},
     tuning::TUNING,
     wire::{
-        Aggregate, DIRECT, Definitions, Errand, Frame, FromAgent, IndicatorHint, Kind, LinkKey,
-        Mac, MovedStore, PartId, Poll, QuestionText, Request, Seats, Stamp, SweepId, ToAgent,
-        ToCollector, WitnessRequest,
+        Aggregate, DIRECT, Definitions, Errand, Frame, FromAgent, Kind, LinkKey, Mac, MovedStore,
+        PartId, Poll, Request, Seats, Stamp, SweepId, ToAgent, ToCollector, WitnessRequest,
     },
 };
 
@@ -72,9 +73,7 @@ pub struct Agent {
     /// Oldest first.
     open: SmallVec<[OpenSweep; USUAL_OPEN_SWEEPS]>,
     evaluated: ReplayWindow,
-    hint: IndicatorHint,
-    /// Whether a sweep has meant other indicators than `definitions`.
-    has_other_list: bool,
+    content: Box<Holdings>,
     /// Those that the facts about indicators come from. `None` on a host whose facts are made up.
     definitions: Option<Arc<Definitions>>,
     segment: Option<Segment>,
@@ -167,8 +166,7 @@ impl Agent {
             recent: Default::default(),
             open: SmallVec::new(),
             evaluated: ReplayWindow::default(),
-            hint: IndicatorHint::default(),
-            has_other_list: false,
+            content: Box::default(),
             definitions: None,
             segment: None,
             collections: Vec::new(),
@@ -271,18 +269,6 @@ impl Agent {
         self.definitions = Some(definitions);
     }
 
-    /// The newest indicator list that any sweep has announced. The latest sweep may name an older
-    /// list, because a relay can deliver sweeps out of order.
-    pub fn indicator_hint(&self) -> IndicatorHint {
-        self.hint
-    }
-
-    /// Whether a sweep since the last call has shown that our list is not the one in force, whatever
-    /// its number. The hint is then that sweep's, since a restore can make numbers go back.
-    pub fn take_has_other_list(&mut self) -> bool {
-        std::mem::take(&mut self.has_other_list)
-    }
-
     /// Whether all its relays answer.
     pub fn is_linked(&self) -> bool {
         !self.uplinks.is_empty() && self.uplinks.iter().all(Uplink::is_up)
@@ -368,6 +354,8 @@ impl Agent {
         let (ToAgent::Welcome { relay, .. }
         | ToAgent::Ask { relay, .. }
         | ToAgent::Challenge { relay, .. }
+        | ToAgent::Piece { relay, .. }
+        | ToAgent::Queued { relay, .. }
         | ToAgent::Greeting { relay, .. }) = message
         else {
             return None;
@@ -378,6 +366,10 @@ impl Agent {
         let (sweep, stamp, copies, request) = match message {
             ToAgent::Ask { sweep, stamp, copies, request, .. } => (sweep, stamp, copies, request),
             ToAgent::Knocked { .. } => return None,
+            ToAgent::Piece { .. } | ToAgent::Queued { .. } => {
+                self.take_content_from_relay(now, (message, frame.sweep), out);
+                return None;
+            }
             ToAgent::Challenge { nonce, cookie, .. } => {
                 uplink.take_challenge(now, nonce, cookie);
                 self.set_timer();
@@ -561,12 +553,7 @@ impl Agent {
         if slot < MAX_PATHS {
             (self.idle_at, self.is_idle) = (next_idle(now), false);
         }
-        self.hint = std::cmp::max_by_key(self.hint, opened.hint, |hint| hint.version);
-        // A querier that has only just started announces no list.
-        let is_other = |text: &QuestionText| text.means(self.definitions.as_deref()) != [true; 2];
-        if opened.hint.version > 0 && opened.texts.iter().any(is_other) {
-            (self.hint, self.has_other_list) = (opened.hint, true);
-        }
+        self.follow_hint(now, opened.hint);
         let config = &self.credentials.store_config;
         if let Some(&news) = opened.signed.sweep.moved.iter().find(|it| it.store == config.store) {
             let known = MovedStore::new(config.store, config.relays.iter().map(|it| it.relay));
@@ -733,6 +720,7 @@ impl Agent {
             .chain(collections)
             .chain(self.run.greet_at())
             .chain(self.direct.wake_at())
+            .chain([self.content.wake_at()])
             .fold(self.idle_at, Time::min);
     }
 }
@@ -755,6 +743,9 @@ impl Node for Agent {
             Kind::ToAgent => self.take_from_relay(now, frame, out),
             Kind::Poll => self.take_poll(now, from, frame, out),
             Kind::ToCollector => self.take_for_collection(now, frame, out),
+            Kind::Call | Kind::ToSource => {
+                self.take_content_from_lan(now, from, frame, out).and(None)
+            }
             _ => None,
         };
         if acted.is_some() {
@@ -794,6 +785,7 @@ impl Node for Agent {
             }
         }
         self.greet(now, out);
+        self.wake_content(now, out);
         self.set_timer();
     }
 

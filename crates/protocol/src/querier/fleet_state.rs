@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     Time,
-    wire::{Definitions, IndicatorHint, MovedStore, PartId, Readings, Route, Seats},
+    wire::{Definitions, Hint, MovedStore, PartId, Readings, Route, Seats},
 };
 
 /// A check-in waits up to 15 s for its batch, and as long again for the leader's review.
@@ -37,7 +37,7 @@ const SWEEPS_TO_TRUST: u8 = 10;
 
 #[derive(Default)]
 pub struct FleetState {
-    pub indicators: IndicatorHint,
+    pub indicators: Hint,
     pub definitions: Definitions,
     /// The ledger's latest term in which this querier has known a leader.
     pub term: u32,

@@ -55,9 +55,7 @@ pub use self::{
 use crate::{
     Node, Outbox, Time,
     tuning::TUNING,
-    wire::{
-        Announcement, Definitions, Down, Frame, FromAgent, IndicatorHint, Kind, Prompt, Sweep, Up,
-    },
+    wire::{Announcement, Definitions, Down, Frame, FromAgent, Hint, Kind, Prompt, Sweep, Up},
 };
 
 /// How long after its start a sweep still takes receipts.
@@ -295,10 +293,10 @@ impl Querier {
         self.fleet.forgers.update(now, self.fleet.strangers.judge(strangers, current));
     }
 
-    /// Announces this indicator list in every later sweep. If the list is new, the next idle sweep
-    /// starts at once.
-    pub fn set_indicators(&mut self, now: Time, hint: IndicatorHint) {
-        if std::mem::replace(&mut self.fleet.indicators, hint).version < hint.version {
+    /// Names this catalogue in every later sweep. If it is new, the next idle sweep starts at once.
+    pub fn set_content(&mut self, now: Time, hint: Hint) {
+        let version = |hint: Hint| hint.edition.map_or(0, |it| it.version);
+        if version(std::mem::replace(&mut self.fleet.indicators, hint)) < version(hint) {
             self.idle_sweep.iter_mut().for_each(|(due, _)| *due = now);
         }
     }

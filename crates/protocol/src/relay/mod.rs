@@ -29,6 +29,7 @@ use self::{
 };
 use crate::{
     Node, Outbox, Time,
+    content::{Client, Supply},
     replay_window::{ReplayWindow, is_same_run, least_needed},
     tuning::TUNING,
     wire::{
@@ -58,6 +59,7 @@ pub struct Relay {
     is_removed: bool,
     neighbours: Neighbours,
     stores: Stores,
+    supply: Supply,
     /// Oldest first.
     sweeps: VecDeque<RelayedSweep>,
     /// The sweeps that are over, and whose late receipts still go up. Oldest first.
@@ -87,6 +89,7 @@ impl Relay {
             key,
             view,
             stores,
+            supply: Supply::new(seed),
             sweeps: VecDeque::new(),
             listening: VecDeque::new(),
             seen: ReplayWindow::default(),
@@ -102,6 +105,10 @@ impl Relay {
 
     pub fn view(&self) -> &RelayView {
         &self.view
+    }
+
+    pub fn supply(&mut self) -> &mut Supply {
+        &mut self.supply
     }
 
     pub fn update(&mut self, view: RelayView) {
@@ -313,6 +320,7 @@ impl Relay {
     /// the job has of that goes up again, over the order's route.
     fn carry_out(&mut self, now: Time, at: usize, order: Order) -> Option<()> {
         let (sweep, Order { route, task, .. }) = (&mut self.sweeps[at], order);
+        self.supply.give_way(now, task.part.store);
         let (part, budget) = self.stores.part(task.part)?;
         let cx = Context {
             now,
@@ -383,6 +391,12 @@ impl Relay {
                 let before = link.contact;
                 link.take_hello(now, hello, (&self.view, self.seed), out);
                 self.has_new_contact |= link.contact != before;
+                return Some(());
+            }
+            FromAgent::Want(want) => {
+                let address = link.contact.map(|it| it.address).filter(|&it| it == from)?;
+                let asker = (self.view.relay, part.store, Client { agent, address, key });
+                self.supply.take_want(now, asker, want, out);
                 return Some(());
             }
             _ => message.answers()?,
@@ -493,11 +507,16 @@ impl Node for Relay {
                 sweep.send_up(relay, &self.neighbours, out);
             }
         }
+        self.supply.wake(now, relay, out);
     }
 
     fn wake_at(&self) -> Option<Time> {
         let sweeps =
             self.sweeps.iter().chain(&self.listening).flat_map(|it| [it.jobs_at, it.send_at]);
-        sweeps.flatten().chain(self.has_new_keys.then_some(Time::default())).min()
+        sweeps
+            .chain([self.supply.wake_at()])
+            .flatten()
+            .chain(self.has_new_keys.then_some(Time::default()))
+            .min()
     }
 }

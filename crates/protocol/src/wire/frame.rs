@@ -40,6 +40,20 @@ pub enum Kind {
     ToCollector,
     /// [`Pong`](super::Pong), from the relay with this ID.
     Pong,
+    /// [`Call`](super::Call), broadcast on a segment by the host with this ID.
+    Call,
+    /// [`Missing`](super::Missing), from a host on a segment to the source with this ID.
+    ToSource,
+}
+
+impl Kind {
+    pub fn is_broadcast(self) -> bool {
+        matches!(self, Self::Poll | Self::Call)
+    }
+
+    pub fn is_for_lan(self) -> bool {
+        self.is_broadcast() || matches!(self, Self::ToCollector | Self::ToSource)
+    }
 }
 
 /// A datagram that has been split into its parts. Nothing in it has been checked.
@@ -48,7 +62,8 @@ pub struct Frame<'a> {
     pub kind: Kind,
     pub id: u32,
     pub mac: Mac,
-    /// The signed sweep, or nothing if the sender knows that the receiver already has it.
+    /// The signed sweep, or nothing if the sender knows that the receiver already has it. Or a piece
+    /// of content, which is signed too.
     pub sweep: &'a [u8],
     /// The header and the message.
     authenticated: &'a [u8],
@@ -81,7 +96,8 @@ impl<'a> Frame<'a> {
 /// The agent that a datagram is for, where several share a socket.
 pub fn addressee(datagram: &[u8]) -> Option<AgentId> {
     let frame = Frame::parse(datagram)?;
-    matches!(frame.kind, Kind::ToAgent | Kind::ToCollector).then_some(AgentId(frame.id))
+    matches!(frame.kind, Kind::ToAgent | Kind::ToCollector | Kind::ToSource)
+        .then_some(AgentId(frame.id))
 }
 
 /// Whether a datagram is between an agent and a relay or querier.

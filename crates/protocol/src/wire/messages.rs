@@ -5,10 +5,12 @@ use std::borrow::Cow;
 use arrayvec::ArrayVec;
 use constant_time_eq::constant_time_eq;
 use serde::{Deserialize, Serialize};
-use tallyproof_registry::{FleetKeys, PublicKey, RelayId, SecretKey, Signature};
+use tallyproof_registry::{Bytes, FleetKeys, PublicKey, RelayId, SecretKey, Signature};
 use tallyproof_sketch::{Digest, QueryMask, Receipt, Report, Seal, Token, Witness};
 
-use super::{Aggregate, Knock, LinkKey, Mac, PartId, Seats, SignedSweep, SweepId, split_to_fit};
+use super::{
+    Aggregate, Knock, LinkKey, Mac, PartId, Seats, SignedSweep, SweepId, Want, split_to_fit,
+};
 
 /// The most witnesses that fit in one datagram.
 pub const WITNESSES_PER_REPORT: usize = 12;
@@ -160,6 +162,10 @@ pub enum ToAgent {
     Knocked { nonce: u32, cookie: Option<Mac> },
     /// It came with this agent's key, from another address.
     Greeting { relay: RelayId, greeting: Greeting },
+    /// A piece of content follows. The stamp is the relay's clock, for the agent to echo.
+    Piece { relay: RelayId, stamp: u32 },
+    /// No piece of this item is coming yet. The agent is to ask again after this long.
+    Queued { relay: RelayId, stamp: u32, label: Bytes<8>, rest_ms: u32 },
 }
 
 /// From one run of an agent to any other with its key.
@@ -268,6 +274,7 @@ pub enum FromAgent {
     Greeting(Greeting),
     /// Only to a querier.
     Knock(Knock),
+    Want(Want),
 }
 
 /// From a relay to the relay or querier above it. A querier reads its aggregates as `Packed`.

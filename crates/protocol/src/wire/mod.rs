@@ -1,6 +1,7 @@
 //! The datagrams, and the messages in them. `docs/protocol.md` describes both.
 
 mod aggregate;
+mod content;
 mod definitions;
 mod direct;
 mod frame;
@@ -12,6 +13,7 @@ mod seats;
 mod sweep;
 
 pub use aggregate::{Aggregate, Packed};
+pub use content::{Call, Echo, Edition, Hint, Missing, Stock, Want};
 pub use definitions::Definitions;
 pub use direct::{DIRECT, Knock, knock_every};
 pub use frame::{Frame, Kind, LinkKey, Mac, VERSION, addressee, fits, is_on_uplink, split_to_fit};
@@ -22,6 +24,6 @@ pub use messages::{
 };
 pub use moved::MovedStore;
 pub use prompt::{Errand, Prompt};
-pub use questions::{Contents, IndicatorHint, MAX_PACKED_BYTES, QuestionText};
+pub use questions::{Contents, MAX_PACKED_BYTES, QuestionText};
 pub use seats::{PartId, Seats};
 pub use sweep::{SignedSweep, Sweep, SweepId};

@@ -1,4 +1,4 @@
-//! What a sweep encrypts: the indicator hint, the questions in DEFLATE (RFC 1951), the tags of
+//! What a sweep encrypts: the hint of content, the questions in DEFLATE (RFC 1951), the tags of
 //! the indicators that they read, their errands, periods and lists, and zeros. A later field
 //! must read zeros as "none".
 //!
@@ -12,6 +12,7 @@ use tallyproof_sketch::{AskOptions, ListVersion, Verdicts};
 
 use super::{
     Prompt,
+    content::Hint,
     definitions::{Definitions, Tag, tagged_texts},
 };
 
@@ -32,26 +33,17 @@ const LIST: u8 = 0xfd;
 
 const BEST_COMPRESSION: u8 = 9;
 
-/// Which indicator list is in force. The hint is encrypted with a sweep's questions, so relays
-/// cannot see it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct IndicatorHint {
-    pub version: u32,
-    /// An agent that is behind fetches the list at a random moment within this long.
-    pub spread_s: u16,
-}
-
 /// All that a sweep tells the agents, and hides from the relays.
 #[derive(Clone, Copy)]
 pub struct Contents<'a> {
     pub prompts: &'a [&'a Prompt],
-    pub hint: IndicatorHint,
+    pub hint: Hint,
     pub definitions: &'a Definitions,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Packed {
-    hint: IndicatorHint,
+    hint: Hint,
     deflated: Vec<u8>,
     tags: Vec<Tag>,
     /// By the query's position. Each is encoded apart, so that an unknown one spoils no other.
@@ -99,17 +91,16 @@ impl QuestionText {
 
 /// Whether one sweep can carry all of these, whatever its hint.
 pub fn fit(prompts: &[&Prompt]) -> bool {
-    let longest = IndicatorHint { version: u32::MAX, spread_s: u16::MAX };
     prompts.len() <= Verdicts::MAX_QUERIES
         && text(prompts).len() <= MAX_TEXT_BYTES
-        && pack(prompts, longest, |_| Tag::default()).len() <= MAX_PACKED_BYTES
+        && pack(prompts, Hint::LONGEST, |_| Tag::default()).len() <= MAX_PACKED_BYTES
 }
 
 pub fn encode(Contents { prompts, hint, definitions }: Contents<'_>) -> Vec<u8> {
     pack(prompts, hint, |text| definitions.tag(text))
 }
 
-fn pack(prompts: &[&Prompt], hint: IndicatorHint, tag: impl Fn(&str) -> Tag) -> Vec<u8> {
+fn pack(prompts: &[&Prompt], hint: Hint, tag: impl Fn(&str) -> Tag) -> Vec<u8> {
     let errand =
         |(at, it): (u8, &&Prompt)| Some((at, postcard::to_stdvec(it.errand.as_ref()?).ok()?));
     let packed = Packed {
@@ -129,7 +120,7 @@ fn pack(prompts: &[&Prompt], hint: IndicatorHint, tag: impl Fn(&str) -> Tag) -> 
     bytes
 }
 
-pub fn decode(bytes: &[u8]) -> Option<(Vec<QuestionText>, IndicatorHint)> {
+pub fn decode(bytes: &[u8]) -> Option<(Vec<QuestionText>, Hint)> {
     let Packed { hint, deflated, tags, errands, terms } = postcard::from_bytes(bytes).ok()?;
     let (text, mut tags) =
         (decompress_to_vec_with_limit(&deflated, MAX_TEXT_BYTES).ok()?, tags.into_iter());
@@ -211,7 +202,7 @@ mod tests {
     #[test]
     fn an_errand_of_a_later_release_spoils_only_its_own_question() {
         let prompts = [&Prompt::trial(), &Prompt::trial(), &"true // on trial".into()];
-        let bytes = pack(&prompts, IndicatorHint::default(), |_| Tag::default());
+        let bytes = pack(&prompts, Hint::default(), |_| Tag::default());
         let mut packed: Packed = postcard::from_bytes(&bytes).unwrap();
         packed.errands[0].1 = vec![100, 1, 2];
         let (texts, _) = decode(&postcard::to_stdvec(&(packed, "a new field")).unwrap()).unwrap();

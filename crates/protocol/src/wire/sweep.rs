@@ -3,7 +3,7 @@ use serde::{Deserialize, Serialize};
 use tallyproof_registry::{Bytes, PublicKey, Secret, SecretKey};
 use tallyproof_sketch::{Digest, Query, Serial, Verdicts};
 
-use super::{Contents, IndicatorHint, MovedStore, Prompt, QuestionText, questions};
+use super::{Contents, Hint, MovedStore, Prompt, QuestionText, questions};
 
 const DOMAIN: &[u8] = b"tallyproof sweep v5";
 
@@ -80,7 +80,7 @@ impl Sweep {
         self.queries.into()
     }
 
-    pub fn decrypt(&self, question_secret: &Secret) -> Option<(Vec<QuestionText>, IndicatorHint)> {
+    pub fn decrypt(&self, question_secret: &Secret) -> Option<(Vec<QuestionText>, Hint)> {
         questions::decode(&self.apply_keystream(question_secret))
             .filter(|(all, _)| all.len() == self.queries())
     }
@@ -148,7 +148,7 @@ mod tests {
     };
 
     const SECRET: Secret = Bytes([1; 32]);
-    const HINT: IndicatorHint = IndicatorHint { version: u32::MAX, spread_s: u16::MAX };
+    const HINT: Hint = Hint::LONGEST;
 
     fn sweep(prompts: &[&Prompt]) -> Sweep {
         let serial = Serial { querier: QuerierId(0), boot: Bytes([0; 4]), number: 0 };

@@ -210,9 +210,12 @@ impl World {
         self.meddle(move |sent, out| {
             match sent.message(Kind::FromAgent).filter(|_| sent.from == own) {
                 None
-                | Some(FromAgent::Knock(_) | FromAgent::Hello { .. } | FromAgent::Greeting(_)) => {
-                    sent.pass(out)
-                }
+                | Some(
+                    FromAgent::Knock(_)
+                    | FromAgent::Want(_)
+                    | FromAgent::Hello { .. }
+                    | FromAgent::Greeting(_),
+                ) => sent.pass(out),
                 Some(
                     message @ (FromAgent::Receipt { sweep, .. }
                     | FromAgent::Collected { sweep, .. }

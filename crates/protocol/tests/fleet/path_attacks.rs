@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallyproof_protocol::{
     Node, Outbox,
     wire::{
-        Aggregate, Content, Contents, Down, FromAgent, IndicatorHint, Kind, Method, Order, PartId,
+        Aggregate, Content, Contents, Down, Edition, FromAgent, Hint, Kind, Method, Order, PartId,
         Reply, Request, Route, Seats, SignedSweep, Sweep, Task, ToAgent, Turn, Up, WitnessRequest,
         Work, split_to_fit,
     },
@@ -241,15 +241,17 @@ fn a_pass_is_good_for_no_other_order() {
 /// An agent that went back to the older hint would cancel its fetch of the list.
 #[test]
 fn an_old_sweep_does_not_make_an_agent_forget_that_there_are_new_indicators() {
-    let (mut world, hint) =
-        (World::new(120, 12, 3, 68), IndicatorHint { version: 3, spread_s: 60 });
-    world.querier.set_indicators(world.now, hint);
+    let (mut world, edition) =
+        (World::new(120, 12, 3, 68), Edition { version: 3, check: Default::default() });
+    world.querier.set_content(world.now, Hint::new(edition, 600_000));
     world.ask("n < 0");
     let relay = world.store_relays(0)[0];
     for old in old_sweeps(2) {
         world.ask_agent(relay, 0, &old, Request::Receipt);
         world.wait(7);
-        assert_eq!(world.agents[0].indicator_hint(), hint);
+        let wanted = world.agents[0].next_download().map(|it| it.1.label());
+        let cover = tallyproof_protocol::content::Cover::under(&key(0), edition.id());
+        assert_eq!(wanted, Some(cover.label));
     }
 }
 

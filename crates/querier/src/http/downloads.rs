@@ -1,4 +1,4 @@
-//! Limits how much a node may download at once. A relay's view or an agent's indicators can be
+//! Limits how much a node may download at once. A relay's view can be
 //! megabytes, so a node that asked on many connections and read no reply could otherwise fill the
 //! querier's memory, and occupy its blocking threads.
 

@@ -15,6 +15,7 @@ use crate::asking::admission::Admission;
 use crate::asking::pipeline::Pipeline;
 use crate::asking::sweeper::Sweeper;
 use crate::config::QuerierConfig;
+use crate::content::Content;
 use crate::fleet::builds::Builds;
 use crate::fleet::clones::Clones;
 use crate::fleet::edits::Edits;
@@ -27,7 +28,6 @@ use crate::fleet::registry::Fleet;
 use crate::fleet::restore::{keepsake::Keepsakes, recovery::Recovery, renewal::Renewal};
 use crate::fleet::rotation::Rotator;
 use crate::fleet::store_list::StoreLists;
-use crate::indicators::Indicators;
 use crate::metrics::Metrics;
 use crate::monitors::webhook::Webhooks;
 use crate::overlay::Overlay;
@@ -59,7 +59,7 @@ pub struct AppState {
     pub admission: Admission,
     pub sweeper: Arc<Sweeper>,
     pub pipeline: Arc<Pipeline>,
-    pub indicators: Indicators,
+    pub content: Arc<Content>,
     pub webhooks: Arc<Webhooks>,
     pub connections: Connections,
     pub downloads: Arc<Downloads>,

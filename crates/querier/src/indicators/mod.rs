@@ -1,68 +1,44 @@
-//! Published indicators: their rows in the ledger, and the list that agents fetch.
+//! Published indicators in the ledger.
 //!
 //! A name is never used twice, and what it looks for never changes, so a saved answer means one
 //! thing. Only a restore frees a name, and sweeps' tags keep hosts from answering by its older rule.
 
-mod catalogue;
 mod questions;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use tallyproof_api::indicators::{Act, Published};
-use tallyproof_indicators::{Definition, MAX_INDICATORS, MAX_LIST_BYTES, scanner};
+use tallyproof_indicators::{Definition, Indicator, MAX_INDICATORS, MAX_LIST_BYTES, scanner};
 use tallyproof_ledger::{Change, Ledger};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::Semaphore;
 
-pub use self::catalogue::Catalogue;
 pub use self::questions::{check, scanned, warning};
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
-use crate::fleet::registry::Fleet;
-use crate::overlay::Overlay;
 use crate::refusal::Refusal;
 use crate::tables::{self, INDICATOR_DEFINITIONS, INDICATOR_VERSION, INDICATORS};
 
 /// The time allowed for compiling rules. The scanner is killed 2 s later, which leaves time to save
 /// and to reply within 5 s.
 const COMPILE_WITHIN: Duration = Duration::from_secs(1);
-const RETRY_AFTER: Duration = Duration::from_millis(500);
 const VERSION_KEY: &str = "version";
 const RACED: &str = "another indicator changed at the same moment: try again";
 
-/// This querier's copy of the catalogue.
-pub type Indicators = watch::Sender<Arc<Catalogue>>;
+/// Oldest first.
+pub fn in_force(ledger: &Ledger) -> Result<Vec<Indicator>, Refusal> {
+    let mut all: Vec<Published> = tables::all(ledger, INDICATORS)?;
+    all.retain(|it| it.withdrawn.is_none());
+    all.sort_by_key(|it| it.published.version);
+    let defined = |Published { name, .. }| {
+        let definition = tables::get(ledger, INDICATOR_DEFINITIONS, &name)?
+            .ok_or_else(|| Refusal::unavailable(format!("{name} has no definition yet")))?;
+        Ok(Indicator { name, definition })
+    };
+    all.into_iter().map(defined).collect()
+}
 
-/// Keeps our copy, and what our sweeps tell agents, in step with the ledger.
-pub async fn follow(
-    indicators: Indicators,
-    ledger: Ledger,
-    fleet: Arc<Fleet>,
-    overlay: Arc<Overlay>,
-) {
-    fleet.settled().await;
-    let mut revisions = ledger.watch(INDICATORS);
-    loop {
-        revisions.mark_unchanged();
-        let shared = ledger.clone();
-        match run_blocking(move || Catalogue::read(&shared)).await {
-            Ok(catalogue) => {
-                let hint = catalogue.hint(fleet.newest().registered);
-                let definitions = catalogue.definitions();
-                indicators.send_replace(catalogue.into());
-                overlay.tell(move |querier, _, _| querier.set_definitions(definitions)).await;
-                overlay.tell(move |querier, now, _| querier.set_indicators(now, hint)).await;
-            }
-            Err(refusal) => {
-                tracing::warn!(refusal.reason, "cannot read the indicators");
-                tokio::time::sleep(RETRY_AFTER).await;
-                continue;
-            }
-        }
-        if revisions.changed().await.is_err() {
-            return;
-        }
-    }
+pub fn any_was_published(ledger: &Ledger) -> bool {
+    ledger.get(INDICATOR_VERSION, VERSION_KEY).is_ok_and(|row| row.is_some())
 }
 
 /// Returns the indicator, and whether it is new. A repeat with the same definition changes nothing.

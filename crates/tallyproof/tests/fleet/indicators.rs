@@ -175,8 +175,15 @@ fn bad_indicators_and_callers_are_refused_with_the_reason_and_change_nothing() {
     let registry = &rig.get("/v1/fleet")["registry"];
     let relay = registry["relays"].as_array().unwrap().iter().position(|it| it["name"] == "r0");
     let client = rig.client_with(&Member::Relay(RelayId(relay.unwrap() as u32)).token());
-    let fetched = client.signing(&rig.key("r0/relay.key")).get("/v1/indicator-list?have=0&want=0");
-    assert_eq!(fetched.unwrap().status, 403);
+    let client = client.signing(&rig.key("r0/relay.key"));
+    let labels = || client.get("/v1/content").unwrap().json::<Vec<String>>().unwrap();
+    eventually("the catalogue lists the indicator", || labels().len() == 2);
+    let definition = serde_json::from_value(json!({ "yara": RULE })).unwrap();
+    let item = tallyproof_indicators::Indicator { name: "a".into(), definition }.to_bytes();
+    for label in labels() {
+        let pieces = client.get(&format!("/v1/content/{label}")).unwrap().success().unwrap().body;
+        assert!(!pieces.windows(7).any(|it| it == b"track2=" || *it == item[..7]));
+    }
 }
 
 #[test]

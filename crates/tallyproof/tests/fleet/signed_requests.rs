@@ -57,17 +57,25 @@ impl Request {
 }
 
 /// The requests of `h0` whose replies hold secrets.
-fn requests_for_secrets(rig: &Rig) -> [Request; 4] {
+fn requests_for_secrets(rig: &Rig) -> [Request; 3] {
     let (key, identity) = (rig.key("h0/agent.key"), rig.identity("h0/credentials.json"));
     let application = json!(AgentApplication::new(&key, "h0".into(), "s0".into(), identity.region));
     let token = rig.run(&["token", "create", "rollout", "--role", "agent"]);
     let certificate = identity.certificate.unwrap().token();
     [
         Request::new("/v1/card", "agent_0", Value::Null),
-        Request::new("/v1/indicator-list?have=0&want=0", "agent_0", Value::Null),
         Request::new("/v1/readmissions/hosts", &certificate, application.clone()),
         Request::new("/v1/hosts", &token, application),
     ]
+}
+
+/// The requests of `h0` for the catalogue and its items, once they are this many.
+fn requests_for_content(rig: &Rig, count: usize) -> Vec<Request> {
+    let client = rig.client_with("agent_0").signing(&rig.key("h0/agent.key"));
+    let labels = || client.get("/v1/content").unwrap().json::<Vec<String>>().unwrap_or_default();
+    crate::rig::eventually("the content is there", || labels().len() == count);
+    let request = |label| Request::new(&format!("/v1/content/{label}"), "agent_0", Value::Null);
+    labels().into_iter().map(request).collect()
 }
 
 #[test]
@@ -82,8 +90,8 @@ fn no_request_of_an_agent_or_relay_works_twice_or_at_another_querier() {
         Request::new("/v1/readmissions/relays", &certificate.token(), json!(application)),
         Request::new("/v1/relays", &token, json!(application)),
     ];
-    let of_agent = requests_for_secrets(&rig).map(|it| (it, &agent));
-    for (request, key) in of_agent.into_iter().chain(of_relay.map(|it| (it, &relay))) {
+    let of_agent = requests_for_secrets(&rig).into_iter().chain(requests_for_content(&rig, 1));
+    for (request, key) in of_agent.map(|it| (it, &agent)).chain(of_relay.map(|it| (it, &relay))) {
         assert_eq!(request.send(&rig, 0).0, 401, "unsigned: {request:?}");
         let request = request.signed(&rig, key);
         let statuses = [1, 0, 0, 2].map(|querier| request.send(&rig, querier).0);
@@ -105,6 +113,13 @@ fn whoever_passes_on_an_agents_request_cannot_read_the_reply() {
             assert!(status == 200 && !tells(&reply), "{request:?}");
             tells(&key.decrypt(&reply).unwrap())
         });
+    }
+    let definition = serde_json::from_value(indicator).unwrap();
+    let item = tallyproof_indicators::Indicator { name: "a".into(), definition }.to_bytes();
+    for request in requests_for_content(&rig, 2) {
+        let (status, reply) = request.signed(&rig, &key).send(&rig, 0);
+        let shows_item = reply.windows(16).any(|it| *it == item[..16]);
+        assert!(status == 200 && !tells(&reply) && !shows_item, "{request:?}");
     }
 }
 

@@ -1,35 +1,24 @@
-//! Publishing and withdrawing indicators, and the route by which agents fetch them.
-
-use std::sync::Arc;
-use std::time::Duration;
+//! Publishing and withdrawing indicators.
 
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::response::Response;
 use serde::{Deserialize, Serialize};
-use tallyproof_api::enrolment::Member;
 use tallyproof_api::indicators::Published;
-use tallyproof_api::signed_request::ENCRYPTED;
 use tallyproof_indicators::{Definition, MAX_DEFINITION_BYTES};
 use tallyproof_ledger::Ledger;
-use utoipa::{IntoParams, ToSchema};
+use utoipa::ToSchema;
 
-use super::extract::{Admin, Body, Path, Query, Reader, check_name};
+use super::extract::{Admin, Body, Path, Reader, check_name};
 use super::replies::catch_up;
-use super::signed::{Enrolled, encrypted};
 use crate::deadlines::ledger_deadline;
-use crate::fleet::registry::Fleet;
-use crate::http::downloads::Downloads;
-use crate::indicators::{self, Indicators};
+use crate::indicators;
 use crate::refusal::Refusal;
 use crate::tables::{self, INDICATOR_DEFINITIONS, INDICATORS};
 
 /// Leaves room for JSON's escapes.
 pub const MAX_BODY_BYTES: usize = 3 * MAX_DEFINITION_BYTES;
 const MAX_DESCRIPTION_BYTES: usize = 1000;
-/// An agent can hear of a version a moment before this querier does.
-const CATCH_UP_WAIT: Duration = Duration::from_millis(500);
 
 /// A host matches if it has a file that matches any rule, hash or path. Give at least one.
 #[derive(Default, Deserialize, ToSchema)]
@@ -66,15 +55,6 @@ pub struct IndicatorInFull {
     #[serde(flatten)]
     published: Published,
     definition: Definition,
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub struct Versions {
-    /// The version of the list that the agent has.
-    have: u32,
-    /// The version that the latest sweep announced.
-    want: u32,
 }
 
 /// List indicators
@@ -155,32 +135,4 @@ pub async fn withdraw(
     check_name("an indicator's name", &name)?;
     indicators::withdraw(&ledger, &admin.name, &name).await?;
     Ok(StatusCode::NO_CONTENT)
-}
-
-/// Fetch changes to the list of indicators
-///
-/// For agents, which sign the request. Relays may not see what is looked for.
-#[utoipa::path(get, path = "/v1/indicator-list", tag = "enrolment", operation_id = "indicator_list",
-    params(Versions),
-    responses((status = 200, description = "A delta, and a signature on the list that it leads to.",
-        content_type = ENCRYPTED)))]
-pub async fn delta(
-    State(fleet): State<Arc<Fleet>>,
-    State(indicators): State<Indicators>,
-    State(downloads): State<Arc<Downloads>>,
-    Enrolled(member, key): Enrolled,
-    Query(Versions { have, want }): Query<Versions>,
-) -> Result<Response, Refusal> {
-    let Member::Agent(_) = member else {
-        return Err(Refusal::new(StatusCode::FORBIDDEN, "only agents scan for indicators"));
-    };
-    let mut copies = indicators.subscribe();
-    let caught_up = copies.wait_for(|catalogue| catalogue.version() >= want);
-    let catalogue = match tokio::time::timeout(CATCH_UP_WAIT, caught_up).await {
-        Ok(Ok(catalogue)) => catalogue.clone(),
-        _ => return Err(Refusal::not_ready(None)),
-    };
-    let download = downloads.begin(member)?;
-    let delta = catalogue.reply(have, &fleet.newest().secrets.in_force);
-    Ok(encrypted(key, &delta, |message| download.of(message)))
 }

@@ -4,6 +4,7 @@ mod access;
 mod answer_hosts;
 mod check_in;
 mod clones;
+mod content;
 mod enrol;
 mod extract;
 mod feeds;
@@ -114,7 +115,8 @@ fn documented() -> OpenApiRouter<AppState> {
             routes!(indicators::show, indicators::publish, indicators::withdraw)
                 .layer(DefaultBodyLimit::max(indicators::MAX_BODY_BYTES)),
         )
-        .routes(routes!(indicators::delta))
+        .routes(routes!(content::labels))
+        .routes(routes!(content::pieces))
         .routes(routes!(feeds::hashes).layer(DefaultBodyLimit::max(feeds::MAX_BODY_BYTES)))
         .routes(routes!(monitors::list))
         .routes(routes!(monitors::show, monitors::set, monitors::delete))

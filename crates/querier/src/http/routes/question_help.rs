@@ -19,7 +19,7 @@ use super::extract::{Body, Reader};
 use crate::blocking::run_blocking;
 use crate::config::QuerierConfig;
 use crate::http::state::AppState;
-use crate::indicators::{self, Indicators};
+use crate::indicators;
 use crate::refusal::Refusal;
 
 /// How many recent answers are searched for fact names.
@@ -67,16 +67,11 @@ pub struct Unknown {
 pub struct FactNames {
     ledger: Ledger,
     config: Arc<QuerierConfig>,
-    indicators: Indicators,
 }
 
 impl FromRef<AppState> for FactNames {
     fn from_ref(state: &AppState) -> Self {
-        Self {
-            ledger: FromRef::from_ref(state),
-            config: FromRef::from_ref(state),
-            indicators: FromRef::from_ref(state),
-        }
+        Self { ledger: FromRef::from_ref(state), config: FromRef::from_ref(state) }
     }
 }
 
@@ -127,14 +122,14 @@ pub async fn check(
     Ok(Json(Checked { unknown, warnings, fixed }))
 }
 
-async fn known(FactNames { ledger, config, indicators }: &FactNames) -> BTreeMap<String, String> {
+async fn known(FactNames { ledger, config }: &FactNames) -> BTreeMap<String, String> {
     let learned = learned(ledger).await.into_iter();
     let mut known: BTreeMap<_, _> =
         learned.map(|name| (name, "it worked in a recent question".into())).collect();
     if config.facts.is_empty() {
         known.extend(tallyproof_facts::KNOWN.map(|(name, what)| (name.into(), what.into())));
     }
-    if !indicators.borrow().all.is_empty() {
+    if indicators::any_was_published(ledger) {
         let about_scans =
             tallyproof_facts::KNOWN.into_iter().filter(|it| it.0.starts_with("indicator"));
         known.extend(about_scans.map(|(name, what)| (name.into(), what.into())));

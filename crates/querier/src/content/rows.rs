@@ -1,0 +1,73 @@
+//! Items in the ledger. Whatever is put here is handed to every host, until it is removed.
+//!
+//! These read the local copy, so the caller should sync the ledger first.
+#![allow(dead_code, reason = "lists are about to use them")]
+
+use tallyproof_ledger::{Change, Ledger};
+use tallyproof_protocol::content::{
+    ContentId, Entry, MAX_ITEM_BYTES, MAX_ITEMS, MAX_TOTAL_BYTES, Purpose,
+};
+
+use crate::refusal::Refusal;
+use crate::tables::{self, CONTENT, CONTENT_BYTES, CONTENT_VERSION, INDICATOR_VERSION};
+
+const VERSION_KEY: &str = "version";
+
+/// Adds an item to `change`, unless hosts have no room for it.
+pub fn put(ledger: &Ledger, change: Change, bytes: &[u8]) -> Result<Change, Refusal> {
+    replace(ledger, change, None, bytes)
+}
+
+/// Like [`put`], but also removes `old`, whose room counts as free.
+pub fn replace(
+    ledger: &Ledger,
+    mut change: Change,
+    old: Option<ContentId>,
+    bytes: &[u8],
+) -> Result<Change, Refusal> {
+    if bytes.len() > MAX_ITEM_BYTES {
+        return Err(Refusal::conflict(format!(
+            "hosts take at most {} MiB at once: publish this in parts",
+            MAX_ITEM_BYTES >> 20
+        )));
+    }
+    let (entry, mut others) = (Entry::of(bytes, Purpose::REFERENCE), entries(ledger)?);
+    others.retain(|it| it.id != entry.id && Some(it.id) != old);
+    let total = others.iter().map(|it| it.bytes as usize).sum::<usize>() + bytes.len();
+    if others.len() >= MAX_ITEMS || total > MAX_TOTAL_BYTES {
+        return Err(Refusal::conflict(format!(
+            "hosts keep at most {MAX_ITEMS} lists, of {} MiB in all: withdraw some",
+            MAX_TOTAL_BYTES >> 20
+        )));
+    }
+    if let Some(old) = old.filter(|&old| old != entry.id) {
+        change = remove(change, old);
+    }
+    let key = entry.id.to_string();
+    let change = change.put(CONTENT_BYTES, &key, bytes.to_vec());
+    Ok(next_version(change.put(CONTENT, &key, tables::encode(&entry))))
+}
+
+pub fn remove(change: Change, id: ContentId) -> Change {
+    next_version(change.delete(CONTENT, &id.to_string()).delete(CONTENT_BYTES, &id.to_string()))
+}
+
+pub fn read(ledger: &Ledger, id: ContentId) -> Result<Vec<u8>, Refusal> {
+    let row = ledger.get(CONTENT_BYTES, &id.to_string())?;
+    Ok(row.ok_or_else(|| Refusal::unavailable("that has just changed: ask again"))?.value.into())
+}
+
+pub(super) fn entries(ledger: &Ledger) -> Result<Vec<Entry>, Refusal> {
+    tables::all(ledger, CONTENT)
+}
+
+/// The revision of the last change to an item or an indicator.
+pub(super) fn version(ledger: &Ledger) -> Result<u64, Refusal> {
+    let rows =
+        [ledger.get(CONTENT_VERSION, VERSION_KEY)?, ledger.get(INDICATOR_VERSION, VERSION_KEY)?];
+    Ok(rows.into_iter().flatten().map(|row| row.revision).max().unwrap_or_default())
+}
+
+fn next_version(change: Change) -> Change {
+    change.put(CONTENT_VERSION, VERSION_KEY, tables::encode(&()))
+}
