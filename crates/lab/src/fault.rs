@@ -76,6 +76,14 @@ pub enum Fault {
         #[arg(required = true)]
         relays: Vec<String>,
     },
+    /// These relays serve every question, and pass on no list or indicator
+    Starve {
+        /// Send each piece with one bit changed, in place of sending none
+        #[arg(long)]
+        alter: bool,
+        #[arg(required = true)]
+        relays: Vec<String>,
+    },
     /// These hosts' agents turn hostile, and keep their real keys
     CorruptAgents {
         mode: AgentMode,

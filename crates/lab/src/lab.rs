@@ -95,6 +95,13 @@ impl Lab {
         self.call(Request::Meter)
     }
 
+    /// How many running agents have no list or indicator, how many have one, and so on.
+    pub fn items_held(&self) -> Result<Vec<usize>> {
+        let readings = self.call(Request::MeterAgents)?;
+        let with = |held| readings.iter().filter_map(move |it| it.items_held.get(held)).copied();
+        Ok((0_usize..).map_while(|held| with(held).reduce(|a: usize, b| a + b)).collect())
+    }
+
     /// Returns once every process of the fleet has ended.
     pub fn stop(self) -> Result<()> {
         self.call(Request::Stop).map(drop)

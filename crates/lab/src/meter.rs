@@ -34,6 +34,24 @@ pub struct Reading {
     /// Bytes sent and received by each store's agents in this process.
     pub store_bytes: Vec<(String, u64)>,
     pub busiest_agent_bytes: u64,
+    /// How many of its running agents have no list or indicator, how many have one, and so on.
+    pub items_held: Vec<usize>,
+}
+
+impl Reading {
+    pub(crate) fn empty(name: &str, role: Role) -> Self {
+        let (usage, memory_bytes, store_bytes, busiest_agent_bytes, items_held) =
+            Default::default();
+        Self {
+            name: name.into(),
+            role,
+            usage,
+            memory_bytes,
+            store_bytes,
+            busiest_agent_bytes,
+            items_held,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

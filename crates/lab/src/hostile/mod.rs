@@ -12,6 +12,7 @@ mod hider;
 mod mode;
 mod resend_queue;
 mod staller;
+mod starver;
 #[cfg(test)]
 mod tests;
 
@@ -123,6 +124,8 @@ impl Hostile {
             Mode::HideStores => hider(Strategy::Stores),
             Mode::HideProbing => hider(Strategy::Probe),
             Mode::HideFifth => hider(Strategy::Fifth),
+            Mode::WithholdContent => Box::new(starver::Starver::Withholding),
+            Mode::AlterContent => Box::new(starver::Starver::Altering),
             Mode::Frame => Box::<framer::Framer>::default(),
             Mode::Flood => Box::new(flooder::Flooder::new(flood_mbit_s)),
         };

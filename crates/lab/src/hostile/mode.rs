@@ -32,6 +32,11 @@ pub enum Mode {
     Frame,
     /// Sends its neighbours garbage and costly, valid-looking datagrams
     Flood,
+    /// These two leave sweeps alone, so trials that draw a mode leave them out. `fault starve` sets them.
+    #[value(skip)]
+    WithholdContent,
+    #[value(skip)]
+    AlterContent,
 }
 
 impl fmt::Display for Mode {

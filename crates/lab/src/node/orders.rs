@@ -99,6 +99,7 @@ pub struct Receipt {
     pub linked_agents: usize,
     pub store_bytes: Vec<(StoreId, u64)>,
     pub busiest_agent_bytes: u64,
+    pub items_held: Vec<usize>,
 }
 
 impl Receipt {

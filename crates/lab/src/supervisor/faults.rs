@@ -82,6 +82,10 @@ impl Fleet {
             Fault::Facts { file } => self.change_facts(&file)?,
             Fault::Corrupt { mode, relays } => self.corrupt(&relays, mode, None)?,
             Fault::Flood { mbit_s, relays } => self.corrupt(&relays, Mode::Flood, Some(mbit_s))?,
+            Fault::Starve { alter, relays } => {
+                let mode = if alter { Mode::AlterContent } else { Mode::WithholdContent };
+                self.corrupt(&relays, mode, None)?
+            }
             Fault::CorruptAgents { mode, hosts } => {
                 let agents = hosts
                     .iter()

@@ -48,6 +48,7 @@ pub(crate) struct Call {
 pub(crate) enum Request {
     Fault(Fault),
     Meter,
+    MeterAgents,
     ForgetBusiest,
     Stop,
 }
@@ -162,6 +163,7 @@ fn serve(fleet: &mut Fleet, events: &Receiver<Event>) -> Result<Option<TcpStream
                 applied.map(|()| Vec::new())
             }
             Request::Meter => fleet.meter(),
+            Request::MeterAgents => fleet.meter_agents(),
             Request::ForgetBusiest => {
                 order_all(fleet.pool_processes(), &Order::ForgetBusiest).map(|()| Vec::new())
             }
