@@ -8,6 +8,7 @@ mod age;
 mod config;
 mod merge;
 mod platform;
+mod program_hashes;
 mod scans;
 mod seen;
 mod sources;
@@ -31,7 +32,7 @@ pub use watch::{Watcher, watch};
 pub type Facts = BTreeMap<String, Fact>;
 
 /// The facts that an agent gathers by itself, and what each holds.
-pub const KNOWN: [(&str, &str); 22] = [
+pub const KNOWN: [(&str, &str); 25] = [
     ("os", "the operating system: os.id, os.version, os.name"),
     ("kernel", "the running kernel's release"),
     ("kernel_upstream", "the upstream release that it was built from, such as 6.1.76"),
@@ -42,11 +43,20 @@ pub const KNOWN: [(&str, &str); 22] = [
     ("newer_packages", "packages installed in several versions, from name to the newer ones"),
     ("package_manager", "what installed most packages: dpkg, rpm, apk, opkg, snap or windows"),
     ("other_packages", "the packages of any other manager, each with name, version and manager"),
-    ("processes", "running processes, each with pid, parent, uid, name and command"),
+    ("processes", "running processes, each with pid, parent, uid, name, command, path and sha256"),
     ("ports", "TCP ports that are listening"),
     ("listeners", "listening sockets, each with protocol, address and port"),
     ("connections", "established TCP, each with local_ and remote_address and _port"),
     ("seen", "what it did in a period: seen.processes, seen.connections and seen.domains"),
+    (
+        "sockets",
+        "listeners and connections, each with the pid, name and path of a process that has it",
+    ),
+    ("local_users", "local accounts, each with name, uid, gid, home, shell and groups"),
+    (
+        "autostarts",
+        "units, cron jobs, services and Run keys, each with kind, name, source and command",
+    ),
     ("osquery", "scheduled osquery queries, from name to rows"),
     ("signatures", "YARA rules that match, and recent Suricata alerts"),
     ("signature_files", "the files that the host's own YARA rules match, each with rule and path"),
@@ -59,7 +69,7 @@ pub const KNOWN: [(&str, &str); 22] = [
 /// Reads every source once, and waits for all of them. Those that fail are logged and left out.
 pub fn collect(config: &Config) -> serde_json::Map<String, serde_json::Value> {
     let read = |mut source: sources::Source| {
-        let facts = source.reader.read();
+        let facts = source.reader.read_once();
         if let Err(error) = &facts {
             tracing::warn!("no facts from {}: {error:#}", source.name);
         }

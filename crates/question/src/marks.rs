@@ -50,6 +50,12 @@ pub fn mark(packed: &mut [u8]) {
     edits.mark(member(facts, "kernel_upstream"), Mark::Version(Rules::of(Scheme::Plain)));
     mark_packages(facts, is_windows, &mut edits);
     mark_processes(member(facts, "processes"), is_windows, &mut edits);
+    mark_processes(member(facts, "sockets"), is_windows, &mut edits);
+    for fact in ["autostarts", "local_users"].into_iter().filter(|_| is_windows) {
+        for value in items(member(facts, fact)).flat_map(|it| items(Some(it))) {
+            items(Some(value)).chain([value]).for_each(|it| edits.mark(Some(it), Mark::AnyCase));
+        }
+    }
     // A query that has these two columns lists processes, and osquery restores no names.
     let is_process = |row: &Value<'_>| member(*row, "pid").and(member(*row, "name")).is_some();
     for rows in items(member(facts, "osquery")) {

@@ -1,8 +1,10 @@
 //! Where facts come from, and how often each place is read.
 
+pub mod autostarts;
 mod connections;
 mod directory;
 mod listeners;
+mod local_users;
 mod osquery;
 pub mod packages;
 pub mod processes;
@@ -18,7 +20,7 @@ use anyhow::Result;
 use serde_json::Value;
 use tallyproof_question::{FACT_GAPS, Fact};
 
-use crate::platform::{PACKAGES_EVERY_S, Packages, Processes};
+use crate::platform::{Autostarts, PACKAGES_EVERY_S, Packages, Processes};
 use crate::{Config, Facts, age};
 
 /// A time that is further ahead than this was written while the clock was wrong.
@@ -39,6 +41,11 @@ pub struct Source {
 pub trait Reader: Send {
     /// The facts as they are now.
     fn read(&mut self) -> Result<Facts>;
+
+    /// Like [`Self::read`], but it may take longer, since it can leave nothing to a later reading.
+    fn read_once(&mut self) -> Result<Facts> {
+        self.read()
+    }
 }
 
 pub fn configured(config: &Config) -> Vec<Source> {
@@ -49,7 +56,9 @@ pub fn configured(config: &Config) -> Vec<Source> {
         source("processes", &["processes"], 3, Processes::new(root())),
         source("sockets", listeners::NAMES, 3, listeners::Listeners::new(root())),
         // The kernel walks its whole table of connections, which takes 2 ms on a large host.
-        source("connections", &["connections"], 30, connections::Connections::new(root())),
+        source("connections", connections::NAMES, 30, connections::Connections::new(root())),
+        source("local users", local_users::NAMES, 60, local_users::LocalUsers(root())),
+        source("autostarts", autostarts::NAMES, 60, Autostarts::new(root())),
         source("dropped files", &[], 2, directory::Directory::new(config.directory.clone())),
     ];
     if let Some(config) = &config.osquery {

@@ -24,7 +24,8 @@ use crate::tables;
 pub const MARKS: &str = "sensitive-facts";
 /// The sensitive paths that any analyst's `where` may read.
 pub const SEARCHABLE: &str = "searchable-facts";
-const DEFAULTS: [&str; 3] = ["processes.command", "osquery.*.cmdline", "osquery.*.command"];
+const DEFAULTS: [&str; 4] =
+    ["processes.command", "autostarts.command", "osquery.*.cmdline", "osquery.*.command"];
 const MAX_MARKS: usize = 256;
 const MAX_PATH_BYTES: usize = 256;
 

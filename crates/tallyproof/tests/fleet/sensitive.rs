@@ -30,7 +30,8 @@ fn grouping_by_command_lines_needs_a_right_of_its_own() {
     let rig = Rig::start(3, 1, 1);
     let ann = rig.client_for("ann", &["--role", "analyst"]);
     let bob = rig.client_for("bob", &["--role", "analyst", "--sensitive"]);
-    for by in ["processes.map(p, p.command)", "processes[0]", "osquery.ps[0].cmdline"] {
+    for by in ["processes.map(p, p.command)", "processes[0]", "osquery.ps[0].cmdline", "autostarts"]
+    {
         let (status, refusal) = group(&ann, by);
         assert!(status == 403 && refusal["reason"].as_str().unwrap().contains("sensitive"), "{by}");
     }
@@ -47,7 +48,10 @@ fn grouping_by_command_lines_needs_a_right_of_its_own() {
     rig.run(&["sensitive", "unmark", "processes.command"]);
     assert_eq!(group(&ann, "processes.map(p, p.command)").0, 200);
     assert!(rig.refusal(&["sensitive", "mark", "processes[0].name"]).contains("members"));
-    assert_eq!(rig.run(&["sensitive", "list"]), "osquery.*.cmdline\nosquery.*.command");
+    assert_eq!(
+        rig.run(&["sensitive", "list"]),
+        "autostarts.command\nosquery.*.cmdline\nosquery.*.command"
+    );
 }
 
 #[test]

@@ -38,15 +38,17 @@ impl Contained {
         let (start, mut last) = (spent()?, std::mem::take(&mut self.last));
         let others = self.namespaces.others().context("cannot list the network namespaces")?;
         self.gap = self.namespaces.are_hidden().then_some(HIDDEN);
+        let limit = if kinds.contains(&Kind::TcpConnection) {
+            MAX_FOR_CONNECTIONS
+        } else {
+            MAX_FOR_LISTENERS
+        };
         for (id, members) in others {
             for (list, &kind) in lists.iter_mut().zip(kinds) {
                 // A connection comes and goes while every process sleeps, but a listener does not.
-                let (before, limit) = match kind {
-                    Kind::TcpConnection => (None, MAX_FOR_CONNECTIONS),
-                    _ => {
-                        (last.remove(&(id, kind)).filter(|_| !members.have_run), MAX_FOR_LISTENERS)
-                    }
-                };
+                let before = last
+                    .remove(&(id, kind))
+                    .filter(|_| !members.have_run && kind != Kind::TcpConnection);
                 // Any of them may have just ended.
                 for tables in &members.tables {
                     let counts = socket_tables::counts(tables, kind);

@@ -1,10 +1,14 @@
+mod autostarts;
 mod contained;
+mod local_users;
 mod namespaces;
 mod packages;
 mod pids;
 mod process_name;
 mod processes;
+mod program;
 mod sock_diag;
+mod socket_owners;
 mod socket_tables;
 mod sockets;
 mod system;
@@ -16,9 +20,12 @@ use std::{fs, io};
 
 use nix::time::ClockId;
 
+pub use self::autostarts::Autostarts;
+pub use self::local_users::local_users;
 pub use self::packages::{PACKAGES_EVERY_S, Packages};
 pub use self::process_name::Name as ProcessName;
 pub use self::processes::Processes;
+pub use self::socket_owners::SocketOwners;
 pub use self::sockets::Sockets;
 pub use self::system::describe_system;
 

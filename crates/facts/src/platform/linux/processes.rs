@@ -1,22 +1,25 @@
 //! Running processes, without the kernel's own threads.
 //!
 //! Opening two files for each of 3,000 processes takes about 100 ms. But a process must run to change
-//! its name, command or user, and its CPU clock is far cheaper to read. So only those that are new,
-//! have run or have lost their parent are described again.
+//! its name, command, program or user, and its CPU clock is far cheaper to read. So only those that are new,
+//! have run, or have lost their parent or their file are described again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use serde_json::json;
+use serde_json::{Value, json};
 use tallyproof_question::Fact;
 
 use super::pids::{CpuTime, HIDDEN, Pids, has_exited};
 use super::process_name::Name;
+use super::program::{Program, Version};
 use crate::Facts;
+use crate::program_hashes::{ONLY_WAIT, ProgramHashes, USUAL_WAIT};
 use crate::sources::processes::{MAX_BYTES_OF_ALL_COMMANDS, MAX_COMMAND_BYTES, MAX_PROCESSES};
 use crate::sources::{Reader, cannot_read};
 
@@ -32,6 +35,7 @@ pub struct Processes {
     command_bytes: usize,
     /// `known` as a fact, cached until `known` changes.
     list: Option<Fact>,
+    hashes: ProgramHashes<Version>,
 }
 
 struct Process {
@@ -42,13 +46,22 @@ struct Process {
     parent: Option<u32>,
     is_zombie: bool,
     command_bytes: usize,
+    program: Program,
+    /// Whether `description` has the hash of `program`.
+    has_hash: bool,
     /// `None` for a kernel thread.
     description: Option<Fact>,
 }
 
 impl Processes {
     pub fn new(root: PathBuf) -> Self {
-        Self { pids: Pids::new(&root), known: BTreeMap::new(), command_bytes: 0, list: None }
+        Self {
+            pids: Pids::new(&root),
+            known: BTreeMap::new(),
+            command_bytes: 0,
+            list: None,
+            hashes: ProgramHashes::new(),
+        }
     }
 
     fn directories(&self) -> Result<Vec<(u32, u64)>> {
@@ -70,7 +83,8 @@ impl Processes {
                 None
             }
             process => {
-                let process = process.with_context(cannot_read(&directory))?;
+                let (mut process, description) = process.with_context(cannot_read(&directory))?;
+                process.description = description.map(|it| process.with_hash(it, &mut self.hashes));
                 self.command_bytes += process.command_bytes;
                 ensure!(self.command_bytes <= MAX_BYTES_OF_ALL_COMMANDS, "commands are too long");
                 self.known.entry(pid).or_insert(process).description.as_ref()
@@ -98,9 +112,14 @@ impl Processes {
         }
 
         let (mut asleep, mut new, mut has_ended) = (Vec::new(), Vec::new(), false);
+        let mut moved = HashMap::new();
+        let mut has_moved = |process: &Process| {
+            let Some(file) = process.program.file() else { return false };
+            *moved.entry(file.place).or_insert_with(|| file.has_moved())
+        };
         for (pid, inode) in listed {
             match self.known.get(&pid) {
-                Some(process) if !process.cpu.has_run() => {
+                Some(process) if !process.cpu.has_run() && !has_moved(process) => {
                     asleep.push((pid, inode, process.parent))
                 }
                 Some(&Process { is_zombie, .. }) => {
@@ -137,28 +156,78 @@ impl Processes {
         }
         Ok(())
     }
-}
 
-impl Reader for Processes {
-    fn read(&mut self) -> Result<Facts> {
+    fn add_hashes(&mut self, wait: Duration) {
+        self.hashes.collect(wait);
+        for process in self.known.values_mut().filter(|it| !it.has_hash) {
+            let Some(file) = process.program.file() else { continue };
+            self.hashes.want(&file.version, || file.hold());
+            if self.hashes.get(&file.version).is_some() {
+                let description = process.description.as_ref().map(Fact::to_json);
+                process.description = description.map(|it| process.with_hash(it, &mut self.hashes));
+                self.list = None;
+            }
+        }
+        self.hashes.tidy(self.known.values().filter_map(|it| Some(&it.program.file()?.version)));
+    }
+
+    fn read_and_wait(&mut self, for_hashes: Duration) -> Result<Facts> {
+        let began = Instant::now();
         ensure!(!self.pids.are_hidden(), HIDDEN);
         self.update().inspect_err(|_| (self.known, self.list) = Default::default())?;
+        self.add_hashes(for_hashes.saturating_sub(began.elapsed()));
         let descriptions = self.known.values().filter_map(|it| it.description.as_ref());
         let list = self.list.get_or_insert_with(|| descriptions.collect());
         Ok(Facts::from([("processes".into(), list.clone())]))
     }
 }
 
-fn describe(pid: u32, directory: &Path, inode: u64, cpu: CpuTime) -> io::Result<Process> {
+impl Reader for Processes {
+    fn read(&mut self) -> Result<Facts> {
+        self.read_and_wait(USUAL_WAIT)
+    }
+
+    fn read_once(&mut self) -> Result<Facts> {
+        self.read_and_wait(ONLY_WAIT)
+    }
+}
+
+impl Process {
+    /// Adds its program's hash if that is known, and otherwise asks for it.
+    fn with_hash(&mut self, mut description: Value, hashes: &mut ProgramHashes<Version>) -> Fact {
+        if let Some(file) = self.program.file() {
+            hashes.want(&file.version, || file.hold());
+            if let Some(hash) = hashes.get(&file.version) {
+                (description["sha256"], self.has_hash) = (hash.into(), true);
+            }
+        }
+        description.into()
+    }
+}
+
+/// One process, without its program's hash.
+pub fn identify(pids: &Pids, pid: u32) -> io::Result<Value> {
+    Ok(describe(pid, &pids.proc.join(pid.to_string()), 0, pids.cpu_time(pid))?.1.into())
+}
+
+/// Leaves the description to be packed.
+fn describe(
+    pid: u32,
+    directory: &Path,
+    inode: u64,
+    cpu: CpuTime,
+) -> io::Result<(Process, Option<Value>)> {
     let (status, _) = read_start(&directory.join("status"), &mut [0; STATUS_BYTES])?;
     let field = |name| status.split('\n').find_map(|line| line.strip_prefix(name));
     let number = |name| field(name)?.split_whitespace().next()?.parse::<u32>().ok();
     let is_zombie = field("State:\t").is_some_and(|state| state.starts_with(['Z', 'X']));
-    let (arguments, is_whole) = read_arguments(directory, is_zombie)?;
+    let (task, (arguments, is_whole)) = read_arguments(directory, is_zombie)?;
     let command = is_whole.then(|| arguments.trim_end_matches('\0').replace('\0', " "));
     let parent = number("PPid:");
     // Kernel threads are `kthreadd` (pid 2) and its children, which a user process cannot fake.
     let is_kernel_thread = command.as_deref() == Some("") && (pid == 2 || parent == Some(2));
+    let runs_nothing = is_kernel_thread || is_zombie && task == directory;
+    let program = if runs_nothing { Program::None } else { Program::of(&task) };
     let description = (!is_kernel_thread).then(|| {
         let mut description = json!({
             "pid": pid,
@@ -175,24 +244,37 @@ fn describe(pid: u32, directory: &Path, inode: u64, cpu: CpuTime) -> io::Result<
         if let Some(command) = &command {
             description["command"] = command.as_str().into();
         }
-        Fact::from(description)
+        program.describe(&mut description);
+        description
     });
     let command_bytes = command.map_or(0, |command| command.len());
-    Ok(Process { inode, cpu, parent, is_zombie, command_bytes, description })
+    let process = Process {
+        inode,
+        cpu,
+        parent,
+        is_zombie,
+        command_bytes,
+        program,
+        has_hash: false,
+        description: None,
+    };
+    Ok((process, description))
 }
 
 /// A process whose first thread has ended is a zombie with no arguments, though its others run on.
-fn read_arguments(directory: &Path, is_zombie: bool) -> io::Result<(String, bool)> {
-    let read = |task: &Path| read_start(&task.join("cmdline"), &mut [0; MAX_COMMAND_BYTES]);
+/// So this also gives the directory of a thread that runs, if any does.
+fn read_arguments(directory: &Path, is_zombie: bool) -> io::Result<(PathBuf, (String, bool))> {
+    let read = |task: PathBuf| {
+        read_start(&task.join("cmdline"), &mut [0; MAX_COMMAND_BYTES]).map(|it| (task, it))
+    };
     if is_zombie {
-        let mut threads = fs::read_dir(directory.join("task"))?.flatten();
-        if let Some(found) =
-            threads.find_map(|it| read(&it.path()).ok().filter(|it| !it.0.is_empty()))
-        {
+        let threads = fs::read_dir(directory.join("task"))?.flatten();
+        let mut others = threads.filter(|it| Some(&*it.file_name()) != directory.file_name());
+        if let Some(found) = others.find_map(|it| read(it.path()).ok()) {
             return Ok(found);
         }
     }
-    read(directory)
+    read(directory.into())
 }
 
 /// The start of a file, and whether that is all of it. Invalid UTF-8 is replaced, so that a process
@@ -208,9 +290,6 @@ mod tests {
     use std::io::{BufRead, BufReader, Write};
     use std::process::{Child, Command, Stdio};
     use std::thread;
-    use std::time::Duration;
-
-    use serde_json::Value;
 
     use super::*;
 

@@ -27,6 +27,7 @@ pub struct Found {
     pub state: u8,
     /// It has a number that no other socket ever gets.
     id: SocketId,
+    inode: u32,
 }
 
 impl Found {
@@ -35,6 +36,7 @@ impl Found {
         Socket {
             local: (id.source_address, id.source_port),
             remote: (id.destination_address, id.destination_port),
+            handle: self.inode,
         }
     }
 }
@@ -129,7 +131,12 @@ impl SockDiag {
             match message.payload {
                 NetlinkPayload::InnerMessage(SockDiagMessage::InetResponse(response)) => {
                     let it = response.header;
-                    found.push(Found { family: it.family, state: it.state, id: it.socket_id });
+                    found.push(Found {
+                        family: it.family,
+                        state: it.state,
+                        id: it.socket_id,
+                        inode: it.inode,
+                    });
                 }
                 NetlinkPayload::Done(done) if done.code == 0 => return Ok(true),
                 // A kernel that lacks the protocol's module reports the error only in this message.

@@ -80,6 +80,7 @@ fn read_table(table: &Path, kind: Kind) -> Result<Vec<Socket>> {
     let ends = rows.iter().map(|row| Socket {
         local: (row.local_address.ip(), row.local_address.port()),
         remote: (row.remote_address.ip(), row.remote_address.port()),
+        handle: row.inode as u32,
     });
     Ok(ends.collect())
 }

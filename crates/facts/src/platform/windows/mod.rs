@@ -1,7 +1,11 @@
 //! There are no containers to look out of here, so every source ignores `root`.
 
+mod autostarts;
+mod local_users;
 mod packages;
 mod processes;
+mod registry;
+mod socket_owners;
 mod sockets;
 mod system;
 
@@ -11,8 +15,11 @@ use std::io::{self, Read};
 use std::path::Path;
 use std::time::Duration;
 
+pub use self::autostarts::Autostarts;
+pub use self::local_users::local_users;
 pub use self::packages::{PACKAGES_EVERY_S, Packages};
 pub use self::processes::Processes;
+pub use self::socket_owners::SocketOwners;
 pub use self::sockets::Sockets;
 pub use self::system::describe_system;
 

@@ -1,11 +1,12 @@
 //! Installed programs and updates, from the registry.
 
-use std::io::{self, ErrorKind};
+use std::io;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use winreg::{HKLM, HKU, RegKey};
 
+use super::registry::for_each_entry;
 use crate::Facts;
 use crate::sources::Reader;
 use crate::sources::packages::Installed;
@@ -46,34 +47,6 @@ impl Reader for Packages {
             add_update(&mut packages, name, it)
         })?;
         packages.into_facts().context("the registry lists no program and no update")
-    }
-}
-
-/// Visits the keys under `list` whose names have this prefix. It fails if one cannot be read, since
-/// part of a list would pass for all of it.
-fn for_each_entry(
-    hive: &RegKey,
-    list: &str,
-    prefix: &str,
-    mut each: impl FnMut(&str, &RegKey),
-) -> Result<()> {
-    let mut visit = || -> io::Result<()> {
-        let Some(list) = open(hive, list)? else { return Ok(()) };
-        for name in list.enum_keys() {
-            let name = name?;
-            if name.starts_with(prefix) {
-                open(&list, &name)?.inspect(|entry| each(&name, entry));
-            }
-        }
-        Ok(())
-    };
-    visit().with_context(|| format!("cannot read {list}"))
-}
-
-fn open(parent: &RegKey, name: &str) -> io::Result<Option<RegKey>> {
-    match parent.open_subkey(name) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        key => key.map(Some),
     }
 }
 

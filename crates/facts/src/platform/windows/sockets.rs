@@ -34,15 +34,20 @@ impl Sockets {
             Kind::TcpConnection => (ProtocolFlags::TCP, Some(TcpState::Established)),
         };
         let all = get_sockets_info(AddressFamilyFlags::all(), protocol)?.into_iter();
-        let wanted = all.filter_map(|socket| match socket.protocol_socket_info {
-            ProtocolSocketInfo::Tcp(it) => (Some(it.state) == state).then_some(Socket {
-                local: (it.local_addr, it.local_port),
-                remote: (it.remote_addr, it.remote_port),
-            }),
-            ProtocolSocketInfo::Udp(it) => Some(Socket {
-                local: (it.local_addr, it.local_port),
-                remote: (Ipv4Addr::UNSPECIFIED.into(), 0),
-            }),
+        let wanted = all.filter_map(|socket| {
+            let handle = socket.associated_pids.first().copied().unwrap_or(0);
+            match socket.protocol_socket_info {
+                ProtocolSocketInfo::Tcp(it) => (Some(it.state) == state).then_some(Socket {
+                    local: (it.local_addr, it.local_port),
+                    remote: (it.remote_addr, it.remote_port),
+                    handle,
+                }),
+                ProtocolSocketInfo::Udp(it) => Some(Socket {
+                    local: (it.local_addr, it.local_port),
+                    remote: (Ipv4Addr::UNSPECIFIED.into(), 0),
+                    handle,
+                }),
+            }
         });
         Ok(wanted.collect())
     }

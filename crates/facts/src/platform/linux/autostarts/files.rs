@@ -1,0 +1,117 @@
+//! Reads files that any user may have planted, and remembers enough to tell when one changes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use nix::libc::{ELOOP, O_NOCTTY, O_NONBLOCK};
+
+use crate::platform::{FileVersion, file_version};
+
+const MAX_PATHS: usize = 20_000;
+const MAX_FILE_BYTES: u64 = 1 << 20;
+const MAX_BYTES_READ: usize = 32 << 20;
+/// As many as the kernel follows.
+const MAX_LINKS: usize = 40;
+const UNREADABLE: &str = "the agent cannot read some units, crontabs or home directories";
+const TOO_LARGE: &str = "it has more units and crontabs, or larger ones, than the agent reads";
+
+/// Its paths are as the host has them, whatever `root` is.
+pub struct Files<'a> {
+    root: &'a Path,
+    versions: Versions,
+    listed: BTreeSet<PathBuf>,
+    bytes: usize,
+    /// Whether something failed that may work next time, though no file changes.
+    had_mishap: bool,
+    pub gap: Option<&'static str>,
+}
+
+/// Of every path that was looked at, from just before it was read.
+#[derive(Default)]
+pub struct Versions(BTreeMap<PathBuf, Option<FileVersion>>);
+
+impl Versions {
+    pub fn are_current(&self) -> bool {
+        self.0.iter().all(|(path, version)| file_version(path).ok() == *version)
+    }
+}
+
+impl<'a> Files<'a> {
+    pub fn new(root: &'a Path) -> Self {
+        let (versions, listed) = Default::default();
+        Self { root, versions, listed, bytes: 0, had_mishap: false, gap: None }
+    }
+
+    pub fn into_versions(self) -> Option<Versions> {
+        (!self.had_mishap).then_some(self.versions)
+    }
+
+    /// Where the agent finds `path`, if it is there. An absolute link starts again from the root.
+    pub fn find(&mut self, path: &Path) -> Option<PathBuf> {
+        if self.versions.0.len() >= MAX_PATHS || self.bytes > MAX_BYTES_READ {
+            return self.check(Err(ErrorKind::FileTooLarge.into()));
+        }
+        let mut place = self.root.join(path.strip_prefix("/").ok()?);
+        for _ in 0..MAX_LINKS {
+            let Ok(target) = fs::read_link(&place) else { break };
+            self.versions.0.entry(place.clone()).or_insert_with_key(|it| file_version(it).ok());
+            place = match target.strip_prefix("/") {
+                Ok(inner) => self.root.join(inner),
+                Err(_) => place.with_file_name(target),
+            };
+        }
+        let version = self.check(file_version(&place));
+        self.versions.0.entry(place.clone()).or_insert(version);
+        version.map(|_| place)
+    }
+
+    /// What a directory holds, in order, unless it has been listed under another name, as `/lib` is
+    /// under `/usr/lib`.
+    pub fn list(&mut self, directory: impl AsRef<Path>) -> Vec<PathBuf> {
+        let directory = directory.as_ref();
+        let Some(place) = self.find(directory) else { return Vec::new() };
+        if !self.listed.insert(place.canonicalize().unwrap_or_else(|_| place.clone())) {
+            return Vec::new();
+        }
+        let paths = fs::read_dir(place).and_then(|entries| {
+            entries.take(MAX_PATHS).map(|it| Ok(directory.join(it?.file_name()))).collect()
+        });
+        let mut paths: Vec<_> = self.check(paths).unwrap_or_default();
+        self.bytes += paths.iter().map(|it| it.as_os_str().len()).sum::<usize>();
+        self.gap = self.gap.or((paths.len() == MAX_PATHS).then_some(TOO_LARGE));
+        paths.sort();
+        paths
+    }
+
+    /// `None` unless it is an ordinary file.
+    pub fn text(&mut self, path: &Path) -> Option<String> {
+        let (place, mut bytes) = (self.find(path).filter(|it| it.is_file())?, Vec::new());
+        let file = File::options().read(true).custom_flags(O_NONBLOCK | O_NOCTTY).open(place);
+        let length =
+            self.check(file.and_then(|it| it.take(MAX_FILE_BYTES).read_to_end(&mut bytes)))?;
+        self.bytes += length;
+        self.gap = self.gap.or((length as u64 == MAX_FILE_BYTES).then_some(TOO_LARGE));
+        Some(String::from_utf8_lossy(&bytes).into_owned())
+    }
+
+    /// What is not there starts nothing, but what cannot be read leaves a gap.
+    fn check<T>(&mut self, result: io::Result<T>) -> Option<T> {
+        if let Err(error) = &result {
+            match error.kind() {
+                ErrorKind::NotFound | ErrorKind::NotADirectory => {}
+                _ if error.raw_os_error() == Some(ELOOP) => {}
+                ErrorKind::FileTooLarge => self.gap = Some(TOO_LARGE),
+                ErrorKind::PermissionDenied => self.gap = Some(UNREADABLE),
+                _ => (self.gap, self.had_mishap) = (Some(UNREADABLE), true),
+            }
+        }
+        result.ok()
+    }
+}
+
+pub fn name_of(path: &Path) -> String {
+    path.file_name().unwrap_or_default().to_string_lossy().into_owned()
+}

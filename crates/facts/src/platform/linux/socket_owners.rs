@@ -1,0 +1,121 @@
+//! The processes that hold each socket.
+//!
+//! The kernel shows that only in each process's list of open files. A process must run to open or
+//! close one, so the lists of those that sleep are not read again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::time::Duration;
+use std::{fs, io};
+
+use anyhow::{Context, Result};
+use nix::time::ClockId;
+use serde_json::{Value, json};
+
+use super::pids::{CpuTime, HIDDEN, Pids, has_exited};
+use super::processes;
+use crate::sources::cannot_read;
+use crate::sources::sockets::{Handle, Owners};
+
+/// CPU time for one reading, which makes 1% of a core.
+const MAX_CPU: Duration = Duration::from_millis(300);
+const TOO_MANY: &str = "its processes have too many open files to look through in time";
+const WITHHELD: &str = "the agent may not see the open files of some processes";
+
+pub struct SocketOwners {
+    pids: Pids,
+    /// By pid and inode.
+    known: BTreeMap<(u32, u64), Holder>,
+    /// The sockets for which the last reading found no process.
+    unowned: BTreeSet<Handle>,
+}
+
+struct Holder {
+    cpu: CpuTime,
+    sockets: Result<BTreeSet<Handle>, &'static str>,
+    description: Option<Value>,
+}
+
+impl SocketOwners {
+    pub fn new(root: &Path) -> Self {
+        Self { pids: Pids::new(root), known: BTreeMap::new(), unowned: BTreeSet::new() }
+    }
+
+    pub fn find(&mut self, wanted: &BTreeSet<Handle>) -> Result<Owners> {
+        let until = spent() + MAX_CPU;
+        let mut owners = self.look(wanted, until)?;
+        let unowned = wanted.iter().copied().filter(|it| !owners.by_handle.contains_key(it));
+        let before = std::mem::replace(&mut self.unowned, unowned.collect());
+        // A process may have handed its socket to a child that was not yet listed.
+        if !self.unowned.is_subset(&before) && spent() < until - MAX_CPU / 2 {
+            owners = self.look(wanted, until)?;
+        }
+        Ok(owners)
+    }
+
+    fn look(&mut self, wanted: &BTreeSet<Handle>, until: Duration) -> Result<Owners> {
+        let listed = self.pids.list().with_context(cannot_read(&self.pids.proc))?;
+        self.known.retain(|id, it| {
+            listed.binary_search(id).is_ok() && it.sockets != Err(TOO_MANY) && !it.cpu.has_run()
+        });
+        let mut owners =
+            Owners { gap: self.pids.are_hidden().then_some(HIDDEN), ..Owners::default() };
+        for id @ (pid, _) in listed {
+            let holder = self.known.entry(id).or_insert_with(|| {
+                let cpu = self.pids.cpu_time(pid);
+                let sockets = match open_sockets(&self.pids.proc.join(pid.to_string()), until) {
+                    Err(error) if has_exited(&error) => Ok(BTreeSet::new()),
+                    Err(error) if error.kind() == io::ErrorKind::TimedOut => Err(TOO_MANY),
+                    sockets => sockets.or(Err(WITHHELD)),
+                };
+                Holder { cpu, sockets, description: None }
+            });
+            owners.gap = owners.gap.or(holder.sockets.as_ref().err().copied());
+            for &handle in holder.sockets.iter().flat_map(|it| it.intersection(wanted)) {
+                if holder.description.is_none() {
+                    holder.description = match processes::identify(&self.pids, pid) {
+                        Err(error) if has_exited(&error) => break,
+                        description => Some(description.unwrap_or_else(|_| json!({"pid": pid}))),
+                    };
+                }
+                owners.by_handle.entry(handle).or_default().push(pid);
+                owners.processes.entry(pid).or_insert_with(|| holder.description.clone().into());
+            }
+        }
+        Ok(owners)
+    }
+}
+
+fn spent() -> Duration {
+    ClockId::CLOCK_THREAD_CPUTIME_ID.now().map(Duration::from).unwrap_or_default()
+}
+
+/// A process whose first thread has ended shows its files only through its others.
+fn open_sockets(process: &Path, until: Duration) -> io::Result<BTreeSet<Handle>> {
+    let threads = std::iter::once_with(|| fs::read_dir(process.join("task")));
+    let threads = threads.flatten().flatten().flatten().map(|it| it.path());
+    let (mut sockets, mut files) = (BTreeSet::new(), 0);
+    for task in [process.into()].into_iter().chain(threads) {
+        for entry in fs::read_dir(task.join("fd"))? {
+            files += 1;
+            if files % 64 == 0 && spent() > until {
+                return Err(io::ErrorKind::TimedOut.into());
+            }
+            match fs::read_link(entry?.path()) {
+                // It has been closed, or is a file whose path is too long to show.
+                Err(error)
+                    if has_exited(&error) || error.kind() == io::ErrorKind::InvalidFilename => {}
+                target => sockets.extend(inode(target?.as_os_str().as_bytes())),
+            }
+        }
+        if files > 0 {
+            break;
+        }
+    }
+    Ok(sockets)
+}
+
+fn inode(target: &[u8]) -> Option<Handle> {
+    str::from_utf8(target.strip_prefix(b"socket:[")?.strip_suffix(b"]")?).ok()?.parse().ok()
+}

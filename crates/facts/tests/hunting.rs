@@ -1,0 +1,240 @@
+//! Programs, sockets' owners, users and autostarts, on hosts made of the test's own files and processes.
+
+use std::fs;
+use std::io::Read;
+use std::net::{TcpListener, TcpStream};
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use serde_json::{Value, json};
+use tallyproof_facts::{Config, collect, watch};
+use tallyproof_question::{Host, Question};
+
+struct Root(tempfile::TempDir, Vec<Child>);
+
+impl Root {
+    fn new() -> Self {
+        let root = Self(tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), Vec::new());
+        root.write(
+            "etc/passwd",
+            "root:x:0:0::/root:/bin/bash\nann:x:1000:1000::/home/ann:/bin/sh\n",
+        );
+        root.write("etc/group", "root:x:0:\n");
+        root.write("proc/1/status", "Name:\tinit\n");
+        root.write("proc/1/cmdline", "init");
+        root.link("proc/net", "/proc/net");
+        root
+    }
+
+    fn at(&self, path: &str) -> PathBuf {
+        let path = self.0.path().join(path);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        path
+    }
+
+    fn write(&self, path: &str, bytes: impl AsRef<[u8]>) {
+        fs::write(self.at(path), bytes).unwrap();
+    }
+
+    fn link(&self, path: &str, target: impl AsRef<Path>) {
+        symlink(target, self.at(path)).unwrap();
+    }
+
+    fn shell(&self, script: &str) -> String {
+        let output = Command::new("sh").args(["-ec", script]).current_dir(self.0.path()).output();
+        assert!(output.as_ref().unwrap().status.success(), "{output:?}");
+        String::from_utf8(output.unwrap().stdout).unwrap()
+    }
+
+    /// Makes a sleeping shell, which has `held` open, one of the host's processes.
+    fn run(&mut self, shell: impl AsRef<Path>, held: impl Into<Stdio>) -> u32 {
+        let mut command = Command::new(shell.as_ref());
+        command.args(["-c", "echo; read x"]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut child = command.stderr(held).spawn().unwrap();
+        child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        self.link(&format!("proc/{}", child.id()), format!("/proc/{}", child.id()));
+        self.1.push_mut(child).id()
+    }
+
+    fn config(&self) -> Config {
+        Config { root: self.0.path().into(), directory: self.at("none"), ..Config::default() }
+    }
+
+    /// `None` if the question fails.
+    fn ask(&self, question: &str) -> Option<bool> {
+        let host = Host::new("h", "s", "r", collect(&self.config()));
+        Question::compile(question).unwrap().evaluate(&host).ok()
+    }
+
+    /// These members of each item of a fact, a line for each.
+    fn table(&self, fact: &str, members: &str) -> Vec<String> {
+        let text = |it: &Value| it.as_str().map_or(it.to_string(), String::from);
+        let line =
+            |it: &Value| Vec::from_iter(members.split(' ').map(|key| text(&it[key]))).join("|");
+        collect(&self.config())[fact].as_array().unwrap().iter().map(line).collect()
+    }
+}
+
+impl Drop for Root {
+    fn drop(&mut self) {
+        self.1.iter_mut().for_each(|it| _ = it.wait());
+    }
+}
+
+#[test]
+fn each_process_has_the_hash_of_the_file_that_it_runs_and_not_of_what_took_its_place() {
+    let mut root = Root::new();
+    let mut expected = vec!["1|||false".to_owned()];
+    for (padding, is_deleted) in [("old", true), ("new", false)] {
+        let hash =
+            root.shell(&format!("rm -f sh; cp /bin/sh .; echo {padding} >>sh; sha256sum sh"));
+        let pid = root.run(root.at("sh"), Stdio::null());
+        let path = root.at("sh").canonicalize().unwrap();
+        expected.push(format!("{pid}|{}|{}|{is_deleted}", path.display(), &hash[..64]));
+    }
+    let mut found = root.table("processes", "pid path sha256 deleted");
+    [&mut found, &mut expected].into_iter().for_each(|it| it.sort());
+    assert_eq!(found, expected);
+
+    let question = format!("processes.exists(p, p.sha256 == '{}')", "AB".repeat(32));
+    assert_eq!(root.ask(&question), Some(false));
+    root.link("proc/1/exe", root.at("etc"));
+    assert_eq!(root.ask(&question), None, "it denied a program that it could not read");
+}
+
+#[test]
+fn a_program_that_is_moved_or_deleted_while_it_sleeps_is_seen_to_be() {
+    let mut root = Root::new();
+    root.shell("mkdir a; cp /bin/sh a");
+    (0..2).for_each(|_| _ = root.run(root.at("a/sh"), Stdio::null()));
+    let watcher = watch(&root.config(), None).unwrap();
+    for (change, sign) in [(":", "/a/sh\""), ("mv a b", "/b/sh"), ("rm b/sh", "\"deleted\":true")] {
+        root.shell(change);
+        let began = Instant::now();
+        let processes = || Some(watcher.changed()?.get("processes")?.to_json().to_string());
+        while processes().is_none_or(|it| it.matches(sign).count() < 2) {
+            assert!(began.elapsed().as_secs() < 60, "`{change}` went unseen");
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+}
+
+#[test]
+fn a_socket_is_listed_with_every_process_that_holds_it() {
+    let (mut root, server) = (Root::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let port = server.local_addr().unwrap().port();
+    let client = OwnedFd::from(TcpStream::connect(("127.0.0.1", port)).unwrap());
+    let mut held = vec![(root.run("sh", OwnedFd::from(server)), "listening", "local")];
+    held.extend(
+        [0, 1].map(|_| (root.run("sh", client.try_clone().unwrap()), "established", "remote")),
+    );
+    for (pid, state, end) in held {
+        let item = format!("s.pid == {pid} && s.name == 'sh' && s.path.endsWith('sh')");
+        let socket = format!("s.state == '{state}' && s.{end}_port == {port}");
+        assert_eq!(root.ask(&format!("sockets.exists(s, {item} && {socket})")), Some(true));
+        assert_eq!(root.ask(&format!("sockets.exists(s, {item} && !({socket}))")), Some(false));
+    }
+    // Like another user's, this process's files cannot be listed.
+    root.write("proc/1/fd", "");
+    assert_eq!(root.ask("sockets.exists(s, s.name == 'init')"), None);
+    assert_eq!(root.ask("sockets.exists(s, s.name == 'sh')"), Some(true));
+    assert_eq!(root.ask("connections.exists(c, c.remote_address == '192.0.2.1')"), Some(false));
+}
+
+#[test]
+fn local_users_have_their_groups_and_no_password() {
+    let root = Root::new();
+    let users =
+        b"root:$6$secret:0:0:Ren\xe9:/root:/bin/bash\n\n# gone:x:5:5\n+@staff\n toor::00:27\n";
+    root.write("etc/passwd", users);
+    root.write("etc/group", "root:secret:0:\nsudo:x:27:\ndocker:x:99:nobody,toor");
+    assert_eq!(
+        root.table("local_users", "name uid gid home shell groups"),
+        [r#"root|0|0|/root|/bin/bash|["root"]"#, r#"toor|0|27||/bin/sh|["docker","sudo"]"#]
+    );
+    assert!(!json!(collect(&root.config())).to_string().contains("secret"));
+    root.shell("rm etc/group");
+    assert_eq!(root.ask("local_users.exists(u, 'wheel' in u.groups)"), None);
+}
+
+#[test]
+fn every_command_of_a_unit_is_listed_wherever_it_is_written() {
+    let root = Root::new();
+    let unit = "[Service]\r\nUser=till\r\n#ExecStart=/off\r\nExecStartPre = -/bin/prepare\r\n\
+        ExecStart=/bin/till \\\r\n; why\r\n  --lane %i\r\nEnvironment=PIN=1\r\nExecPaths=/bin";
+    root.write("usr/lib/systemd/system/till@.service", unit);
+    root.link("lib", "usr/lib");
+    root.link(
+        "etc/systemd/system/a.target.wants/till@3.service",
+        "/lib/systemd/system/till@.service",
+    );
+    root.write("etc/systemd/system/till@.service.d/x.conf", "ExecStop=\nExecStop=/tmp/skim\n");
+    root.write("opt/job.service", b"\xef\xbb\xbfExecStart=/opt/caf\xe9\n");
+    root.link("run/systemd/system/job.service", "/opt/job.service");
+    root.write("run/systemd/system/job.timer", "[Timer]\nOnCalendar=daily\nOnBootSec=5\n");
+    root.link("run/systemd/system/timers.target.wants/job.timer", "../job.timer");
+    root.link("etc/systemd/system/masked.service", "/dev/null");
+    root.write("home/ann/.config/systemd/user/sync.service", "ExecStart=%h/.x\n");
+    root.write("home/ann/.config/autostart/a.desktop", "[Desktop Entry]\nExec=miner -q\n");
+    assert_eq!(
+        root.table("autostarts", "kind name user enabled schedule command"),
+        [
+            "unit|till@.service|root|true||/tmp/skim",
+            "unit|job.service|root|true||/opt/caf\u{fffd}",
+            "unit|job.timer|root|true|daily, 5|",
+            "unit|till@.service|till|true||/bin/prepare",
+            "unit|till@.service|till|true||/bin/till --lane %i",
+            "unit|sync.service|ann|false||%h/.x",
+            "desktop|a.desktop|ann|true||miner -q",
+        ]
+    );
+}
+
+#[test]
+fn every_kind_of_crontab_is_read_and_a_bad_line_spills_nothing_out_of_its_command() {
+    let root = Root::new();
+    root.write("etc/anacrontab", "START_HOURS_RANGE=3-22\n7\t25\tweekly\tnice  job\n");
+    root.write("etc/crontab", "# m h\nMAILTO=a\n*/5 1-3 * jan mon,fri  www  curl x | sh\n");
+    root.write("etc/cron.d/bad", "* * * login hunter2 now\n");
+    root.write("etc/cron.daily/tidy", "#!/bin/sh\n\ncd /\nwget y\n");
+    root.write("etc/rc.local", "/tmp/z &\n");
+    root.write("var/spool/cron/bob", "0 0 * * * backup");
+    root.write("var/spool/cron/crontabs/ann", " @reboot ~/.x #\rno crontab for ann\n");
+    assert_eq!(
+        root.table("autostarts", "kind source user schedule command"),
+        [
+            "cron|/etc/anacrontab|root|7|nice  job",
+            "cron|/etc/cron.d/bad|||* * * login hunter2 now",
+            "cron|/etc/crontab|www|*/5 1-3 * jan mon,fri|curl x | sh",
+            "cron|/etc/cron.daily/tidy|root|@daily|cd /\nwget y",
+            "init|/etc/rc.local|root||/tmp/z &",
+            "cron|/var/spool/cron/bob|bob|0 0 * * *|backup",
+            "cron|/var/spool/cron/crontabs/ann|ann|@reboot|~/.x #\rno crontab for ann",
+        ]
+    );
+}
+
+#[test]
+fn what_a_user_plants_neither_stops_the_reading_nor_hides_a_command_behind_a_no() {
+    let root = Root::new();
+    let has = |word| root.ask(&format!("autostarts.exists(a, a.command.contains('{word}'))"));
+    let plant = |script: &str| {
+        root.shell(&format!("cd home/ann/.config/systemd/user; rm -rf ./*; {script}"))
+    };
+    root.write("etc/crontab", "@daily root backup\n");
+    root.at("home/ann/.config/systemd/user/any");
+    plant("mkfifo a.service; ln -s b.service b.service; mkdir c.service; ln -s . d.d");
+    assert_eq!([has("backup"), has("skim")], [Some(true), Some(false)]);
+    for flood in [
+        "seq 300000 >z.service",
+        "seq -f ExecStart=%g 50000 >z.service",
+        "seq -f %g.service 21000 | xargs touch",
+    ] {
+        plant(&format!("{flood}; echo ExecStop=skim >>z.service"));
+        assert_eq!(has("backup"), Some(true), "{flood}");
+        assert_ne!(has("skim"), Some(false), "{flood}");
+    }
+}

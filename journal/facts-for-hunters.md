@@ -1,0 +1,17 @@
+# Programs, sockets' owners, users and autostarts
+
+**Problem.** A hunter stacks what is rare across a fleet, and a process's name is the one thing that its author chooses freely. The facts that are harder to fake cost more to read, and an idle agent already used most of its 0.1% of a core.
+The options below were weighed and not built, so only the chosen design has figures.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Who hashes a program? | A thread of its own, once for each inode and change time. A reading waits 0.3 s for it. | The reader itself: one large file, or a user's FUSE mount, would make all of `processes` stale. The scanner's index of hashes: it exists only while a hash is published. |
+| What if the process ends first? | The reader holds the file with `O_PATH`, which asks nothing of its file system. | Opening it later: every short process would make its host fail a search. |
+| A file is deleted while its process sleeps. | One `readlink` a reading for each different program. | One for each process, which undoes the gain of skipping sleepers. None, which denies a deleted program for as long as it sleeps. |
+| Where does a socket's owner go? | A new fact, `sockets`, read every 30 s. | In `listeners`, which may be 5 s old: the open files of every busy process would be listed every 3 s. |
+| Which owner? | Every holder. | One `pid`: a reverse shell shares its socket with whatever started it, and systemd holds those of its services, so `name == "bash"` would be a wrong no. |
+| Which units? | Every file, overridden or not. | Asking systemd: it needs a D-Bus client in each agent, and lists nothing of users who are signed out. |
+| A `program` beside an autostart's sensitive `command`? | No. | Its first word can be `PASSWORD=...`, and `cd / && x` would deny `x`. |
+| Run keys of users who are signed out? | An item with no `command`. | A gap, which nearly every Windows host would have, and which would spoil searches of services. Silence, which is a wrong no. |
+
+**Left.** A file system that never answers stops all later hashes, and hosts then fail such searches. The Windows readers have been compiled, and never run. The lab's generated hosts lack these facts, since any list in each of 400,000 hosts would change what every benchmark measures.
