@@ -92,7 +92,7 @@ impl fmt::Display for Cause {
             Self::Damaged => "the record's file was damaged",
             Self::UnreadableLookup => "something was sent to port 53 that is no readable lookup",
             Self::EncryptedLookup => "names were looked up in secret, on port 853",
-            Self::OutOfSight => "this kernel hides some sockets from the recorder",
+            Self::OutOfSight => "some programs or sockets were out of the recorder's sight",
         })
     }
 }

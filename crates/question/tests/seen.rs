@@ -111,3 +111,15 @@ fn a_question_may_go_through_a_long_record_but_not_through_its_square() {
     let squared = "seen.domains.exists(d, seen.domains.exists(e, d.name == e.name + 'x'))";
     assert_eq!(value(squared, &host), Err(EvalError::OverBudget));
 }
+
+#[test]
+fn a_comparison_that_no_entry_could_satisfy_is_refused() {
+    for (expression, words) in [
+        ("'c2.example' in seen.domains", "seen.domains.exists(it, it.name == ...)"),
+        ("seen.domains.exists(d, d == 'c2.example')", "several members"),
+        ("seen.connections.exists(c, c in ['192.0.2.1'])", "it.remote_address"),
+        ("seen.connections.exists(c, c.remote_address == 'c2.example')", "neither an address"),
+    ] {
+        assert!(Question::compile(expression).unwrap_err().message.contains(words), "{expression}");
+    }
+}

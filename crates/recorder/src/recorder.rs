@@ -18,7 +18,7 @@ use crate::running::{self, Found};
 const TURN: Duration = Duration::from_millis(250);
 /// More than the kernel's ring holds. So whoever has taken this many has all that came before.
 const RING_EVENTS: usize = 100_000;
-/// How many turns a recorder that is stopping waits for hashes.
+/// How many turns a recorder that is stopping waits for its other threads.
 const LAST_TURNS: usize = 8;
 /// DNS over TLS, and over QUIC.
 const ENCRYPTED_DNS_PORT: u16 = 853;
@@ -77,11 +77,14 @@ impl Recorder {
 
     pub fn stop(mut self, occasion: Occasion) -> Result<()> {
         for _ in 0..LAST_TURNS {
-            if self.hashes.is_busy() {
+            if self.hashes.is_busy() || self.looked_at.is_none() {
                 self.turn()?;
             }
         }
         let now = self.catch_up()?;
+        if self.looked_at.is_none() {
+            self.logs[Kind::Processes as usize].add_gap(Cause::OutOfSight, now.since_boot_ms);
+        }
         let closed = self.logs.map(|log| log.close(occasion, now));
         closed.into_iter().collect::<io::Result<()>>().context("cannot write the record")
     }

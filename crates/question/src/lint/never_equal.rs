@@ -11,15 +11,26 @@ use crate::operators::Operator::{self, Equal, In, NotEqual};
 use crate::spelling::Addresses;
 
 /// The members of the agent's own lists that hold numbers.
-const NUMBERS: [(&str, &[&str]); 3] = [
+const NUMBERS: [(&str, &[&str]); 6] = [
     ("processes", &["pid", "parent", "uid"]),
     ("listeners", &["port"]),
     ("connections", &["local_port", "remote_port"]),
+    ("seen.processes", &["uid", "times"]),
+    ("seen.connections", &["local_port", "remote_port", "times"]),
+    ("seen.domains", &["times"]),
 ];
 
+/// The lists of `seen`, each with the member that a question most often means.
+const SEEN: [(&str, &str); 3] =
+    [("seen.connections", "remote_address"), ("seen.domains", "name"), ("seen.processes", "name")];
+
 /// Those that hold addresses.
-const ADDRESSES: [(&str, &str); 3] =
-    [("listeners", "address"), ("connections", "local_address"), ("connections", "remote_address")];
+const ADDRESSES: [(&str, &str); 4] = [
+    ("listeners", "address"),
+    ("connections", "local_address"),
+    ("connections", "remote_address"),
+    ("seen.connections", "remote_address"),
+];
 
 /// A literal that is tested for equality with a member of a fact.
 struct Comparison<'a> {
@@ -28,6 +39,8 @@ struct Comparison<'a> {
     literal: &'a LiteralValue,
     fact: &'a str,
     member: &'a str,
+    /// Whether it is compared with a whole item of the fact, if that is a list.
+    is_item: bool,
 }
 
 pub fn warnings(question: &IdedExpr) -> BTreeSet<String> {
@@ -42,7 +55,14 @@ pub fn warnings(question: &IdedExpr) -> BTreeSet<String> {
 pub fn check_addresses(question: &IdedExpr) -> Result<(), Mistake> {
     let mut found = Vec::new();
     find(question, &[], &mut found);
-    for Comparison { operator, id, literal, fact, member } in found {
+    for Comparison { operator, id, literal, fact, member, is_item } in found {
+        if let Some((list, member)) = SEEN.into_iter().find(|it| it.0 == fact && is_item) {
+            let message = format!(
+                "each entry of `{list}` has several members, and never equals this; write \
+                 {list}.exists(it, it.{member} == ...)"
+            );
+            return Err(Mistake { id, message });
+        }
         if let LiteralValue::String(text) = literal
             && operator != NotEqual
             && ADDRESSES.contains(&(fact, member))
@@ -77,13 +97,12 @@ fn find<'a>(tree: &'a IdedExpr, loops: &[(&'a str, &'a str)], found: &mut Vec<Co
                     let Expr::Literal(literal) = &one.expr else { return None };
                     let member =
                         if let Expr::Select(select) = &other.expr { &*select.field } else { "" };
-                    Some(Comparison {
-                        operator,
-                        id: one.id,
-                        literal,
-                        fact: fact_of(other, &loops)?,
-                        member,
-                    })
+                    let fact = fact_of(other, &loops)?;
+                    let is_item = match operator == In && one.id == left.id {
+                        true => fact.strip_prefix("seen.") == Some(member),
+                        false => matches!(other.expr, Expr::Ident(_)),
+                    };
+                    Some(Comparison { operator, id: one.id, literal, fact, member, is_item })
                 },
             ));
         }
@@ -122,7 +141,11 @@ fn judge(&Comparison { literal, fact, member, .. }: &Comparison<'_>) -> Option<S
 fn fact_of<'a>(tree: &'a IdedExpr, loops: &[(&str, &'a str)]) -> Option<&'a str> {
     match &tree.expr {
         Expr::Ident(name) => Some(loops.iter().rfind(|it| it.0 == name).map_or(name, |it| it.1)),
-        Expr::Select(select) => fact_of(&select.operand, loops),
+        Expr::Select(select) => {
+            let fact = fact_of(&select.operand, loops)?;
+            let mut lists = SEEN.into_iter().map(|it| it.0);
+            lists.find(|it| it.split_once('.') == Some((fact, &select.field))).or(Some(fact))
+        }
         Expr::Call(call) if Operator::named(&call.func_name) == Some(Operator::Index) => {
             fact_of(call.args.first()?, loops)
         }
