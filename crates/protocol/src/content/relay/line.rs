@@ -91,7 +91,7 @@ impl Line {
         }
     }
 
-    /// Returns whether pieces are about to go to this host.
+    /// Returns whether pieces are on their way to this host, or about to go.
     pub fn take(
         &mut self,
         (now, round_trip): (Time, Duration),
@@ -117,7 +117,7 @@ impl Line {
         (request.client, request.lapses_at) = (client, lapses_at);
         request.missing = Missing { pieces, ..missing };
         self.resume(now);
-        self.served(is_stocked).any(|it| it == at)
+        !in_flight.is_empty() || self.served(is_stocked).any(|it| it == at)
     }
 
     /// Finds or makes the request's place. One that lacks nothing loses it.
