@@ -320,7 +320,9 @@ impl Relay {
     /// the job has of that goes up again, over the order's route.
     fn carry_out(&mut self, now: Time, at: usize, order: Order) -> Option<()> {
         let (sweep, Order { route, task, .. }) = (&mut self.sweeps[at], order);
-        self.supply.give_way(now, task.part.store);
+        if task.round == 0 {
+            self.supply.give_way(now, task.part.store);
+        }
         let (part, budget) = self.stores.part(task.part)?;
         let cx = Context {
             now,

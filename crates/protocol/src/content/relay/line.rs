@@ -23,7 +23,7 @@ const REORDERING: Duration = Duration::from_millis(50);
 const REST: (Duration, Duration) = (Duration::from_secs(1), Duration::from_millis(20));
 /// A request lapses once its host is this late in asking again.
 const LAPSE: Duration = Duration::from_secs(3);
-/// An order for the store stops the pieces for this long, but for no more than half of the time.
+/// A sweep's first order stops the pieces for this long, but for no more than half of the time.
 const YIELD_FOR: Duration = Duration::from_millis(100);
 /// What is known of the uplink is forgotten once nobody has asked for this long.
 const FORGET_AFTER: Duration = Duration::from_secs(30);
