@@ -1,6 +1,7 @@
 // The queriers' API. If the one that served this page stops replying, the others are tried.
 
 import { sleep } from "./dom.js";
+import { readEvents } from "./events.js";
 
 /** A querier promises to reply within 5 s, and a large reply then takes time to arrive. */
 const REPLY_WITHIN_MS = 10_000;
@@ -118,7 +119,7 @@ export async function liveLink(page) {
 }
 
 /** One request to one querier. Gives null if there is no reply. */
-export async function exchange(origin, method, path, { body, headers, signal }) {
+export async function exchange(origin, method, path, { body, headers, signal, onProgress }) {
   try {
     const response = await fetch(origin + path, {
       method,
@@ -126,6 +127,9 @@ export async function exchange(origin, method, path, { body, headers, signal }) 
       headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json", ...headers },
       signal,
     });
+    if (response.headers.get("content-type") === "text/event-stream") {
+      return await readEvents(response.body, onProgress);
+    }
     const isOutOfDate = response.headers.has("tallyproof-out-of-date");
     return { ok: response.ok, code: response.status, text: await response.text(), isOutOfDate };
   } catch {

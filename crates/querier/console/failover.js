@@ -20,9 +20,9 @@ const ELECTION_MS = 1750;
 
 /**
  * All attempts share an idempotency key, so one answer is saved. If none can be, returns an unsaved
- * count.
+ * count. `onProgress` is told of the attempt that has got furthest.
  */
-export async function ask(where, options = {}) {
+export async function ask(where, options = {}, onProgress = null) {
   const began = performance.now();
   const left = () => GIVE_UP_AFTER_MS - (performance.now() - began);
   const settled = new AbortController();
@@ -31,6 +31,7 @@ export async function ask(where, options = {}) {
   const keyed = { "Idempotency-Key": crypto.randomUUID() };
   const [attempts, open, unkeyed] = [[], new Set(), new Set()];
   let best = null;
+  let mostHeard = 0;
   /** The querier of the newest attempt, for as long as it passes its probes. */
   let able = null;
 
@@ -38,8 +39,13 @@ export async function ask(where, options = {}) {
     const body = { where, ...options, timeout_ms: Math.round(left() - TRAVEL_MS) };
     const reply = await exchange(origin, "POST", "/v1/queries?explain=true", {
       body,
-      headers,
+      headers: onProgress ? { ...headers, Accept: "text/event-stream" } : headers,
       signal,
+      onProgress(progress) {
+        if (progress.heard < mostHeard) return;
+        mostHeard = progress.heard;
+        onProgress(progress);
+      },
     });
     if (worth(reply) > worth(best)) best = reply;
     if (worth(reply) === FINAL && !signal.aborted) {

@@ -33,6 +33,10 @@ use crate::{
 pub(super) struct Outcome {
     pub at_s: f64,
     pub wait_s: f64,
+    /// Until the first progress with nine tenths of the hosts that should be running. `None` if the
+    /// reply came first.
+    pub progress_s: Option<f64>,
+    pub waited_for: Option<tallyproof_sketch::WaitedFor>,
     pub in_burst: bool,
     pub census: bool,
     pub group_by: Option<String>,
@@ -111,13 +115,14 @@ struct Judge<'a> {
 }
 
 impl Judge<'_> {
-    fn judge(&self, Asked { due, wait, reply }: Asked) -> Outcome {
+    fn judge(&self, Asked { due, wait, progress, reply }: Asked) -> Outcome {
         let in_flight = due.at..due.at + wait;
         let truth = self.history.truth(&due.probe.condition, in_flight.clone());
         let [least, most] = truth.bounds();
         let mut outcome = Outcome {
             at_s: due.at.as_secs_f64(),
             wait_s: wait.as_secs_f64(),
+            progress_s: progress.map(|it| it.as_secs_f64()),
             in_burst: due.in_burst,
             census: due.census,
             group_by: due.options().group_by,
@@ -159,6 +164,7 @@ impl Judge<'_> {
         }
         (outcome.count, outcome.interval, outcome.exact) =
             (answer.count, answer.interval, answer.exact);
+        outcome.waited_for = answer.waited_for;
         (outcome.witnesses, outcome.unheard_count) = (answer.witnesses, Some(answer.unheard_count));
         outcome.estimate = answer.estimate;
         outcome.named_relays.clone_from(&answer.named_relays);

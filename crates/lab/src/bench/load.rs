@@ -4,14 +4,17 @@
 
 use std::{
     iter,
-    sync::atomic::{AtomicUsize, Ordering},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering},
+    },
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Result, ensure};
 use rand::RngExt;
-use tallyproof_api::client::{Client, Reply};
+use tallyproof_api::client::{Client, Progress, Reply};
 use tallyproof_sketch::AskOptions;
 
 use crate::{
@@ -64,6 +67,8 @@ impl Due {
 pub(super) struct Asked {
     pub due: Due,
     pub wait: Duration,
+    /// Until the first progress with nine tenths of the hosts that should be running.
+    pub progress: Option<Duration>,
     pub reply: Result<Reply>,
 }
 
@@ -71,6 +76,7 @@ pub(super) struct Asked {
 pub(super) struct Askers {
     clients: Vec<Client>,
     failover: bool,
+    watches_progress: bool,
 }
 
 impl Load {
@@ -125,18 +131,19 @@ impl Load {
 }
 
 impl Askers {
-    pub fn connect(lab: &Lab, failover: bool) -> Result<Self> {
+    pub fn connect(lab: &Lab, failover: bool, watches_progress: bool) -> Result<Self> {
         let client = |querier| lab.client().inspect(|client| client.prefer(querier));
         Ok(Self {
             clients: (0..lab.plan()?.queriers).map(client).collect::<Result<_>>()?,
             failover,
+            watches_progress,
         })
     }
 
     /// One question at each querier, which is not counted.
     pub fn warm_up(&self, probe: &Probe) -> Result<()> {
         let mut replies =
-            (0..self.clients.len()).map(|querier| self.ask(querier, probe, &AskOptions::default()));
+            self.clients.iter().enumerate().map(|at| self.ask(at, probe, &AskOptions::default()));
         let first = replies.next().expect("a fleet has a querier");
         replies.fold(first, Result::or).map(drop)
     }
@@ -151,9 +158,11 @@ impl Askers {
                 let at = due.at;
                 thread::sleep(at.saturating_sub(start.elapsed()));
                 waiting.push(scope.spawn(move || {
-                    let reply = self.ask(number % self.clients.len(), &due.probe, &due.options());
+                    let (reply, progress_at) =
+                        self.ask_and_watch(number % self.clients.len(), &due);
+                    let progress = progress_at.map(|it| it - (start + at));
                     replies.fetch_add(1, Ordering::Relaxed);
-                    Asked { due, wait: start.elapsed() - at, reply }
+                    Asked { due, wait: start.elapsed() - at, progress, reply }
                 }));
                 asked.extend(waiting.extract_if(.., |asker| asker.is_finished()).map(join));
                 if at > told_at + PROGRESS_EVERY {
@@ -168,8 +177,26 @@ impl Askers {
         })
     }
 
-    fn ask(&self, querier: usize, probe: &Probe, options: &AskOptions) -> Result<Reply> {
-        let (client, expression) = (&self.clients[querier], probe.condition.to_string());
+    /// Also gives when nine tenths of the hosts were first shown as heard.
+    fn ask_and_watch(&self, querier: usize, due: &Due) -> (Result<Reply>, Option<Instant>) {
+        let (client, shown_at) = (&self.clients[querier], Arc::new(OnceLock::new()));
+        let noted = Arc::clone(&shown_at);
+        let note = move |Progress { heard, pending, .. }| {
+            if heard > 0 && heard >= 9 * pending {
+                noted.get_or_init(Instant::now);
+            }
+        };
+        let client = if self.watches_progress { &client.watching(note) } else { client };
+        (self.ask((querier, client), &due.probe, &due.options()), shown_at.get().copied())
+    }
+
+    fn ask(
+        &self,
+        (querier, client): (usize, &Client),
+        probe: &Probe,
+        options: &AskOptions,
+    ) -> Result<Reply> {
+        let expression = probe.condition.to_string();
         if self.failover {
             client.ask_with(&expression, options)
         } else {

@@ -91,6 +91,25 @@ fn large_counts_that_are_a_third_short_fail_the_benchmark() {
 }
 
 #[test]
+fn each_answer_has_the_time_to_its_progress_and_what_it_waited_for() {
+    let rig = start();
+    let (file, host) = (rig.dir.path().join("slow.jsonl"), &rig.verified("true")["hosts"][0]);
+    let entry = rig.client().get(&format!("/v1/hosts/{}", text(host))).unwrap();
+    let entry: Value = entry.json().unwrap();
+    let entry =
+        json!({"host": host, "store": entry["store"], "region": entry["region"], "facts": {}});
+    std::fs::write(&file, entry.to_string()).unwrap();
+    // The others are then heard long before the answer.
+    rig.fault(&["slow", "1200", file.to_str().unwrap()]);
+    let (_, report) = bench(&rig, "--mix 20 --questions 3 --patience-ms 2500");
+    assert_eq!(report["statuses"], json!({"verified": 3}));
+    for outcome in list(&report["outcomes"]) {
+        let [progress_s, wait_s] = ["progress_s", "wait_s"].map(|it| outcome[it].as_f64().unwrap());
+        assert!(progress_s < wait_s && outcome["waited_for"].is_string(), "{outcome}");
+    }
+}
+
+#[test]
 fn right_answers_pass_while_facts_change_and_the_facts_are_put_back() {
     let rig = start();
     let (code, report) = bench(&rig, "--mix 20 --burst 3 --burst-every-s 2 --duration-s 8");

@@ -6,6 +6,7 @@ import { fill, h, link } from "../dom.js";
 import { ask } from "../failover.js";
 import { answerView, refusalView } from "../parts/answer.js";
 import { editor } from "../parts/editor.js";
+import { showProgress } from "../parts/progress.js";
 import { periodField } from "../parts/period.js";
 
 export function askPage({ where, by, since_s, answer: id }, left) {
@@ -27,7 +28,7 @@ export function askPage({ where, by, since_s, answer: id }, left) {
   async function show(doing, request, then) {
     [awaited, submit.ariaBusy] = [request, "true"];
     // Clear the old answer, or it would be read as the answer to the new question.
-    fill(result, h("p.card.waiting", doing));
+    fill(result, h("div.card.waiting", doing));
     const [{ value: answer, reason: refusal }] = await Promise.allSettled([request.reply]);
     if (awaited !== request) return;
     [awaited, submit.ariaBusy] = [null, "false"];
@@ -40,7 +41,9 @@ export function askPage({ where, by, since_s, answer: id }, left) {
     const [by, since_s] = [byInput.value.trim(), period.get()];
     // A held Enter key must not ask again and again.
     if (awaited?.where === where && awaited.by === by && awaited.since_s === since_s) return;
-    const reply = ask(where, { group_by: by || null, since_s });
+    const reply = ask(where, { group_by: by || null, since_s }, (progress) => {
+      if (awaited?.reply === reply) showProgress(result.firstElementChild, progress);
+    });
     show("Asking the fleet…", { where, by, since_s, reply }, (answer) => {
       const address = link("ask", answer?.saved ? { answer: answer.id } : { where, by, since_s });
       if (!left.aborted) history.pushState(null, "", address);

@@ -525,9 +525,11 @@ test("a dead or frozen querier is worked around, and with none left there is no 
 
   await lab.fault("kill", "q2", "q3");
   const replies = [];
-  page.on("response", (reply) => {
+  // Each is a stream of events, whose last has the status as its ID.
+  page.on("response", async (reply) => {
     const { "idempotency-key": key } = reply.request().headers();
-    if (key) replies.push(reply.status());
+    const status = key && (await reply.text().catch(() => "")).match(/^id: ?(\d+)$/m);
+    if (status) replies.push(Number(status[1]));
   });
   // A querier that is out of touch rules no host out.
   assert.equal(await ask('patch == "7.2"'), "At least 12 hosts match");
