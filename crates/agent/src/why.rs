@@ -10,8 +10,9 @@ use tallyproof_api::why::{HostVerdict, WhyReport, WhyRequest};
 use tallyproof_daemon::background_fetch::{BackgroundFetch, Caller};
 use tallyproof_facts::{KNOWN, Watcher};
 use tallyproof_net::Waker;
-use tallyproof_protocol::{Agent, Errand};
-use tallyproof_question::{Host, Question};
+use tallyproof_protocol::content::{ContentId, Purpose};
+use tallyproof_protocol::{Agent, Errand, open_lists};
+use tallyproof_question::{Host, Lists, Question};
 
 /// The analyst waits only for seconds.
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
@@ -52,7 +53,9 @@ impl WhyReporter {
             let Some(Owed { sender, attempts }) = request else { continue };
             let sent = sender.poll(|_| {
                 let (host, problems) = (Arc::clone(agent.host()), watcher.problems());
-                move |client: &Client| send(client, digest, &host, &problems)
+                let held = |(id, _)| Some((id, Arc::clone(agent.content().get(&id)?)));
+                let lists = agent.content().in_force(Purpose::REFERENCE).filter_map(held).collect();
+                move |client: &Client| send(client, digest, &host, &lists, &problems)
             });
             match sent {
                 None => {}
@@ -72,18 +75,33 @@ fn send(
     client: &Client,
     digest: u128,
     host: &Host,
+    lists: &BTreeMap<ContentId, Arc<[u8]>>,
     problems: &BTreeMap<&str, String>,
 ) -> Result<()> {
     let route = format!("/v1/why/{digest:032x}");
     let request: WhyRequest = client.get(&route)?.success()?.json()?;
     ensure!(request.digest() == digest, "a querier sent another question than it signed for");
-    let report = report(&request, host, problems).shortened();
+    let lists = open_lists(&request.lists, |id| lists.get(id));
+    let report = report(&request, host, &lists, problems).shortened();
     client.put(&route, &report)?.success().map(drop)
 }
 
 /// `problems` says why each of the agent's own facts is missing, if it is.
-fn report(request: &WhyRequest, host: &Host, problems: &BTreeMap<&str, String>) -> WhyReport {
-    let explain = |it: Question| it.explain(&it.during(host, request.since_s));
+fn report(
+    request: &WhyRequest,
+    host: &Host,
+    lists: Lists<'_>,
+    problems: &BTreeMap<&str, String>,
+) -> WhyReport {
+    let mut hits = Vec::new();
+    let explain = |it: Question| {
+        let host = it.during(host, request.since_s);
+        let outcome = it.explain_with(&host, lists);
+        if outcome == Ok(true) && !lists.is_empty() {
+            hits = it.hits(&host, lists).unwrap_or_default();
+        }
+        outcome
+    };
     let (verdict, cause, detail) = match Question::compile(&request.expression).map(explain) {
         Ok(Ok(true)) => (HostVerdict::Match, None, None),
         Ok(Ok(false)) => (HostVerdict::NoMatch, None, None),
@@ -106,5 +124,5 @@ fn report(request: &WhyRequest, host: &Host, problems: &BTreeMap<&str, String>) 
             (HostVerdict::Failed, Some(cause), Some(error.message))
         }
     };
-    WhyReport { verdict, cause, detail }
+    WhyReport { verdict, cause, detail, hits, more_hits: 0 }
 }

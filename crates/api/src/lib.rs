@@ -15,6 +15,7 @@ pub mod hosts;
 pub mod identity;
 pub mod indicators;
 pub mod keys;
+pub mod lists;
 pub mod monitor;
 pub mod notice;
 pub mod outages;

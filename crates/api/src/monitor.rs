@@ -186,6 +186,10 @@ pub struct Check {
     /// close every night, so that changes no monitor's `health`.
     #[serde(default)]
     pub all_switched_off: bool,
+    /// Whether it is `incomplete` while a list is on its way to hosts. Every version of a feed brings
+    /// that, so it changes no monitor's `health` for five minutes, after which this is false.
+    #[serde(default)]
+    pub awaits_list: bool,
     /// The saved answer. Only a check that causes an event is saved with its evidence.
     pub answer_id: Option<String>,
 }

@@ -16,7 +16,7 @@ mod replay_window;
 mod tuning;
 pub mod wire;
 
-pub use agent::{Agent, Leave, MissingKeys, Silent, Subnet, SweepCache, crowd_delay};
+pub use agent::{Agent, Leave, MissingKeys, Silent, Subnet, SweepCache, crowd_delay, open_lists};
 pub use node::{Datagram, MAX_DATAGRAM_BYTES, Node, Outbox, Time};
 pub use querier::{
     Collected, Cores, EarlierMatches, Event, FlowHealth, Gaps, Health, LATE_WITHIN, LastHeard,

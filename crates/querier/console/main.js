@@ -11,6 +11,7 @@ import { fleetPage } from "./pages/fleet.js";
 import { historyPage } from "./pages/history.js";
 import { hostPage } from "./pages/host.js";
 import { indicatorsPage } from "./pages/indicators.js";
+import { listsPage } from "./pages/lists.js";
 import { monitorsPage } from "./pages/monitors.js";
 import { outagesPage } from "./pages/outages.js";
 import { signInPage } from "./pages/sign-in.js";
@@ -24,6 +25,7 @@ const PAGES = new Map([
   ["watch", { title: "Watch", render: watchPage }],
   ["monitors", { title: "Monitors", render: monitorsPage }],
   ["history", { title: "History", render: historyPage }],
+  ["lists", { title: "Lists", render: listsPage }],
   ["indicators", { title: "Indicators", render: indicatorsPage }],
   ["fleet", { title: "Fleet", render: fleetPage }],
   ["outages", { title: "Outages", render: outagesPage }],

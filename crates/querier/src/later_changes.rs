@@ -14,6 +14,7 @@ use crate::fleet::edits::{Pending, Queued};
 use crate::fleet::history;
 use crate::fleet::keys::{self, Salted};
 use crate::fleet::registry::Numbered;
+use crate::lists::{LAST_CHANGE, LISTS};
 use crate::monitors::owners::NEWEST;
 use crate::monitors::stored::{
     CHECKS, CLEARED, DEFINITIONS, EVENTS, EXCUSED, MATCHES, OUTBOX, STATES, WAIVED,
@@ -56,7 +57,8 @@ pub fn judge(write: &LaterWrite) -> Replay {
         | (MATCHES | EXCUSED | CLEARED | WAIVED | CHECKS | EVENTS | OUTBOX, None) => {
             Replay::IfUnchanged
         }
-        (CONTENT | CONTENT_BYTES, _) => Replay::IfUnchanged,
+        (CONTENT | CONTENT_BYTES | LISTS, _) => Replay::IfUnchanged,
+        (table, _) if table == LAST_CHANGE.0 => Replay::IfUnchanged,
         (CONTENT_VERSION, _) => Replay::Along,
         (table, _) if table == NEWEST.0 => Replay::IfUnchanged,
         _ => Replay::Never,

@@ -6,6 +6,7 @@
 //! - `monitors`: questions on a schedule, and their webhooks
 //! - `asking`: from a question to its saved answer
 //! - `content`: what every host is handed
+//! - `lists`: what questions look values up in
 //! - `indicators`: what hosts scan for
 //! - `fleet`: who is enrolled, and who is on
 //! - `access`: who may do what
@@ -23,6 +24,7 @@ mod http;
 mod indicators;
 mod known_paths;
 mod later_changes;
+mod lists;
 mod metrics;
 mod monitors;
 mod names;

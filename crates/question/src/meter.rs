@@ -10,6 +10,9 @@ use crate::error::{Failure, Outcome};
 
 /// A step is meant to take 10 ns or so. The `worst_questions` example checks the total.
 pub const MAX_STEPS: usize = 200_000;
+/// A search of a list costs as much as several comparisons, and a host must be able to look up all
+/// of its connections.
+const LIST_STEPS_PER_STEP: usize = 3;
 /// The arena doubles as it grows, so it may reserve up to four times this.
 const MAX_SCRATCH_BYTES: usize = 2 << 20;
 /// For copying and comparing, which the processor does many bytes at a time.
@@ -19,6 +22,8 @@ const BULK_BYTES_PER_STEP: usize = 32;
 pub struct Meter {
     steps_left: Cell<usize>,
     bytes_left: Cell<usize>,
+    /// Further steps, which only searches of lists can use.
+    list_steps_left: Cell<usize>,
     scratch: Bump,
 }
 
@@ -30,13 +35,15 @@ impl Meter {
     pub fn for_host(host: &Host) -> Self {
         let [steps_left, bytes_left] =
             [MAX_STEPS, MAX_SCRATCH_BYTES].map(|it| Cell::new(it + host.more_steps()));
-        Self { steps_left, bytes_left, scratch: Bump::new() }
+        let list_steps_left = Cell::new(LIST_STEPS_PER_STEP * steps_left.get());
+        Self { steps_left, bytes_left, list_steps_left, scratch: Bump::new() }
     }
 
     pub fn with_at_most(steps: usize) -> Self {
         Self {
             steps_left: Cell::new(steps.min(MAX_STEPS)),
             bytes_left: Cell::new(MAX_SCRATCH_BYTES),
+            list_steps_left: Cell::new(0),
             scratch: Bump::new(),
         }
     }
@@ -50,6 +57,12 @@ impl Meter {
         let left = self.steps_left.get().saturating_sub(steps);
         self.steps_left.set(left);
         if left == 0 { Err(Failure::OverBudget) } else { Ok(()) }
+    }
+
+    pub fn spend_on_list(&self, steps: usize) -> Outcome<'static, ()> {
+        let covered = steps.min(self.list_steps_left.get());
+        self.list_steps_left.update(|left| left - covered);
+        self.spend(steps - covered)
     }
 
     /// Pays for comparing this many bytes.

@@ -307,12 +307,12 @@ fn the_same_entries_in_any_order_and_spelling_are_the_same_bytes_and_can_be_read
 }
 
 #[test]
-fn thousands_of_connections_can_be_looked_up_in_the_largest_list() {
+fn as_many_connections_as_a_host_reports_can_be_looked_up_in_the_largest_list() {
     let address = |n: u32| Ipv4Addr::from(n.wrapping_mul(2_654_435_761)).to_string();
     let entries = Vec::from_iter((0..MAX_ENTRIES as u32).map(address));
     for (last, expected) in [(199_999, true), (200_000, false)] {
         let rows =
-            Vec::from_iter((300_000..305_000).chain([last]).map(|n| json!({"a": address(n)})));
+            Vec::from_iter((300_000..310_000).chain([last]).map(|n| json!({"a": address(n)})));
         assert_eq!(
             ask(Addresses, &entries, "c.exists(c, c.a in lists.l)", json!({"c": rows})),
             Ok(expected)

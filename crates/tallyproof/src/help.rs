@@ -6,7 +6,10 @@ use clap::Command;
 
 /// Every command that is not hidden, under who uses it.
 pub const GROUPS: [(&str, &[&str]); 5] = [
-    ("For analysts", &["ask", "watch", "answer", "verify", "monitor", "indicator", "follow"]),
+    (
+        "For analysts",
+        &["ask", "watch", "answer", "verify", "monitor", "list", "indicator", "follow"],
+    ),
     (
         "For operators",
         &["init", "host", "store", "relay", "querier", "settings", "keys", "ledger", "restore"],

@@ -357,7 +357,9 @@ impl Client {
                 .http
                 .configure_request(request.clone())
                 .max_idle_age(max_idle_age)
-                .timeout_send_body(Some(timeout))
+                .timeout_send_body(Some(
+                    timeout + crate::lists::upload_time(request.method().as_str(), path),
+                ))
                 .timeout_recv_response(Some(timeout))
                 .timeout_recv_body(Some(if is_download { DOWNLOAD_TIMEOUT } else { timeout }))
                 .build();

@@ -31,7 +31,7 @@ static FILE_HASH: LazyLock<Regex> = LazyLock::new(|| {
 
 /// Keys under which feeds list other things to look for.
 static OTHER_KEY: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"(?i)^$|(?:^|_)(?:ip(?:v[46])?|address(?:e)?|domain|host(?:name)?|url|path|ioc)s?$")
+    Regex::new(r"(?i)^$|(?:^|_)(?:ip(?:v[46])?|(?:ip)?address(?:e)?|domain|host(?:name)?|fqdn|cidr|ur[li]|path|ioc|indicator|value)s?$")
         .expect("it is a constant")
 });
 
@@ -54,6 +54,10 @@ fn collect(value: &Value, key: &str, entries: &mut Vec<Entry>) {
             entries.push(Entry::new(Kind::Labelled(key.into()), text));
         }
         Value::String(text) => {
+            // A link or a domain may have a digest in it.
+            if OTHER_KEY.is_match(key) && text.contains('.') {
+                entries.push(Entry::new(Kind::Labelled(key.into()), text));
+            }
             // Under other keys, a run of hex digits is as likely to be an ID.
             let is_sure =
                 |it: &Entry| it.kind != Kind::DamagedHash || key.is_empty() || holds_hashes(key);
@@ -99,15 +103,30 @@ fn collect_object(object: &Map<String, Value>, entries: &mut Vec<Entry>) {
     }
 }
 
-/// A feed may be a map from each hash to what is known of it.
+/// A feed may be a map from each entry to what is known of it.
 fn collect_member((key, value): (&String, &Value), entries: &mut Vec<Entry>) {
     let mut named = digests_in(key, None);
     named.retain(|it| it.kind == Kind::Hash);
+    named.extend(key.contains('.').then(|| Entry::new(Kind::Labelled(String::new()), key)));
     if value.as_object().is_some_and(is_withdrawn) {
         named.iter_mut().for_each(|it| it.kind = Kind::Withdrawn);
     }
     entries.append(&mut named);
+    let first = entries.len();
     collect(value, key, entries);
+    // STIX lists its sources so.
+    if key == "external_references" {
+        let labelled =
+            entries[first..].iter_mut().filter(|it| matches!(it.kind, Kind::Labelled(_)));
+        labelled.for_each(|it| it.kind = Kind::Mentioned);
+    }
+}
+
+/// Whether a key says no more of its value than that it is to be looked for.
+pub fn may_hold_anything(key: &str) -> bool {
+    let key = key.to_lowercase();
+    let is_general = |word| key.trim_end_matches('s').rsplit('_').next() == Some(word);
+    ["", "ioc", "indicator", "value"].into_iter().any(is_general)
 }
 
 fn holds_hashes(key: &str) -> bool {

@@ -2,16 +2,22 @@
 //!
 //! [`Feed::read`] finds every entry and says what kind it is. A caller takes the kind that it wants,
 //! and gets a sentence about all the rest, so that nothing is dropped unsaid.
+//! [`FeedLists::read`] takes the addresses and domains too.
 
 mod json;
+mod lists;
+mod network;
+mod rows;
 mod text;
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Result, bail, ensure};
 use serde::Serialize;
 use utoipa::ToSchema;
 
+pub use self::lists::{FeedList, FeedLists, MAX_FILE_BYTES, Wanted};
 use crate::indicator::start_of;
 
 pub const MAX_FEED_BYTES: usize = 16 << 20;
@@ -36,6 +42,16 @@ enum Kind {
     Hash,
     /// It was meant as one, and has lost or gained digits.
     DamagedHash,
+    /// These three are in their usual spellings.
+    Address,
+    Domain,
+    HostOfLink,
+    DamagedAddress,
+    DamagedDomain,
+    /// A link to a page on a site that everyone uses.
+    OnSharedSite,
+    /// An address or a domain that the feed does not seem to warn of.
+    Mentioned,
     /// What the feed marks as revoked or not for detection, or has commented out.
     Withdrawn,
     /// Anything else, by the feed's own word for it.
@@ -55,53 +71,73 @@ pub struct Taken {
 
 impl Feed {
     pub fn read(bytes: &[u8]) -> Result<Self> {
-        ensure!(bytes.len() <= MAX_FEED_BYTES, "a feed may have {} MiB", MAX_FEED_BYTES >> 20);
-        let text = encoding_rs::UTF_8.decode(bytes).0;
-        ensure!(
-            !text.contains('\0'),
-            "this is not text: unpack it, or save it as text or CSV in UTF-8"
-        );
+        let text = as_text(bytes, MAX_FEED_BYTES)?;
         let entries =
             if json::is_json(&text) { json::entries(&text)? } else { text::entries(&text) };
         Ok(Self { entries })
     }
 
     /// It fails if a hash is damaged, since the file that was meant would pass for clean.
-    pub fn hashes(self) -> Result<Taken> {
+    pub fn hashes(mut self) -> Result<Taken> {
         if let Some(damaged) = self.entries.iter().find(|it| it.kind == Kind::DamagedHash) {
             bail!(
                 "{} is not a hash: give SHA-256, SHA-1 or MD5, as 64, 40 or 32 hex digits",
                 damaged.quoted()
             );
         }
-        let taken = self.take(&Kind::Hash);
+        let hashes = self.entries.extract_if(.., |it| it.kind == Kind::Hash);
+        let values = each_once(hashes.map(|it| it.value).collect());
+        let left_out = self.left_out();
         ensure!(
-            !taken.values.is_empty(),
+            !values.is_empty(),
             "there is no file's SHA-256, SHA-1 or MD5 in it. {}",
-            taken.left_out.join(" ")
+            left_out.join(" ")
         );
-        Ok(taken)
+        Ok(Taken { values, left_out })
     }
 
-    fn take(self, wanted: &Kind) -> Taken {
-        let (mut values, mut seen) = (Vec::new(), HashSet::new());
+    /// A sentence for each kind of entry that has not been taken.
+    fn left_out(self) -> Vec<String> {
         let mut others = BTreeMap::<_, Vec<_>>::new();
         for entry in self.entries {
-            if entry.kind != *wanted {
-                let is_named = others.len() < MAX_KINDS_NAMED || others.contains_key(&entry.kind);
-                let kind = if is_named { entry.kind.clone() } else { Kind::Text };
-                others.entry(kind).or_default().push(entry);
-            } else if seen.insert(entry.value.clone()) {
-                values.push(entry.value);
-            }
+            let is_named = others.len() < MAX_KINDS_NAMED
+                || others.contains_key(&entry.kind)
+                || !matches!(entry.kind, Kind::Labelled(_));
+            let kind = if is_named { entry.kind.clone() } else { Kind::Text };
+            others.entry(kind).or_default().push(entry);
         }
-        Taken { values, left_out: others.iter().map(|(kind, all)| left_out(kind, all)).collect() }
+        others.iter().map(|(kind, all)| left_out(kind, all)).collect()
     }
+}
+
+fn as_text(bytes: &[u8], most_bytes: usize) -> Result<Cow<'_, str>> {
+    ensure!(bytes.len() <= most_bytes, "a feed may have {} MiB", most_bytes >> 20);
+    let text = encoding_rs::UTF_8.decode(bytes).0;
+    ensure!(
+        !text.contains('\0'),
+        "this is not text: unpack it, or save it as text or CSV in UTF-8"
+    );
+    Ok(text)
+}
+
+fn each_once(mut values: Vec<String>) -> Vec<String> {
+    let mut seen = HashSet::new();
+    values.retain(|it| seen.insert(it.clone()));
+    values
 }
 
 fn left_out(kind: &Kind, entries: &[Entry]) -> String {
     let what = match kind {
-        Kind::Hash | Kind::DamagedHash => "with a file's hash".into(),
+        Kind::DamagedHash | Kind::DamagedAddress | Kind::DamagedDomain => {
+            "with damage, so what was meant is not looked for".into()
+        }
+        Kind::Hash => "with a file's hash".into(),
+        Kind::Address => "with an address".into(),
+        Kind::Domain | Kind::HostOfLink => "with a domain".into(),
+        Kind::OnSharedSite => {
+            "on a site that everyone uses, since hosts know no link's path".into()
+        }
+        Kind::Mentioned => "mentioned in passing, such as a source or a file's name".into(),
         Kind::Withdrawn => "revoked, commented out or not for detection".into(),
         Kind::Labelled(label) => format!("of the kind {:?}", start_of(label)),
         Kind::Text => "with nothing to look for".into(),

@@ -68,14 +68,9 @@ enum Column {
 
 pub fn entries(text: &str) -> Vec<Entry> {
     let (mut entries, mut heading) = (Vec::new(), None::<Heading>);
-    for (at, line) in text.replace("\r\n", "\n").split(['\r', '\n']).enumerate() {
+    for (number, line) in lines(text) {
         let (mut found, trimmed) = (digests_in(line, None), line.trim());
-        // A row whose first cell is empty starts as a comment does.
-        let is_row = heading.as_ref().is_some_and(|it| it.delimiter == b';');
-        if trimmed.starts_with('#')
-            || trimmed.starts_with("//")
-            || trimmed.starts_with(';') && !is_row
-        {
+        if is_comment(line, heading.as_ref().map(|it| it.delimiter)) {
             heading = Heading::of(line).filter(|_| found.is_empty()).or(heading);
             found.iter_mut().for_each(|it| it.kind = Kind::Withdrawn);
         } else if found.is_empty() {
@@ -88,9 +83,32 @@ pub fn entries(text: &str) -> Vec<Entry> {
                 found = in_row(columns, &cells, found);
             }
         }
-        entries.extend(found.into_iter().map(|it| Entry { line: Some(at + 1), ..it }));
+        entries.extend(found.into_iter().map(|it| Entry { line: Some(number), ..it }));
     }
     entries
+}
+
+/// Each line and its number, whatever ends it.
+pub fn lines(text: &str) -> impl Iterator<Item = (usize, &str)> {
+    (1..).zip(text.lines().flat_map(|it| it.split('\r')))
+}
+
+/// `delimiter` is that of the table that the line is in.
+pub fn is_comment(line: &str, delimiter: Option<u8>) -> bool {
+    let line = line.trim_start();
+    // A row whose first cell is empty starts as a comment does.
+    line.starts_with('#')
+        || line.starts_with("//")
+        || line.starts_with(';') && delimiter != Some(b';')
+}
+
+pub fn without_invisibles(text: &str) -> String {
+    text.replace(['\u{ad}', '\u{200b}', '\u{200c}', '\u{200d}', '\u{2060}', '\u{feff}'], "")
+}
+
+pub fn delimiter_of(line: &str) -> u8 {
+    let count = |it: &u8| line.matches(char::from(*it)).count();
+    [b',', b';', b'\t', b'|'].into_iter().max_by_key(count).unwrap_or(b',')
 }
 
 /// What `found` in a whole row becomes, now that its columns are known.
@@ -116,8 +134,7 @@ pub fn other_label(text: &str) -> Option<String> {
 
 /// Everything in `text` that has the form of a digest. `label` is that of its column or key.
 pub fn digests_in(text: &str, label: Option<&str>) -> Vec<Entry> {
-    let text =
-        text.replace(['\u{ad}', '\u{200b}', '\u{200c}', '\u{200d}', '\u{2060}', '\u{feff}'], "");
+    let text = without_invisibles(text);
     let text = IN_PAIRS.replace_all(&text, |it: &Captures| it[0].replace([':', ' ', '-'], ""));
     let text = AFTER_ESCAPE.replace_all(&text, " $1");
     let (mut entries, mut done) = (Vec::new(), 0);
@@ -172,9 +189,7 @@ impl Heading {
         if other_label(line).is_none() && !FILE_LABEL.is_match(line) {
             return None;
         }
-        let delimiter = [b',', b';', b'\t', b'|']
-            .into_iter()
-            .max_by_key(|it| line.matches(char::from(*it)).count())?;
+        let delimiter = delimiter_of(line);
         let cells = cells(line, delimiter);
         let names = Vec::from_iter(cells.iter().map(|it| it.trim_matches(['#', '"', ' ', '\t'])));
         let is_name = |it: &&str| !it.starts_with(|it: char| it.is_ascii_digit());
@@ -205,7 +220,12 @@ impl Column {
     }
 }
 
-fn cells(line: &str, delimiter: u8) -> csv::StringRecord {
+pub fn cells(line: &str, delimiter: u8) -> csv::StringRecord {
+    // Making a reader takes longer than all else that is done to a line.
+    let parts = line.split(char::from(delimiter));
+    if parts.clone().all(|it| it.matches('"').count() % 2 == 0) {
+        return parts.map(|it| it.trim_matches('"')).collect();
+    }
     let mut reader = csv::ReaderBuilder::new();
     reader.delimiter(delimiter).has_headers(false).buffer_capacity(line.len() + 1);
     reader.from_reader(line.as_bytes()).into_records().flatten().next().unwrap_or_default()

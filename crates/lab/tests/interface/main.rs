@@ -14,6 +14,7 @@ mod late;
 mod ledger;
 mod lifecycle;
 mod links;
+mod lists;
 mod monitors;
 mod presence;
 mod progress;

@@ -1,10 +1,11 @@
-use std::{cell::RefCell, collections::VecDeque, rc::Rc};
+use std::{cell::RefCell, collections::VecDeque, rc::Rc, sync::Arc};
 
-use tallyproof_question::{Host, Question};
+use tallyproof_question::{EvalError, Host, Question, list::List};
 use tallyproof_registry::PublicKey;
-use tallyproof_sketch::{GroupValue, Serial, Verdict, Verdicts};
+use tallyproof_sketch::{GroupValue, ListVersion, Serial, Verdict, Verdicts};
 
 use super::{MAX_OPEN_SWEEPS, keyring::Keyring};
+use crate::content::{ContentId, Holdings};
 use crate::wire::{Definitions, Errand, Hint, QuestionText, SignedSweep, SweepId};
 
 /// Checks, decrypts and compiles sweeps.
@@ -72,10 +73,18 @@ impl SweepCache {
     }
 }
 
+/// Those of a question's lists that are `held`, in just the versions that it names.
+pub fn open_lists<'a>(
+    versions: &'a [ListVersion],
+    held: impl Fn(&ContentId) -> Option<&'a Arc<[u8]>>,
+) -> Vec<(&'a str, List<'a>)> {
+    versions.iter().filter_map(|it| Some((&*it.name, List::open(held(&it.digest)?)?))).collect()
+}
+
 impl OpenedSweep {
     pub fn evaluate(
         &self,
-        host: &Host,
+        (host, content): (&Host, &Holdings),
         keyring: &Keyring,
         definitions: Option<&Definitions>,
         may_be_a_clone: bool,
@@ -90,9 +99,13 @@ impl OpenedSweep {
             let may_deny =
                 !may_be_a_clone || matches!(text.prompt.errand, Some(Errand::CheckKey(_)));
             let since_s = text.prompt.options.since_s;
-            let holds = question.and_then(|it| it.evaluate(&it.during(host, since_s)).ok());
-            let holds = holds.filter(|&it| it || may_deny);
-            holds.map_or(Verdict::Error, |it| if it { Verdict::Match } else { Verdict::NoMatch })
+            let lists = open_lists(&text.prompt.options.lists, |id| content.get(id));
+            match question.map(|it| it.evaluate_with(&it.during(host, since_s), &lists)) {
+                Some(Ok(true)) => Verdict::Match,
+                Some(Ok(false)) if may_deny => Verdict::NoMatch,
+                Some(Err(EvalError::MissingList(_))) => Verdict::Lacking,
+                _ => Verdict::Error,
+            }
         };
         let verdict_on = |(at, text): (usize, &QuestionText)| match self.questions.get(at) {
             Some(question) => verdict(question, text),
@@ -109,13 +122,14 @@ impl OpenedSweep {
     pub fn group_value(
         &self,
         query: usize,
-        host: &Host,
+        (host, content): (&Host, &Holdings),
         definitions: Option<&Definitions>,
     ) -> Option<GroupValue> {
         self.texts[query].means(definitions)[1].then_some(())?;
         let grouping = self.groupings[query].as_ref()?;
         let host = grouping.during(host, self.texts[query].prompt.options.since_s);
-        let json = grouping.value_as_json(&host, GroupValue::BYTES);
+        let lists = open_lists(&self.texts[query].prompt.options.lists, |id| content.get(id));
+        let json = grouping.value_as_json_with(&host, &lists, GroupValue::BYTES);
         Some(GroupValue::new(&json.ok()?))
     }
 }

@@ -31,7 +31,7 @@ use self::{
     uplink::Uplink,
 };
 pub use self::{
-    cache::SweepCache,
+    cache::{SweepCache, open_lists},
     keyring::MissingKeys,
     run::{Leave, Silent},
     segment::Subnet,
@@ -572,8 +572,12 @@ impl Agent {
             self.collections.retain(|collection| collection.sweep != expired);
         }
         let definitions = self.definitions.as_deref();
-        let verdicts =
-            opened.evaluate(&self.host, &self.keyring, definitions, self.may_be_a_clone(now));
+        let verdicts = opened.evaluate(
+            (&self.host, &self.content),
+            &self.keyring,
+            definitions,
+            self.may_be_a_clone(now),
+        );
         let host = opened.has_groups().then(|| (Arc::clone(&self.host), self.definitions.clone()));
         let (polls, signed, receipts, witnesses) = Default::default();
         let opened_at = now;
@@ -632,7 +636,7 @@ impl Agent {
         let (digest, verdict) = (opened.signed.query(query)?.digest(), verdicts.get(query.into()));
         // A decoy also computes its group value, so that reply times do not reveal who matched.
         let value = host.as_ref().and_then(|(host, definitions)| {
-            opened.group_value(query.into(), host, definitions.as_deref())
+            opened.group_value(query.into(), (host, &self.content), definitions.as_deref())
         });
         let value = value.filter(|_| verdict == Verdict::Match).unwrap_or(GroupValue::EMPTY);
         let opening = Opening::new(&self.keys(open)?.keys.agent_secret, &digest, verdict);

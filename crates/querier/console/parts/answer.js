@@ -7,6 +7,7 @@ import * as explain from "../explain.js";
 import sentences from "../sentences.js";
 import { fixButton, slip } from "./editor.js";
 import { groupsView } from "./groups.js";
+import { hitsView } from "./hits.js";
 import { hostLink, hostsView, nameList } from "./hosts.js";
 import { lateView } from "./late.js";
 import { periodBadge } from "./period.js";
@@ -41,6 +42,7 @@ export function answerView(answer, reword, regroup) {
     ),
     answer.saved && answer.unheard_count > 0 && lateView(answer),
     groupsView(answer),
+    hitsView(answer),
     trouble(answer),
     answer.hosts.length > 0 && hostsView(answer),
     hasLists(answer) && listsView(answer),

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use tallyproof_api::period;
 use tallyproof_ledger::{Keyed, Ledger, Record, Saved, Summary, Unavailable};
 use tallyproof_protocol::Prompt;
+use tallyproof_protocol::wire::Sweep;
 use tallyproof_question::{MAX_EXPRESSION_BYTES, Question, lint};
 use tallyproof_sketch::{Answer, Status};
 use tokio::sync::Mutex;
@@ -20,6 +21,7 @@ use tokio::time::timeout_at;
 use super::admission::Admission;
 use super::sweeper::{Counted, Sweeper};
 use crate::indicators;
+use crate::lists::Pinned;
 use crate::metrics::Metrics;
 use crate::overlay::{Asker, WatchId};
 use crate::refusal::Refusal;
@@ -134,17 +136,18 @@ impl Pipeline {
                 }
                 counted
             }
-            () = &mut syncing => collecting.await,
+            _ = &mut syncing => collecting.await,
         }
     }
 
     /// Questions share syncs, or a burst would open a connection to the leader for each.
-    async fn sync_since(&self, since: Instant, deadline: Instant) {
+    async fn sync_since(&self, since: Instant, deadline: Instant) -> bool {
         let mut synced = self.synced.lock().await;
         let began = Instant::now();
         if *synced < Some(since) && self.ledger.sync(deadline).await.is_ok() {
             *synced = Some(began);
         }
+        *synced >= Some(since)
     }
 
     pub async fn collect(&self, request: &Request) -> Result<Counted, Refusal> {
@@ -166,12 +169,13 @@ impl Pipeline {
         for question in &questions {
             indicators::check(&self.ledger, question).await?;
         }
+        let (prompt, lists) = self.with_lists(request, &questions).await?;
         let facts_age_s = tallyproof_facts::max_age_s(questions.iter().flat_map(Question::facts));
         let kept = KEPT_FOR_SAVING.min(allowed / 5);
         // A busy leader's reply may take most of the time for saving, since none is left to ask again.
         let times = (request.deadline - kept, request.deadline - kept / 4);
         // On the heap, since it is large, and the futures that hold it are copied on the stack.
-        let asked = Box::pin(self.sweeper.count(&request.prompt, asker, times));
+        let asked = Box::pin(self.sweeper.count(&prompt, asker, times));
         let mut counted = timeout_at(request.deadline.into(), asked).await.map_err(|_| {
             Refusal::unavailable("this querier is too busy to answer: ask another")
         })??;
@@ -183,7 +187,30 @@ impl Pipeline {
         answer.warnings.extend(no_period.map(Into::into));
         answer.warnings.extend(indicators::warning(answer));
         answer.scanned = indicators::scanned(&self.ledger, &questions);
+        answer.scanned.extend(lists.sentences());
+        answer.warnings.extend(lists.warnings);
         Ok(counted)
+    }
+
+    /// The prompt, with the newest version of each list that it reads.
+    async fn with_lists(
+        &self,
+        request: &Request,
+        questions: &[Question],
+    ) -> Result<(Prompt, Pinned), Refusal> {
+        let catch_up = async {
+            let synced = self.sync_since(request.received, request.halfway());
+            timeout_at(request.halfway().into(), synced).await.unwrap_or(false)
+        };
+        let lists = Pinned::newest(&self.ledger, questions, Box::pin(catch_up)).await?;
+        let mut prompt = request.prompt.clone();
+        prompt.options.lists = lists.versions();
+        if !prompt.options.lists.is_empty() && !Sweep::can_carry(&[&prompt]) {
+            return Err(Refusal::bad_request(
+                "the question is too long for so many lists: ask it in parts",
+            ));
+        }
+        Ok((prompt, lists))
     }
 
     pub async fn save(&self, request: &Request, counted: Counted) -> Result<Bytes, Refusal> {

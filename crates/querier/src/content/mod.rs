@@ -5,6 +5,5 @@ mod rows;
 mod stock;
 
 pub use self::pace::Downloader;
-#[expect(unused_imports, reason = "lists are about to use them")]
-pub use self::rows::{put, read, remove, replace};
+pub use self::rows::{read, remove, replace};
 pub use self::stock::Content;

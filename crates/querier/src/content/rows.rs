@@ -1,7 +1,6 @@
 //! Items in the ledger. Whatever is put here is handed to every host, until it is removed.
 //!
 //! These read the local copy, so the caller should sync the ledger first.
-#![allow(dead_code, reason = "lists are about to use them")]
 
 use tallyproof_ledger::{Change, Ledger};
 use tallyproof_protocol::content::{
@@ -13,12 +12,8 @@ use crate::tables::{self, CONTENT, CONTENT_BYTES, CONTENT_VERSION, INDICATOR_VER
 
 const VERSION_KEY: &str = "version";
 
-/// Adds an item to `change`, unless hosts have no room for it.
-pub fn put(ledger: &Ledger, change: Change, bytes: &[u8]) -> Result<Change, Refusal> {
-    replace(ledger, change, None, bytes)
-}
-
-/// Like [`put`], but also removes `old`, whose room counts as free.
+/// Adds an item to `change`, unless hosts have no room for it. It also removes `old`, whose room counts
+/// as free.
 pub fn replace(
     ledger: &Ledger,
     mut change: Change,

@@ -45,7 +45,7 @@ use crate::blocking::run_queued;
 use crate::deadlines::ledger_deadline;
 use crate::fleet::registry::Fleet;
 use crate::refusal::Refusal;
-use crate::{indicators, tables};
+use crate::{indicators, lists, tables};
 
 const MAX_EVERY_S: u32 = 7 * 24 * 3600;
 
@@ -60,6 +60,7 @@ pub async fn set(
 ) -> Result<Monitor, Refusal> {
     let question = Question::compile(&new.expression)?;
     indicators::check(ledger, &question).await?;
+    lists::check(ledger, &question).await?;
     if !(1..=MAX_EVERY_S).contains(&new.every_s) {
         return Err(Refusal::bad_request(format!("`every_s` must be from 1 to {MAX_EVERY_S}")));
     }

@@ -5,7 +5,7 @@
 //! clearing, and can fire again. It recovers when they and the awaited hosts are at most `above`.
 //! Until then it calls whenever a host starts to match, and whenever the outbreak has doubled.
 
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tallyproof_api::monitor::{AlarmState, Check, EventType, Health};
 use tallyproof_ledger::Revision;
@@ -18,6 +18,9 @@ const CONFIRM_WITHIN_S: u32 = 30;
 /// A monitor that is clearing is checked at least this often. A daily one would otherwise never hear
 /// the stores that are closed at its hour.
 const CLEARING_EVERY_S: u32 = 600;
+
+/// A list that hosts lack for longer is being withheld, or changes too often to be of use.
+const LIST_ARRIVES_WITHIN: SignedDuration = SignedDuration::from_mins(5);
 
 /// An outbreak has spread when it is this many times its `least_size`.
 const SPREAD: u64 = 2;
@@ -41,6 +44,8 @@ pub struct State {
     pub is_first_check: bool,
     pub health: Health,
     pub last_check: Option<Check>,
+    /// Since when every check has been `incomplete` with hosts that lack a list.
+    pub lacking_since: Option<Timestamp>,
     /// The revision of the definition that the last check used.
     pub checked_revision: Revision,
     /// How many checks there have been, which is also the next check's number.
@@ -76,7 +81,10 @@ impl State {
             Some(_) => is_clear(last, above),
             None => self.firing_since.is_some() && has_fallen(last, above),
         };
-        let is_owed = may_move_on || self.is_doubted_by(last) || last.status == Status::Refused;
+        let is_owed = may_move_on
+            || last.awaits_list
+            || self.is_doubted_by(last)
+            || last.status == Status::Refused;
         let period_s = match self.clearing_since {
             _ if is_owed => every_s.min(CONFIRM_WITHIN_S),
             Some(_) => every_s.min(CLEARING_EVERY_S),
@@ -88,7 +96,7 @@ impl State {
 
     /// Whether another check like this one would change the monitor's health.
     pub fn is_doubted_by(&self, check: &Check) -> bool {
-        check.health() != self.health && !check.all_switched_off
+        check.health() != self.health && !is_routine(check)
     }
 
     /// A question is not shown as healthy before it has once been verified, although the event
@@ -100,9 +108,12 @@ impl State {
 
     /// Takes in a check, and returns the events that it causes. A monitor that is firing fires again
     /// unless it `has_told` of that.
-    pub fn update(&mut self, check: Check, above: u32, has_told: bool) -> Vec<EventType> {
+    pub fn update(&mut self, mut check: Check, above: u32, has_told: bool) -> Vec<EventType> {
+        self.lacking_since =
+            check.awaits_list.then(|| self.lacking_since.map_or(check.at, |it| it.min(check.at)));
+        self.limit_wait_for_list(&mut check);
         let mut events = self.update_alarm(&check, above, has_told);
-        let before = self.last_check.as_ref().filter(|it| !it.all_switched_off);
+        let before = self.last_check.as_ref().filter(|it| !is_routine(it));
 
         // Alternating suspect and refused answers also confirm that the monitor is no longer
         // verified.
@@ -111,7 +122,7 @@ impl State {
             _ => before.health() == check.health(),
         });
         let is_owed = self.owes_health && self.health != Health::Verified;
-        if is_confirmed && !check.all_switched_off && (check.health() != self.health || is_owed) {
+        if is_confirmed && !is_routine(&check) && (check.health() != self.health || is_owed) {
             (self.health, self.owes_health) = (check.health(), false);
             if self.health != Health::Verified {
                 self.last_trouble = Some(self.events + events.len() as u64);
@@ -126,9 +137,15 @@ impl State {
         events
     }
 
+    fn limit_wait_for_list(&self, check: &mut Check) {
+        let is_recent = |since| check.at.duration_since(since) < LIST_ARRIVES_WITHIN;
+        check.awaits_list &= self.lacking_since.is_some_and(is_recent);
+    }
+
     /// Takes the last check again, with what late verdicts add. That can raise an alarm, but it is
     /// not a second check, and so confirms nothing.
-    pub fn amend(&mut self, check: Check, above: u32, has_told: bool) -> Vec<EventType> {
+    pub fn amend(&mut self, mut check: Check, above: u32, has_told: bool) -> Vec<EventType> {
+        self.limit_wait_for_list(&mut check);
         self.last_check = None;
         let events = self.update_alarm(&check, above, has_told);
         self.last_check = Some(check);
@@ -192,6 +209,7 @@ pub fn answered(at: Timestamp, answer: &Answer, unconfirmed: u64) -> Check {
         unconfirmed,
         // The answer may be older than a match's entry in the registry.
         at_most: count.map(|count| most.max(count + unconfirmed)),
+        awaits_list: answer.status == Status::Incomplete && answer.lacking_count > 0,
         all_switched_off: answer.reason.as_deref() == Some(ALL_SWITCHED_OFF)
             && answer.in_scope.is_some_and(|it| it.switched_off > 0),
         ..Check::default()
@@ -200,6 +218,11 @@ pub fn answered(at: Timestamp, answer: &Answer, unconfirmed: u64) -> Check {
 
 pub fn refused(at: Timestamp, reason: String) -> Check {
     Check { at, status: Status::Refused, reason: Some(reason), ..Check::default() }
+}
+
+/// Whether it is `incomplete` for a reason that passes by itself.
+fn is_routine(check: &Check) -> bool {
+    check.all_switched_off || check.awaits_list
 }
 
 /// Whether an alarm was open, and its known matches were too few to fire.
@@ -240,6 +263,30 @@ mod tests {
         let caused =
             |(at, check)| state.update(check, above, true).into_iter().map(move |it| (at, it));
         checks.into_iter().enumerate().flat_map(caused).collect()
+    }
+
+    #[test]
+    fn a_list_on_its_way_stops_a_monitor_only_after_five_minutes() {
+        let mut state = State::default();
+        let mut check = |second, awaits_list| {
+            let at = Timestamp::from_second(second).unwrap();
+            let status = if awaits_list { Status::Incomplete } else { Status::Verified };
+            let events =
+                state.update(Check { at, status, awaits_list, ..Check::default() }, 0, true);
+            (events, state.is_due(86_400, 0, at + SignedDuration::from_secs(30)))
+        };
+        for (second, awaits_list) in [
+            (0, false),
+            (10, true),
+            (300, true),
+            (310, false),
+            (320, true),
+            (619, true),
+            (620, true),
+        ] {
+            assert_eq!(check(second, awaits_list), (vec![], awaits_list), "{second}");
+        }
+        assert_eq!(check(650, true).0, [Stopped]);
     }
 
     #[test]

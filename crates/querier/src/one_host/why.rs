@@ -33,10 +33,8 @@ pub async fn save(
     ledger: &Ledger,
     agent: &AgentEntry,
     by: &str,
-    expression: &str,
-    since_s: Option<u32>,
+    request: WhyRequest,
 ) -> Result<u128, Refusal> {
-    let request = WhyRequest { expression: expression.into(), since_s, nonce: rand::random() };
     let (digest, at) = (request.digest(), tables::now());
     let mut change = tables::audited(by, "host.why", &agent.host);
     let is_old = |it: Asked| at.duration_since(it.at) > KEPT_FOR;

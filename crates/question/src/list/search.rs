@@ -14,7 +14,7 @@ use crate::texts::{self, SCANNED_BYTES_PER_STEP};
 use crate::value::Value;
 
 /// What a search of the largest list takes.
-pub const SEARCH_STEPS: usize = 20;
+const SEARCH_STEPS: usize = 50;
 /// Working out what an unusual spelling stands for takes these, and a step for each byte.
 const READING_STEPS: usize = 40;
 /// For each byte of a name in another alphabet.
@@ -30,15 +30,13 @@ impl List<'_> {
             Value::Version(text, _) => text.as_bytes(),
             _ => value.text().ok_or(Failure::WrongType("in", value.kind(), Some(Kind::List)))?,
         };
-        meter.spend(text.len() / SCANNED_BYTES_PER_STEP)?;
+        meter.spend_on_list(text.len() / SCANNED_BYTES_PER_STEP)?;
         let text = str::from_utf8(text).unwrap_or_default();
         match self.kind {
             ListKind::Addresses => self.holder(address_in(text, meter)?, meter),
             ListKind::Domains => self.find_domain(text, meter),
             ListKind::Hashes => {
-                if text.len() != 64 || !text.bytes().all(|it| it.is_ascii_hexdigit()) {
-                    pay_for_reading(text, meter)?;
-                }
+                pay_for_reading(text, meter)?;
                 self.holder(hash_key(text), meter)
             }
             ListKind::Text => self.find_text(value, text, meter),
@@ -50,7 +48,7 @@ impl List<'_> {
     }
 
     fn holder(&self, probe: Option<Key>, meter: &Meter) -> Outcome<'static, Option<Key>> {
-        meter.spend(SEARCH_STEPS)?;
+        meter.spend_on_list(SEARCH_STEPS)?;
         let Some(mut probe) = probe else { return Ok(None) };
         let length = probe.len();
         if self.kind == ListKind::Addresses {
@@ -84,7 +82,7 @@ impl List<'_> {
     ) -> Outcome<'static, Option<Key>> {
         pay_for_reading(text, meter)?;
         for start in starts_of_keys(value, text) {
-            meter.spend(SEARCH_STEPS)?;
+            meter.spend_on_list(SEARCH_STEPS)?;
             for key in self.searched.starting_with(start.as_bytes()) {
                 let entry = self.entry(&key);
                 pay_for_reading(&entry, meter)?;
@@ -134,7 +132,7 @@ fn address_in(text: &str, meter: &Meter) -> Outcome<'static, Option<Key>> {
 
 fn pay_for_reading(text: &str, meter: &Meter) -> Outcome<'static, ()> {
     let is_name = text.len() <= spelling::MAX_BYTES;
-    meter.spend(
+    meter.spend_on_list(
         READING_STEPS + text.len() * if is_name && !text.is_ascii() { ALPHABET_STEPS } else { 1 },
     )
 }

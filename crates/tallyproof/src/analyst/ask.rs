@@ -17,7 +17,7 @@ use tallyproof_sketch::{Answer, AskOptions, Status};
 
 use super::export::Export;
 use super::terminal::{RED, harmless, paint, print_json, with_news};
-use super::{display, late};
+use super::{display, hits, late};
 use crate::arguments::{escaped, seconds};
 
 pub const REFUSED: u8 = 5;
@@ -50,6 +50,9 @@ pub struct Ask {
     /// Break the matches down by the value of this CEL expression
     #[arg(long, value_name = "EXPR")]
     by: Option<String>,
+    /// Say which entries of lists each match has
+    #[arg(long, conflicts_with_all = ["by", "named"])]
+    hits: bool,
     /// How long to wait for a host that is late for the first time, once every path to it has been
     /// tried, such as 0 or 800ms. With 0 the answer comes soonest, and lists such a host as unheard
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
@@ -93,6 +96,9 @@ impl Ask {
     pub fn run(mut self) -> Result<ExitCode> {
         let patient = self.connection.client()?;
         let client = patient.for_one_question();
+        if self.hits {
+            self.by = self.wording.expression.as_deref().map(hits::grouping);
+        }
         let options = AskOptions {
             patience: self.patience,
             since_s: self.since,

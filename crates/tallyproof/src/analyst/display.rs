@@ -10,10 +10,10 @@ use tallyproof_api::explain::{self, HostsToCheck, ListKind, Split, Tone, Total};
 use tallyproof_api::figures::{number, percent, roughly};
 use tallyproof_sketch::{Answer, HostState};
 
-use super::groups;
 use super::terminal::{
     BLUE, BOLD, DIM, GREEN, PLAIN, RED, YELLOW, harmless, paint, print, table, wrap,
 };
+use super::{groups, hits};
 
 const NAMES_SHOWN: usize = 10;
 const BAR_CELLS: u64 = 60;
@@ -37,9 +37,15 @@ pub fn answer(answer: &Answer, client: Option<&Client>, in_full: bool) -> io::Re
     print(bar(answer))?;
     print(client.filter(|_| answer.failed_count > 0).map(|_| paint(DIM, HOW_TO_ASK_WHY)))?;
     print(groups::chart(answer, in_full))?;
+    let by_host =
+        client.filter(|_| hits::are_in(answer)).map(|it| hits::by_host(answer, it, in_full));
+    let is_listed = matches!(by_host, Some(Ok(_)));
+    let complain = |error| warnings(&[format!("cannot show each host's entries: {error:#}")]);
+    print(by_host.into_iter().flat_map(|it| it.unwrap_or_else(complain)))?;
     let has_more = has_more_matches(answer) || (answer.saved && answer.failed_count > 0);
     match client.filter(|_| has_more) {
         Some(client) if in_full => return saved_lists(answer, client),
+        _ if is_listed => {}
         _ => print(hosts(answer, client, limit))?,
     }
     if client.is_some() && has_more_matches(answer) {

@@ -5,9 +5,11 @@ mod display;
 mod export;
 mod fleet;
 mod groups;
+mod hits;
 mod host;
 mod indicators;
 mod late;
+mod lists;
 mod monitor;
 mod saved;
 mod terminal;
@@ -34,6 +36,7 @@ pub enum Command {
     Answer(AnswerAction),
     Verify(verify::Verify),
     Indicator(indicators::Indicator),
+    List(lists::List),
 
     // Earlier spellings, which scripts still use.
     #[command(hide = true)]
@@ -71,6 +74,7 @@ impl Command {
             }
             Self::Verify(verify) => verify.run(),
             Self::Indicator(indicator) => indicator.run().map(succeeded),
+            Self::List(list) => list.run(),
             Self::Relays(relays) => relays.run().map(succeeded),
             Self::Stores(stores) => stores.run().map(succeeded),
         }

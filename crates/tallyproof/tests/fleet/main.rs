@@ -15,6 +15,7 @@ mod indicators;
 mod kept_stores;
 mod key_procedures;
 mod keys;
+mod lists;
 mod membership;
 mod monitors;
 mod new_relays;

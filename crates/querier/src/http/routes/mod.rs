@@ -16,6 +16,7 @@ mod hosts;
 mod indicators;
 mod keys;
 mod late;
+mod lists;
 mod members;
 mod monitors;
 mod notices;
@@ -50,6 +51,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use bytes::Bytes;
 use tallyproof_api::findings::MAX_REPORT_BYTES;
+use tallyproof_api::lists::upload_time;
 use tallyproof_ledger::with_conditions;
 use utoipa::openapi::OpenApi;
 use utoipa_axum::router::{OpenApiRouter, UtoipaMethodRouterExt};
@@ -121,6 +123,12 @@ fn documented() -> OpenApiRouter<AppState> {
         .routes(routes!(monitors::list))
         .routes(routes!(monitors::show, monitors::set, monitors::delete))
         .routes(routes!(monitors::excuse))
+        .routes(routes!(lists::list))
+        .routes(
+            routes!(lists::show, lists::publish, lists::withdraw)
+                .layer(DefaultBodyLimit::max(lists::MAX_BODY_BYTES)),
+        )
+        .routes(routes!(feeds::lists).layer(DefaultBodyLimit::max(feeds::MAX_BODY_BYTES)))
         .routes(routes!(monitors::history))
         .routes(routes!(monitors::test))
         .routes(routes!(fleet::registry))
@@ -195,7 +203,8 @@ async fn around_every_request(
 ) -> Response {
     request.extensions_mut().insert(Received(Instant::now()));
     let route = request.extensions().get::<MatchedPath>().cloned();
-    let mut response = tokio::time::timeout(LAST_RESORT, next.run(request))
+    let allowed = LAST_RESORT + upload_time(request.method().as_str(), request.uri().path());
+    let mut response = tokio::time::timeout(allowed, next.run(request))
         .await
         .unwrap_or_else(|_| Refusal::unavailable("this took too long: try again").into_response());
     metrics.responded(route.as_ref().map_or("other", MatchedPath::as_str), response.status());

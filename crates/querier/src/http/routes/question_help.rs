@@ -20,6 +20,7 @@ use crate::blocking::run_blocking;
 use crate::config::QuerierConfig;
 use crate::http::state::AppState;
 use crate::indicators;
+use crate::lists;
 use crate::refusal::Refusal;
 
 /// How many recent answers are searched for fact names.
@@ -118,7 +119,8 @@ pub async fn check(
     let question = Question::compile(&draft.expression)?;
     indicators::check(&names.ledger, &question).await?;
     let unknown = names.unknown_in(&question).await;
-    let Lint { warnings, fixed } = lint(&draft.expression);
+    let Lint { mut warnings, fixed } = lint(&draft.expression);
+    warnings.extend(lists::check(&names.ledger, &question).await?.warnings);
     Ok(Json(Checked { unknown, warnings, fixed }))
 }
 

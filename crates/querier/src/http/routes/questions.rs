@@ -13,6 +13,7 @@ use utoipa::ToSchema;
 use super::extract::{Analyst, Body, Path, Reader, check_name};
 use crate::deadlines::ledger_deadline;
 use crate::indicators;
+use crate::lists;
 use crate::refusal::Refusal;
 use crate::tables::{self, QUESTIONS};
 
@@ -63,7 +64,9 @@ pub async fn name(
     Body(Wording { expression, description }): Body<Wording>,
 ) -> Result<Json<NamedQuestion>, Refusal> {
     check_name("a question's name", &name)?;
-    indicators::check(&ledger, &Question::compile(&expression)?).await?;
+    let question = Question::compile(&expression)?;
+    indicators::check(&ledger, &question).await?;
+    lists::check(&ledger, &question).await?;
     let (_, change) = change_by(&ledger, &token, "question.name", &name).await?;
     let others = ledger.scan(QUESTIONS, Default::default())?;
     if others.iter().filter(|row| row.key != name).count() >= MAX_QUESTIONS {

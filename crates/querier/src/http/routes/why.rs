@@ -19,9 +19,9 @@ use crate::access::sensitive::{self, Hidden};
 use crate::asking::pipeline::Pipeline;
 use crate::deadlines::{REPLY_WITHIN, ledger_deadline};
 use crate::fleet::edits::Edits;
-use crate::indicators;
 use crate::one_host::why;
 use crate::refusal::Refusal;
+use crate::{indicators, lists};
 
 /// Ask a host why a question fails on it
 ///
@@ -44,9 +44,12 @@ pub async fn ask_why(
     ledger.sync(ledger_deadline()).await?;
     sensitive::check_question(&ledger, &token, &question)?;
     indicators::check(&ledger, &question).await?;
+    let lists = lists::check(&ledger, &question).await?.versions();
     let may_see_details = Hidden::from(&ledger, &token)?.check(&expression).is_ok();
     let agent = present(&edits, &host).await?;
-    let digest = why::save(&ledger, &agent, &token.name, &expression, since_s).await?;
+    let request =
+        WhyRequest { expression: expression.clone(), since_s, lists, nonce: rand::random() };
+    let digest = why::save(&ledger, &agent, &token.name, request).await?;
     let deadline = received + REPLY_WITHIN;
     let sent = send_errand(
         &pipeline,
@@ -71,8 +74,9 @@ pub async fn ask_why(
         )
     })?;
     report.detail.take_if(|_| !may_see_details);
+    report.hits.retain(|_| may_see_details);
     let (sentence, verdict) = (report.sentence(&agent.host), report.verdict);
-    Ok(Json(Why { host: agent.host, expression, verdict, sentence }))
+    Ok(Json(Why { host: agent.host, expression, verdict, sentence, hits: report.hits }))
 }
 
 /// Fetch a question that the caller is to explain

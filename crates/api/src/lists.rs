@@ -1,0 +1,99 @@
+//! Published lists, which questions read as `VALUE in lists.NAME`.
+
+use std::time::Duration;
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use tallyproof_question::list::{ListKind, written_name};
+use tallyproof_registry::Bytes;
+use utoipa::ToSchema;
+
+use crate::figures::number;
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewList {
+    pub kind: ListKind,
+    /// From 1 to 200,000, in any spelling, defanged or not.
+    #[schema(example = json!(["203.0.113.0/24"]))]
+    pub entries: Vec<String>,
+    /// Without it, the list keeps the one that it has.
+    #[serde(default)]
+    pub description: Option<String>,
+    /// The token or person that may change it even while others' monitors read it. That is whoever
+    /// first published it, unless an admin names another here.
+    #[serde(default)]
+    pub owner: Option<String>,
+}
+
+/// A list's newest version.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PublishedList {
+    pub name: String,
+    pub kind: ListKind,
+    /// How many different entries it has.
+    pub size: u64,
+    /// Counts from 1, and goes on counting after a withdrawal.
+    pub version: u32,
+    /// The hash of its entries, as hosts hold them. Answers name it too.
+    #[schema(value_type = String)]
+    pub digest: Bytes<16>,
+    /// What each host fetches and keeps.
+    pub bytes: u64,
+    /// Of a list of hashes, how many are not a SHA-256.
+    pub other_hashes: u64,
+    /// The token or person that published this version.
+    pub publisher: String,
+    #[schema(value_type = String, format = DateTime)]
+    pub published_at: Timestamp,
+    pub owner: String,
+    pub description: String,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct ShownList {
+    #[serde(flatten)]
+    pub list: PublishedList,
+    /// Asks whether a host has touched any entry. A list of text has none.
+    #[serde(rename = "where")]
+    pub expression: Option<String>,
+    /// Only when they are asked for. Each is in its usual spelling.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub entries: Option<Vec<String>>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct AllLists {
+    /// In order of name.
+    pub lists: Vec<ShownList>,
+}
+
+impl From<PublishedList> for ShownList {
+    fn from(list: PublishedList) -> Self {
+        let start = match list.kind {
+            ListKind::Addresses => Some("seen.connections.exists(c, c.remote_address"),
+            ListKind::Domains => Some("seen.domains.exists(d, d.name"),
+            ListKind::Hashes => Some("seen.processes.exists(p, p.sha256"),
+            ListKind::Text => None,
+        };
+        let expression = start.map(|it| format!("{it} in {})", written_name(&list.name)));
+        Self { list, expression, entries: None }
+    }
+}
+
+/// Such as "1,200 addresses".
+pub fn contents(kind: ListKind, size: u64) -> String {
+    let nouns = match kind {
+        ListKind::Addresses => ["address", "addresses"],
+        ListKind::Domains => ["domain", "domains"],
+        ListKind::Hashes => ["hash", "hashes"],
+        ListKind::Text => ["text", "texts"],
+    };
+    format!("{} {}", number(size), nouns[usize::from(size != 1)])
+}
+
+/// How much longer than others a request may take to arrive. The largest list needs 2 Mbit/s.
+pub fn upload_time(method: &str, path: &str) -> Duration {
+    let is_upload = method == "PUT" && path.starts_with("/v1/lists/") || path == "/v1/feeds/lists";
+    Duration::from_secs(if is_upload { 120 } else { 0 })
+}

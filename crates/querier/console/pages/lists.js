@@ -1,0 +1,199 @@
+// @ts-check
+// The published lists, and a form that turns an advisory's file into some.
+
+import { get, mayAsk, post, put, remove } from "../api.js";
+import { button, fill, form, h, link, withCode } from "../dom.js";
+import { moment, number, sentence } from "../format.js";
+
+const KINDS = ["addresses", "domains", "hashes", "text"];
+const WEEK_S = 604_800;
+const ENTRIES_SHOWN = 1000;
+
+/**
+ * @typedef {object} List
+ * @property {string} name
+ * @property {string} kind
+ * @property {number} size
+ * @property {number} version
+ * @property {string} publisher
+ * @property {string} published_at
+ * @property {string} description
+ * @property {string | null} where
+ */
+
+/** @type {(name: string) => string} */
+const path = (name) => `/v1/lists/${encodeURIComponent(name)}`;
+/** @type {() => Promise<List[]>} */
+const inForce = async () => (await get("/v1/lists")).lists;
+/** @type {(error: unknown) => unknown} */
+const complaint = (error) => withCode(sentence(/** @type {Error} */ (error).message));
+
+/** @returns {unknown[]} */
+export function listsPage() {
+  const cards = h("div.stack");
+  async function load() {
+    const lists = await inForce();
+    const none = "No list is in force. An analyst can publish an advisory or a feed.";
+    fill(cards, lists.length ? lists.map((it) => card(it, load)) : h("p.card.quiet", none));
+  }
+  load().catch((error) => fill(cards, h("p.card.problem", complaint(error))));
+  return [h("h1.unseen", "Lists"), mayAsk() && publishing(load), cards];
+}
+
+/**
+ * @param {() => Promise<void>} onPublished
+ * @returns {HTMLElement}
+ */
+function publishing(onPublished) {
+  const failure = h("p.problem", { role: "alert" });
+  const submit = h("button.primary", "Publish");
+  const upload = h("input", { type: "file" });
+
+  /** @param {Record<string, string>} given */
+  async function publish({ name, description, pasted, kind, column, skip }) {
+    if (submit.ariaBusy === "true") return;
+    submit.ariaBusy = "true";
+    fill(failure);
+    try {
+      const [file] = upload.files;
+      if (Boolean(file) === Boolean(pasted.trim()))
+        throw new Error("choose a file or paste entries, but not both");
+      const text = file ? await textOf(file) : pasted;
+      const feed = await post("/v1/feeds/lists", {
+        text,
+        kind: kind || null,
+        column: column || null,
+        skip_damaged: Boolean(skip),
+      });
+      const lists = withNames(name.trim(), feed.lists, await inForce());
+      const sizes = lists.map((it) => `${it.name}: ${number(it.entries.length)}`).join("\n");
+      if (confirm(["Hand these lists to every host?", sizes, ...feed.remarks].join("\n\n"))) {
+        for (const { name, ...list } of lists) {
+          await put(path(name), { ...list, description: description || null });
+          await onPublished();
+        }
+        fields.reset();
+        element.open = false;
+      }
+    } catch (error) {
+      fill(failure, complaint(error));
+    }
+    submit.ariaBusy = "false";
+  }
+
+  const anyKind = h("option", { value: "" }, "addresses, domains and hashes");
+  const pasted = { name: "pasted", rows: 5, placeholder: "203.0.113[.]0/24", spellcheck: "false" };
+  const fields = form(
+    ".stack",
+    publish,
+    h(
+      "div.fields",
+      h("label", "Name", h("input", { name: "name", required: true, placeholder: "aa27" })),
+      h("label", "Description", h("input", { name: "description" })),
+    ),
+    h(
+      "div.fields",
+      h("label", "A file: text, CSV, STIX 2 or MISP", upload),
+      h(
+        "label",
+        "What to take",
+        h(
+          "select",
+          { name: "kind" },
+          anyKind,
+          KINDS.map((it) => h("option", it)),
+        ),
+      ),
+      h("label", "Only this column", h("input", { name: "column" })),
+    ),
+    h("label", "Or paste entries", h("textarea", pasted)),
+    h("label.inline", h("input", { type: "checkbox", name: "skip" }), "Skip damaged entries"),
+    failure,
+    h("div.row", submit, h("span.quiet", "A name that is in use gets its next version.")),
+  );
+  const element = h("details.card.publishing", h("summary", "Publish a list"), fields);
+  return element;
+}
+
+/**
+ * Unlike `file.text()`, this follows a byte-order mark, which files from Windows have.
+ *
+ * @param {File} file
+ * @returns {Promise<string>}
+ */
+function textOf(file) {
+  return new Promise((resolve, reject) => {
+    const reader = new FileReader();
+    reader.onload = () => resolve(String(reader.result));
+    reader.onerror = () => reject(reader.error);
+    reader.readAsText(file);
+  });
+}
+
+/**
+ * Names a file's lists as `tallyproof list publish` does.
+ *
+ * @param {string} name
+ * @param {{kind: string, entries: string[]}[]} lists
+ * @param {List[]} published
+ * @returns {{name: string, kind: string, entries: string[]}[]}
+ */
+function withNames(name, lists, published) {
+  const earlier = published.filter((it) => [name, `${name}_${it.kind}`].includes(it.name));
+  const isAlone = lists.length === 1 && earlier.length === 0;
+  return lists.map((list) => {
+    const kept = earlier.find((it) => it.kind === list.kind);
+    return { ...list, name: kept?.name ?? (isAlone ? name : `${name}_${list.kind}`) };
+  });
+}
+
+/**
+ * @param {List} list
+ * @param {() => Promise<void>} onWithdrawn
+ * @returns {HTMLElement}
+ */
+function card(list, onWithdrawn) {
+  const { name, description, where } = list;
+  const withdraw = () =>
+    confirm(`Withdraw ${name}? Monitors that read it will stop.`) &&
+    remove(path(name)).then(onWithdrawn);
+  const href = link("ask", { where, by: `hits(${where})`, since_s: WEEK_S });
+  const actions = [
+    where && h("a.button", { href }, "Check the fleet"),
+    button(".danger", "Withdraw", withdraw),
+  ];
+  return h(
+    "section.card",
+    { "aria-label": name },
+    h(
+      "div.row",
+      h("h2", name),
+      h("span.quiet", description),
+      mayAsk() && h("div.row.end", actions),
+    ),
+    entriesView(list),
+  );
+}
+
+/**
+ * The entries are fetched when it is opened.
+ *
+ * @param {List} list
+ * @returns {HTMLElement}
+ */
+function entriesView({ name, kind, size, version, publisher, published_at: at }) {
+  const text = h("pre", "Reading…");
+  /** @type {(shown: {entries: string[], size: number}) => void} */
+  const show = ({ entries, size }) =>
+    fill(
+      text,
+      entries.join("\n"),
+      size > entries.length && `\nand ${number(size - entries.length)} more`,
+    );
+  const ontoggle = () =>
+    get(`${path(name)}?entries=${ENTRIES_SHOWN}`).then(show, (/** @type {unknown} */ error) =>
+      fill(text, complaint(error)),
+    );
+  const summary = `${kind}: ${number(size)} · version ${version} · published ${moment(at)} by ${publisher}`;
+  return h("details.definition", { ontoggle }, h("summary.quiet.small", summary), text);
+}

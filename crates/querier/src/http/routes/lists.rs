@@ -1,0 +1,123 @@
+//! Publishing, reading and withdrawing lists.
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use serde::Deserialize;
+use tallyproof_api::lists::{AllLists, NewList, PublishedList, ShownList};
+use tallyproof_api::token::{Role, Token};
+use tallyproof_ledger::Ledger;
+use tallyproof_question::Question;
+use utoipa::IntoParams;
+
+use super::extract::{Analyst, Body, Path, Query, Reader, check_name};
+use crate::deadlines::ledger_deadline;
+use crate::monitors::owners;
+use crate::monitors::stored::{DEFINITIONS, Definition};
+use crate::refusal::Refusal;
+use crate::{lists, tables};
+
+/// Holds 200,000 of the longest hashes.
+pub const MAX_BODY_BYTES: usize = 32 << 20;
+const NAME: &str = "a list's name";
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Wanted {
+    /// Also give up to this many of its entries.
+    entries: Option<u32>,
+}
+
+/// List the lists that are in force
+#[utoipa::path(get, path = "/v1/lists", tag = "lists", operation_id = "list_lists",
+    responses((status = 200, description = "The newest version of each.", body = AllLists)))]
+pub async fn list(State(ledger): State<Ledger>, _: Reader) -> Result<Json<AllLists>, Refusal> {
+    Ok(Json(AllLists { lists: lists::all(&ledger)?.into_iter().map(Into::into).collect() }))
+}
+
+/// Read a list
+#[utoipa::path(get, path = "/v1/lists/{name}", tag = "lists", operation_id = "read_list",
+    params(("name" = String, Path), Wanted),
+    responses((status = 200, description = "Its newest version.", body = ShownList)))]
+pub async fn show(
+    State(ledger): State<Ledger>,
+    _: Reader,
+    Path(name): Path,
+    Query(wanted): Query<Wanted>,
+) -> Result<Json<ShownList>, Refusal> {
+    check_name(NAME, &name)?;
+    if lists::named(&ledger, &name).is_err() {
+        ledger.sync(ledger_deadline()).await?;
+    }
+    let mut shown = ShownList::from(lists::named(&ledger, &name)?);
+    if let Some(most) = wanted.entries {
+        shown.entries = Some(lists::entries(&ledger, &shown.list, most as usize).await?);
+    }
+    Ok(Json(shown))
+}
+
+/// Publish a list, or its next version
+///
+/// Every host fetches it, and questions read it as `VALUE in lists.NAME`. From now on they are asked
+/// with this version, and a host that does not have it yet fails. Needs the analyst role. While a
+/// monitor that the caller may not change reads the list, the caller must be the list's `owner`.
+#[utoipa::path(put, path = "/v1/lists/{name}", tag = "lists", operation_id = "publish_list",
+    params(("name" = String, Path)), request_body = NewList,
+    responses((status = 201, description = "Published, as a new version.", body = ShownList),
+        (status = 200, description = "It had these entries already.", body = ShownList)))]
+pub async fn publish(
+    State(ledger): State<Ledger>,
+    Analyst(by): Analyst,
+    Path(name): Path,
+    Body(new): Body<NewList>,
+) -> Result<(StatusCode, Json<ShownList>), Refusal> {
+    check_name(NAME, &name)?;
+    if let Some(owner) = &new.owner {
+        if by.role != Role::Admin {
+            return Err(Refusal::forbidden("only an admin can name a list's owner"));
+        }
+        if owner.is_empty() || owner.len() > 256 || owner.contains(char::is_control) {
+            return Err(Refusal::bad_request(
+                "`owner` must be a token's name, or `person:` and a person's",
+            ));
+        }
+    }
+    let may_change = |list: &PublishedList| check_change(&ledger, &by, list);
+    let (list, is_new) = lists::publish(&ledger, &by.name, &name, new, may_change).await?;
+    Ok((if is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(list.into())))
+}
+
+/// Withdraw a list
+///
+/// Hosts drop it, questions that read it are refused, and so monitors that read it stop. Its saved
+/// answers stay. Needs the same rights as publishing it.
+#[utoipa::path(delete, path = "/v1/lists/{name}", tag = "lists", operation_id = "withdraw_list",
+    params(("name" = String, Path)), responses((status = 204, description = "Withdrawn.")))]
+pub async fn withdraw(
+    State(ledger): State<Ledger>,
+    Analyst(by): Analyst,
+    Path(name): Path,
+) -> Result<StatusCode, Refusal> {
+    check_name(NAME, &name)?;
+    lists::withdraw(&ledger, &by.name, &name, |list| check_change(&ledger, &by, list)).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Whoever can change a list can silence the monitors that read it, or make them fire.
+fn check_change(ledger: &Ledger, by: &Token, list: &PublishedList) -> Result<(), Refusal> {
+    if by.role == Role::Admin || by.name == list.owner {
+        return Ok(());
+    }
+    let is_in_the_way = |it: &Definition| {
+        it.expression.contains(&list.name)
+            && owners::check_change(by, it).is_err()
+            && Question::compile(&it.expression).is_ok_and(|it| it.lists().contains(&list.name))
+    };
+    match tables::all(ledger, DEFINITIONS)?.into_iter().find(is_in_the_way) {
+        None => Ok(()),
+        Some(monitor) => Err(Refusal::forbidden(format!(
+            "the monitor {} reads this list, so only its owner, {}, or an admin can change it",
+            monitor.name, list.owner
+        ))),
+    }
+}

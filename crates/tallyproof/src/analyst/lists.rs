@@ -1,0 +1,322 @@
+//! `tallyproof list`: publish an advisory's or a feed's entries, and find the hosts that touched them.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::{Args, Subcommand};
+use tallyproof_api::client::{Client, Reply};
+use tallyproof_api::figures::plural;
+use tallyproof_api::lists::{AllLists, NewList, PublishedList, ShownList, contents};
+use tallyproof_daemon::cli::Connection;
+use tallyproof_indicators::feed::{FeedList, FeedLists, MAX_FILE_BYTES, Wanted};
+use tallyproof_question::list::{ListKind, MAX_ENTRIES, written_name};
+use tallyproof_sketch::{Answer, AskOptions, Status};
+
+use super::terminal::{PLAIN, harmless, heading, print, print_json, table, with_progress};
+use super::{ask, display, hits};
+use crate::arguments::{escaped, seconds};
+
+const LISTS: &str = "/v1/lists";
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+
+/// Publish addresses, domains, hashes or texts for questions to look up
+#[derive(Args)]
+#[command(after_help = r#"Examples:
+  tallyproof list publish aa27 --from advisory.csv
+  tallyproof list check aa27 --since 7d
+  tallyproof ask 'connections.exists(c, c.remote_address in lists.aa27_addresses)' --hits"#)]
+pub struct List {
+    #[command(subcommand)]
+    action: Action,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Publish a file's entries, or their next version
+    ///
+    /// A file of several kinds gives NAME_addresses, NAME_domains and NAME_hashes. A list keeps its
+    /// name when a later file has more kinds, or fewer.
+    Publish(Publish),
+    /// Ask which hosts have touched an entry, and which entry. It exits as `ask` does
+    Check(Check),
+    /// List the lists that are in force
+    List {
+        #[arg(long)]
+        json: bool,
+    },
+    /// Print a list's kind, size, version and publisher
+    Show {
+        name: String,
+        /// Print its entries, one to a line
+        #[arg(long)]
+        entries: bool,
+        #[arg(long)]
+        json: bool,
+    },
+    /// Have hosts drop a list, or all those that one file gave
+    Withdraw { name: String },
+}
+
+#[derive(Args)]
+struct Publish {
+    name: String,
+    /// Text, CSV, STIX 2 or MISP, defanged or not. `-` is standard input
+    #[arg(long, value_name = "FILE")]
+    from: PathBuf,
+    /// Take only this kind [default: addresses, domains and hashes]
+    #[arg(long, value_parser = PossibleValuesParser::new(ListKind::ALL.map(ListKind::name))
+        .try_map(|name| serde_json::from_value::<ListKind>(name.into())))]
+    kind: Option<ListKind>,
+    /// Take only the column with this heading
+    #[arg(long, value_name = "HEADING")]
+    column: Option<String>,
+    /// Leave out a damaged entry, such as a hash that has lost a digit, in place of refusing the file
+    #[arg(long)]
+    skip_damaged: bool,
+    #[arg(long, value_name = "TEXT")]
+    description: Option<String>,
+    /// Who may change it while others' monitors read it. Needs the admin role
+    #[arg(long, value_name = "NAME")]
+    owner: Option<String>,
+    /// Print the entries, and publish nothing. It needs no fleet
+    #[arg(long)]
+    dry_run: bool,
+    /// Print one JSON object for each list
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Args)]
+struct Check {
+    /// A list, or the name that a file of several kinds was published under
+    name: String,
+    /// How far back to look
+    #[arg(long, value_name = "TIME", default_value = "7d", value_parser = seconds)]
+    since: u32,
+    /// How long to go on asking while the lists are on their way to hosts
+    #[arg(long, value_name = "TIME", default_value = "5m", value_parser = seconds)]
+    wait: u32,
+    /// List every host, store and relay that the answer names
+    #[arg(long)]
+    all: bool,
+    /// Print the answer as the API gave it
+    #[arg(long)]
+    json: bool,
+}
+
+impl List {
+    pub fn run(self) -> Result<ExitCode> {
+        let client = || self.connection.client();
+        match self.action {
+            Action::Check(check) => return check.run(&client()?),
+            Action::Publish(publish) if publish.dry_run => publish.print(publish.read()?)?,
+            Action::Publish(publish) => publish.run(&client()?, publish.read()?)?,
+            Action::List { json } => match client()?.get(LISTS)?.success()? {
+                reply if json => print_json(&reply.body)?,
+                reply => print(listing(&reply.json::<AllLists>()?.lists))?,
+            },
+            Action::Show { name, entries, json } => {
+                let query = if entries { format!("?entries={MAX_ENTRIES}") } else { String::new() };
+                match client()?.get(&(route(&name) + &query))?.success()? {
+                    reply if json => print_json(&reply.body)?,
+                    reply => print(in_full(reply.json()?))?,
+                }
+            }
+            Action::Withdraw { name } => {
+                let client = client()?;
+                for ShownList { list, .. } in named(&client, &name)? {
+                    client.delete(&route(&list.name))?.success()?;
+                    print([format!("withdrew {}", list.name)])?;
+                }
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+impl Publish {
+    fn read(&self) -> Result<Vec<FeedList>> {
+        let (source, mut bytes) = (self.from.display(), Vec::new());
+        let mut read =
+            |from: &mut dyn Read| from.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes);
+        match self.from.as_os_str() == "-" {
+            true => read(&mut io::stdin()),
+            false => File::open(&self.from).and_then(|mut file| read(&mut file)),
+        }
+        .with_context(|| format!("cannot read {source}"))?;
+        let wanted = Wanted {
+            kind: self.kind,
+            column: self.column.clone(),
+            skip_damaged: self.skip_damaged,
+        };
+        let read = FeedLists::read(&bytes, &wanted).with_context(|| format!("in {source}"))?;
+        read.remarks.iter().for_each(|it| eprintln!("{}", harmless(it)));
+        Ok(read.lists)
+    }
+
+    fn print(&self, lists: Vec<FeedList>) -> Result<()> {
+        for list in lists {
+            match self.json {
+                true => print_json(&serde_json::to_vec(&list)?)?,
+                false => print(
+                    list.entries.iter().map(|it| format!("{}\t{}", list.kind.name(), harmless(it))),
+                )?,
+            }
+        }
+        Ok(())
+    }
+
+    fn run(&self, client: &Client, lists: Vec<FeedList>) -> Result<()> {
+        let mut earlier = family(client, &self.name)?;
+        let is_alone = lists.len() == 1 && earlier.is_empty();
+        for FeedList { kind, entries } in lists {
+            let kept =
+                earlier.iter().position(|it| it.list.kind == kind).map(|at| earlier.remove(at));
+            let name = match kept {
+                Some(it) => it.list.name,
+                None if is_alone => self.name.clone(),
+                None => of_kind(&self.name, kind),
+            };
+            let new = NewList {
+                kind,
+                entries,
+                description: self.description.clone(),
+                owner: self.owner.clone(),
+            };
+            let reply = with_progress("Publishing", || client.put(&route(&name), &new)?.success())?;
+            let ShownList { list, .. } = reply.json()?;
+            let (contents, version) = (contents(kind, list.size), list.version);
+            let unchanged = if reply.status == 201 { "" } else { ", as before" };
+            match self.json {
+                true => print_json(&reply.body)?,
+                false => print([format!(
+                    "published {}: version {version}, {contents}{unchanged}",
+                    written_name(&name)
+                )])?,
+            }
+        }
+        for ShownList { list, .. } in earlier.iter().filter(|_| self.kind.is_none()) {
+            eprintln!("The file has no {}, so {} stays as it was.", list.kind.name(), list.name);
+        }
+        Ok(())
+    }
+}
+
+impl Check {
+    fn run(self, client: &Client) -> Result<ExitCode> {
+        let asked = self.question(client).and_then(|it| Ok((self.ask(client, &it)?, it)));
+        let (reply, expression) = match asked {
+            Ok(both) => both,
+            Err(error) => return ask::refuse(&error, self.json),
+        };
+        if self.json {
+            print_json(&reply.body)?;
+        }
+        let Some(answer) = ask::answer_or_complain(reply, &expression)? else {
+            return Ok(ExitCode::from(ask::REFUSED));
+        };
+        if !self.json {
+            display::answer(&answer, Some(client), self.all)?;
+            display::saved(&answer)?;
+        }
+        Ok(ExitCode::from(ask::exit_code(&answer)))
+    }
+
+    fn question(&self, client: &Client) -> Result<String> {
+        let lists = named(client, &self.name)?;
+        let parts = Vec::from_iter(lists.into_iter().filter_map(|it| it.expression));
+        let list = written_name(&self.name);
+        ensure!(
+            !parts.is_empty(),
+            "say what to look up in a list of text, as in: tallyproof ask 'processes.exists(p, p.name in {list})' --hits"
+        );
+        Ok(parts.join(" || "))
+    }
+
+    /// Asks until the lists have got as far as they are going to.
+    fn ask(&self, client: &Client, expression: &str) -> Result<Reply> {
+        eprintln!("Asking: {}", harmless(expression));
+        let options = AskOptions {
+            since_s: Some(self.since),
+            ..AskOptions::grouped_by(Some(hits::grouping(expression)))
+        };
+        let until = Instant::now() + Duration::from_secs(self.wait.into());
+        let (mut pause, mut lacked) = (FIRST_PAUSE, u64::MAX);
+        loop {
+            let reply = with_progress("Asking the fleet", || {
+                client.for_one_question().ask_with(expression, &options)
+            })?;
+            let Ok(Answer { lacking_count, status, .. }) = reply.json() else { return Ok(reply) };
+            let has_settled =
+                lacking_count == 0 || status == Status::Verified && lacking_count >= lacked;
+            if has_settled || Instant::now() + pause > until {
+                return Ok(reply);
+            }
+            eprintln!("Waiting for the lists to reach {}.", plural(lacking_count, "more host"));
+            thread::sleep(pause);
+            (pause, lacked) = (pause.mul_f64(1.5).min(LONGEST_PAUSE), lacking_count);
+        }
+    }
+}
+
+/// The lists that files have given under this name.
+fn family(client: &Client, name: &str) -> Result<Vec<ShownList>> {
+    let AllLists { mut lists } = client.get(LISTS)?.success()?.json()?;
+    lists.retain(|ShownList { list, .. }| {
+        list.name == name || list.name == of_kind(name, list.kind)
+    });
+    Ok(lists)
+}
+
+/// Like [`family`], but with the querier's refusal if there is none.
+fn named(client: &Client, name: &str) -> Result<Vec<ShownList>> {
+    match family(client, name)? {
+        none if none.is_empty() => Ok(vec![client.get(&route(name))?.success()?.json()?]),
+        lists => Ok(lists),
+    }
+}
+
+fn of_kind(name: &str, kind: ListKind) -> String {
+    format!("{name}_{}", kind.name())
+}
+
+fn route(name: &str) -> String {
+    format!("{LISTS}/{}", escaped(name))
+}
+
+fn listing(lists: &[ShownList]) -> Vec<String> {
+    if lists.is_empty() {
+        return vec!["No list is in force.".into()];
+    }
+    let row = |it: &ShownList| {
+        let PublishedList {
+            name, kind, size, version, publisher, published_at, description, ..
+        } = &it.list;
+        let published = format!("{published_at} by {publisher}");
+        [name.clone(), contents(*kind, *size), version.to_string(), published, description.clone()]
+            .map(|text| (PLAIN, text))
+    };
+    let titles = heading(["Name", "Holds", "Version", "Published", "Description"]);
+    table(&Vec::from_iter([titles].into_iter().chain(lists.iter().map(row))))
+}
+
+fn in_full(shown: ShownList) -> Vec<String> {
+    if let Some(entries) = &shown.entries {
+        return entries.iter().map(|it| harmless(it)).collect();
+    }
+    let about = format!(
+        "Its owner is {}, and its digest {}.",
+        harmless(&shown.list.owner),
+        shown.list.digest
+    );
+    [listing(&[shown]), vec![about]].concat()
+}
