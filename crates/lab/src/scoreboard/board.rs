@@ -92,17 +92,19 @@ impl Comparison {
     }
 }
 
-const COLUMNS: [&str; 16] = [
+const COLUMNS: [&str; 18] = [
     "Scene",
     "Asked",
     "Hit %",
     "Verified %",
     "Refused %",
     "Wrong",
+    "Progress",
     "Median",
     "p99",
     "Hits/min",
     "Unheard",
+    "Late",
     "Worst class",
     "No store %",
     "Named",
@@ -126,10 +128,12 @@ fn cells(name: &str, row: Row<'_>) -> Vec<String> {
         percent(row.replies("verified"), row.asked()),
         percent(row.replies("refused"), row.asked()),
         row.wrong().to_string(),
+        row.progress_s().map_or(String::new(), |it| format!("{it:.2}")),
         format!("{median:.2}"),
         format!("{p99:.2}"),
         row.hits_a_minute().map_or(String::new(), |rate| format!("{rate:.0}")),
         format!("{:.2}", hearing.hosts.unheard_in_10_000()),
+        format!("{:.2}", row.heard_late_in_10_000()),
         row.worst_class()
             .filter(|it| it.1 > 0.0)
             .map_or(String::new(), |(class, it)| format!("{class} {it:.1}")),

@@ -108,5 +108,8 @@ fn draw_fleet(scene: &Scene, agents: usize, seed: Seed) -> FleetSpec {
     // With fewer, one store's three relays would also own every path to several others.
     let relays = larkspur::relays_for(agents).max(24);
     let Settings { paths, max_children, .. } = Settings::default();
-    FleetSpec::new(&stores, Shape { relays, queriers: 5, paths, max_children }, links, seed)
+    let mut plan =
+        FleetSpec::new(&stores, Shape { relays, queriers: 5, paths, max_children }, links, seed);
+    plan.has_direct_path = scene.has_direct_path;
+    plan
 }

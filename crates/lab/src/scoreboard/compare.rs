@@ -24,6 +24,7 @@ const T_BY_FREEDOM: [(usize, f64); 10] = [
 /// Less of each is better.
 struct Figure {
     name: &'static str,
+    /// Not a number, if the row lacks it.
     of: fn(Row<'_>) -> f64,
     /// A difference matters only if it is over this, and over `SHARE_THAT_MATTERS`.
     least_that_matters: f64,
@@ -34,12 +35,18 @@ struct Figure {
 
 const SHARE_THAT_MATTERS: f64 = 0.05;
 
-const FIGURES: [Figure; 9] = [
+const FIGURES: [Figure; 10] = [
     Figure {
         name: "misses, %",
         of: |it| 100.0 * (it.asked() - it.hits()) as f64 / it.asked() as f64,
         least_that_matters: 0.1,
         one_event: Some(|it| 100.0 / it.asked() as f64),
+    },
+    Figure {
+        name: "progress, s",
+        of: |it| it.progress_s().unwrap_or(f64::NAN),
+        least_that_matters: 0.03,
+        one_event: None,
     },
     Figure {
         name: "median of the hits, s",
@@ -110,7 +117,9 @@ pub struct Difference {
 pub fn differences(saved: Row<'_>, now: Row<'_>) -> Vec<Difference> {
     let differ = |figure: &Figure| {
         let (was, is) = ((figure.of)(saved), (figure.of)(now));
-        if (is - was).abs() <= figure.least_that_matters.max(SHARE_THAT_MATTERS * was) {
+        if (is - was).is_nan()
+            || (is - was).abs() <= figure.least_that_matters.max(SHARE_THAT_MATTERS * was)
+        {
             return None;
         }
         let (t, needed) = student(figure, saved, now);

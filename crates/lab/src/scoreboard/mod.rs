@@ -211,6 +211,28 @@ mod tests {
     }
 
     #[test]
+    fn a_host_that_reaches_only_the_late_record_is_unheard_and_does_not_delay_progress() {
+        let tallies = play_late(6000, Expects::Verified);
+        let row = Row(&tallies);
+        assert_eq!(
+            (row.hearing().hosts.unheard, tallies.iter().map(|it| it.heard_late).sum()),
+            (4, 4_u64)
+        );
+        assert!((0.08..0.6).contains(&row.progress_s().unwrap()), "{:?}", row.progress_s());
+    }
+
+    #[test]
+    fn questions_outlive_a_leader_that_crashes_or_freezes_while_it_collects() {
+        for fault in [Fault::CrashLeader, Fault::FreezeLeader] {
+            let ask = |seconds| Act::ask(Pace::Every { ms: 200 }, seconds);
+            let acts = vec![ask(0.5), ask(2.0).with(fault), ask(1.0).with(Fault::Thaw)];
+            let scene = Scene::new("leader", Size::Small(300), Links::Uniform, acts);
+            let tallies = [play_one(&scene, 0, Seed(1), false).remove(0).1];
+            assert_eq!([Row(&tallies).hits(), Row(&tallies).wrong()], [18, 0]);
+        }
+    }
+
+    #[test]
     fn a_tiny_run_has_no_wrong_answer_and_replays_exactly() {
         let names = ["fleet/uneven-50", "store/far-cold-leader", "outbreak/forge"];
         for scene in scenes::all().into_iter().filter(|it| names.contains(&&*it.name)) {

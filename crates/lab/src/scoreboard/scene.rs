@@ -10,6 +10,8 @@ pub struct Scene {
     pub name: String,
     pub size: Size,
     pub links: Links,
+    /// False if a firewall has always blocked the path with no relay.
+    pub has_direct_path: bool,
     /// `None` gives the fleet as many as the running lab needs at its size.
     pub cores: Option<f64>,
     /// How many fleets it plays for each of `--seeds`. A scene that can be played only once in a
@@ -73,6 +75,8 @@ pub enum Expects {
     VictimsHeard,
     /// The same, or else `suspect`.
     VictimsHeardOrSuspect,
+    /// The same, or else the answer says that the path with no relay was down.
+    VictimsHeardOrWarned,
     Suspect,
 }
 
@@ -141,7 +145,15 @@ pub enum Fault {
     /// The modes are dealt out to the relays in turn.
     Corrupt(Relays, &'static [Mode]),
     EndCorruption,
+    /// Its successor leads before the next question comes.
     KillLeader,
+    /// Questions wait for the election.
+    CrashLeader,
+    FreezeLeader,
+    /// Ends the freeze of every querier. None leads again for that.
+    Thaw,
+    /// This share of what hosts send over the path with no relay is lost.
+    FloodDirectPath(f64),
 }
 
 #[derive(Clone, Copy)]
@@ -169,6 +181,7 @@ impl Scene {
             name: name.into(),
             size,
             links,
+            has_direct_path: true,
             cores: None,
             fleets: 1,
             victims: Victims::Nobody,
@@ -193,6 +206,10 @@ impl Scene {
         Self { expects, ..self }
     }
 
+    pub fn firewalled(self) -> Self {
+        Self { has_direct_path: false, ..self }
+    }
+
     pub fn fleets(self, fleets: u64) -> Self {
         Self { fleets, ..self }
     }
@@ -206,7 +223,14 @@ impl Scene {
     }
 
     pub fn row_names(&self) -> impl Iterator<Item = String> {
-        self.acts.iter().filter_map(|act| Some(self.row_name(act.row?)))
+        self.rows().into_iter().map(|row| self.row_name(row))
+    }
+
+    /// Acts that follow each other may share a row.
+    pub fn rows(&self) -> Vec<&'static str> {
+        let mut rows = Vec::from_iter(self.acts.iter().filter_map(|act| act.row));
+        rows.dedup();
+        rows
     }
 
     pub fn row_name(&self, row: &str) -> String {

@@ -4,8 +4,8 @@ use clap::ValueEnum;
 
 use super::scene::{
     Act,
-    Expects::{Suspect, VictimsHeardOrSuspect},
-    Fault::*,
+    Expects::{Suspect, Verified, VictimsHeardOrSuspect, VictimsHeardOrWarned},
+    Fault::{self, *},
     Links::{Bursts, Lines, Uneven, Uniform},
     Pace::{self, AMinute, Every, Gusts, Once},
     Relays::{OfVictims, Owning, Share},
@@ -64,10 +64,25 @@ pub fn all() -> Vec<Scene> {
             ask(AMinute(600), 15.0),
         ]).on(AddedStore(1500)),
         scene("load/fleet-grows-slow", Small(4000), Lines, vec![ask(AMinute(300), 12.0).with(LongerLines { ms: 350 })]),
+        scene("load/far-too-much-at-once", Small(4000), Uniform, vec![
+            ask(AMinute(1000), 18.0).row("during"),
+            wait(5.0),
+            ask(Every { ms: 2000 }, 8.0).row("after"),
+        ]).cores(0.15),
+
+        // The leader is lost while questions are open. They come in at another querier.
+        scene("leader/crashes", Small(4000), Uneven, leader_lost(CrashLeader, 8.0)).fleets(2),
+        scene("leader/frozen", Small(4000), Uneven, leader_lost(FreezeLeader, 8.0)).fleets(2),
+        scene("leader/frozen-briefly", Small(4000), Uneven, leader_lost(FreezeLeader, 1.0)).fleets(2),
+        scene("leader/frozen-uniform", Small(4000), Uniform, leader_lost(FreezeLeader, 8.0)).fleets(2),
+        scene("leader/each-freezes", Small(4000), Uneven, each_leader_freezes(wait(0.0))),
+        scene("leader/each-freezes-in-an-outage", Small(4000), Uneven, each_leader_freezes(wait(0.0).with(Crash))).on(Stores(0.1)).expects(Suspect),
 
         // Late hosts. A small count has up to five matches.
         scene("late/first-1400-small", Small(1200), Uniform, vec![once().with(Late { ms: 1400 })]).about(Hosts(1), 3).fleets(12),
         scene("late/first-300-large", Small(1200), Uniform, vec![once().with(Late { ms: 300 })]).about(Hosts(1), 30).fleets(12),
+        scene("late/first-1000-large", Small(1200), Uniform, vec![once().with(Late { ms: 1000 })]).about(Hosts(1), 30).expects(Verified).fleets(4),
+        scene("late/beyond-any-answer", Small(1200), Uniform, vec![ask(ONE_BY_ONE, 12.0).with(Late { ms: 6000 })]).about(Hosts(3), 3).expects(Verified).fleets(2),
         scene("late/first-700-large-uneven", Small(2400), Uneven, vec![once().with(Late { ms: 700 })]).about(Hosts(1), 30).fleets(12),
         scene("late/known-1400-large", Small(1200), Uniform, known_to_be_late(1400)).about(Hosts(1), 30).fleets(4),
         scene("late/known-2000-large", Small(1200), Uniform, known_to_be_late(2000)).about(Hosts(1), 30).fleets(4),
@@ -102,6 +117,7 @@ pub fn all() -> Vec<Scene> {
         scene("store/one-lossy-route", Small(2400), Bursts, vec![light().with(Kill(OfVictims(2)))]).about(InSmallStore(10), 0).fleets(3),
         scene("store/one-route-out-800", Small(1200), Uniform, one_route_and_out(0.8)).about(InSmallStore(10), 0).fleets(8),
         scene("store/one-route-out-1500", Small(1200), Uniform, one_route_and_out(1.5)).about(InSmallStore(10), 0).fleets(8),
+        scene("store/one-route-out-2400", Small(1200), Uniform, one_route_and_out(2.4)).about(InSmallStore(10), 0).fleets(4),
         scene("store/opening-time", Small(8000), Uneven, vec![
             ask(AMinute(50), 15.0).with(SwitchOff).row("closed"),
             ask(AMinute(120), 5.0).with(Start).row("first-5-s"),
@@ -134,6 +150,15 @@ pub fn all() -> Vec<Scene> {
         scene("outbreak/3-hidden-uneven", Small(2400), Uneven, hidden()).about(Hosts(3), 0).expects(VictimsHeardOrSuspect).fleets(6),
         scene("outbreak/24-hidden", Small(2400), Uniform, hidden()).about(Hosts(24), 0).expects(VictimsHeardOrSuspect).fleets(4),
         scene("outbreak/72-hidden", Small(2400), Uniform, hidden()).about(Hosts(72), 0).expects(VictimsHeardOrSuspect).fleets(4),
+
+        // The path with no relay is out of use. That must cost nothing, and hiding must not pass in silence.
+        scene("direct/blocked", Small(4000), Uneven, vec![ask(AMinute(300), 10.0)]).firewalled(),
+        scene("direct/flooded", Small(4000), Uneven, vec![ask(AMinute(300), 10.0).with(FloodDirectPath(0.99))]),
+        scene("direct/blocked-3-hidden", Small(2400), Uniform, hidden()).firewalled().about(Hosts(3), 0).expects(VictimsHeardOrWarned).fleets(2),
+        scene("direct/blocked-72-hidden", Small(2400), Uniform, hidden()).firewalled().about(Hosts(72), 0).expects(Suspect).fleets(2),
+        scene("direct/flooded-3-hidden", Small(2400), Uniform, hidden_in_a_flood(0.99)).about(Hosts(3), 0).expects(VictimsHeardOrWarned).fleets(4),
+        scene("direct/half-flooded-3-hidden", Small(2400), Uniform, hidden_in_a_flood(0.85)).about(Hosts(3), 0).expects(VictimsHeardOrWarned).fleets(6),
+        scene("direct/flooded-72-hidden", Small(2400), Uniform, hidden_in_a_flood(0.99)).about(Hosts(72), 0).expects(VictimsHeardOrSuspect).fleets(2),
     ];
 
     // Relays own every path to an outbreak before anybody asks about it.
@@ -170,4 +195,26 @@ fn without_lan() -> Vec<Act> {
 /// The question comes before the hosts can notice that their relays ignore them.
 fn hidden() -> Vec<Act> {
     vec![Act::unscored(ONE_BY_ONE, 12.0).with(LeaveLan), Act::ask(Once, 0.0).with(Hide)]
+}
+
+fn hidden_in_a_flood(share: f64) -> Vec<Act> {
+    let mut acts = hidden();
+    acts[1].faults.push(FloodDirectPath(share));
+    acts
+}
+
+/// The leader is lost for so many seconds. The rows are of the questions of the last 3 s, and of later ones.
+fn leader_lost(how: Fault, seconds: f64) -> Vec<Act> {
+    vec![
+        Act::ask(AMinute(300), 3.0).row("before"),
+        Act::ask(AMinute(300), seconds).with(how).row("after"),
+        Act::wait(0.0).with(Thaw),
+    ]
+}
+
+/// After `first`, whoever leads is frozen for 1.2 s in every 4.
+fn each_leader_freezes(first: Act) -> Vec<Act> {
+    let spell =
+        [Act::ask(AMinute(300), 1.2).with(FreezeLeader), Act::ask(AMinute(300), 2.8).with(Thaw)];
+    [first].into_iter().chain(spell.into_iter().cycle().take(8)).collect()
 }

@@ -1,14 +1,15 @@
-//! Plays one scene on one fleet. It sees the core only from outside: it asks the leader, and reads
-//! the answers and the meters.
+//! Plays one scene on one fleet. It sees the core only from outside: it asks a querier, and reads
+//! progress, the answers and the meters.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
+    ops::RangeInclusive,
     time::Duration,
 };
 
 use rand::{RngExt, rngs::Xoshiro256PlusPlus};
-use tallyproof_protocol::Ticket;
-use tallyproof_registry::{AgentId, StoreId, meter::remember_own_signatures};
+use tallyproof_protocol::LATE_WITHIN;
+use tallyproof_registry::{AgentId, QuerierId, StoreId, meter::remember_own_signatures};
 use tallyproof_sketch::{Answer, AskOptions, Evidence, Status};
 
 use super::{
@@ -22,14 +23,19 @@ use crate::{
     damage::{Damage, flood_mbit_s},
     judge::{Case, Damaged, Held, Match, Record, Roll, RollCall, Truth, is_scope_switched_off},
     mesh::Mesh,
-    simulator::{Change, Lag, Lots, NodeId, Reply, World},
+    simulator::{Change, Lag, Lots, NodeId, Service, World},
 };
 
 /// The promise: every question has a reply within this time.
 const LONGEST_WAIT_MS: u64 = 5000;
 
-/// How often replies are judged, and hosts come and go.
-const STEP_MS: u64 = 100;
+/// How often progress is read, and replies are judged.
+const STEP_MS: u64 = 20;
+/// How often hosts come and go.
+const CHURN_EVERY_MS: u64 = 100;
+
+/// It takes every question, and is the last that would lead.
+const ASKED_AT: QuerierId = QuerierId(4);
 
 /// A leader may be cautious in its first ten sweeps.
 const WARM_UP: (Pace, f64) = (Pace::Every { ms: 1000 }, 12.0);
@@ -51,7 +57,8 @@ struct Stage<'a, 'w> {
     lines: BTreeMap<StoreId, Class>,
     stolen: BTreeSet<AgentId>,
     roll: Roll,
-    open: BTreeMap<Ticket, Asked>,
+    service: Service<Asked>,
+    lacking: Vec<Lacking>,
     /// Where in `0..1` the next question's count is drawn from.
     spot: f64,
     /// The row that traffic is charged to.
@@ -65,6 +72,16 @@ struct Asked {
     expression: String,
     matches: Vec<AgentId>,
     row: Option<&'static str>,
+    /// Each time that progress showed more hosts, and how many.
+    progress: Vec<(u64, u32)>,
+}
+
+/// A scored answer that lacks running hosts, which its late record may bring.
+struct Lacking {
+    row: &'static str,
+    answer: Answer,
+    span_ms: RangeInclusive<u64>,
+    damaged: Damaged,
 }
 
 /// Returns the tally of each of the scene's rows. `agents` is the size of a large fleet.
@@ -73,10 +90,11 @@ pub fn play(scene: &Scene, agents: usize, seed: Seed, verbose: bool) -> Vec<(Str
     let mut rows = World::run(&cast.plan, 1, |world| {
         remember_own_signatures();
         let (mut rng, damage) = (seed.rng("questions", 0), Damage::default());
-        let (downtime, damaged_at_ms, lines, stolen, open, metered, rows) = Default::default();
+        let (downtime, damaged_at_ms, lines, stolen, lacking, metered, rows) = Default::default();
         let mut stage = Stage {
             churn: matches!(scene.size, Size::Large).then(|| Churn::new(world)),
             roll: Roll::new(&cast.plan.registry, cast.plan.absences(), &damage),
+            service: Service::new(world, ASKED_AT),
             spot: rng.random(),
             scene,
             cast,
@@ -88,7 +106,7 @@ pub fn play(scene: &Scene, agents: usize, seed: Seed, verbose: bool) -> Vec<(Str
             damaged_at_ms,
             lines,
             stolen,
-            open,
+            lacking,
             metered,
             rows,
         };
@@ -101,13 +119,17 @@ pub fn play(scene: &Scene, agents: usize, seed: Seed, verbose: bool) -> Vec<(Str
         tally.wrong.append(&mut wrong);
         (scene.row_name(row), Tally { seed: seed.0, hosts: cast.plan.lots.len(), ..tally })
     };
-    scene.acts.iter().filter_map(|act| act.row).map(row).collect()
+    scene.rows().into_iter().map(row).collect()
 }
 
 /// As many as the running lab was measured with: 11 for 100,000 hosts, and 32 for 400,000. Four of
 /// them are for witnesses, which are as many in a fleet of any size.
 fn cores_for(hosts: usize) -> f64 {
     4.0 + 28.0 * hosts as f64 / 400_000.0
+}
+
+fn is_nine_tenths(heard: u32, hosts: u64) -> bool {
+    10 * u64::from(heard) >= 9 * hosts
 }
 
 impl Stage<'_, '_> {
@@ -125,8 +147,14 @@ impl Stage<'_, '_> {
         self.wait_until(start_ms + warm_up.ms + SETTLE_MS);
 
         scene.acts.iter().for_each(|act| self.act(act));
-        self.wait_until(self.now_ms() + LONGEST_WAIT_MS + STEP_MS);
+        self.wait_until(self.now_ms() + LONGEST_WAIT_MS + CHURN_EVERY_MS);
         self.meter_for(None);
+        for (asked, _) in self.service.open() {
+            self.rows.entry(asked.row).or_default().note_no_reply();
+        }
+        if let Some(last) = self.lacking.last() {
+            self.wait_until(last.span_ms.end() + LATE_WITHIN.as_millis() as u64);
+        }
         let spins = self.world.spins();
         if spins > 0 {
             let why = format!("{spins} times a node was due again as soon as it had been woken");
@@ -197,37 +225,73 @@ impl Stage<'_, '_> {
     fn ask(&mut self, expression: String, matches: Vec<AgentId>, row: Option<&'static str>) {
         let options: AskOptions =
             serde_json::from_str(self.scene.options).expect("it is a request");
-        let asked = Asked { at_ms: self.now_ms(), expression, matches, row };
-        let leader = self.world.ledger.leader.expect("some querier runs");
-        match self.world.ask_with(leader, &asked.expression, options) {
-            Some(ticket) => _ = self.open.insert(ticket, asked),
-            None => self.take(&asked, asked.at_ms, None),
-        }
+        let (at_ms, progress) = (self.now_ms(), Vec::new());
+        let asked = Asked { at_ms, expression: expression.clone(), matches, row, progress };
+        self.service.ask(self.world.now(), expression, options, asked);
+        self.take_replies();
     }
 
     fn wait_until(&mut self, until_ms: u64) {
         while self.now_ms() < until_ms {
-            self.world.wait(Duration::from_millis(STEP_MS.min(until_ms - self.now_ms())));
-            for Reply { ticket, at, answered, .. } in std::mem::take(&mut self.world.replies) {
-                if let Some(asked) = self.open.remove(&ticket) {
-                    self.take(&asked, at.micros / 1000, answered.as_ref());
-                }
+            let churn_ms = until_ms.min(self.now_ms() + CHURN_EVERY_MS);
+            while self.now_ms() < churn_ms {
+                self.world.wait(Duration::from_millis(STEP_MS.min(churn_ms - self.now_ms())));
+                self.take_replies();
+                self.read_progress();
             }
-            let now_ms = self.now_ms();
-            for (_, asked) in self.open.extract_if(.., |_, it| now_ms > it.at_ms + LONGEST_WAIT_MS)
-            {
-                let tally = self.rows.entry(asked.row).or_default();
-                tally.note("no reply", LONGEST_WAIT_MS, false);
-                tally.wrong.push("a question had no reply within 5 s".into());
-            }
+            self.take_late_records();
             if let Some(churn) = &mut self.churn {
                 churn.advance(self.world, &mut self.downtime);
             }
         }
     }
 
+    fn take_replies(&mut self) {
+        for (asked, at, answered) in self.service.advance(self.world) {
+            self.take(&asked, at.micros / 1000, answered.as_ref());
+        }
+    }
+
+    fn read_progress(&mut self) {
+        let (now_ms, hosts) = (self.now_ms(), self.world.lots.len() as u64);
+        for (asked, attempts) in self.service.open() {
+            let shown = asked.progress.last().map_or(0, |it| it.1);
+            if asked.row.is_some() && !is_nine_tenths(shown, hosts) {
+                let each = attempts.into_iter().filter_map(|(at, it)| self.world.progress(at, it));
+                let more = each.map(|it| it.heard).max().filter(|&heard| heard > shown);
+                asked.progress.extend(more.map(|heard| (now_ms, heard)));
+            }
+        }
+    }
+
+    fn take_late_records(&mut self) {
+        for late in std::mem::take(&mut self.world.late) {
+            let Some(at) = self.lacking.iter().position(|it| it.answer.id == late.answer) else {
+                continue;
+            };
+            let Lacking { row, answer, span_ms, damaged } = self.lacking.remove(at);
+            let came: HashSet<_> =
+                [late.matched, late.failed, late.not_matched].into_iter().flatten().collect();
+            let hearing = self.roll.call(&RollCall {
+                answer: &answer,
+                span_ms: span_ms.clone(),
+                damaged,
+                is_unheard: &|host| came.contains(&host),
+                is_excused: &|host| self.is_excused(host, &span_ms),
+            });
+            self.rows.entry(Some(row)).or_default().heard_late += hearing.hosts.unheard;
+        }
+    }
+
+    fn is_excused(&self, host: AgentId, span_ms: &RangeInclusive<u64>) -> bool {
+        self.downtime.ran(host, span_ms) != Held::Throughout || self.stolen.contains(&host)
+    }
+
     fn take(&mut self, asked: &Asked, at_ms: u64, answered: Option<&(Answer, Evidence)>) {
         let wait_ms = at_ms - asked.at_ms;
+        if wait_ms > LONGEST_WAIT_MS {
+            return self.rows.entry(asked.row).or_default().note_no_reply();
+        }
         let Some((answer, evidence)) = answered else {
             self.say(format_args!("{:?}: refused after {wait_ms} ms", asked.row));
             return self.rows.entry(asked.row).or_default().note("refused", wait_ms, false);
@@ -253,8 +317,7 @@ impl Stage<'_, '_> {
         let wrong = case.judge(answer, Record::Collected(evidence)).err();
 
         let unheard: HashSet<_> = hosts.silent().collect();
-        let is_excused =
-            &|host| self.downtime.ran(host, &ms) != Held::Throughout || self.stolen.contains(&host);
+        let is_excused = &|host| self.is_excused(host, &ms);
         let damaged =
             if self.damaged_at_ms <= asked.at_ms { Damaged::Earlier } else { Damaged::Meanwhile };
         let is_unheard = &|host| unheard.contains(&host);
@@ -275,6 +338,9 @@ impl Stage<'_, '_> {
                 Expects::Verified => is_verified,
                 Expects::VictimsHeard => is_verified && hears_victims(),
                 Expects::VictimsHeardOrSuspect => is_suspect || (is_verified && hears_victims()),
+                Expects::VictimsHeardOrWarned => {
+                    is_suspect || (is_verified && (hears_victims() || answer.direct_path.was_down))
+                }
                 Expects::Suspect => is_suspect,
             };
         let status = format!("{:?}", answer.status).to_lowercase();
@@ -290,6 +356,11 @@ impl Stage<'_, '_> {
         let tally = self.rows.entry(asked.row).or_default();
         tally.note(&status, wait_ms, is_hit);
         tally.hearing.add(&hearing);
+        let shown = asked.progress.iter().find(|it| is_nine_tenths(it.1, hearing.hosts.running));
+        tally.progress_ms.push(shown.map_or(wait_ms, |it| it.0 - asked.at_ms));
+        if let Some(row) = asked.row.filter(|_| hearing.hosts.unheard > 0) {
+            self.lacking.push(Lacking { row, answer: answer.clone(), span_ms: ms, damaged });
+        }
         tally.wrong.extend(wrong.map(|why| format!("{why:#}")));
     }
 
@@ -348,12 +419,24 @@ impl Stage<'_, '_> {
                 self.world.change(&relay_nodes(&relays), Change::EndCorruption);
             }
             Fault::KillLeader => {
-                let leader = self.world.ledger.leader.expect("some querier runs");
-                self.world.change(&[NodeId::Querier(leader)], Change::Kill);
+                self.change_leader(Change::Kill);
+                self.service.skip_election(self.world);
             }
+            Fault::CrashLeader => self.change_leader(Change::Kill),
+            Fault::FreezeLeader => self.change_leader(Change::Pause),
+            Fault::Thaw => {
+                let queriers = Vec::from_iter(cast.plan.queriers().map(NodeId::Querier));
+                self.world.change(&queriers, Change::Resume);
+            }
+            Fault::FloodDirectPath(share) => self.world.flood_direct_path(share),
         }
         self.roll = Roll::new(registry, cast.plan.absences(), &self.damage);
         self.lines.iter().for_each(|(&store, &class)| self.roll.set_class(store, class));
+    }
+
+    fn change_leader(&mut self, change: Change) {
+        let leader = self.world.ledger.leader.expect("some querier runs");
+        self.world.change(&[NodeId::Querier(leader)], change);
     }
 
     fn stop_victims(&mut self, cause: Cause, change: Change) {

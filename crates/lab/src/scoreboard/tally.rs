@@ -18,6 +18,12 @@ pub struct Tally {
     pub replies: BTreeMap<String, u64>,
     /// The wait for each reply that was as the scene expects. The others are misses.
     pub hits_ms: Vec<u64>,
+    /// For each answer, the wait until progress showed nine tenths of the running hosts in reach.
+    #[serde(default)]
+    pub progress_ms: Vec<u64>,
+    /// How many of the unheard in `hearing` were in late records.
+    #[serde(default)]
+    pub heard_late: u64,
     /// What the judge found.
     pub wrong: Vec<String>,
     pub hearing: Hearing,
@@ -37,6 +43,11 @@ impl Tally {
     pub fn note(&mut self, status: &str, wait_ms: u64, is_hit: bool) {
         *self.replies.entry(status.into()).or_default() += 1;
         self.hits_ms.extend(is_hit.then_some(wait_ms));
+    }
+
+    pub fn note_no_reply(&mut self) {
+        self.note("no reply", 0, false);
+        self.wrong.push("a question had no reply within 5 s".into());
     }
 
     fn asked(&self) -> u64 {
@@ -77,6 +88,17 @@ impl Row<'_> {
     /// p99 jump, which would pass for a real change.
     pub fn waits_of_hits_s(self) -> [f64; 2] {
         if self.hits() == 0 { self.waits_s() } else { percentiles(self.hits_s(), [50, 99]) }
+    }
+
+    /// The median. `None` if the row has no answer, or its score is too old to say.
+    pub fn progress_s(self) -> Option<f64> {
+        let mut all =
+            self.0.iter().flat_map(|it| &it.progress_ms).map(|&ms| ms as f64 / 1000.0).peekable();
+        all.peek().is_some().then(|| percentiles(all, [50])[0])
+    }
+
+    pub fn heard_late_in_10_000(self) -> f64 {
+        1e4 * self.sum(|it| it.heard_late) as f64 / self.hearing().hosts.running.max(1) as f64
     }
 
     pub fn hearing(self) -> Hearing {

@@ -47,6 +47,11 @@ impl World<'_> {
         });
     }
 
+    /// A flood at the queriers' port for the path with no relay crowds out this share of its datagrams.
+    pub fn flood_direct_path(&self, share: f64) {
+        each(|shard| shard.network.direct_path_loss = share);
+    }
+
     /// Gives a store a line of this class. The fleet's profile must have uplinks.
     pub fn set_line(&self, store: StoreId, class: Class) {
         assert!(self.plan.link_model.uneven.has_uplinks(), "stores have no lines of their own");
