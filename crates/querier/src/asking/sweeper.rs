@@ -4,22 +4,26 @@
 //! all the queriers, and the others forward their questions to it. When the leader is lost or gives
 //! way, its questions go to the next. Only if there is none does a querier sweep for itself, which
 //! costs more, and is saved only if that querier is in touch: see [`super::standing`].
+//! [`Forwarding`] has the rules for that.
 
-use std::pin::Pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tallyproof_ledger::{Ledger, NodeId, wire};
+use tallyproof_protocol::forwarding::{
+    self, Circumstances, Forwarding, Lead, REPLY_TRAVEL, Refused, Step, TIME_TO_ASK_AGAIN, Times,
+};
 use tallyproof_protocol::{
-    Collected, Gaps, Health, LastHeard, PathState, Progress, Prompt, ReachDoubt,
+    Collected, Gaps, Health, LastHeard, PathState, Progress, Prompt, ReachDoubt, Time,
 };
 use tallyproof_registry::{AgentId, Registry};
 use tallyproof_sketch::{Answer, Evidence, QueryId, Status};
-use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::{sleep_until, timeout_at};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::sleep_until;
 
 use super::earlier_matches::recall;
 use super::handover::{Handover, PING_EVERY, beats};
@@ -34,20 +38,6 @@ use crate::fleet::registry::Fleet;
 use crate::freshness;
 use crate::overlay::{Asker, Overlay, WatchId, unix_ms};
 use crate::refusal::Refusal;
-
-/// Kept back from a forwarded question's time, for the reply to travel.
-const REPLY_TRAVEL: Duration = Duration::from_millis(100);
-
-/// A question that was cut short is asked again only if it has this long left.
-const TIME_TO_ASK_AGAIN: Duration = Duration::from_millis(1000);
-const MAX_LEADERS_TRIED: usize = 3;
-/// How long a leader that has a successor gets to reply, or to say who has testified.
-const ONCE_REPLACED: Duration = Duration::from_millis(400);
-
-/// A leader that is found silent sooner into a question cannot have waited out an outage.
-const SWEPT_BEFORE_SILENCE: Duration = Duration::from_millis(2000);
-/// A leader has been frozen for at least this long when it is found silent.
-const SILENCE_NOTICED: Duration = Duration::from_millis(400);
 
 /// The time that a sweep on trial gets, which is about that of a question.
 const TRIAL_TIME: Duration = Duration::from_millis(3900);
@@ -126,19 +116,51 @@ struct CountRequest {
 
 #[derive(Serialize, Deserialize)]
 enum Outcome {
-    Counted(Counted),
+    Counted(Swept),
     Overloaded,
     /// The leader handed over to another querier. This holds any partial answer that it had.
-    CutShort(Option<Counted>),
+    CutShort(Option<Swept>),
     /// No leader would take this question, for this reason.
     Invalid(String),
 }
 
-/// A question that has been forwarded to a leader.
-type OpenCount = Pin<Box<dyn Future<Output = Option<Outcome>> + Send>>;
+#[derive(Serialize, Deserialize)]
+struct Swept {
+    counted: Counted,
+    /// Whether the querier noticed that it had been frozen.
+    was_interrupted: bool,
+}
 
-/// A call whose leader has fallen silent, and how long into the call that was found.
-type Frozen = (OpenCount, Duration);
+type Ended = forwarding::Outcome<Counted, Refusal>;
+
+impl Outcome {
+    /// `None` stands for a call that failed.
+    fn ended(outcome: Option<Self>) -> Ended {
+        match outcome {
+            Some(Self::Counted(swept)) => {
+                let (counted, circumstances) = swept.with_circumstances();
+                Ended::Answered(counted, circumstances)
+            }
+            Some(Self::Overloaded) => Ended::Busy(Refusal::overloaded()),
+            Some(Self::CutShort(swept)) => Ended::CutShort(swept.map(Swept::with_circumstances)),
+            Some(Self::Invalid(reason)) => Ended::Invalid(Refusal::bad_request(reason)),
+            None => Ended::Failed,
+        }
+    }
+}
+
+impl Swept {
+    fn with_circumstances(self) -> (Counted, Circumstances) {
+        let Self { counted, was_interrupted } = self;
+        let Answer { status, asked_at, answered_at, .. } = &counted.answer;
+        let took = match [asked_at, answered_at].map(|it| it.parse::<jiff::Timestamp>()) {
+            [Ok(asked), Ok(answered)] => answered.duration_since(asked).unsigned_abs(),
+            _ => Duration::MAX,
+        };
+        let (status, is_current) = (*status, counted.is_current());
+        (counted, Circumstances { status, is_current, took, was_interrupted })
+    }
+}
 
 impl Sweeper {
     pub fn new(
@@ -158,80 +180,88 @@ impl Sweeper {
     pub async fn count(
         &self,
         prompt: &Prompt,
-        asker: Asker,
-        times: (Instant, Instant),
+        Asker { held, name, goes_first, watched }: Asker,
+        (until, reply_by): (Instant, Instant),
     ) -> Result<Counted, Refusal> {
-        let mut frozen = None;
-        // It is large, and each caller's future would hold further copies, enough to overflow a stack.
-        let counted = Box::pin(self.try_leaders(prompt, asker, times, &mut frozen)).await;
-        let mut counted = or_once_thawed(counted, frozen).await?;
+        let began = Instant::now();
+        let time = |at: Instant| Time::from(at.saturating_duration_since(began));
+        let times =
+            Times { asked_at: time(began), collect_until: time(until), reply_by: time(reply_by) };
+        let mut question = Forwarding::<_, Counted, _>::new(self.ledger.id(), times);
+        // Each gives the number of its attempt, and how that ended, or `None` if it has only fallen silent.
+        let mut news = FuturesUnordered::new();
+        let (mut leaders, mut attempt) = (self.ledger.watch_leader(), 0);
+        let reply = loop {
+            let successor_due = time(self.handover.successor_due().unwrap_or(began));
+            let lead = Lead { leader: *leaders.borrow_and_update(), successor_due };
+            let wake_at = match question.next(time(Instant::now()), lead) {
+                Step::Reply(reply) => break reply,
+                Step::WaitUntil(at) => began + (at - times.asked_at),
+                Step::Ask { sweeper, within, partial } => {
+                    let (prompt, asker, cut_short) =
+                        (prompt.clone(), name.clone(), partial.map(|it| it.evidence));
+                    let request = CountRequest {
+                        prompt,
+                        held,
+                        within,
+                        cut_short,
+                        asker,
+                        goes_first,
+                        watched,
+                    };
+                    let silent = Arc::new(Notify::new());
+                    let ended = self.attempt(sweeper, request, reply_by, silent.clone());
+                    news.push(ended.map(move |it| (attempt, Some(it))).boxed());
+                    news.push(silent.notified_owned().map(move |()| (attempt, None)).boxed());
+                    attempt += 1;
+                    continue;
+                }
+            };
+            tokio::select! {
+                biased;
+                Some((attempt, ended)) = news.next() => match ended {
+                    Some(outcome) => question.ended(time(Instant::now()), attempt, outcome),
+                    None => question.fell_silent(time(Instant::now()), attempt),
+                },
+                Ok(()) = leaders.changed() => {}
+                () = sleep_until(wake_at.into()) => {}
+            }
+        };
+        let mut counted = reply.map_err(|refused| match refused {
+            Refused::BySweeper(refusal) => refusal,
+            Refused::LeaderLost => {
+                Refusal::unavailable("the leader was lost during this question: ask again")
+            }
+        })?;
         if !counted.is_current() {
             rule_nothing_out(&mut counted.answer);
         }
         Ok(counted)
     }
 
-    /// Leaves in `frozen` the call to a leader that fell silent after it had had the time to sweep.
-    async fn try_leaders(
+    /// Has one querier sweep. If that one falls silent, `silent` is notified and the attempt goes on.
+    async fn attempt(
         &self,
-        prompt: &Prompt,
-        Asker { held, name, goes_first, watched }: Asker,
-        (until, reply_by): (Instant, Instant),
-        frozen: &mut Option<Frozen>,
-    ) -> Result<Counted, Refusal> {
-        let count_request = |until: Instant, partial: &Option<Counted>| CountRequest {
-            prompt: prompt.clone(),
-            held,
-            within: until.saturating_duration_since(Instant::now()),
-            cut_short: partial.as_ref().map(|it| it.evidence.clone()),
-            asker: name.clone(),
-            goes_first,
-            watched,
-        };
-        let (mut partial, mut failed) = (None, None);
-        let half = time_left(until) / 2;
-        let (least_time, mut is_late_try) = (TIME_TO_ASK_AGAIN.min(half), false);
-        for _ in 0..MAX_LEADERS_TRIED {
-            let Some(leader) = self.leader_other_than(failed, until).await else { break };
-            let outcome = if leader == self.ledger.id() {
-                self.count_as_leader(count_request(until, &partial)).await
-            } else {
-                let call = Call::Count(count_request(until - REPLY_TRAVEL, &partial).into());
-                let (began, silent) = (Instant::now(), Arc::new(Notify::new()));
-                let mut reply = self.forward_patiently(&call, reply_by, silent.clone());
-                tokio::select! {
-                    biased;
-                    outcome = &mut reply => outcome,
-                    () = silent.notified() => {
-                        keep_if_swept(frozen, (reply, began.elapsed()));
-                        None
-                    }
-                    true = is_replaced(leader, self.ledger.watch_leader(), until) => None,
-                }
-            };
-            match outcome {
-                Some(Outcome::Counted(counted)) => {
-                    return unless_rushed(counted, is_late_try, time_left(until));
-                }
-                Some(Outcome::Overloaded) => return fall_back(partial, Refusal::overloaded()),
-                Some(Outcome::CutShort(counted)) => partial = counted.or(partial),
-                Some(Outcome::Invalid(reason)) => return Err(Refusal::bad_request(reason)),
-                None => {}
+        sweeper: forwarding::Sweeper<NodeId>,
+        request: CountRequest,
+        reply_by: Instant,
+        silent: Arc<Notify>,
+    ) -> Ended {
+        Outcome::ended(match sweeper {
+            forwarding::Sweeper::Leader(id) if id == self.ledger.id() => {
+                self.count_as_leader(request).await
             }
-            if let Some(counted) = partial.take_if(|_| until < Instant::now() + TIME_TO_ASK_AGAIN) {
-                return fall_back(Some(counted), leader_lost());
+            forwarding::Sweeper::Leader(_) => {
+                let call = encode_call(&Call::Count(request.into()));
+                let reply = self.ledger.call_leader_patiently(call, reply_by, &silent).await;
+                reply.ok().and_then(|it| decode(&it))
             }
-            // A sweep with so little time would blame the hosts for what the leader wasted.
-            if until < Instant::now() + least_time {
-                return Err(leader_lost());
-            }
-            (failed, is_late_try) = (Some(leader), time_left(until) < half);
-        }
-        let counted = self.count_here(count_request(until, &partial)).await;
-        match counted {
-            Ok(counted) => unless_rushed(counted, is_late_try, time_left(until)),
-            Err(refusal) => fall_back(partial, refusal),
-        }
+            forwarding::Sweeper::Alone => match self.count_here(request).await {
+                Ok(swept) => Some(Outcome::Counted(swept)),
+                Err(refusal) if refusal.is_temporary() => return Ended::Busy(refusal),
+                Err(refusal) => return Ended::Invalid(refusal),
+            },
+        })
     }
 
     /// How far a question has got, if a querier in reach is sweeping for it.
@@ -468,33 +498,24 @@ impl Sweeper {
         });
     }
 
-    /// Waits for an election that is under way, but for at most a quarter of the time that is left.
-    async fn leader_other_than(&self, failed: Option<NodeId>, until: Instant) -> Option<NodeId> {
-        let (now, mut leaders) = (Instant::now(), self.ledger.watch_leader());
-        let due = self.handover.successor_due().unwrap_or(now);
-        let limit = due.min(now + until.saturating_duration_since(now) / 4);
-        let elected = leaders.wait_for(|leader| leader.is_some() && *leader != failed);
-        *timeout_at(limit.into(), elected).await.ok()?.ok()?
-    }
-
     async fn count_as_leader(&self, count_request: CountRequest) -> Option<Outcome> {
         let began = Instant::now();
         if self.handover.has_given_way_since(began) {
             return Some(Outcome::CutShort(None));
         }
         let until = began + count_request.within.saturating_sub(2 * REPLY_TRAVEL);
-        let counted = self.count_here(count_request).await;
+        let swept = self.count_here(count_request).await;
         let is_poor = |it: &Answer| it.status != Status::Verified || !it.unheard_stores.is_empty();
-        let stands = match &counted {
+        let stands = match swept.as_ref().map(|it| &it.counted) {
             Ok(it) if is_poor(&it.answer) => self.handover.settle(&it.answer, began, until).await,
             _ => true,
         };
-        match counted {
-            counted if !stands || self.handover.has_given_way_since(began) => {
-                Some(Outcome::CutShort(counted.ok()))
+        match swept {
+            swept if !stands || self.handover.has_given_way_since(began) => {
+                Some(Outcome::CutShort(swept.ok()))
             }
-            Ok(counted) if !counted.is_current() => Some(Outcome::CutShort(Some(counted))),
-            Ok(counted) => Some(Outcome::Counted(counted)),
+            Ok(swept) if !swept.counted.is_current() => Some(Outcome::CutShort(Some(swept))),
+            Ok(swept) => Some(Outcome::Counted(swept)),
             Err(refusal) if !refusal.is_temporary() => Some(Outcome::Invalid(refusal.reason)),
             Err(refusal) => refusal.is_overload().then_some(Outcome::Overloaded),
         }
@@ -503,7 +524,7 @@ impl Sweeper {
     async fn count_here(
         &self,
         CountRequest { prompt, held, within, cut_short, asker, goes_first, watched }: CountRequest,
-    ) -> Result<Counted, Refusal> {
+    ) -> Result<Swept, Refusal> {
         let until = Instant::now() + within;
         if let Some(json) = cut_short
             && let Ok(Evidence { statement, .. }) =
@@ -551,21 +572,13 @@ impl Sweeper {
         };
         let (counted, followed) = run_blocking(conclude).await;
         self.late.follow(followed, late);
-        unless_rushed(counted, was_interrupted, time_left(until))
+        Ok(Swept { counted, was_interrupted })
     }
 
     /// Calls the leader. Returns `None` if the call failed, or the leader could not serve it.
     async fn forward<T: DeserializeOwned>(&self, call: &Call, deadline: Instant) -> Option<T> {
         let reply = self.ledger.call_leader(encode_call(call), deadline).await.ok()?;
         decode(&reply)
-    }
-
-    fn forward_patiently(&self, call: &Call, deadline: Instant, silent: Arc<Notify>) -> OpenCount {
-        let (ledger, request) = (self.ledger.clone(), encode_call(call));
-        Box::pin(async move {
-            let reply = ledger.call_leader_patiently(request, deadline, &silent).await.ok()?;
-            decode(&reply)
-        })
     }
 
     async fn reply(&self, call: Call) -> Bytes {
@@ -602,77 +615,6 @@ impl Sweeper {
     }
 }
 
-/// A leader may never hear of its successor, and then cannot confirm what it counts. An older
-/// question was confirmed before that, and stays with it.
-async fn is_replaced(
-    leader: NodeId,
-    mut leaders: watch::Receiver<Option<NodeId>>,
-    until: Instant,
-) -> bool {
-    let halfway = until - until.saturating_duration_since(Instant::now()) / 2;
-    let elected = leaders.wait_for(|it| it.is_some_and(|it| it != leader));
-    let is_early = matches!(timeout_at(halfway.into(), elected).await, Ok(Ok(_)));
-    sleep_until(halfway.min(Instant::now() + ONCE_REPLACED).into()).await;
-    is_early
-}
-
-/// What to reply when a question that was cut short cannot be asked again. The hosts that its
-/// leader did not wait for must not be blamed in a saved answer.
-fn fall_back(partial: Option<Counted>, refusal: Refusal) -> Result<Counted, Refusal> {
-    match partial {
-        Some(it) if it.answer.status == Status::Verified || !it.is_current() => Ok(it),
-        Some(_) => Err(leader_lost()),
-        None => Err(refusal),
-    }
-}
-
-/// A call that cannot have an answer yet must not take the place of one that may.
-fn keep_if_swept(frozen: &mut Option<Frozen>, call: Frozen) {
-    if call.1 >= SWEPT_BEFORE_SILENCE {
-        *frozen = Some(call);
-    }
-}
-
-/// A leader that froze for a moment may hold the answer for which its successor had no time.
-async fn or_once_thawed(
-    counted: Result<Counted, Refusal>,
-    frozen: Option<Frozen>,
-) -> Result<Counted, Refusal> {
-    match (counted, frozen) {
-        (Err(refusal), Some((reply, silent_at))) if refusal.is_temporary() => match reply.await {
-            Some(Outcome::Counted(it)) if !may_blame_hosts(&it.answer, silent_at) => Ok(it),
-            _ => Err(refusal),
-        },
-        (counted, _) => counted,
-    }
-}
-
-/// A sweep that was still open when its leader froze lacks what that leader failed to ask for.
-fn may_blame_hosts(answer: &Answer, silent_at: Duration) -> bool {
-    let times = [&answer.asked_at, &answer.answered_at].map(|it| it.parse::<jiff::Timestamp>());
-    let [Ok(asked), Ok(answered)] = times else { return true };
-    answer.status != Status::Verified
-        && answered.duration_since(asked).unsigned_abs() + SILENCE_NOTICED > silent_at
-}
-
-/// A sweep has lost time if its querier froze, or an earlier leader left it under half. If it needed all
-/// the rest, it may lack only what the hosts had no time to send, and must not blame them.
-fn unless_rushed(counted: Counted, lost_time: bool, left: Duration) -> Result<Counted, Refusal> {
-    let is_rushed = lost_time && left < REPLY_TRAVEL * 3 / 2;
-    match counted.answer.status {
-        Status::Suspect if is_rushed && counted.is_current() => Err(leader_lost()),
-        _ => Ok(counted),
-    }
-}
-
-fn time_left(until: Instant) -> Duration {
-    until.saturating_duration_since(Instant::now())
-}
-
-fn leader_lost() -> Refusal {
-    Refusal::unavailable("the leader was lost during this question: ask again")
-}
-
 fn encode_call(call: &Call) -> Bytes {
     wire::encode(call, Vec::new()).into()
 }
@@ -698,88 +640,5 @@ mod as_json {
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Answer, D::Error> {
         serde_json::from_str(&String::deserialize(from)?).map_err(de::Error::custom)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_answer_that_a_handover_cut_short_stands_only_if_it_is_verified() {
-        let reply = |status| {
-            let answer = Answer { status, ..Answer::default() };
-            let partial = Counted { answer, evidence: Bytes::new() };
-            fall_back(Some(partial), Refusal::overloaded())
-                .map(|_| ())
-                .map_err(|it| it.code.as_u16())
-        };
-        let replies = [Status::Verified, Status::Suspect, Status::Incomplete].map(reply);
-        assert_eq!(replies, [Ok(()), Err(503), Err(503)]);
-    }
-
-    /// Whether a question that no later leader could answer has one, by what a frozen leader replies.
-    async fn is_answered_by(reply: Option<Outcome>) -> bool {
-        let frozen: OpenCount = Box::pin(async { reply });
-        or_once_thawed(Err(leader_lost()), Some((frozen, SWEPT_BEFORE_SILENCE))).await.is_ok()
-    }
-
-    fn swept_for(ms: i64, status: Status) -> Counted {
-        let [asked_at, answered_at] =
-            [0, ms].map(|it| jiff::Timestamp::from_millisecond(it).unwrap().to_string());
-        let answer = Answer { status, asked_at, answered_at, ..Answer::default() };
-        Counted { answer, evidence: Bytes::new() }
-    }
-
-    #[tokio::test]
-    async fn a_leader_that_froze_in_mid_sweep_blames_no_host_for_that() {
-        let stands = |status| is_answered_by(Some(Outcome::Counted(swept_for(3900, status))));
-        assert!(!stands(Status::Suspect).await);
-        assert!(!stands(Status::Incomplete).await);
-        assert!(stands(Status::Verified).await);
-    }
-
-    #[tokio::test]
-    async fn the_answer_of_a_leader_that_froze_stands_in_for_a_refusal_unless_it_was_cut_short() {
-        let counted = || swept_for(1400, Status::Suspect);
-        assert!(is_answered_by(Some(Outcome::Counted(counted()))).await);
-        assert!(!is_answered_by(Some(Outcome::CutShort(Some(counted())))).await);
-        let never: OpenCount = Box::pin(std::future::pending());
-        assert!(or_once_thawed(Ok(counted()), Some((never, Duration::ZERO))).await.is_ok());
-    }
-
-    #[tokio::test]
-    async fn it_does_so_even_if_the_next_leader_falls_silent_too() {
-        let (mut frozen, answer) = (None, Outcome::Counted(swept_for(1400, Status::Suspect)));
-        keep_if_swept(&mut frozen, (Box::pin(async { Some(answer) }), SWEPT_BEFORE_SILENCE));
-        keep_if_swept(&mut frozen, (Box::pin(async { None }), SILENCE_NOTICED));
-        assert!(or_once_thawed(Err(leader_lost()), frozen).await.is_ok(), "its call was dropped");
-    }
-
-    /// The next leader needs 1.4 s to find that hosts are really down.
-    #[tokio::test]
-    #[should_panic(expected = "the outage was not reported")]
-    async fn a_question_is_answered_even_if_its_leader_is_lost_for_good_late_in_an_outage() {
-        let answer = Answer { status: Status::Suspect, ..Answer::default() };
-        let rushed =
-            unless_rushed(Counted { answer, evidence: Bytes::new() }, true, Duration::ZERO);
-        let lost: OpenCount = Box::pin(async { None });
-        assert!(
-            or_once_thawed(rushed, Some((lost, SWEPT_BEFORE_SILENCE))).await.is_ok(),
-            "the outage was not reported"
-        );
-    }
-
-    #[test]
-    fn a_question_that_is_asked_again_too_late_blames_no_host_for_running_out_of_time() {
-        let is_given = |status, is_late_try, left_ms| {
-            let answer = Answer { status, ..Answer::default() };
-            let counted = Counted { answer, evidence: Bytes::new() };
-            unless_rushed(counted, is_late_try, Duration::from_millis(left_ms)).is_ok()
-        };
-        assert!(!is_given(Status::Suspect, true, 100), "the hosts were blamed");
-        assert!(is_given(Status::Suspect, true, 300), "it did not need all its time");
-        assert!(is_given(Status::Suspect, false, 0), "it had time enough");
-        assert!(is_given(Status::Verified, true, 0) && is_given(Status::Incomplete, true, 0));
     }
 }
