@@ -617,21 +617,21 @@ Somebody else read both, and found that the test had been wrong and is as strict
 ## Tests of timing, restated as outcomes
 
 Tests in `crates/protocol/tests/fleet` read the pace, rounds and budgets, or demanded that an answer be slow or an attack succeed. They now judge what `outcomes.rs` measures: the time until progress shows so many hosts, waits under load, the time that a store takes to sign, and requests and bytes.
-New limits are a little over what the core of `0f964949` gave. Set-ups still read rounds and primaries from datagrams, as a hostile relay can. Figures that operators see, such as a store's round trip, are still checked. **Nobody else has checked this table yet.**
+New limits are a little over what the core of `0f964949` gave. Set-ups still read rounds and primaries from datagrams, as a hostile relay can. Figures that operators see, such as a store's round trip, are still checked. [Somebody else checked it](audit-of-the-timing-core.md), and found eight things weaker. The rows say what they are now.
 
 | Test, by its old name | It demanded | It demands |
 |---|---|---|
-| `while_nearly_all_stores_are_silent_…` | 20 to 49 of 500 parts repeated | Some, and under 7,000, more requests to hosts (5,774) |
+| `while_nearly_all_stores_are_silent_…` | 20 to 49 of 500 parts repeated | At least 20 stores sought, with under 7,000 requests (5,774) |
 | `a_fleet_that_is_asked_too_much_…`, `in_overload_each_question_…` | Some refusal | That, unless every answer is good |
-| `a_new_leader_takes_as_few_questions_…` | A quarter of the room, after copying the pace | A gust after a handover gets some good answers, no bad one, and leaves under 3.9 s of work. **A leader that copies nothing passes too,** so the copy's worth is not shown |
+| `a_new_leader_takes_as_few_questions_…` | A quarter of the room, after copying the pace | A gust after a handover gets some good answers, no bad one, and leaves under 3.9 s of work. A leader that copies nothing passes that too. So a second test compares how many questions the old and the new leader take |
 | `near_its_limit`, `sweeps_that_only_wait_for_a_dead_host_…` | A window that the test cut, and two sweeps | A real overload first, and two answers within 1.2 s of each other |
 | `a_sweep_does_not_follow_two_others_…` | Exactly two sweeps | Under 32,000 requests (29,670) |
 | `a_fleet_that_stays_silent_…` | A quarter of the first sweep's requests, and no shorter spacing | Under 2 a host (1.5), and under 10 a host for 40 questions (8.4) |
 | `a_relays_budget_falls_…` | A third of the budget, and then three times that | The queue does not overflow, and the store and its neighbour then sign as fast as before |
 | Three tests of false echoes | A budget | The store signs within a tenth of an honest twin's time. Two agents in a store of ten may add half |
 | `a_fifth_that_falls_silent_…`, `aggregates_that_stolen_agents_spoil_…` | No lower budget | The fleet is then heard as fast as before |
-| Five tests of a new primary, in `paths`, `outages`, `omissions` and `patience_attacks` | The first order's route | Without loss, every host is heard in under a round trip more than usual |
-| `a_few_stores_cannot_change_the_spacing_…` | Four slow stores leave the spacing, and twenty widen it | Four add under a tenth to the mean wait of 100 questions, all verified. The case of twenty is gone |
+| Four tests of a new primary, in `paths`, `omissions` and `patience_attacks` | The first order's route | Without loss, every host is heard in under a round trip more than usual |
+| `a_few_stores_cannot_change_the_spacing_…` | Four slow stores leave the spacing, and twenty widen it | Four add under a tenth to the mean wait of 100 questions, all verified. With twenty, at least 30 are verified (34) and at most 8 spoiled (5) |
 | Two tests of the spread, and three of `sweep_time` | Those figures | The time to hear nine tenths, or the wait under load |
 | Three tests of `room` | An estimate | Questions of a gust that are really admitted, or verified |
 | `only_the_link_to_the_querier_…` | 3, 2 and 1 copies | Bytes for each question on that link, with every host heard |
@@ -644,6 +644,15 @@ New limits are a little over what the core of `0f964949` gave. Set-ups still rea
 
 | Test | Seeds that passed | It demands |
 |---|--:|--:|
-| `hiding_that_looks_like_overload_…`, and its twin that was expected to fail. None may ever be `verified` | 19 of 20 | 4 of 6 |
-| `aggregates_that_stolen_agents_spoil_…`, and its twin | | 2 of 4 |
-| The case of 350 µs in `nor_are_those_whose_sweep_queues_…` | 5 of 8 | 2 of 6 |
+| `hiding_that_looks_like_overload_…`, and its twin that was expected to fail. None may ever be `verified` | 10 of 10 at 500 ms, and about 5 in 6 at 900 | 2 of 2, and 4 of 6 |
+| `aggregates_that_stolen_agents_spoil_…`, and its twin. The store's speed shows more harm than the least budget did | 6 of 12 | 3 of 8 |
+| The case of 350 µs in `nor_are_those_whose_sweep_queues_…` | 6 of 12 | 3 of 8 |
+| `questions_in_quick_succession_…` | 10 of 12 | 4 of 6 |
+| `the_more_questions_share_a_sweep_…` | 8 of 10 | 3 of 5 |
+| `a_very_slow_host_…` | 12 of 13 | 4 of 5 |
+| `stores_with_two_dead_relays_…`. At most 3 stores of 100 wait for a dead relay. None did on only 1 seed of 8 | 5 of 6 | 2 of 3 |
+| `answers_that_are_saved_as_suspect_start_one_…`. **Weaker:** after a real overload the leader often wants no trial | 5 of 12 | 2 of 6 |
+
+So few seeds catch only a large fall in a rate. A demand nearer the rate would fail by chance, and more seeds would slow the suite. The scoreboard is for finer changes.
+
+The six unit tests of a lost leader in `asking/sweeper.rs` moved to `protocol/src/forwarding/tests.rs`, with the same cases. A question whose partial answer was not `verified`, and whose next leader is overloaded, is now refused as overload.

@@ -68,15 +68,15 @@ pub fn all() -> Vec<Scene> {
             ask(AMinute(1000), 18.0).row("during"),
             wait(5.0),
             ask(Every { ms: 2000 }, 8.0).row("after"),
-        ]).cores(0.15),
+        ]).cores(0.6),
 
         // The leader is lost while questions are open. They come in at another querier.
-        scene("leader/crashes", Small(4000), Uneven, leader_lost(CrashLeader, 8.0)).fleets(2),
-        scene("leader/frozen", Small(4000), Uneven, leader_lost(FreezeLeader, 8.0)).fleets(2),
-        scene("leader/frozen-briefly", Small(4000), Uneven, leader_lost(FreezeLeader, 1.0)).fleets(2),
-        scene("leader/frozen-uniform", Small(4000), Uniform, leader_lost(FreezeLeader, 8.0)).fleets(2),
-        scene("leader/each-freezes", Small(4000), Uneven, each_leader_freezes(wait(0.0))),
-        scene("leader/each-freezes-in-an-outage", Small(4000), Uneven, each_leader_freezes(wait(0.0).with(Crash))).on(Stores(0.1)).expects(Suspect),
+        scene("leader/crashes", Small(12_000), Uneven, leader_lost(CrashLeader, 8.0)).fleets(2),
+        scene("leader/frozen", Small(12_000), Uneven, leader_lost(FreezeLeader, 8.0)).fleets(2),
+        scene("leader/frozen-briefly", Small(12_000), Uneven, leader_lost(FreezeLeader, 1.0)).fleets(2),
+        scene("leader/frozen-uniform", Small(12_000), Uniform, leader_lost(FreezeLeader, 8.0)).fleets(2),
+        scene("leader/each-freezes", Small(12_000), Uneven, each_leader_freezes(wait(0.0))),
+        scene("leader/each-freezes-in-an-outage", Small(12_000), Uneven, each_leader_freezes(wait(0.0).with(Crash))).on(Stores(0.1)).expects(Suspect),
 
         // Late hosts. A small count has up to five matches.
         scene("late/first-1400-small", Small(1200), Uniform, vec![once().with(Late { ms: 1400 })]).about(Hosts(1), 3).fleets(12),
@@ -206,15 +206,17 @@ fn hidden_in_a_flood(share: f64) -> Vec<Act> {
 /// The leader is lost for so many seconds. The rows are of the questions of the last 3 s, and of later ones.
 fn leader_lost(how: Fault, seconds: f64) -> Vec<Act> {
     vec![
-        Act::ask(AMinute(300), 3.0).row("before"),
-        Act::ask(AMinute(300), seconds).with(how).row("after"),
+        Act::ask(Every { ms: 600 }, 3.0).row("before"),
+        Act::ask(Every { ms: 600 }, seconds).with(how).row("after"),
         Act::wait(0.0).with(Thaw),
     ]
 }
 
 /// After `first`, whoever leads is frozen for 1.2 s in every 4.
 fn each_leader_freezes(first: Act) -> Vec<Act> {
-    let spell =
-        [Act::ask(AMinute(300), 1.2).with(FreezeLeader), Act::ask(AMinute(300), 2.8).with(Thaw)];
+    let spell = [
+        Act::ask(Every { ms: 600 }, 1.2).with(FreezeLeader),
+        Act::ask(Every { ms: 600 }, 2.8).with(Thaw),
+    ];
     [first].into_iter().chain(spell.into_iter().cycle().take(8)).collect()
 }

@@ -14,7 +14,7 @@ use tallyproof_protocol::{
 use tallyproof_question::MAX_EXPRESSION_BYTES;
 use tallyproof_sketch::{Answer, Status};
 
-use crate::world::{BUDGET, World, assert_exactly, ms};
+use crate::world::{BUDGET, World, assert_exactly, ms, on_every_seed, on_most_seeds};
 
 pub fn ask_together(world: &mut World, questions: &[String]) -> Vec<Answer> {
     let tickets: Vec<_> = questions.iter().map(|it| world.submit(it).unwrap()).collect();
@@ -176,21 +176,23 @@ fn a_missing_witness_delays_only_the_question_that_needs_it() {
 /// Relays that are 300 ms behind stand for a fleet that is short of processors.
 #[test]
 fn questions_in_quick_succession_do_not_multiply_the_work_of_a_fleet_that_is_behind() {
-    let mut world = World::with_stores(6000, 60, 45, 3, 6);
-    let relays = world.relay_ports();
-    world.hold_back(move |port| relays.contains(&port), 75);
-    let requests = world.tap_requests();
-    let tickets = [(30, 100), (40, 50), (50, 150)].map(|(count, then_ms)| {
-        let ticket = world.submit(&format!("n < {count}")).unwrap();
-        world.pass(ms(then_ms));
-        (ticket, count)
+    on_most_seeds((4, 6), 6, |seed| {
+        let mut world = World::with_stores(6000, 60, 45, 3, seed);
+        let relays = world.relay_ports();
+        world.hold_back(move |port| relays.contains(&port), 75);
+        let requests = world.tap_requests();
+        let tickets = [(30, 100), (40, 50), (50, 150)].map(|(count, then_ms)| {
+            let ticket = world.submit(&format!("n < {count}")).unwrap();
+            world.pass(ms(then_ms));
+            (ticket, count)
+        });
+        world.pass(BUDGET);
+        for (ticket, count) in tickets {
+            on_every_seed(|| assert_exactly(world.replies[&ticket].as_ref().unwrap(), count));
+        }
+        let requests = requests.try_iter().count();
+        assert!(requests < 32_000, "{requests} requests for 6000 hosts");
     });
-    world.pass(BUDGET);
-    let requests = requests.try_iter().count();
-    assert!(requests < 32_000, "{requests} requests for 6000 hosts");
-    for (ticket, count) in tickets {
-        assert_exactly(world.replies[&ticket].as_ref().unwrap(), count);
-    }
 }
 
 #[test]

@@ -119,10 +119,11 @@ fn a_very_slow_interface_that_all_relays_share_is_not_overrun() {
 
 #[test]
 fn a_link_that_narrows_is_not_overrun_and_is_used_in_full_once_it_widens() {
-    let mut world = World::with_stores(1500, 6, 12, 3, 4);
+    let [mut world, mut twin] = [(); 2].map(|()| World::with_stores(1500, 6, 12, 3, 4));
     let ask = |world: &mut World| (0..10).for_each(|_| assert_exactly(&world.ask("n < 30"), 30));
     ask(&mut world);
-    let before = [0, 1].map(|store| world.time_to_sign(store));
+    ask(&mut twin);
+    let before = [0, 1].map(|store| twin.time_to_sign(store));
     world.narrow(0, 256);
     ask(&mut world);
     let (mut link, longest) =

@@ -93,7 +93,7 @@ fn an_analyst_gains_no_more_than_a_sweep_a_question_and_crowds_nobody_out_of_a_q
 #[test]
 fn long_or_hurried_questions_gain_few_sweeps_of_a_slow_fleet_and_shut_nobody_out() {
     let all @ [usual, hurried, long] = sweeps_and_admissions(ms(40));
-    assert!(hurried.0.max(long.0) < usual.0 * 3 / 2, "{all:?}");
+    assert!(usual.0 < 45 && hurried.0.max(long.0) < usual.0 * 3 / 2, "{all:?}");
     assert!(usual.1 == 180 && hurried.1 == 180 && long.1 >= 20, "{all:?}");
 }
 

@@ -76,17 +76,16 @@ fn questions_wait_for_a_dead_host_side_by_side_even_just_after_an_overload() {
 /// flagged, but on some seeds questions go on being refused.
 #[test]
 fn hiding_that_looks_like_overload_is_soon_flagged_in_every_answer() {
-    on_most_seeds((4, 6), 1, |seed| {
-        let mut world = World::new(600, 12, 3, seed);
-        world.querier.set_term(seed);
-        let letters = hide_in_a_late_fleet(world, [900, 500][seed as usize % 2]);
-        let is_flagged = !letters.contains('v') && letters[60..].contains('x');
-        on_every_seed(|| assert!(is_flagged, "{letters}"));
-        assert!(
-            letters.ends_with(&"x".repeat(40)),
-            "questions are still refused: {seed} {letters}"
-        );
-    });
+    for (late_ms, rate) in [(500, (2, 2)), (900, (4, 6))] {
+        on_most_seeds(rate, 1, |seed| {
+            let mut world = World::new(600, 12, 3, seed);
+            world.querier.set_term(seed);
+            let letters = hide_in_a_late_fleet(world, late_ms);
+            let is_flagged = !letters.contains('v') && letters[60..].contains('x');
+            on_every_seed(|| assert!(is_flagged, "{letters}"));
+            assert!(letters.ends_with(&"x".repeat(40)), "questions are still refused: {letters}");
+        });
+    }
 }
 
 fn hide_in_a_late_fleet(mut world: World, late_ms: u64) -> String {

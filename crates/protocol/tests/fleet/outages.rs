@@ -128,6 +128,7 @@ fn a_fifth_that_falls_silent_is_not_taken_for_congestion() {
     let mut world = World::with_stores(6000, 60, 45, 3, 3);
     world.warm_up();
     let (usual, before) = (world.time("n < 0", 0), world.time_to_hear_without_loss(6000));
+    let to_sign = world.time_to_sign(0);
     world.unplug(|n| n / 60 % 5 == 0);
     // They could be in an outage that is about to end, until they have missed two sweeps.
     for limit in [2 * usual + LONGEST_OUTAGE, 2 * usual + LONGEST_OUTAGE, ms(1300)] {
@@ -138,6 +139,8 @@ fn a_fifth_that_falls_silent_is_not_taken_for_congestion() {
     world.heal();
     let after = world.time_to_hear_without_loss(6000);
     assert!(after < before + JITTER, "{before:?}, then {after:?}");
+    let after = world.time_to_sign(0);
+    assert!(after < to_sign * 11 / 10, "{to_sign:?} to sign, then {after:?}");
 }
 
 #[test]
@@ -165,8 +168,8 @@ fn is_killed(relay: &RelayId) -> bool {
 }
 
 /// Half of the store relays die while six questions are out, which cuts some stores off.
-fn lose_half_of_the_store_relays() -> (World, Vec<Ticket>) {
-    let mut world = World::with_stores(6000, 120, 90, 3, 3);
+fn lose_half_of_the_store_relays(seed: u64) -> (World, Vec<Ticket>) {
+    let mut world = World::with_stores(6000, 120, 90, 3, seed);
     world.warm_up();
     let relays = BTreeSet::from_iter((0..120).flat_map(|store| world.store_relays(store)));
     world.kill(&Vec::from_iter(relays.into_iter().filter(is_killed)));
@@ -181,7 +184,7 @@ fn lose_half_of_the_store_relays() -> (World, Vec<Ticket>) {
 
 #[test]
 fn an_outage_is_recognised_once_the_hosts_that_have_another_path_are_heard() {
-    let (mut world, tickets) = lose_half_of_the_store_relays();
+    let (mut world, tickets) = lose_half_of_the_store_relays(3);
     let mut waited = 1200;
     while !world.replies.contains_key(&tickets[0]) {
         world.pass(ms(10));
@@ -193,27 +196,39 @@ fn an_outage_is_recognised_once_the_hosts_that_have_another_path_are_heard() {
 
 #[test]
 fn stores_that_dead_relays_cut_off_delay_only_the_first_few_questions() {
-    let (mut world, _) = lose_half_of_the_store_relays();
+    let (mut world, _) = lose_half_of_the_store_relays(3);
     world.wait(4);
     let asked_at = world.now;
     assert_eq!(world.ask("n < 0").status, Status::Suspect);
     assert!(world.now - asked_at < LONGEST_OUTAGE, "{:?}", world.now - asked_at);
 }
 
+/// An order reaches a live relay of the store, which then asks the hosts, well within a round trip.
 #[test]
 fn stores_with_two_dead_relays_have_found_the_third_before_the_next_question() {
-    let mut healthy = World::with_stores(6000, 120, 90, 3, 3);
-    let usual = healthy.time_to_hear_without_loss(6000);
-    let (mut world, _) = lose_half_of_the_store_relays();
-    world.wait(4);
-    let in_reach = (0..120).filter(|&it| !world.store_relays(it).iter().all(is_killed)).count();
-    for _ in 0..3 {
-        let time = world.time_to_hear_without_loss(50 * in_reach as u64);
-        assert!(time < usual + ROUND_TRIP, "{time:?}, and {usual:?} is usual");
-        // Loss must not send a store back to a dead relay.
-        world.ask("n < 0");
-        world.wait(3);
-    }
+    on_most_seeds((2, 3), 3, |seed| {
+        let (mut world, _) = lose_half_of_the_store_relays(seed);
+        let (first, is_in_reach) =
+            (world.agent_port(0), |it: &usize| !world.store_relays(*it).iter().all(is_killed));
+        let in_reach = Vec::from_iter((0..120).filter(is_in_reach));
+        for _ in 0..2 {
+            world.wait(4);
+            let ordered = world.tap(|sent| {
+                Vec::from_iter(
+                    sent.orders().iter().map(|it| (it.task.part.store.index(), sent.now)),
+                )
+            });
+            let asked = world
+                .tap(move |sent| sent.request().map(|_| ((sent.to() - first) % 120, sent.now)));
+            world.time_to_hear_without_loss(50 * in_reach.len() as u64);
+            let [ordered, asked] = [ordered, asked]
+                .map(|it| BTreeMap::from_iter(Vec::from_iter(it.try_iter()).into_iter().rev()));
+            let slow = in_reach.iter().filter(|it| asked[it] - ordered[it] >= ROUND_TRIP).count();
+            assert!(slow <= 3, "{slow} stores waited for a dead relay");
+            // Loss must not send a store back to one.
+            world.ask("n < 0");
+        }
+    });
 }
 
 #[test]
@@ -234,7 +249,7 @@ fn a_round_trip_that_was_measured_in_a_stall_is_measured_again() {
 
 #[test]
 fn aggregates_that_stolen_agents_spoil_are_not_taken_for_congestion() {
-    on_most_seeds((2, 4), 3, |seed| spoil_aggregates(World::with_stores(3000, 20, 45, 3, seed)));
+    on_most_seeds((3, 8), 3, |seed| spoil_aggregates(World::with_stores(3000, 20, 45, 3, seed)));
 }
 
 fn spoil_aggregates(mut world: World) {

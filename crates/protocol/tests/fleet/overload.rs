@@ -8,7 +8,7 @@ use tallyproof_protocol::{
 };
 use tallyproof_sketch::{Answer, Status};
 
-use crate::world::{BUDGET, World, assert_exactly, ms, on_most_seeds, port};
+use crate::world::{BUDGET, World, assert_exactly, ms, on_every_seed, on_most_seeds, port};
 
 /// Has one agent in `one_in` share a processor, which takes this long over each copy of a request
 /// and drops none. Returns when it will next be free.
@@ -37,7 +37,11 @@ pub fn ask_steadily(world: &mut World, questions: usize, every_ms: u64) -> Strin
     let letter = |ticket: Option<_>| match ticket.and_then(|it| world.replies.remove(&it)?) {
         None => 'r',
         Some(it) if (it.status, it.count) == (Status::Verified, Some(20)) => 'v',
-        Some(_) => 'x',
+        Some(it) => {
+            let is_right = it.count <= Some(20) && it.count.unwrap_or(0) + it.unheard_count >= 20;
+            on_every_seed(|| assert!(is_right || it.status != Status::Verified, "{it:?}"));
+            'x'
+        }
     };
     tickets.into_iter().map(letter).collect()
 }
@@ -166,10 +170,12 @@ fn a_busy_fleet_that_falls_silent_is_still_sought_but_with_few_requests() {
     world.unplug(|_| true);
     (0..64).for_each(|n| _ = world.submit(&format!("n == {n}")));
     world.pass(ms(400));
-    let requests = world.tap_requests();
+    let first = world.agent_port(0);
+    let sought = world.tap(move |sent| sent.request().map(|_| (sent.to() - first) % 500));
     world.pass(BUDGET);
-    let requests = requests.try_iter().count();
-    assert!((1..7000).contains(&requests), "{requests} more requests for 1000 hosts");
+    let sought = Vec::from_iter(sought.try_iter());
+    let (requests, stores) = (sought.len(), BTreeSet::from_iter(sought).len());
+    assert!(requests < 7000 && stores >= 20, "{requests} more requests, to {stores} stores");
 }
 
 /// The replies queue for several times as long as a relay would otherwise wait for them.
@@ -369,7 +375,7 @@ fn questions_whose_sweep_queues_behind_the_ones_that_were_too_much_are_not_suspe
 
 #[test]
 fn questions_that_queue_behind_a_deep_overload_are_seldom_suspect() {
-    on_most_seeds((2, 6), 2, |seed| assert_none_is_suspect(on_thirty_lans(1500, seed, None), 350));
+    on_most_seeds((3, 8), 2, |seed| assert_none_is_suspect(on_thirty_lans(1500, seed, None), 350));
 }
 
 fn assert_none_is_suspect(mut world: World, micros: u64) {
@@ -506,7 +512,7 @@ fn ask_through_a_narrow_link(hosts: usize, mbit_s: u64) {
 
 #[test]
 fn a_new_leader_that_is_asked_a_gust_does_not_bury_a_fleet_that_was_overloaded() {
-    on_most_seeds((2, 4), 10, |seed| {
+    on_most_seeds((3, 3), 10, |seed| {
         let mut world = on_thirty_lans(600, seed, None);
         let free_at = share_a_processor(&mut world, 1, 250);
         ask_steadily(&mut world, 60, 60);
@@ -516,6 +522,21 @@ fn a_new_leader_that_is_asked_a_gust_does_not_bury_a_fleet_that_was_overloaded()
         assert!(letters.contains('v') && !letters.contains('x'), "{letters}");
         assert!(free_at.get() - began < BUDGET, "busy for {:?}", free_at.get() - began);
     });
+}
+
+#[test]
+fn a_new_leader_takes_little_more_of_a_gust_than_one_whose_fleet_was_behind() {
+    let [last, new] = [false, true].map(|hands_over| {
+        let mut world = World::new(240, 12, 3, 10);
+        world.warm_up();
+        world.slow_down(0..12, 400);
+        world.time("n < 0", 0);
+        if hands_over {
+            world.hand_over(9);
+        }
+        (1..=2000).filter_map(|n| world.submit(&format!("n == -{n}"))).count()
+    });
+    assert!(new <= last * 3 / 2, "{new}, against {last}");
 }
 
 /// A fleet whose sweeps have to be spread out, and which has lately been given too much.
@@ -590,20 +611,22 @@ fn a_store_that_is_lost_with_a_top_relay_starts_one_there_only_if_it_stays_lost(
 /// The leader's own link is slow, and loses the orders for six stores. Another querier would do well.
 #[test]
 fn answers_that_are_saved_as_suspect_start_one_however_late_the_other_replies_are() {
-    let mut world = near_its_limit(22);
-    let mut processor = std::mem::replace(&mut world.queue, Box::new(|_| None));
-    world.queue =
-        Box::new(move |sent| if sent.to() == 0 { Some(ms(900)) } else { processor(sent) });
-    world.meddle(|sent, out| match sent.message(Kind::FromQuerier) {
-        Some(Down::Orders { sweep, orders }) => {
-            let mut orders = orders.into_owned();
-            orders.retain(|it| it.task.part.store.index() >= 6);
-            sent.rewrite(&Down::Orders { sweep, orders: orders.into() }, out);
-        }
-        _ => sent.pass(out),
+    on_most_seeds((2, 6), 22, |seed| {
+        let mut world = near_its_limit(seed);
+        let mut processor = std::mem::replace(&mut world.queue, Box::new(|_| None));
+        world.queue =
+            Box::new(move |sent| if sent.to() == 0 { Some(ms(900)) } else { processor(sent) });
+        world.meddle(|sent, out| match sent.message(Kind::FromQuerier) {
+            Some(Down::Orders { sweep, orders }) => {
+                let mut orders = orders.into_owned();
+                orders.retain(|it| it.task.part.store.index() >= 6);
+                sent.rewrite(&Down::Orders { sweep, orders: orders.into() }, out);
+            }
+            _ => sent.pass(out),
+        });
+        wants_a_trial(&mut world, 4);
+        assert!(wants_a_trial(&mut world, 10), "they stay suspect");
     });
-    wants_a_trial(&mut world, 4);
-    assert!(wants_a_trial(&mut world, 10), "they stay suspect");
 }
 
 /// A minute at ten a second, in which one machine stalls for a second three times.

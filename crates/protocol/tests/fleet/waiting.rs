@@ -5,7 +5,8 @@ use std::time::Duration;
 use tallyproof_protocol::wire::{FromAgent, Kind};
 use tallyproof_sketch::{Answer, Status};
 
-use crate::world::{BUDGET, World, assert_exactly, ms};
+use crate::overload::ask_steadily;
+use crate::world::{BUDGET, World, assert_exactly, ms, on_every_seed, on_most_seeds};
 
 fn fleet(seed: u64) -> World {
     let mut world = World::with_stores(3000, 30, 40, 3, seed);
@@ -94,18 +95,24 @@ fn a_slow_store_is_counted() {
 /// The first time, it looks like one of the hosts that crash all the time in a large fleet.
 #[test]
 fn a_very_slow_host_in_a_fast_store_is_allowed_for_and_then_counted() {
-    for delay_ms in [300, 400, 1200] {
-        let mut world = World::new(1200, 40, 3, 4);
-        world.warm_up();
-        let slow = world.agent_port(5);
-        world.hold_back(move |port| port == slow, delay_ms);
-        let answer = world.ask("n < 10");
-        assert_exactly(&answer, 10 - answer.unheard_count);
-        assert!(answer.unheard_count == 0 || (delay_ms > 300 && answer.unheard_hosts == ["h5"]));
-        assert_eq!(answer.interval.unwrap()[1], 10);
-        world.wait(2);
-        assert_exactly(&world.ask("n < 10"), 10);
-    }
+    on_most_seeds((4, 5), 4, |seed| {
+        for delay_ms in [300, 400, 1200] {
+            let mut world = World::new(1200, 40, 3, seed);
+            world.warm_up();
+            let slow = world.agent_port(5);
+            world.hold_back(move |port| port == slow, delay_ms);
+            let answer = world.ask("n < 10");
+            on_every_seed(|| {
+                assert_exactly(&answer, 10 - answer.unheard_count);
+                assert_eq!(answer.interval.unwrap()[1], 10);
+            });
+            assert!(
+                answer.unheard_count == 0 || (delay_ms > 300 && answer.unheard_hosts == ["h5"])
+            );
+            world.wait(2);
+            assert_exactly(&world.ask("n < 10"), 10);
+        }
+    });
 }
 
 /// The relays of `s0` let one more host through every 300 ms, which would go on for 15 s.
@@ -200,4 +207,17 @@ fn a_few_slow_stores_do_not_delay_a_stream_of_questions_about_another() {
         waits.iter().sum::<Duration>() / 100
     });
     assert!(few < usual * 11 / 10, "{usual:?}, {few:?}");
+}
+
+#[test]
+fn many_slow_stores_spoil_few_answers_of_a_stream_of_questions() {
+    on_most_seeds((2, 2), 6, |seed| {
+        let mut world = fleet(seed);
+        world.slow_down(0..20, 400);
+        let letters = ask_steadily(&mut world, 100, 100);
+        assert!(
+            letters.matches('x').count() <= 8 && letters.matches('v').count() >= 30,
+            "{letters}"
+        );
+    });
 }
