@@ -14,4 +14,18 @@ The options below were weighed and not built, so only the chosen design has figu
 | A `program` beside an autostart's sensitive `command`? | No. | Its first word can be `PASSWORD=...`, and `cd / && x` would deny `x`. |
 | Run keys of users who are signed out? | An item with no `command`. | A gap, which nearly every Windows host would have, and which would spoil searches of services. Silence, which is a wrong no. |
 
-**Left.** A file system that never answers stops all later hashes, and hosts then fail such searches. The Windows readers have been compiled, and never run. The lab's generated hosts lack these facts, since any list in each of 400,000 hosts would change what every benchmark measures.
+## What it costs
+
+`scripts/idle-agent DIR 300 120`, with release builds of the agent, side by side on three cores of a machine that was compiling.
+
+| Agent | Share of a core | Most memory |
+|---|---|---|
+| `23f36eb5` | 0.104%, 0.100%, 0.102% | 12.2 MB |
+| With these facts, and with the sockets of other network namespaces | 0.182% | 16.4 MB |
+| The same, with one shared list of processes | 0.137%, 0.142% | 16.6 MB |
+| That among 3,000 processes, for 90 s | 0.555% | 25.7 MB |
+
+The guess was that the new facts would be the cost. By thread, of 94 ms more in two minutes, they took about 31: 17 for sockets' owners, 9 for programs, and 5 for users and autostarts.
+55 went on the listeners' search for namespaces, which listed `/proc` and read every CPU clock a second time. So the readers now wake on one beat, and share a list for 30 ms.
+
+**Left.** That is still 0.04% of a core more than `23f36eb5`, and over the script's limit on this machine. A file system that never answers stops all later hashes, and hosts then fail such searches. The Windows readers have been compiled, and never run. The lab's generated hosts lack these facts, since any list in each of 400,000 hosts would change what every benchmark measures.

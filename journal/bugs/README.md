@@ -117,7 +117,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 |  | [Five more seeds left a host or a witness out](new-five-seeds-that-left-a-host-or-a-witness-out.md) | fixed | yes |
 |  | [A crash at the first boot leaves the queriers waiting for an operator](new-half-made-store.md) | fixed | yes |
 |  | [Matches that all their relays hide look like crashed hosts](new-hidden-hosts-look-crashed.md) | partly fixed | yes |
-|  | [Some advisories number a product otherwise than its package does](new-versions-that-only-a-name-explains.md) | open | no |
+|  | [Some advisories number a product otherwise than its package does](new-versions-that-only-a-name-explains.md) | fixed | no |
 |  | [Relays can hide hosts that the path with no relay does not ask](new-hosts-that-the-direct-path-does-not-ask.md) | partly fixed | no |
 |  | [An answer from a kept store cannot be checked without its registry](new-kept-answer-of-a-lost-registry.md) | partly fixed | yes |
 |  | [A querier that lags calls a new host a stranger](new-lagging-querier-refuses-a-new-host.md) | fixed | yes |

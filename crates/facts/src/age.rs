@@ -13,9 +13,14 @@ pub const SIGNATURES_S: u32 = 3600;
 pub const INDICATORS_S: u32 = 3600;
 pub const OSQUERY_S: u32 = 2 * 3600 + 60;
 
+/// A reading may use a list of processes that another began this much earlier. It is part of [`MARGIN`].
+/// Unit tests run side by side, and must not see each other's.
+#[cfg(target_os = "linux")]
+pub const SHARED_FOR: Duration = Duration::from_millis(if cfg!(test) { 0 } else { 30 });
+
 /// Facts expire this much before their bound. The margin covers the time from that check to the end
 /// of an evaluation, and the scheduler tick by which a process's CPU clock may lag.
-pub const MARGIN: Duration = Duration::from_millis(100);
+pub const MARGIN: Duration = Duration::from_millis(130);
 
 /// The greatest age that any of these facts can have when an agent uses it, or 0 for none.
 pub fn max_age_s<'a>(facts: impl IntoIterator<Item = &'a str>) -> u32 {

@@ -25,6 +25,8 @@ const GRACE: Duration = Duration::from_secs(30);
 /// A thread's timeout does not advance while the host is suspended, so long waits are split into
 /// steps of this length.
 const MAX_PAUSE: Duration = Duration::from_secs(5);
+/// Sources whose intervals are multiples of this keep in step, so that they can share their work.
+const BEAT_MS: u128 = 3000;
 const UNPOISONED: &str = "nothing panics while holding the facts";
 
 /// Stops the watching when it is dropped. A reading that is under way runs to its end.
@@ -159,7 +161,7 @@ impl Shared {
     }
 
     fn keep_reading(&self, index: usize, mut source: Source, woken: &Receiver<()>) {
-        let mut last_problem = None;
+        let (mut last_problem, first_start) = (None, (self.clock)());
         loop {
             let start = (self.clock)();
             let facts = source.reader.read();
@@ -177,7 +179,13 @@ impl Shared {
             let stale_at = overdue_at.min(start + source.lifetime);
             self.latest().accept(index, facts.ok(), start, stale_at);
             self.has_read.notify_one();
-            if !self.pause_until(end + source.interval, woken) {
+            // A slow source needs all of its pause.
+            let keeps_step = source.interval.as_millis().is_multiple_of(BEAT_MS)
+                && (end - start).as_millis() < BEAT_MS / 6;
+            let late_ms = if keeps_step { (end - first_start).as_millis() % BEAT_MS } else { 0 };
+            if !self
+                .pause_until(end + source.interval - Duration::from_millis(late_ms as u64), woken)
+            {
                 return;
             }
         }

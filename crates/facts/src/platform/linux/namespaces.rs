@@ -48,11 +48,11 @@ impl Namespaces {
     /// Each namespace but our own.
     pub fn others(&mut self) -> io::Result<BTreeMap<Namespace, Members>> {
         let own = namespace_of(&self.pids.proc.join("net"))?;
-        let listed = self.pids.list()?;
-        self.known.retain(|id, member| listed.binary_search(id).is_ok() && !member.cpu.has_run());
+        let listed = self.pids.census()?;
+        self.known.retain(|id, member| member.cpu.has_slept(*id, &listed));
         self.was_denied = false;
         let mut others = BTreeMap::<_, Members>::new();
-        for id @ (pid, _) in listed {
+        for &(id @ (pid, _), _) in listed.iter() {
             let has_run = !self.known.contains_key(&id);
             if has_run {
                 let cpu = self.pids.cpu_time(pid);

@@ -15,7 +15,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tallyproof_question::Fact;
 
-use super::pids::{CpuTime, HIDDEN, Pids, has_exited};
+use super::pids::{Census, CpuTime, HIDDEN, Pids, has_exited};
 use super::process_name::Name;
 use super::program::{Program, Version};
 use crate::Facts;
@@ -98,14 +98,16 @@ impl Processes {
 
     fn update(&mut self) -> Result<()> {
         // Every time: the last pid that was handed out proves nothing, since pids go round.
-        let listed = self.directories()?;
-        self.describe_all(listed)
+        let listed = self.pids.census().with_context(cannot_read(&self.pids.proc))?;
+        self.describe_all(&listed)
     }
 
-    fn describe_all(&mut self, listed: Vec<(u32, u64)>) -> Result<()> {
+    fn describe_all(&mut self, listed: &Census) -> Result<()> {
         ensure!(listed.len() <= MAX_PROCESSES, "there are over {MAX_PROCESSES} processes");
         let count = self.known.len();
-        self.known.retain(|&pid, process| listed.binary_search(&(pid, process.inode)).is_ok());
+        self.known.retain(|&pid, process| {
+            listed.binary_search_by_key(&(pid, process.inode), |it| it.0).is_ok()
+        });
         self.command_bytes = self.known.values().map(|process| process.command_bytes).sum();
         if self.known.len() < count {
             self.list = None;
@@ -117,9 +119,11 @@ impl Processes {
             let Some(file) = process.program.file() else { return false };
             *moved.entry(file.place).or_insert_with(|| file.has_moved())
         };
-        for (pid, inode) in listed {
+        for &((pid, inode), _) in listed {
             match self.known.get(&pid) {
-                Some(process) if !process.cpu.has_run() && !has_moved(process) => {
+                Some(process)
+                    if process.cpu.has_slept((pid, inode), listed) && !has_moved(process) =>
+                {
                     asleep.push((pid, inode, process.parent))
                 }
                 Some(&Process { is_zombie, .. }) => {
@@ -312,7 +316,9 @@ mod tests {
         loop {
             let description = look(processes, pid);
             thread::sleep(Duration::from_millis(100));
-            if !processes.pids.are_ours || !processes.known[&pid].cpu.has_run() {
+            let (known, census) =
+                (&processes.known[&pid], Pids::new("/".as_ref()).census().unwrap());
+            if !processes.pids.are_ours || known.cpu.has_slept((pid, known.inode), &census) {
                 return description;
             }
         }
@@ -353,7 +359,8 @@ mod tests {
         input.write_all(b"\n").unwrap();
         BufReader::new(parent.stdout.as_mut().unwrap()).read_line(&mut child).unwrap();
         parent.wait().unwrap();
-        processes.describe_all(listed).unwrap();
+        let census = listed.into_iter().map(|id| (id, processes.pids.cpu_time(id.0))).collect();
+        processes.describe_all(&census).unwrap();
         assert!(processes.known.contains_key(&child.trim().parse().unwrap()));
     }
 

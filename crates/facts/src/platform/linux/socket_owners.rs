@@ -55,13 +55,11 @@ impl SocketOwners {
     }
 
     fn look(&mut self, wanted: &BTreeSet<Handle>, until: Duration) -> Result<Owners> {
-        let listed = self.pids.list().with_context(cannot_read(&self.pids.proc))?;
-        self.known.retain(|id, it| {
-            listed.binary_search(id).is_ok() && it.sockets != Err(TOO_MANY) && !it.cpu.has_run()
-        });
+        let listed = self.pids.census().with_context(cannot_read(&self.pids.proc))?;
+        self.known.retain(|id, it| it.sockets != Err(TOO_MANY) && it.cpu.has_slept(*id, &listed));
         let mut owners =
             Owners { gap: self.pids.are_hidden().then_some(HIDDEN), ..Owners::default() };
-        for id @ (pid, _) in listed {
+        for &(id @ (pid, _), _) in listed.iter() {
             let holder = self.known.entry(id).or_insert_with(|| {
                 let cpu = self.pids.cpu_time(pid);
                 let sockets = match open_sockets(&self.pids.proc.join(pid.to_string()), until) {
