@@ -13,7 +13,7 @@ QUESTION = "role in lists.roles"
 
 class ListTest(LabTest):
     def test_answers_check_out_before_and_after_a_list_arrives_and_only_with_its_version(self):
-        entries = "\n".join(["server", *(f"{n * 2654435761 % 2**32:x}" for n in range(20_000))])
+        entries = "\n".join(["server", *(f"{n * 2654435761 % 2**32:x}" for n in range(60_000))])
         command = [TALLYPROOF, "list", "publish", "roles", "--kind", "text", "--from", "-"]
         subprocess.run(command, input=entries, text=True, check=True)
         answer, early, registry = ask(QUESTION)

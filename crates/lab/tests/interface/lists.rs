@@ -92,6 +92,44 @@ fn no_host_says_no_from_another_version_while_nodes_fail_and_relays_drop() {
 }
 
 #[test]
+fn relays_that_withhold_or_alter_a_list_leave_answers_incomplete_until_the_store_has_it() {
+    let rig = start();
+    let (manifest, client) = (rig.manifest(), rig.client());
+    for (n, fault) in [(3, &["starve"][..]), (4, &["starve", "--alter"])] {
+        let store = &serde_json::from_str::<Value>(&host(n, json!({}))).unwrap()["store"];
+        let store = list(&manifest["stores"]).iter().find(|it| it["name"] == *store).unwrap();
+        rig.fault(&Vec::from_iter(
+            fault.iter().copied().chain(list(&store["relays"]).iter().map(text)),
+        ));
+        // Hosts fetch a short list from the queriers at once.
+        let others = (0..100_000_u32).map(|it| std::net::Ipv4Addr::from(it * 20_011).to_string());
+        let body = json!({"kind": "addresses", "entries": Vec::from_iter(others.chain([address(n as u64)]))});
+        client.until_done(|it| it.put("/v1/lists/feed", &body)).unwrap();
+        let mut was_lacking = false;
+        eventually("the store gets it without its relays", || {
+            let (code, answer) = rig.ask(QUESTION);
+            let is_unheard = || list(&answer["unheard_hosts"]).contains(&name(n as u64).into());
+            assert!(
+                answer["status"] != "verified"
+                    || answer["count"] == 1
+                    || is_unheard()
+                    || is_one_of_few(&answer),
+                "{answer}"
+            );
+            was_lacking |= code == 4 && answer["lacking_count"].is_u64();
+            code == 0 && answer["count"] == 1
+        });
+        assert!(was_lacking);
+    }
+}
+
+/// Whether the last few hosts of a store are still fetching the list, and the interval allows for them.
+fn is_one_of_few(answer: &Value) -> bool {
+    let lacking = answer["lacking_count"].as_u64();
+    lacking.is_some_and(|it| it * 50 <= HOSTS) && answer["interval"][1].as_u64() >= lacking
+}
+
+#[test]
 fn publishers_that_race_each_get_a_version_and_a_monitor_follows_the_newest() {
     let rig = start();
     let versions = thread::scope(|scope| {
