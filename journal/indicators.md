@@ -4,7 +4,7 @@ Every sweep names the version of a signed list, and an agent that is behind fetc
 
 **Corrected.** Hosts were called clean that had not been fully scanned. The scanner passed over [files above 64 MiB](large-files.md) and [file systems mounted under a scanned path](false-clean-answers.md). And with eight hosts in ten not yet scanned, the answer was [a `verified` 0 with the interval 0 to 0](before-and-after.md).
 
-Hashes have since gone to [every local disk](hash-index.md), and [`yara-x` has been weighed again](yara-x.md).
+Indicators now [travel through the relays](content.md), so the route and the example below are gone. Hashes have since gone to [every local disk](hash-index.md), and [`yara-x` has been weighed again](yara-x.md).
 
 ## The problem
 

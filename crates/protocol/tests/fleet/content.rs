@@ -141,18 +141,20 @@ fn questions_on_a_narrow_uplink_wait_little_longer_while_it_carries_a_large_item
     let mut store = Store::new(10);
     store.world.narrow(0, 1000);
     store.world.warm_up();
+    // Once there is an item, only the questions that are asked while a host lacks it count.
     let median_wait = |store: &mut Store| {
-        let mut waits = Vec::from_iter((0..41).map(|_| {
+        let mut waits = Vec::from_iter((0..41).map_while(|_| {
             store.pass(ms(400));
-            store.world.time("n < 7", 7)
+            let counts = store.items.is_empty() || store.holders() < HOSTS;
+            counts.then(|| store.world.time("n < 7", 7))
         }));
-        *waits.select_nth_unstable(20).1
+        assert!(waits.len() > 20);
+        waits.sort_unstable();
+        waits[waits.len() / 2]
     };
     let before = median_wait(&mut store);
     store.publish(&[&noise(800_000)]);
     let meanwhile = median_wait(&mut store);
-    assert!(store.holders() < HOSTS);
-    println!("{before:?} {meanwhile:?}");
     assert!(meanwhile < before.mul_f64(1.2), "{before:?}, and then {meanwhile:?}");
     store.all_have_it_within(60);
     assert_eq!(store.downloads, 0);
@@ -231,6 +233,19 @@ fn a_segment_gets_an_item_though_its_source_dies_or_only_pretends() {
         store.pass(ms(300));
     }
     assert_eq!(store.holders(), HOSTS);
+}
+
+#[test]
+fn hosts_ask_silent_relays_ever_more_slowly() {
+    let mut store = Store::new(35);
+    let is_want =
+        |sent: Sent<'_>| matches!(sent.message(Kind::FromAgent), Some(FromAgent::Want(_)));
+    let wants = store.world.tap(move |sent| is_want(sent).then_some(()));
+    store.world.drop_if(is_want);
+    store.publish(&[&noise(40_000)]);
+    store.world.wait(30);
+    let each = wants.try_iter().count() / COPIES;
+    assert!((8..30).contains(&each), "{each}");
 }
 
 #[test]

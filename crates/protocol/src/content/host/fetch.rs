@@ -31,12 +31,15 @@ const OFFER_EVERY: Duration = Duration::from_millis(400);
 const SOURCE_TIMEOUT: Duration = Duration::from_millis(1800);
 /// A follower says what it lacks once nothing new has come for about this long.
 const NEED_AFTER: Duration = Duration::from_millis(400);
-/// The same while its source has nothing yet.
+/// The same while its source has nothing yet, or has long brought nothing.
 const NEED_OF_EMPTY_AFTER: Duration = Duration::from_secs(2);
 
 /// A relay's or source's turn is this, and the time that the store's copies take on a slow uplink.
 const LEAST_TURN: Duration = Duration::from_secs(4);
 const SLOW_UPLINK_BYTES_PER_S: f64 = 200e3;
+/// Each new source gets this many times as long as the last. One that is shunned goes on pulling, so
+/// slow relays would otherwise get ever more hosts to serve.
+const PATIENCE_GROWS: u32 = 4;
 /// The copies that go first, one for each segment.
 const SHARED_COPIES: u32 = 4;
 /// Where LANs are on, at most one host in this many is expected to need a copy of its own.
@@ -241,6 +244,8 @@ impl Fetch {
     pub fn wake(&mut self, around: &mut Neighbourhood<'_>, out: &mut Outbox) {
         let (now, turn, label, stock) =
             (around.now, self.turn(around.store), self.label, self.stock());
+        let patience =
+            turn.saturating_mul(PATIENCE_GROWS.saturating_pow(self.shunned.len() as u32));
         match &mut self.role {
             Role::Waiting => {}
             Role::Listening(_) if around.lan.is_some() => {
@@ -254,13 +259,14 @@ impl Fetch {
                     Role::Leading { pull, offer_at: around.lan.map_or(Time::NEVER, |_| now) };
             }
             Role::Following(it)
-                if now - it.heard_at > SOURCE_TIMEOUT || now - it.gained_at > turn =>
+                if now - it.heard_at > SOURCE_TIMEOUT || now - it.gained_at > patience =>
             {
-                self.shunned.extend((now - it.gained_at > turn).then_some(it.agent));
+                self.shunned.extend((now - it.gained_at > patience).then_some(it.agent));
                 self.role = Role::Listening(around.within(LISTEN_WITHIN));
             }
             Role::Following(it) => {
-                it.due = now + need_after(it.stock);
+                let backoff = ((now - it.gained_at) / 2).min(NEED_OF_EMPTY_AFTER);
+                it.due = now + need_after(it.stock).max(backoff);
                 if let Some((_, key)) = around.lan {
                     let missing = Missing::new(label, &self.has);
                     out.write(it.address, 1, |to| {

@@ -15,8 +15,7 @@ const MOST: f64 = 1250e3;
 const QUEUEING: Duration = Duration::from_millis(50);
 const ROUND_TRIPS_PER_STEP: u32 = 3;
 const STEP_EVERY: Duration = Duration::from_millis(200);
-/// Most sweeps cause a fall on a narrow uplink, so with a steeper one content would starve.
-const FALL: f64 = 0.85;
+const FALL: f64 = 0.7;
 /// Until the first fall, and after it.
 const RISE: [f64; 2] = [1.25, 1.1];
 /// A link that drops its excess shows no delay. So the rate also falls if this share is lost, of
