@@ -1,7 +1,7 @@
 # A key for each run of an agent
 
 Every run of an agent draws a random number, and its receipts are keyed by it. The ledger names one run for each host, and only that run's "no" counts.
-Two runs with one key prove it to each other through any relay that they share. A disk that lacks its host's last answers leaves the host unheard.
+Two runs with one key prove it to each other through any relay that they share. A disk that lacks its host's last answers cannot say no, unless it is in the same physical machine.
 
 ## The problem
 
@@ -49,13 +49,32 @@ A run without leave greets its relays, which pass that on to the key's other add
 Each sweep is dated by its querier, in four bytes of its nonce, and an agent with leave keeps the latest date with its replay window. The leader knows the date of the last sweep that heard such a run.
 Both dates come from the same sweeps, so no host's clock matters. Serial numbers were the first idea, since the disk has them already. But two sweeps are 0.4 s apart under load and 28 s in an idle fleet, and no allowance in sweeps suits both.
 
-| The disk is behind by | It may be | The host is unheard, unless it matches |
+| The disk is behind by | It may be | The host fails what it does not match |
 |---|---|---|
 | Up to 1 s | A power cut during a slow sync | Not at all |
 | Up to 60 s | A drive that reports writes before it makes them | For ten minutes |
 | More | A copy, or a disk that was rolled back or lost | Until the earlier run turns up, or an admin dismisses it |
 
-It is unheard, and not a likely match, because that is what the frozen original would be without its copy.
+## An older disk in the host's own machine
+
+At first every such host was unheard until an admin dismissed it. In an audit, 28 of them made most answers `suspect` for 13 minutes, and tills with write filters would have done so for good.
+To spare those their daily boot, a disk was not looked at after a notice of switching off. So a copy could say no for an original that was off.
+
+A rollback and a copy send the same bytes, so the difference must come from outside the disk. These were weighed on paper.
+
+| Option | Why not |
+|---|---|
+| Trust the disk after ten minutes | An original can be unplugged for a weekend. |
+| Count the host as away or dormant | A fleet with write filters would end up saying no to nothing. |
+| The machine ID, or the boot ID | The first is on the disk, and the second is new at every boot. |
+| The firmware's UUID | A virtual machine's is copied with it, and on Linux only root can read it. |
+| A counter in the TPM | Many tills have none, and a virtual one is copied too. |
+| The processor's hypervisor bit, to know a physical machine | Windows sets it on physical machines that use virtualisation-based security. |
+| **The network cards, if one has its maker's address** | Chosen. Enrolment already records their fingerprint, so most hosts cost no write. |
+
+Where the cards prove nothing, the host now fails instead of being unheard. The tolerance is there to show hiding by relays, and no relay can make a disk older. It is also what every other run does that cannot rule out a clone.
+With that, the disk is checked after a notice too. It costs one call to the leader at each start of a host that is not physical.
+That first broke the cure for a copy which had won the race for leave: once it had its own key, the original was behind the copy's answers. So a machine that stops with another key on its disk says so, and is not taken to be left behind.
 
 ## Attacks on this design
 
@@ -81,5 +100,7 @@ After the outage it calls at its next retry, which is within the outage's own le
 ## What is left
 
 - A copy of the memory too has the same run.
-- A copy made within a second or two of its original's last answer, or started after the original gave notice of switching off, cannot be told from a restart or from a rollback that an operator meant.
+- A copy made within a second or two of its original's last answer, or after it, cannot be told from a restart unless it is on other network cards.
+- A virtual machine that was given a physical card's address, or one from a hypervisor that the agent does not list, passes for physical. An older copy that keeps that address is then believed.
+- A virtual machine that is rolled back needs an admin before it says no again.
 - The dates are in the queriers' memory, and are learned again from saved answers. A leader may not know of idle sweeps before its time.

@@ -11,6 +11,13 @@ use tallyproof_registry::PublicKey;
 use crate::config::AgentConfig;
 use crate::platform;
 
+/// How the addresses begin that hypervisors make up and mark as a maker's: VMware's four, Hyper-V,
+/// Virtual PC, VirtualBox, Xen, Oracle VM, Parallels, Virtuozzo, Proxmox, Nutanix, oVirt and bhyve.
+const HYPERVISORS: [&str; 15] = [
+    "00:05:69", "00:0c:29", "00:1c:14", "00:50:56", "00:15:5d", "00:03:ff", "08:00:27", "00:16:3e",
+    "00:21:f6", "00:1c:42", "00:18:51", "bc:24:11", "50:6b:8d", "00:1a:4a", "58:9c:fc",
+];
+
 /// What tells one machine from another, as far as a service without privileges can see.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Machine {
@@ -62,6 +69,17 @@ impl Machine {
         (!cards.is_empty()).then(|| hash.to_hex()[..32].into())
     }
 
+    /// Whether no other machine can have its [`Self::fingerprint`]. A virtual machine's cards are
+    /// part of its files, and can be copied with its disk.
+    pub fn is_physical(&self) -> bool {
+        self.cards.iter().any(|address| {
+            // Any other second digit marks an address that software chose, or a group's.
+            let is_a_makers = matches!(address.as_bytes().get(1), Some(b'0' | b'4' | b'8' | b'c'));
+            let mut made_up = HYPERVISORS.iter().chain(&["00:00:00"]);
+            is_a_makers && !made_up.any(|it| address.starts_with(it))
+        })
+    }
+
     /// Whether the two are known to be one machine, and not just impossible to tell apart.
     pub fn is_surely(&self, other: &Self) -> bool {
         !self.cards.is_disjoint(&other.cards) || (self.id.is_some() && self == other)
@@ -98,6 +116,21 @@ mod tests {
 
     fn machine(cards: &[&str], id: Option<&str>) -> Machine {
         Machine { cards: cards.iter().map(|it| it.to_string()).collect(), id: id.map(Into::into) }
+    }
+
+    #[test]
+    fn only_a_card_with_its_makers_address_shows_a_physical_machine() {
+        let made_up = [
+            "52:54:00:12:34:56",
+            "00:50:56:aa:01:02",
+            "0a:1f:00:00:00:07",
+            "00:00:00:00:00:00",
+            "",
+        ];
+        assert!(
+            !machine(&made_up, Some("1")).is_physical() && !machine(&[], Some("1")).is_physical()
+        );
+        assert!(machine(&["00:15:5d:01:02:03", "3c:52:82:4e:10:9b"], None).is_physical());
     }
 
     #[test]

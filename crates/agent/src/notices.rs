@@ -13,6 +13,7 @@ use tallyproof_protocol::{Agent, Leave, Time};
 use tallyproof_registry::{Credentials, SecretKey};
 
 use crate::config::AgentConfig;
+use crate::machine::Machine;
 
 /// The longest that a shutdown is held up.
 const STOP_WITHIN: Duration = Duration::from_secs(3);
@@ -51,11 +52,16 @@ impl Notices {
         config: &AgentConfig,
         key: &SecretKey,
         credentials: &Credentials,
+        machine: &Machine,
         waker: Waker,
     ) -> Self {
         let (url, ca_cert) = (config.queriers.clone(), Some(config.ca_cert.clone()));
+        let notifier = Notifier::new(credentials.agent, key.clone());
+        notifier.claim(|it| {
+            (it.hardware, it.is_physical) = (machine.fingerprint(), machine.is_physical())
+        });
         Self {
-            notifier: Notifier::new(credentials.agent, key.clone()).into(),
+            notifier: notifier.into(),
             queriers: ClientConfig { url, ca_cert, ..<_>::default() },
             longest_retry: longest_retry(credentials.agent.0),
             progress: Mutex::new(Progress::Asking).into(),
@@ -174,6 +180,11 @@ impl Notices {
 
     fn progress(&self) -> MutexGuard<'_, Progress> {
         self.progress.lock().expect("nothing panics while holding the progress")
+    }
+
+    /// Has the next notices say that this machine now has an identity of its own.
+    pub fn note_other_key(&self) {
+        self.notifier.claim(|it| it.has_other_key = true);
     }
 
     /// Call this only after the agent has stopped answering, because a later receipt would mark the

@@ -89,7 +89,8 @@ fn answer_as(
     let mut updater =
         StoreConfigUpdater::new(config, key, identity.clone(), waker.clone(), saver.clone());
     let Identity { host, store, region, credentials, .. } = identity;
-    let notices = Notices::new(config, key, &credentials, waker.clone());
+    let machine = Machine::read(&config.facts.root);
+    let notices = Notices::new(config, key, &credentials, &machine, waker.clone());
     let (no_facts, now) = (Host::new(&host, &store, &region, <_>::default()).into(), driver.now());
     let cache = SweepCache::default();
     let mut agent =
@@ -97,7 +98,6 @@ fn answer_as(
     agent.begin_run(now, notices.run());
     let caller = updater.caller().clone();
     let is_clone = |sign, agent| Ok(Ended::IsClone(Found { sign, agent, caller }.into()));
-    let machine = Machine::read(&config.facts.root);
     if machine.is_foreign_to(key.public(), config) {
         return is_clone(Sign::OtherHardware, agent);
     }
@@ -164,6 +164,9 @@ fn answer_as(
         if let Some(next) = updater.update(&mut agent, &notices) {
             return Ok(Ended::Changed(next.into()));
         }
+    }
+    if files::read_key(&config.key_file).is_ok_and(|it| it.public() != key.public()) {
+        notices.note_other_key();
     }
     match notices.switch_off() {
         Ok(()) => tracing::info!("gave notice of switching off"),

@@ -17,8 +17,8 @@ pub enum Sign {
     HeardElsewhere,
     /// The machine was taken to have been reimaged, and is still running.
     Replaced,
-    /// It started from a disk that lacks sweeps which its host has answered. It answers, but the
-    /// machine that answered those may still be there.
+    /// It started from a disk that lacks sweeps which its host has answered. Its network cards do
+    /// not prove that it is the machine that answered those, which may still be there.
     OlderDisk,
 }
 
@@ -66,7 +66,7 @@ pub struct CloneList {
 
 pub const ADVICE: &str = "On each copy, run `tallyproof-agent enrol --new-identity --host NAME \
     --store STORE`. If a machine is the host itself, with new hardware, use `--move` in place of \
-    `--new-identity`. If a host's own disk was rolled back or lost, run `tallyproof host clones \
+    `--new-identity`. If a virtual host's own disk was rolled back or lost, run `tallyproof host clones \
     --dismiss HOST`.";
 
 impl Sign {
@@ -76,8 +76,8 @@ impl Sign {
             Self::HeardElsewhere => "another agent is answering with its key",
             Self::Replaced => "another machine was given its name while it was off or away",
             Self::OlderDisk => {
-                "it started from a disk that is older than its host's last answer, and the machine \
-                 that gave that answer has not been heard since"
+                "it started from a disk that is older than its host's last answer, and its network \
+                 cards do not prove that it is the machine that gave that answer"
             }
         }
     }

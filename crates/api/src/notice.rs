@@ -54,7 +54,7 @@ pub struct Notice {
 }
 
 /// What a run knows that bears on whether it is its host's only one.
-#[derive(Clone, Copy, Debug, Default, Deserialize, IntoParams)]
+#[derive(Clone, Debug, Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Claim {
     /// Whether the caller has yet to be given leave. It cannot then switch off for another run.
@@ -67,14 +67,26 @@ pub struct Claim {
     /// Another run that has shown the caller that it has the same key.
     #[param(maximum = 4294967295u32)]
     pub twin: Option<u32>,
+    /// The fingerprint of the caller's network cards, as it would be given to enrol.
+    pub hardware: Option<String>,
+    /// Whether one of those cards has its maker's address, which no copy of a machine shares.
+    #[serde(default)]
+    pub is_physical: bool,
+    /// Whether the caller's machine has been enrolled under another key, and so is this host no more.
+    #[serde(default)]
+    pub has_other_key: bool,
 }
 
 impl Claim {
     fn query(self) -> String {
-        let Self { lacks_leave, swept_s, twin } = self;
-        let given = [("swept_s", swept_s), ("twin", twin)];
+        let Self { lacks_leave, swept_s, twin, hardware, is_physical, has_other_key } = self;
+        let [swept_s, twin] = [swept_s, twin].map(|it| it.map(|it| it.to_string()));
+        let given = [("swept_s", swept_s), ("twin", twin), ("hardware", hardware)];
         let given = given.into_iter().filter_map(|(name, it)| Some(format!("&{name}={}", it?)));
-        format!("lacks_leave={lacks_leave}{}", String::from_iter(given))
+        format!(
+            "lacks_leave={lacks_leave}&is_physical={is_physical}&has_other_key={has_other_key}{}",
+            String::from_iter(given)
+        )
     }
 }
 
@@ -93,6 +105,7 @@ pub struct Notifier {
     state: Mutex<State>,
 }
 
+#[derive(Clone)]
 struct State {
     /// What the next notice will say, and its serial.
     power: Power,
@@ -146,7 +159,7 @@ impl Notifier {
         let client = client.with_token(&Member::Agent(self.agent).token()).signing(&self.key);
         client.prefer(first);
         for _ in 0..MAX_TRIES {
-            let State { power, serial, claim, .. } = *self.state();
+            let State { power, serial, claim, .. } = self.state().clone();
             let notice = Notice { power, serial, run: self.run };
             let reply = client.post(&format!("/v1/notices?{}", claim.query()), &notice)?;
             if matches!(reply.status, 200 | 409) {

@@ -90,6 +90,7 @@ enum Call {
     IsListening(QueryId),
     Progress(WatchId),
     DirectPath(AgentId),
+    HeardWithLeave(AgentId),
 }
 
 /// A host that sweeps may have missed, and that has just called a querier.
@@ -450,7 +451,18 @@ impl Sweeper {
             return self.listen_here(newcomer).await;
         }
         let listened = self.forward(&Call::Listen(newcomer), ledger_deadline()).await;
-        listened.ok_or_else(|| Refusal::unavailable("the leader is out of reach: try again"))
+        listened.ok_or_else(leader_out_of_reach)
+    }
+
+    /// Asks the leader when the last sweep began that heard a run of this host with leave.
+    pub async fn heard_with_leave_s(&self, agent: AgentId) -> Result<u32, Refusal> {
+        let own = self.overlay.read(move |it| it.heard_with_leave_s(agent)).await?;
+        if self.ledger.is_leader() {
+            return Ok(own);
+        }
+        let leaders = self.forward::<u32>(&Call::HeardWithLeave(agent), ledger_deadline()).await;
+        // A leader that has restarted since the host switched off may know nothing of it.
+        leaders.map(|it| if it == 0 { own } else { it }).ok_or_else(leader_out_of_reach)
     }
 
     async fn listen_here(&self, newcomer: Newcomer) -> Result<Listened, Refusal> {
@@ -610,9 +622,16 @@ impl Sweeper {
             Call::IsListening(answer) => encode(Some(self.late.is_listening(answer))),
             Call::Progress(question) => encode(self.overlay.progress(question).await),
             Call::DirectPath(agent) => encode(self.direct_path_here(agent).await),
+            Call::HeardWithLeave(agent) => {
+                encode(self.overlay.read(move |it| it.heard_with_leave_s(agent)).await.ok())
+            }
             Call::VersionInForce => encode(self.fleet.in_force()),
         }
     }
+}
+
+fn leader_out_of_reach() -> Refusal {
+    Refusal::unavailable("the leader is out of reach: try again")
 }
 
 fn encode_call(call: &Call) -> Bytes {

@@ -1,8 +1,10 @@
-//! The hardware on which each key was enrolled, by which a reimaged host is known again.
+//! The hardware on which each key was enrolled, and on which it last had leave. By those a host is
+//! known again after its disk was reimaged or rolled back.
 
 use tallyproof_ledger::{Change, Ledger};
 use tallyproof_registry::PublicKey;
 
+use crate::callers;
 use crate::refusal::Refusal;
 use crate::tables::{self, HARDWARE};
 
@@ -25,6 +27,25 @@ pub async fn update(ledger: &Ledger, hardware: &str, key: PublicKey) -> Result<(
         return Ok(());
     }
     tables::commit(ledger, record(Change::new(), hardware, key), "try again").await
+}
+
+/// Where the key last had leave. Most keys never leave their home, and have no row for this.
+pub fn last_run_on(ledger: &Ledger, key: PublicKey) -> Result<Option<String>, Refusal> {
+    tables::get(ledger, HARDWARE, &run_row(key))?.map_or_else(|| home_of(ledger, key), Ok)
+}
+
+pub async fn note_run(
+    ledger: &Ledger,
+    hardware: Option<&str>,
+    key: PublicKey,
+) -> Result<(), Refusal> {
+    callers::count_change()?;
+    let change = Change::new().put(HARDWARE, &run_row(key), tables::encode(&hardware));
+    tables::commit(ledger, change, "try again").await
+}
+
+fn run_row(key: PublicKey) -> String {
+    format!("last-run-of/{}", key.0)
 }
 
 fn home_of(ledger: &Ledger, key: PublicKey) -> Result<Option<String>, Refusal> {

@@ -615,9 +615,74 @@ fn await_the_copys_answer(rig: &Rig) {
     assert!(!is_missed_within(rig, 3), "the original's match is ruled out");
 }
 
+fn assert_only_h0_is_in_doubt(rig: &Rig, answer: &Value) {
+    let id = answer["id"].as_str().unwrap();
+    let failed = rig.get(&format!("/v1/queries/{id}/hosts?state=failed"));
+    assert_eq!([&failed["hosts"], &answer["interval"]], [&json!(["h0"]), &json!([0, 1])]);
+    assert!(answer["warnings"].to_string().contains("running as h0"), "{answer}");
+    rig.run(&["evidence", id, "--output", "evidence.json", "--fleet", "fleet.json"]);
+    rig.run(&["verify", "evidence.json", "--fleet", "fleet.json"]);
+}
+
+/// A fleet whose hosts are on machines of their own, with cards whose addresses begin so.
+fn fleet_with_cards(maker: &str) -> Rig {
+    let (mut rig, hosts) =
+        (Rig::start(3, 3, 0), Vec::from_iter((0..HOSTS).map(|n| format!("h{n}"))));
+    rig.enrol_all(&hosts);
+    for (n, host) in hosts.iter().enumerate() {
+        install(&rig, host, &format!("{maker}:00:00:0{n}"));
+        rig.launch(host);
+    }
+    eventually("every host says no", || is_clean(&rig, QUESTION));
+    rig
+}
+
+#[test]
+fn physical_hosts_whose_disks_are_rolled_back_or_emptied_say_no_again_by_themselves() {
+    let mut rig = fleet_with_cards("3c:52:82");
+    let window = |rig: &Rig, host: &str| rig.path(host).join("data/replay-window");
+    let old = ["h0", "h1"].map(|host| (host, fs::read(window(&rig, host)).unwrap()));
+    for signal in [Signal::KILL, Signal::TERM] {
+        thread::sleep(Duration::from_secs(3));
+        rig.await_hosts(0, HOSTS);
+        let hosts = ["h0", "h1", "h2", "h3"];
+        hosts.iter().for_each(|host| _ = rig.stop(host, signal));
+        old.iter().for_each(|(host, saved)| fs::write(window(&rig, host), saved).unwrap());
+        ["h2/data", "h3/data"].iter().for_each(|it| fs::remove_dir_all(rig.path(it)).unwrap());
+        hosts.iter().for_each(|host| rig.launch(host));
+        eventually("every host says no", || is_clean(&rig, QUESTION));
+    }
+    assert!(!rig.run(&["audit"]).contains("host.older-disk"));
+}
+
+#[test]
+fn an_emptied_disk_in_another_machine_or_a_virtual_one_fails_and_makes_no_answer_suspect() {
+    for (maker, card) in [("3c:52:82", "3c:52:82:00:00:99"), ("00:50:56", "00:50:56:00:00:00")] {
+        let mut rig = fleet_with_cards(maker);
+        replace_a_match_by_an_older_copy(&mut rig);
+        fs::remove_dir_all(rig.path("copy/data")).unwrap();
+        install(&rig, "copy", card);
+        rig.launch("copy");
+        await_the_copys_answer(&rig);
+        assert_eq!(await_clone(&rig)["machine"], "a disk with no record of any answer");
+        assert_only_h0_is_in_doubt(&rig, &answer_where(&rig, 0, |it| it["status"] == "verified"));
+    }
+}
+
+#[test]
+fn an_older_copy_never_says_no_for_a_host_that_gave_notice_of_switching_off() {
+    let mut rig = fleet_with_cards("52:54:00");
+    replace_a_match_by_an_older_copy(&mut rig);
+    rig.signal("h0", Signal::CONT);
+    rig.stop("h0", Signal::TERM);
+    rig.launch("copy");
+    await_the_copys_answer(&rig);
+    assert_only_h0_is_in_doubt(&rig, &rig.ask(QUESTION).1);
+}
+
 #[test]
 fn an_older_copy_never_says_no_for_a_frozen_host_however_it_is_restarted() {
-    let mut rig = Rig::start(3, 3, HOSTS);
+    let mut rig = fleet_with_cards("52:54:00");
     replace_a_match_by_an_older_copy(&mut rig);
     // It must not get out of being listened for by giving notice that the host is off.
     rig.launch("copy");
@@ -629,8 +694,7 @@ fn an_older_copy_never_says_no_for_a_frozen_host_however_it_is_restarted() {
     }
     assert_eq!(await_clone(&rig)["sign"], "older_disk");
     let answer = rig.ask(QUESTION).1;
-    assert_eq!([&answer["unheard_hosts"], &answer["interval"]], [&json!(["h0"]), &json!([0, 1])]);
-    assert!(answer["warnings"].to_string().contains("running as h0"), "{answer}");
+    assert_only_h0_is_in_doubt(&rig, &answer);
 
     rig.stop("copy", Signal::TERM);
     rig.signal("h0", Signal::CONT);
@@ -641,7 +705,7 @@ fn an_older_copy_never_says_no_for_a_frozen_host_however_it_is_restarted() {
 
 #[test]
 fn a_new_leader_finds_an_older_disk_and_an_admin_can_say_that_it_is_the_hosts_own() {
-    let mut rig = Rig::start(3, 3, HOSTS);
+    let mut rig = fleet_with_cards("52:54:00");
     replace_a_match_by_an_older_copy(&mut rig);
     thread::sleep(Duration::from_secs(2));
     let leader = rig.get("/v1/status")["leader"].as_str().unwrap().to_owned();

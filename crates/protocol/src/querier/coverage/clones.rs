@@ -23,9 +23,23 @@ impl Collected {
         cloned.into_iter().filter(|&it| self.asked.scope.contains(it)).collect()
     }
 
+    /// Has these hosts fail if they said no. Returns those that did, and are in scope.
+    pub fn take_no_denial_from(&mut self, doubted: &[AgentId]) -> Vec<AgentId> {
+        let index = self.asked.index;
+        let has_denied = |&it: &AgentId| {
+            self.asked.scope.contains(it)
+                && self.receipts.verdict(it, index) == Some(Verdict::NoMatch)
+        };
+        let denied = BTreeSet::from_iter(doubted.iter().copied().filter(has_denied));
+        denied.iter().for_each(|&agent| Arc::make_mut(&mut self.receipts).fail(agent, index));
+        // What they signed is no longer their verdict.
+        self.sampled.witnesses.retain(|(witness, _)| !denied.contains(&witness.agent));
+        denied.into_iter().collect()
+    }
+
     /// Takes only a match from these hosts. Returns the others that are in scope, which count as
     /// unheard.
-    pub fn set_aside(&mut self, doubted: &BTreeSet<AgentId>) -> Vec<AgentId> {
+    fn set_aside(&mut self, doubted: &BTreeSet<AgentId>) -> Vec<AgentId> {
         if doubted.is_empty() {
             return Vec::new();
         }

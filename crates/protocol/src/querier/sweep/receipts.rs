@@ -254,6 +254,15 @@ impl Receipts {
         }
     }
 
+    /// Turns a host's no into a failure. Only for one query's own copy of the receipts.
+    pub fn fail(&mut self, agent: AgentId, query: usize) {
+        if let Some(Place { part, seat }) = self.topology.place(agent) {
+            let findings = Arc::make_mut(&mut self.findings[part as usize]);
+            findings.resize(findings.len().max(query + 1), Findings::default());
+            findings[query].failed.insert(seat);
+        }
+    }
+
     /// Forgets the absences of all other hosts. Only for one query's own copy of the receipts.
     pub fn keep_absent(&mut self, switched_off: &[AgentId], away: &[AgentId]) {
         for (held, kept) in [(&mut self.noticed, switched_off), (&mut self.away, away)] {

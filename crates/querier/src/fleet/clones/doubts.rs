@@ -24,21 +24,18 @@ impl Doubts {
     /// Keeps these hosts from passing for clean in an answer, and returns a warning if the question is
     /// about any. That includes a host that this very query heard while its newcomer was waiting.
     pub fn apply(self, collected: &mut Collected) -> Option<String> {
-        let Self { reported, mut newcomers, mut older_disks, registry } = self;
+        let Self { reported, mut newcomers, older_disks, registry } = self;
         newcomers.retain(|&agent| collected.has_heard_with_leave(agent));
-        older_disks.retain(|&agent| collected.has_heard(agent));
         let cloned = collected.distrust(newcomers.into_iter().chain(reported).collect());
         let cloned = names(&cloned, &registry).map(|names| {
             format!("There are clones of {names}. A clone is not asked, and may match.")
         });
-        let older = names(&collected.set_aside(&older_disks.into_iter().collect()), &registry).map(
-            |names| {
-                format!(
-                    "A disk that is older than its host's last answer is running as {names}. The \
-                 machine that gave that answer was not heard, and may match."
-                )
-            },
-        );
+        let older = names(&collected.take_no_denial_from(&older_disks), &registry).map(|names| {
+            format!(
+                "A disk that is older than its host's last answer is running as {names}. It may be \
+                 a copy, so its no counts as a failure."
+            )
+        });
         let said = Vec::from_iter(cloned.into_iter().chain(older)).join(" ");
         (!said.is_empty())
             .then(|| said + " `tallyproof host clones` says where they are, and what to do.")

@@ -2,10 +2,11 @@
 //!
 //! A clone's report is a lease in the ledger. While a host has one, its "no" speaks for only one of
 //! the machines, so answers treat it as unheard, and as a likely match. A host that has started from
-//! an older disk is unheard too, since the machine that it left behind is.
+//! an [older disk](older_disks) may have left a machine behind.
 
 mod doubts;
 mod listening;
+mod older_disks;
 mod unjudged;
 
 use std::collections::HashMap;
@@ -37,12 +38,6 @@ const RENEW_AFTER: SignedDuration = SignedDuration::from_secs(REPORT_EVERY_S as 
 const LEASE: Duration = Duration::from_secs(5 * REPORT_EVERY_S as u64);
 /// One image may be on thousands of machines. This bounds the rows and the writes for one key.
 const MAX_PER_HOST: usize = 20;
-/// A disk that is this far behind its host's last answer may only have been syncing when the power
-/// was cut. Sweeps are dated in whole seconds.
-const SYNCED_WITHIN_S: u32 = 1;
-/// A drive that reports writes which it has yet to make can lose this much. So the doubt about a disk
-/// that is no older lasts for one lease, and about any other until an admin dismisses it.
-const WRITTEN_WITHIN_S: u32 = 60;
 /// The time that an agent may need to try every querier, while some are frozen or have no leader.
 const TRIES_ALL_WITHIN: Duration = Duration::from_secs(30);
 /// Ample for a request to get from its route to the leader's judgement.
@@ -139,45 +134,6 @@ impl Clones {
         self.save_newcomers().await?;
         self.forget_unjudged(newcomer);
         Ok(Listened { finding, heard_s })
-    }
-
-    /// Doubts a host whose new run has a disk that is `behind_s` behind the last answer of the
-    /// `earlier` run, unless that is too little to tell. If that run turns up, its report takes the
-    /// place of this one.
-    pub async fn note_disk(
-        &self,
-        AgentEntry { host, key, .. }: &AgentEntry,
-        (earlier, behind_s): (u32, u32),
-        address: String,
-    ) -> Result<(), Refusal> {
-        if behind_s <= SYNCED_WITHIN_S {
-            return Ok(());
-        }
-        let (held, now) = (self.rows_of(key)?, tables::now());
-        // One that lasts says all that there is to say, so a host adds at most one such row.
-        let is_lasting = behind_s > WRITTEN_WITHIN_S;
-        if held.iter().any(|(_, it)| it.is_lasting) || (!is_lasting && held.len() >= MAX_PER_HOST) {
-            return Ok(());
-        }
-        let machine = format!("a disk that is {behind_s} s behind");
-        let subject = format!("{host} on {machine}, at {address}");
-        let report = CloneReport { run: earlier, sign: Sign::OlderDisk, machine, running: true };
-        let lease = Lease { key: *key, report, address, since: now, renewed: now, is_lasting };
-        let change = tables::audited(&self.own_name, "host.older-disk", &subject);
-        let change = change.put(CLONES, &row_key(key, earlier), tables::encode(&lease));
-        tables::commit(&self.ledger, change, "try again").await
-    }
-
-    /// Ends the doubt about a run that was left behind, and has been given leave again.
-    pub async fn account_for(&self, key: &PublicKey, run: u32) -> Result<(), Refusal> {
-        let (row_key, (rows, leases)) = (row_key(key, run), self.leases());
-        match rows.binary_search_by(|row| row.0.cmp(&row_key)) {
-            Ok(at) if leases[at].report.sign == Sign::OlderDisk => {
-                let change = Change::new().delete(CLONES, &row_key);
-                tables::commit(&self.ledger, change, "try again").await
-            }
-            _ => Ok(()),
-        }
     }
 
     /// Remembers an agent that asks for leave to answer, in case no leader can be told of it.

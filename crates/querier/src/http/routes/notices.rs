@@ -12,7 +12,7 @@ use tallyproof_api::enrolment::Member;
 use tallyproof_api::notice::{Claim, NextSerial, Notice, Power};
 use utoipa::ToSchema;
 
-use super::extract::{Body, Query};
+use super::extract::{Body, Query, check_name};
 use super::replies::pending;
 use super::signed::Enrolled;
 use crate::asking::sweeper::{Running, Sweeper};
@@ -53,6 +53,7 @@ pub async fn notice(
     let Member::Agent(agent) = member else {
         return Err(Refusal::new(StatusCode::FORBIDDEN, "only agents give notice"));
     };
+    claim.hardware.iter().try_for_each(|it| check_name("a fingerprint", it))?;
     let (newcomer, is_on) = (Newcomer { agent, run: notice.run }, notice.power == Power::On);
     match is_on {
         true => clones.note_unjudged(newcomer),
@@ -72,8 +73,8 @@ pub async fn notice(
         }
         let registry = fleet.registry();
         let host = &registry.agents[agent.index()];
-        match latest.and_then(|it| it.running()).filter(|&run| run != notice.run) {
-            None => {}
+        let listened_s = match latest.and_then(|it| it.running()).filter(|&run| run != notice.run) {
+            None => None,
             // Or the next run would have leave without being listened for.
             Some(_) if !is_on => return Ok(pending()),
             Some(rival) => {
@@ -89,11 +90,25 @@ pub async fn notice(
                         ));
                     }
                 }
-                let behind_s = claim.swept_s.map_or(0, |it| heard_s.saturating_sub(it));
-                clones.note_disk(host, (rival, behind_s), connection.source.to_string()).await?;
+                Some(heard_s)
             }
+        };
+        let earlier = latest.map(|it| it.run);
+        if earlier != Some(notice.run) {
+            let heard_s = async {
+                match listened_s {
+                    Some(heard_s) => Ok(heard_s),
+                    None => sweeper.heard_with_leave_s(agent).await,
+                }
+            };
+            clones
+                .judge_disk(host, (earlier, &claim), heard_s, connection.source.to_string())
+                .await?;
         }
         clones.account_for(&host.key, notice.run).await?;
+    }
+    if !is_on && claim.has_other_key && !claim.lacks_leave {
+        clones.note_departure(&fleet.registry().agents[agent.index()].key, notice.run).await?;
     }
     let Outcome { taken, next_serial } = leases.submit(agent, notice).await?;
     if !taken {
