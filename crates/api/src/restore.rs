@@ -7,7 +7,8 @@ use utoipa::ToSchema;
 
 pub const KEEPSAKES: &str = "/v1/keepsakes";
 
-/// The fleet's tokens and its latest changes of members, signed and encrypted for the queriers alone.
+/// The fleet's tokens, its marks on sensitive facts and its latest changes of members, signed and
+/// encrypted for the queriers alone.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Keepsake {
     pub label: Label,
@@ -21,7 +22,7 @@ pub struct Keepsake {
 pub struct Label {
     /// The registry's version.
     pub version: u32,
-    /// The ledger's revision of the last change to a token.
+    /// The ledger's revision of the last change to a token or a mark.
     pub revision: u64,
     /// Differs with the key that sealed it.
     pub sealer: u32,
@@ -34,12 +35,20 @@ pub enum KeeperCall {
     /// Asks for anything newer.
     Holding { label: Option<Label> },
     /// Follows [`KeeperReply::Wanted`].
-    Returning { keepsake: Option<Keepsake> },
+    Returning {
+        keepsake: Option<Keepsake>,
+        /// How long ago it was last known to be current. Not given if the relay has restarted since.
+        #[schema(maximum = 4294967295u32)]
+        current_ago_s: Option<u32>,
+    },
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(tag = "reply", rename_all = "snake_case")]
 pub enum KeeperReply {
+    /// The relay has the newest.
+    Current,
+    /// This querier has none to give.
     Unchanged,
     Keep {
         keepsake: Keepsake,
@@ -72,6 +81,8 @@ pub struct Unfinished {
     pub returned: usize,
     /// Whether the tokens are known to be as they were. Until then only the first admin's works.
     pub tokens_known: bool,
+    /// Whether all that returned one may have been out of touch before the ledger was lost.
+    pub may_be_stale: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -83,6 +94,6 @@ pub enum Stage {
     Removing,
     /// Enrolling and moving again those that it lists as new.
     Adding,
-    /// The keepsakes were too few, or did not reach back to the backup. An admin must confirm.
+    /// The keepsakes were too few, may be stale, or did not reach back to the backup. An admin must confirm.
     Unconfirmed,
 }

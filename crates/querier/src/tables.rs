@@ -30,6 +30,12 @@ pub const EXPIRED: &str = "expired";
 pub const TOKEN_USES: &str = "token-uses";
 /// How each store looked, packed, by the quarter of an hour. See [`crate::fleet::opening`].
 pub const OPEN_STORES: &str = "open-stores";
+/// By the relay's ID, while a restore is unfinished, when it was last in touch with the lost ledger.
+pub const LAST_TOUCHES: &str = "restore-last-touches";
+/// By path, whether a fact is sensitive. A row is `false` only to override one of the defaults.
+pub const MARKS: &str = "sensitive-facts";
+/// The sensitive paths that any analyst's `where` may read.
+pub const SEARCHABLE: &str = "searchable-facts";
 /// By the holiday's name.
 pub const HOLIDAYS: &str = "holidays";
 /// One packed row with the imported stores and their subnets, and one with their hours.

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::Result;
@@ -47,14 +47,14 @@ impl Keeper {
 }
 
 fn run(duty: &Weak<Caller>, path: &Path) {
-    let (mut label, mut client) = (read(path).map(|it| it.label), None);
+    let (mut label, mut current_at, mut client) = (read(path).map(|it| it.label), None, None);
     // Each querier in turn, since one that is cut off has nothing new to give.
     for querier in 0.. {
         let Some(caller) = duty.upgrade().map(|it| Caller::clone(&it)) else { return };
         client = client.or_else(|| caller.client().ok());
         let outcome = client.as_ref().map(|client| {
             client.prefer(querier);
-            call(client, path, &mut label)
+            call(client, path, &mut label, &mut current_at)
         });
         if !matches!(outcome, Some(Ok(()))) {
             tracing::debug!(?outcome, "cannot keep the keepsake current");
@@ -63,17 +63,28 @@ fn run(duty: &Weak<Caller>, path: &Path) {
     }
 }
 
-fn call(client: &Client, path: &Path, label: &mut Option<Label>) -> Result<()> {
+fn call(
+    client: &Client,
+    path: &Path,
+    label: &mut Option<Label>,
+    current_at: &mut Option<Instant>,
+) -> Result<()> {
+    // A relay that is frozen reads its reply long after that was true.
+    let asked_at = Some(Instant::now());
     match client.post(KEEPSAKES, &KeeperCall::Holding { label: *label })?.success()?.json()? {
+        KeeperReply::Current => *current_at = asked_at,
         KeeperReply::Unchanged => {}
         KeeperReply::Keep { keepsake } => {
             files::write_synced(path, &serde_json::to_vec(&keepsake)?)?;
-            *label = Some(keepsake.label);
+            (*label, *current_at) = (Some(keepsake.label), asked_at);
         }
         KeeperReply::Wanted => {
             let keepsake = read(path);
             *label = keepsake.as_ref().map(|it| it.label);
-            client.post(KEEPSAKES, &KeeperCall::Returning { keepsake })?.success()?;
+            let current_ago_s = current_at.map(|it| it.elapsed().as_secs() as u32);
+            client
+                .post(KEEPSAKES, &KeeperCall::Returning { keepsake, current_ago_s })?
+                .success()?;
         }
     }
     Ok(())

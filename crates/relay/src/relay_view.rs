@@ -40,6 +40,8 @@ pub struct RelayViewUpdater {
     /// `None` for a relay that was enrolled by the first release.
     readmission: Option<Readmission<RelayApplication>>,
     keeper: Keeper,
+    /// When a querier last replied. A restored ledger learns from that how long the lost one lived.
+    in_touch_at: Option<Instant>,
     path: PathBuf,
     saver: Saver,
     saved_version: u32,
@@ -76,6 +78,7 @@ impl RelayViewUpdater {
             fetcher: BackgroundFetch::new(caller, waker, SPREAD),
             readmission: readmission.ok().and_then(|json| serde_json::from_slice(&json).ok()),
             keeper: Keeper::new(&config.data_dir),
+            in_touch_at: None,
             path: path(config),
             saver,
             saved_version: view.version,
@@ -102,6 +105,9 @@ impl RelayViewUpdater {
         }
         let request = |_: &Caller| {
             let mut path = format!("/v1/chart?have={}", relay.view().version);
+            if let Some(at) = self.in_touch_at {
+                path += &format!("&in_touch_ago_s={}", at.elapsed().as_secs());
+            }
             if let Some(Readmission { application, certificate }) = &self.readmission {
                 let address: String =
                     application.address.bytes().map(|it| format!("%{it:02x}")).collect();
@@ -111,6 +117,7 @@ impl RelayViewUpdater {
             move |client: &Client| get_or_ask_back_in(client, &path, readmission)
         };
         let Some(fetched) = self.fetcher.poll(request) else { return };
+        self.in_touch_at = fetched.is_ok().then(Instant::now).or(self.in_touch_at);
         if fetched.as_ref().err().is_none_or(|error| error.is::<ShutOut>()) {
             relay.set_removed(fetched.is_err());
             if fetched.is_err() {

@@ -43,15 +43,22 @@ impl Restore {
     }
 }
 
-fn describe(Unfinished { since, stage, keepers, returned, tokens_known }: Unfinished) -> String {
+fn describe(
+    Unfinished { since, stage, keepers, returned, tokens_known, may_be_stale }: Unfinished,
+) -> String {
     let lacking = match tokens_known {
         true => "The tokens are as they were, but too many hosts have changed since the backup.",
+        false if may_be_stale => {
+            "They have all restarted, or lost touch before the ledger was lost, so they may lack its \
+             last changes. Only the first admin token works."
+        }
         false => "That is too few, so only the first admin token works.",
     };
     let next = match stage {
         Stage::Unconfirmed => format!(
             "{lacking}\nStart any relays that are down. Failing that, revoke again whatever was \
-             revoked since the backup, and run `tallyproof restore confirm`. A host that enrolled \
+             revoked since the backup, mark again the facts that were made sensitive, and run \
+             `tallyproof restore confirm`. A host that enrolled \
              since the backup is then outside every answer until it calls."
         ),
         _ => "The queriers are still at work on those. Look again in a minute.".into(),

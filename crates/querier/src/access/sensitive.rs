@@ -19,11 +19,8 @@ use tallyproof_sketch::Answer;
 use crate::deadlines::ledger_deadline;
 use crate::refusal::Refusal;
 use crate::tables;
+pub use crate::tables::{MARKS, SEARCHABLE};
 
-/// By path, whether it is sensitive. A row is `false` only to override one of the defaults.
-pub const MARKS: &str = "sensitive-facts";
-/// The sensitive paths that any analyst's `where` may read.
-pub const SEARCHABLE: &str = "searchable-facts";
 const DEFAULTS: [&str; 4] =
     ["processes.command", "autostarts.command", "osquery.*.cmdline", "osquery.*.command"];
 const MAX_MARKS: usize = 256;
@@ -61,7 +58,9 @@ pub async fn mark(ledger: &Ledger, by: &str, path: &str, searchable: bool) -> Re
         true => change.put(SEARCHABLE, path, Vec::new()),
         false => change.delete(SEARCHABLE, path),
     };
-    tables::commit(ledger, change, "try again").await
+    tables::commit(ledger, change, "try again").await?;
+    tokio::time::sleep(super::tokens::PASSED_ON).await;
+    Ok(())
 }
 
 pub async fn unmark(ledger: &Ledger, by: &str, path: &str) -> Result<(), Refusal> {

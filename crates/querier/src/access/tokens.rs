@@ -26,7 +26,7 @@ const LEAST_OWN_OVERLAP_S: u32 = 300;
 const MAX_WARRANTS: usize = 8;
 /// How long the relays that keep a keepsake take to learn that a secret has ended. The admin is told
 /// only after that, so that a restore cannot undo what was reported as done.
-const PASSED_ON: Duration = Duration::from_millis(300);
+pub(super) const PASSED_ON: Duration = Duration::from_millis(300);
 const RACED: &str = "this token has just been changed by someone else: try again";
 
 pub struct TokenStore {

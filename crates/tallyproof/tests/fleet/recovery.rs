@@ -215,9 +215,18 @@ fn a_keepsake_that_is_older_than_the_backup_finishes_no_restore() {
     assert_eq!(status(&rig, &fired), 503);
 }
 
-/// Its keepsake is as new as the backup, so nothing shows that it is stale.
+/// No answer may rule out `h0`, which no keepsake has, and the admin must be told why.
+fn assert_the_restore_waits_for_an_admin(rig: &Rig) {
+    eventually("the keepsakes have been judged", || {
+        let status = rig.run(&["restore", "status"]);
+        status.starts_with("No ") || status.contains("lost touch")
+    });
+    eventually("the old host says no", || rig.ask(QUESTION).1["complement"] == 1);
+    let (code, answer) = rig.ask(QUESTION);
+    assert_eq!(code, 4, "a host that enrolled is ruled out: {answer}");
+}
+
 #[test]
-#[should_panic(expected = "a host that enrolled is ruled out")]
 fn a_host_that_enrolled_while_every_keeper_was_down_outlasts_a_restore() {
     let mut rig = Rig::start(3, 1, 0);
     rig.add(&["h2".into()]);
@@ -227,16 +236,53 @@ fn a_host_that_enrolled_while_every_keeper_was_down_outlasts_a_restore() {
     rig.enrol_all(&["h0".into()]);
     restart_from_backup(&mut rig);
     rig.launch("r0");
-    await_whole(&rig);
-    let mut interval = Value::Null;
-    eventually("the old host says no", || {
-        let (code, mut answer) = rig.ask(QUESTION);
-        interval = answer["interval"].take();
-        code == 0 && answer["complement"] == 1
+    assert_the_restore_waits_for_an_admin(&rig);
+}
+
+#[test]
+fn another_relay_shows_that_sixteen_keepers_were_frozen_before_the_ledger_was_lost() {
+    let mut rig = Rig::start(3, 16, 0);
+    rig.add(&["r16".into()]);
+    rig.add(&["h2".into()]);
+    ledger(&rig, "backup");
+    let keepers = Vec::from_iter((0..16).map(|n| format!("r{n}")));
+    await_keepsakes(&rig, &Vec::from_iter(keepers.iter().map(String::as_str)));
+    keepers.iter().for_each(|it| rig.signal(it, Signal::STOP));
+    rig.enrol_all(&["h0".into()]);
+    // A relay calls about every 30 s.
+    std::thread::sleep(Duration::from_secs(55));
+    restart_from_backup(&mut rig);
+    std::thread::sleep(Duration::from_secs(45));
+    keepers.iter().for_each(|it| rig.signal(it, Signal::CONT));
+    assert_the_restore_waits_for_an_admin(&rig);
+}
+
+#[test]
+fn facts_that_were_made_sensitive_since_the_backup_are_never_open_after_the_restore() {
+    let mut rig = Rig::start(3, 1, 1);
+    let ann = rig.client_for("ann", &["--role", "analyst"]);
+    let mark = |rig: &Rig, path: &str| {
+        let reply = rig.client.put(&format!("/v1/sensitive-facts/{path}"), &json!({}));
+        reply.unwrap().success().unwrap();
+    };
+    mark(&rig, "pin?searchable=true");
+    ledger(&rig, "backup");
+    await_keepsakes(&rig, &["r0"]);
+    for path in ["pin", "patch", "owner?searchable=true"] {
+        let kept = || std::fs::read(rig.path("r0/data/keepsake.json")).unwrap();
+        let before = kept();
+        mark(&rig, path);
+        eventually("the relay has the mark", || kept() != before);
+    }
+    let marks = rig.get("/v1/sensitive-facts");
+    restart_from_backup(&mut rig);
+    eventually("both questions are forbidden", || {
+        let statuses = [QUESTION, "pin == 1"].map(|it| ann.ask(it).map_or(0, |it| it.status));
+        assert!(!statuses.contains(&200), "{statuses:?}");
+        statuses == [403; 2]
     });
-    // A rig that is dropped by a panic keeps its logs.
-    drop(rig);
-    assert_ne!(interval, json!([0, 0]), "a host that enrolled is ruled out");
+    await_whole(&rig);
+    assert_eq!(rig.get("/v1/sensitive-facts"), marks);
 }
 
 /// Saves a session as a sign-on does, by joining the ledger in the place of q3.

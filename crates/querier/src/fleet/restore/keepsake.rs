@@ -18,14 +18,17 @@ use super::mark::Mark;
 use crate::blocking::run_blocking;
 use crate::fleet::registry::Fleet;
 use crate::refusal::Refusal;
-use crate::tables::{AMENDMENTS, BARS, TOKEN_NAMES, TOKEN_USES, TOKENS, VOUCHER_KEYS, WARRANTS};
+use crate::tables::{
+    AMENDMENTS, BARS, MARKS, SEARCHABLE, TOKEN_NAMES, TOKEN_USES, TOKENS, VOUCHER_KEYS, WARRANTS,
+};
 
 /// How many relays hold one. Each fetches it whole at every change.
-const KEEPERS: usize = 16;
+pub(super) const KEEPERS: usize = 16;
 /// The most enrolments, moves and revocations of hosts in one.
 const MAX_CHANGES: usize = 16_384;
-/// The tables that say who may get in. A keepsake has all their rows.
-const TABLES: [&str; 6] = [TOKENS, TOKEN_NAMES, TOKEN_USES, VOUCHER_KEYS, WARRANTS, BARS];
+/// The tables that say who may get in, and see what. A keepsake has all their rows.
+const TABLES: [&str; 8] =
+    [TOKENS, TOKEN_NAMES, TOKEN_USES, VOUCHER_KEYS, WARRANTS, BARS, MARKS, SEARCHABLE];
 const LOOK_AT_LEAST_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Serialize, Deserialize)]
@@ -149,6 +152,10 @@ impl Keepsakes {
         keepsakes
     }
 
+    pub fn has_one(&self) -> bool {
+        self.0.borrow().is_some()
+    }
+
     /// Waits until there is one that should replace the one with this label.
     pub async fn newer_than(&self, held: Option<Label>) -> Option<Arc<Keepsake>> {
         let replaces = |own: Label| {
@@ -161,8 +168,8 @@ impl Keepsakes {
 
     async fn follow(self: Arc<Self>, ledger: Ledger, fleet: Arc<Fleet>) {
         fleet.settled().await;
-        let [mut tokens, mut bars, mut versions] =
-            [TOKENS, BARS, AMENDMENTS].map(|table| ledger.watch(table));
+        let [mut tokens, mut bars, mut marks, mut versions] =
+            [TOKENS, BARS, MARKS, AMENDMENTS].map(|table| ledger.watch(table));
         let mut made_from = None;
         loop {
             let revisions = TABLES.map(|table| *ledger.watch(table).borrow());
@@ -180,6 +187,7 @@ impl Keepsakes {
             tokio::select! {
                 Ok(()) = tokens.changed() => {}
                 Ok(()) = bars.changed() => {}
+                Ok(()) = marks.changed() => {}
                 Ok(()) = versions.changed() => {}
                 () = tokio::time::sleep(LOOK_AT_LEAST_EVERY) => {}
             }

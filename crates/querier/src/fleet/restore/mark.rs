@@ -18,14 +18,16 @@ pub struct Mark {
     pub stage: Stage,
     /// How many keepsakes had come back when the newest of them was chosen.
     pub returned: usize,
-    /// Whether those were from most of the keepers.
+    /// Whether those were from most of the keepers, and current.
     pub tokens_known: bool,
+    #[serde(default)]
+    pub may_be_stale: bool,
 }
 
 impl Mark {
     pub fn new(backup_version: u32) -> Self {
         let (since, stage) = (tables::now(), Stage::Listening);
-        Self { since, backup_version, stage, returned: 0, tokens_known: false }
+        Self { since, backup_version, stage, returned: 0, tokens_known: false, may_be_stale: false }
     }
 
     /// The mark, if it stands. It has no revision in the moment before it is first saved.

@@ -5,6 +5,7 @@
 //! members, from which [`recovery`] makes those changes again and ends the mark.
 
 pub mod keepsake;
+mod last_touch;
 pub mod mark;
 pub mod recovery;
 pub mod renewal;

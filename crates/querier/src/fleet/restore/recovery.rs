@@ -10,7 +10,7 @@ use tallyproof_registry::{Edit, Registry, RelayId};
 
 use super::keepsake::{Contents, KeptHost, KeptRow, keepers};
 use super::mark::{Mark, unrecorded_restore};
-use super::renewal;
+use super::{last_touch, renewal};
 use crate::blocking::{run_blocking, run_queued};
 use crate::deadlines::ledger_deadline;
 use crate::fleet::bars::{Barred, last_restore};
@@ -18,7 +18,10 @@ use crate::fleet::edits::{HOST_REMOVAL, Pending, Queued, RELAY_REMOVAL, pending_
 use crate::fleet::registry::Fleet;
 use crate::fleet::turned_away::Applicant;
 use crate::refusal::Refusal;
-use crate::tables::{self, BARS, KEEPSAKES, OPERATOR, PENDING, RESTORES, SESSIONS, TOKENS};
+use crate::tables::{
+    self, BARS, KEEPSAKES, LAST_TOUCHES, MARKS, OPERATOR, PENDING, RESTORES, SEARCHABLE, SESSIONS,
+    TOKENS,
+};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// How long the keepers that are silent are waited for. A running one calls every two seconds.
@@ -70,7 +73,7 @@ impl Recovery {
         let mut change = tables::audited(OPERATOR, "ledger.restore", "from a backup")
             .expect(RESTORES, &history, None)
             .put(RESTORES, &history, "");
-        for table in [SESSIONS, KEEPSAKES] {
+        for table in [SESSIONS, KEEPSAKES, LAST_TOUCHES] {
             change = self.emptying(change, table)?;
         }
         let mut mark = Mark::new(self.fleet.current().await.version);
@@ -89,7 +92,12 @@ impl Recovery {
             && self.ledger.get(KEEPSAKES, &relay.0.to_string())?.is_none())
     }
 
-    pub async fn take(&self, relay: RelayId, keepsake: Option<Keepsake>) -> Result<(), Refusal> {
+    pub async fn take(
+        &self,
+        relay: RelayId,
+        keepsake: Option<Keepsake>,
+        current_ago_s: Option<u32>,
+    ) -> Result<(), Refusal> {
         let Some((_, Some(revision))) = Mark::read(&self.ledger)? else { return Ok(()) };
         if self.wants(relay)? {
             let fleet = self.fleet.clone();
@@ -97,19 +105,39 @@ impl Recovery {
                 move |it: &Vec<u8>| Contents::open(it, &fleet.files.querier_keys).is_some();
             let sealed = run_queued(|| keepsake.map(|it| it.sealed).filter(is_sound)).await;
             let (change, key) = (Mark::unchanged(revision), relay.0.to_string());
+            let ago_s = current_ago_s.filter(|_| sealed.is_some());
+            let change = last_touch::note(&self.ledger, change, relay, ago_s);
             let change = change.put(KEEPSAKES, &key, sealed.unwrap_or_default());
             self.ledger.change(change, ledger_deadline()).await?;
         }
         Ok(())
     }
 
+    /// Takes a relay's first word since a restore on when it last reached a querier, if that is wanted.
+    pub async fn note_call(&self, relay: RelayId, ago_s: Option<u32>) -> Result<(), Refusal> {
+        let Some((_, revision)) = Mark::read(&self.ledger)? else {
+            return Ok(());
+        };
+        if !last_touch::bystanders(&self.fleet.registry()).any(|it| it == relay)
+            || !last_touch::of(&self.ledger, [relay])?.is_empty()
+        {
+            return Ok(());
+        }
+        let revision = revision.ok_or_else(|| Refusal::not_ready(None))?;
+        let change = last_touch::note(&self.ledger, Mark::unchanged(revision), relay, ago_s);
+        self.ledger.change(change, ledger_deadline()).await?;
+        Ok(())
+    }
+
     pub fn status(&self) -> Result<Option<Unfinished>, Refusal> {
-        let Some((Mark { since, stage, tokens_known, .. }, _)) = Mark::read(&self.ledger)? else {
+        let Some((Mark { since, stage, tokens_known, may_be_stale, .. }, _)) =
+            Mark::read(&self.ledger)?
+        else {
             return Ok(None);
         };
         let returns = self.returns(&self.fleet.registry())?;
         let (keepers, returned) = (returns.keepers, returns.sound().count());
-        Ok(Some(Unfinished { since, stage, keepers, returned, tokens_known }))
+        Ok(Some(Unfinished { since, stage, keepers, returned, tokens_known, may_be_stale }))
     }
 
     /// Ends the mark on an admin's word. Returns false while the queriers are still at work on it.
@@ -140,7 +168,10 @@ impl Recovery {
         let returns = self.returns(&registry)?;
         let is_due = match mark.stage {
             Stage::Listening => {
-                returns.rows.len() >= returns.keepers || started.elapsed() > LISTEN_FOR
+                let bystanders = Vec::from_iter(last_touch::bystanders(&registry));
+                let have_all_called = returns.rows.len() >= returns.keepers
+                    && bystanders.len() == last_touch::of(&self.ledger, bystanders)?.len();
+                have_all_called || started.elapsed() > LISTEN_FOR
             }
             Stage::Removing => !is_busy,
             // If the fleet keeps changing, a version that has these edits is in force all the same.
@@ -177,7 +208,11 @@ impl Recovery {
         if mark.stage == Stage::Listening || returned > mark.returned {
             change = self.removing(self.with_rows(change, &newest)?, registry, &newest);
             (mark.stage, mark.returned) = (Stage::Removing, returned);
-            mark.tokens_known = 2 * returned > returns.keepers;
+            mark.may_be_stale = last_touch::may_be_stale(
+                &last_touch::of(&self.ledger, keepers(registry))?,
+                &last_touch::of(&self.ledger, last_touch::bystanders(registry))?,
+            );
+            mark.tokens_known = 2 * returned > returns.keepers && !mark.may_be_stale;
         } else if mark.stage == Stage::Removing {
             (change, mark.stage) = (self.adding(change, registry, &newest), Stage::Adding);
         } else {
@@ -195,11 +230,13 @@ impl Recovery {
         Ok(mark.write(change))
     }
 
-    /// Brings back the tokens and bars. A row that has changed since the restore stands, except that
-    /// a secret ends as soon as either side says.
+    /// Brings back the tokens, bars and marks. A row that has changed since the restore stands, except
+    /// that a secret ends as soon as either side says.
     fn with_rows(&self, mut change: Change, kept: &Contents) -> Result<Change, Refusal> {
         let restored = last_restore(&self.ledger)?;
-        for KeptRow { table, key, value, revision } in &kept.rows {
+        let (searchable, rows): (Vec<_>, _) =
+            kept.rows.iter().partition(|it| it.table == SEARCHABLE);
+        for KeptRow { table, key, value, revision } in rows {
             let held = self.ledger.get(table, key)?;
             let value = match &held {
                 None => Some(value.clone().into_bytes()),
@@ -214,6 +251,12 @@ impl Recovery {
             if let Some(value) = value {
                 change =
                     change.expect(table, key, held.map(|it| it.revision)).put(table, key, value);
+                // Whether a fact is searchable is set together with its mark.
+                change = match searchable.iter().any(|it| it.key == *key) {
+                    _ if table != MARKS => change,
+                    true => change.put(SEARCHABLE, key, ""),
+                    false => change.delete(SEARCHABLE, key),
+                };
             }
         }
         Ok(change)
@@ -286,7 +329,7 @@ impl Recovery {
     }
 
     fn finishing(&self, change: Change) -> Result<Change, Refusal> {
-        self.emptying(Mark::end(change), KEEPSAKES)
+        self.emptying(self.emptying(Mark::end(change), KEEPSAKES)?, LAST_TOUCHES)
     }
 
     fn emptying(&self, change: Change, table: &str) -> Result<Change, Refusal> {

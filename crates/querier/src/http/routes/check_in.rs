@@ -26,7 +26,7 @@ use crate::fleet::leases::Leases;
 use crate::fleet::new_relays;
 use crate::fleet::presence::Presence;
 use crate::fleet::registry::Fleet;
-use crate::fleet::restore::{keepsake::keepers, renewal::Renewal};
+use crate::fleet::restore::{keepsake::keepers, recovery::Recovery, renewal::Renewal};
 use crate::http::connections::Connection;
 use crate::http::downloads::Downloads;
 use crate::overlay::Overlay;
@@ -44,6 +44,9 @@ pub struct Have {
     /// The address and the certificate of its latest enrolment, in case a restore has forgotten that.
     address: Option<String>,
     certificate: Option<String>,
+    /// How long ago a querier last replied to this request, if any has since the relay started.
+    #[param(maximum = 4294967295u32)]
+    in_touch_ago_s: Option<u32>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -84,12 +87,14 @@ pub async fn relay_view(
     State(overlay): State<Arc<Overlay>>,
     State(edits): State<Arc<Edits>>,
     State(renewal): State<Arc<Renewal>>,
+    State(recovery): State<Arc<Recovery>>,
     State(downloads): State<Arc<Downloads>>,
     Enrolled(member, _): Enrolled,
-    Query(Have { have, address, certificate }): Query<Have>,
+    Query(Have { have, address, certificate, in_touch_ago_s }): Query<Have>,
 ) -> Result<Response, Refusal> {
     let Member::Relay(relay) = member else { return Err(not_yours()) };
     let download = downloads.begin(member)?;
+    recovery.note_call(relay, in_touch_ago_s).await?;
     renewal.renew_if_lost(have).await?;
     if let Some(enrolled) = address.zip(certificate.and_then(|it| it.parse().ok()))
         && let Err(refusal) = repeat_move((&ledger, &fleet, &edits), relay, enrolled).await

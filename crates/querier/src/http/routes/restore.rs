@@ -43,14 +43,15 @@ pub async fn keepsake(
     // The body may be large, so it is read only from a keeper.
     let Body(call) = Body::from_request(request, &()).await?;
     Ok(Json(match call {
-        KeeperCall::Returning { keepsake } => {
-            recovery.take(relay, keepsake).await?;
+        KeeperCall::Returning { keepsake, current_ago_s } => {
+            recovery.take(relay, keepsake, current_ago_s).await?;
             KeeperReply::Unchanged
         }
         KeeperCall::Holding { .. } if recovery.wants(relay)? => KeeperReply::Wanted,
         KeeperCall::Holding { label } => {
             match tokio::time::timeout(HOLD_FOR, keepsakes.newer_than(label)).await {
                 Ok(Some(newer)) => KeeperReply::Keep { keepsake: Keepsake::clone(&newer) },
+                _ if keepsakes.has_one() && recovery.ledger.status().ready => KeeperReply::Current,
                 _ => KeeperReply::Unchanged,
             }
         }
