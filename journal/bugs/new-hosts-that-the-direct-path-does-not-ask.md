@@ -15,16 +15,23 @@
 **What held.** Stolen collectors that spoil their tags or say nothing, stores up to 800 ms further away, 43 hosts or a whole store hidden from 30 sweeps running, and hosts that come both ways, with duplicates. So did 300 questions in 9 s with some callers in a hurry, a rotation, a restart of every agent, and a clean copy that took over a match's path.
 A wrong guess: an agent times its knock from the latest repeat, so a round trip of over 300 ms reads too short. That hid nobody, probably because the wait for the relays is longer anyway.
 
-**Test.** `crates/protocol/tests/fleet/direct_attacks.rs`. Its three tests that are expected to fail stand for what is still open.
+**Test.** `crates/protocol/tests/fleet/direct_attacks.rs`. Its one test that is expected to fail stands for what is still open.
 No test needs the rule that the whole fleet's unheard count: the sweep that would show it, shared with a wider question, is refused.
 
 **Cost.** A host that is first asked after the last moment is waited for 160 ms longer. A dead host is asked in every narrow sweep, until one has had the time to give it up.
 
-**Still open.** In each of these, relays can leave a `verified` 0 of 10, with the hosts listed. No relay can bring any of them about.
+**Hosts that were not asked at all.** In each of these, relays could leave a `verified` 0 of 10, with the hosts listed.
 
-- A querier that has started on an empty disk knows no paths for the first 25 to 75 s. The answer warns that the path was down.
-- A host that was really out of reach for two sweeps is not asked until its next knock arrives, which is within 25 s unless that is lost.
-- A host that is away is not asked, though it knocks, until it has checked in.
+| Host | Fix | Not chosen |
+|---|---|---|
+| Out of reach for two sweeps, and back before its next knock | Each sweep begins with one request to every such host, and waits for none. One that replies is asked as usual. | Asking them in full would have every answer wait for the dead, who would also take a third of the bound. The agent cannot knock sooner, since it does not know that it was missed. |
+| Away, and knocking | A knock on a path that works both ways has it expected, as a check-in does. | |
+| Any, at a querier on an empty disk | It copies the leader's addresses when it starts. | Calling its answers `incomplete` would do the same to every new fleet, and to one whose firewall blocks the path. |
+
+**Still open.**
+
+- After a restore, no querier knows any path for the first 25 to 75 s. The answer warns that the path was down. Nor does a copied address work behind a NAT that gives each querier another port.
+- The one request to a host that is back goes in three copies each way, so at 20% loss it is lost about once in 60 sweeps. A store gets at most 16 KB of them, so if many of its hosts are back at once, each sweep finds only some.
 
 With no attacker, seeds 9,801,022 and 9,704,651 leave a host in reach unheard on a slow link when the path is open. The first passes with it blocked. The cause has not been traced.
 The test is `so_do_those_with_a_large_store_on_a_slow_link` in `crates/lab/src/simulator/seeds/mod.rs`.

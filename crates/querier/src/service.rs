@@ -309,6 +309,7 @@ impl Core {
         tokio::spawn(sweeper.clone().report_reach());
         tokio::spawn(sweeper.clone().offer_trials());
         tokio::spawn(sweeper.clone().follow_pace());
+        tokio::spawn(sweeper.clone().copy_paths());
         tokio::spawn(sweeper.clone().pass_on_newcomers());
         sweeper.serve();
         let pipeline =

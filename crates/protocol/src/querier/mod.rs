@@ -389,6 +389,7 @@ impl Querier {
         self.fleet.forgers.update(now, std::mem::take(&mut sweep.reports.forgeries));
         self.fleet.strangers.take_from(&mut sweep.reports.strangers);
         sweep.tick(now, (&self.fleet, &self.sweeps), (&mut self.rng, &self.cores), out);
+        self.paths.call_those_down(sweep, out);
         sweep.ask_directly(now, &mut self.paths, &mut self.rng, out);
         self.events.extend(sweep.reports.proofs[known..].iter().cloned().map(Event::Proven));
         if sweep.shortfall.is_some() {
@@ -538,6 +539,7 @@ impl Querier {
         if let FromAgent::Knock(knock) = message {
             let key = self.topology.direct_key(agent).filter(|it| it.verifies(frame))?;
             self.paths.take_knock(now, (agent, &key, from), knock, out);
+            self.expect_if_away(now, agent);
             return Some(());
         }
         let (id, _) = message.answers()?;

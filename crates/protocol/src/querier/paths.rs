@@ -1,19 +1,33 @@
 //! Where each host can be reached without a relay, going by its knocks.
 
-use std::{collections::HashMap, net::SocketAddr, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap},
+    net::SocketAddr,
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, StoreId};
 
-use super::{Querier, Topology};
+use super::{
+    Querier, Topology,
+    sweep::{OpenSweep, Presence},
+};
 use crate::{
     Outbox, Time,
     relay::{Budget, Contact},
-    wire::{Kind, Knock, LinkKey, ToAgent, knock_every},
+    tuning::TUNING,
+    wire::{DIRECT, Kind, Knock, LinkKey, Request, Stamp, ToAgent, knock_every},
 };
 
-/// A host that has missed this many sweeps on every path is not asked again until it knocks.
+/// A host that has missed this many sweeps on every path is *down*. No answer waits for it here, and it is
+/// only called once in each sweep, until it replies or knocks.
 const MISSES_WHEN_DOWN: u8 = 2;
+
+/// The most hosts that are down which one sweep calls, and the most that it sends to one store for
+/// that, which is a sixth of a DSL line's queue. If there are more, they take turns.
+const MAX_CALLED: usize = 8192;
+const CALL_BYTES_PER_STORE: usize = 16_000;
 
 /// A store's round trip is the median of what this many of its hosts say, so no few can move it.
 const HOSTS_PER_TRIP: usize = 15;
@@ -24,11 +38,15 @@ const LOST_WHEN_CLOSED: u32 = 8;
 pub struct Paths {
     /// By agent ID.
     hosts: Vec<Option<Path>>,
+    /// The hosts that are down, and some that no longer are, each with the last sweep that called it.
+    down: BTreeMap<AgentId, Option<Time>>,
+    /// When the last sweep began that called them.
+    called_at: Option<Time>,
     /// How fast each store is asked.
     pub budgets: HashMap<StoreId, Budget>,
     /// Makes this run's cookies its own.
     secret: u64,
-    /// How many knocks have brought a new contact.
+    /// How often the contacts have changed.
     changes: u64,
 }
 
@@ -57,7 +75,8 @@ pub enum PathState {
 
 impl Paths {
     pub fn new(secret: u64) -> Self {
-        Self { hosts: Vec::new(), budgets: HashMap::new(), secret, changes: 0 }
+        let (down, called_at) = Default::default();
+        Self { hosts: Vec::new(), down, called_at, budgets: HashMap::new(), secret, changes: 0 }
     }
 
     /// Anyone who can record a knock can send it again. So one from a new address must first come again
@@ -113,6 +132,40 @@ impl Paths {
     pub fn note(&mut self, agent: AgentId, was_heard: bool) {
         if let Some(Some(path)) = self.hosts.get_mut(agent.index()) {
             path.misses = if was_heard { 0 } else { path.misses.saturating_add(1) };
+            self.down.extend((path.misses >= MISSES_WHEN_DOWN).then_some((agent, None)));
+        }
+    }
+
+    /// Calls the hosts that are down, if this sweep is new. One that is back from an outage does not
+    /// know that it was missed, so relays could hide it until its next knock. Its reply comes before
+    /// theirs, and it is then asked like any other host.
+    pub fn call_those_down(&mut self, sweep: &OpenSweep, out: &mut Outbox) {
+        if self.called_at >= Some(sweep.started_at) {
+            return;
+        }
+        self.called_at = Some(sweep.started_at);
+        let (OpenSweep { receipts, signed, .. }, hosts) = (sweep, &self.hosts);
+        self.down.retain(|&agent, _| {
+            hosts[agent.index()].is_some_and(|it| it.misses >= MISSES_WHEN_DOWN)
+                && receipts.presence(agent) == Some(Presence::Unheard)
+        });
+        let mut in_turn = Vec::from_iter(&mut self.down);
+        in_turn.sort_by_key(|it| *it.1);
+        let (stamp, copies, request) = (Stamp::default(), TUNING.copies, Request::Receipt);
+        let ask = ToAgent::Ask { relay: DIRECT, sweep: signed.id(), stamp, copies, request };
+        let (topology, mut sent) = (&receipts.topology, HashMap::new());
+        let has_room = |(agent, _): &(&AgentId, _)| {
+            let sent = sent.entry(topology.registry.agents[agent.index()].store).or_insert(0);
+            *sent += usize::from(copies) * signed.bytes.len();
+            *sent <= CALL_BYTES_PER_STORE
+        };
+        for (&agent, called_at) in in_turn.into_iter().filter(has_room).take(MAX_CALLED) {
+            if let Some((path, key)) = hosts[agent.index()].zip(topology.direct_key(agent)) {
+                out.write(path.contact.address, copies, |to| {
+                    key.write(to, Kind::ToAgent, agent.0, &ask, &signed.bytes)
+                });
+            }
+            *called_at = self.called_at;
         }
     }
 
@@ -137,18 +190,27 @@ impl Topology {
 }
 
 impl Querier {
+    /// A host that is away is not asked here. Its knock shows sooner than its check-in that it is back.
+    pub(super) fn expect_if_away(&mut self, now: Time, agent: AgentId) {
+        let is_away = self.fleet.absences.away.binary_search(&agent).is_ok();
+        if is_away && self.direct_path(now, agent) == PathState::Open {
+            self.expect(now, agent);
+        }
+    }
+
     /// Each host's contact, by agent ID. Save them for [`Self::restore_paths`].
     pub fn known_paths(&self) -> Vec<Option<Contact>> {
         self.paths.hosts.iter().map(|it| it.map(|it| it.contact)).collect()
     }
 
-    /// It rises whenever a knock changes [`Self::known_paths`].
+    /// It rises whenever [`Self::known_paths`] may have changed.
     pub fn path_changes(&self) -> u64 {
         self.paths.changes
     }
 
-    /// Takes an earlier run's contacts, for the hosts that have not knocked since.
+    /// Takes an earlier run's contacts, or another querier's, for the hosts that have none here.
     pub fn restore_paths(&mut self, known: Vec<Option<Contact>>) {
+        self.paths.changes += 1;
         for (agent, contact) in (0..).zip(known).filter_map(|(n, it)| Some((AgentId(n), it?))) {
             let path =
                 Path { contact, round_trip_ms: None, knocked_at: None, changes: 0, misses: 0 };

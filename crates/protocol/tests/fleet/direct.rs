@@ -165,7 +165,7 @@ fn an_answer_says_that_the_path_was_down_for_a_host_that_has_never_knocked() {
 }
 
 #[test]
-fn hosts_that_are_down_are_soon_not_asked_until_they_knock_again() {
+fn hosts_that_are_down_soon_get_only_one_request_in_a_sweep() {
     let mut world = fleet(7);
     let first = world.agent_port(0);
     world.unplug(|n| n < 20);
@@ -173,11 +173,13 @@ fn hosts_that_are_down_are_soon_not_asked_until_they_knock_again() {
         (sent.from == 0 && (first..first + 20).contains(&sent.to())).then_some(())
     });
     let asked = [(); 4].map(|()| {
+        let earlier = world.sweeps.len();
         assert!(!says_it_was_down(&world.ask("n < 0")));
         world.wait(7);
-        asks.try_iter().count() > 0
+        asks.try_iter().count().div_ceil(20 * (world.sweeps.len() - earlier))
     });
-    assert_eq!(asked, [true, true, false, false]);
+    let copies = 3;
+    assert!(asked.iter().all(|&it| it > 0) && asked[2].max(asked[3]) <= copies, "{asked:?}");
     world.heal();
     hide(&mut world, |n| n < 20);
     world.wait(200);

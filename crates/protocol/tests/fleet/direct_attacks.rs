@@ -214,6 +214,18 @@ fn nor_do_stolen_collectors_that_say_nothing() {
 }
 
 #[test]
+fn a_querier_on_an_empty_disk_that_is_given_anothers_paths_lets_no_match_be_hidden() {
+    let mut world = fleet(19);
+    let known = world.querier.known_paths();
+    world.restart_querier(2);
+    world.querier.restore_paths(known);
+    world.wait(1);
+    hide(&mut world, |n| n < 10);
+    assert_counted_or_flagged(&world.ask("n < 10"), 10);
+}
+
+/// With no other querier to take the paths from, as after a restore.
+#[test]
 #[should_panic(expected = "a verified Some(0) of 10")]
 fn a_querier_that_has_just_started_on_an_empty_disk_lets_no_match_be_hidden() {
     let mut world = fleet(19);
@@ -224,7 +236,6 @@ fn a_querier_that_has_just_started_on_an_empty_disk_lets_no_match_be_hidden() {
 }
 
 #[test]
-#[should_panic(expected = "a verified Some(0) of 10")]
 fn a_host_that_was_out_of_reach_for_two_sweeps_cannot_be_hidden_when_it_is_back() {
     let mut world = fleet(20);
     world.unplug(|n| n < 10);
@@ -236,7 +247,6 @@ fn a_host_that_was_out_of_reach_for_two_sweeps_cannot_be_hidden_when_it_is_back(
 }
 
 #[test]
-#[should_panic(expected = "a verified Some(0) of 10")]
 fn an_away_host_that_knocks_cannot_be_hidden() {
     let mut world = fleet(21);
     world.querier.set_away(Arc::new((0..10).map(AgentId).collect()));

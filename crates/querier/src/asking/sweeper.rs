@@ -43,6 +43,7 @@ use crate::refusal::Refusal;
 const TRIAL_TIME: Duration = Duration::from_millis(3900);
 
 const PASS_ON_NEWCOMERS_EVERY: Duration = Duration::from_secs(1);
+const COPY_PATHS_AGAIN_AFTER: Duration = Duration::from_secs(2);
 const FOLLOW_PACE_EVERY: Duration = Duration::from_millis(500);
 
 pub struct Sweeper {
@@ -91,6 +92,7 @@ enum Call {
     Progress(WatchId),
     DirectPath(AgentId),
     HeardWithLeave(AgentId),
+    KnownPaths,
 }
 
 /// A host that sweeps may have missed, and that has just called a querier.
@@ -428,6 +430,18 @@ impl Sweeper {
         Some(LastSweep { heard, later_notices })
     }
 
+    /// Takes the leader's addresses of the hosts that this querier has none for, since its disk may be
+    /// old or empty. Most NATs give a host the same address whichever querier it knocks at.
+    pub async fn copy_paths(self: Arc<Self>) {
+        self.fleet.settled().await;
+        while !self.ledger.is_leader() {
+            if let Some(known) = self.forward(&Call::KnownPaths, ledger_deadline()).await {
+                return self.overlay.tell(|querier, _, _| querier.restore_paths(known)).await;
+            }
+            tokio::time::sleep(COPY_PATHS_AGAIN_AFTER).await;
+        }
+    }
+
     /// Tells each leader of the agents that asked this querier while there was none.
     pub async fn pass_on_newcomers(self: Arc<Self>) {
         let (mut leaders, mut has_failed) = (self.ledger.watch_leader(), false);
@@ -625,6 +639,7 @@ impl Sweeper {
             Call::HeardWithLeave(agent) => {
                 encode(self.overlay.read(move |it| it.heard_with_leave_s(agent)).await.ok())
             }
+            Call::KnownPaths => encode(self.overlay.read(|it| it.known_paths()).await.ok()),
             Call::VersionInForce => encode(self.fleet.in_force()),
         }
     }

@@ -199,3 +199,18 @@ fn an_agent_that_was_frozen_checks_in_when_it_wakes() {
     rig.signal("h0", Signal::CONT);
     eventually("it checks in again", || checked_in_at() != before);
 }
+
+#[test]
+fn a_querier_on_an_empty_disk_learns_the_hosts_addresses_before_they_knock() {
+    let mut rig = Rig::start(3, 1, 2);
+    let saved =
+        |rig: &Rig, querier| std::fs::read(rig.path(&format!("data/{querier}/paths.bin"))).ok();
+    eventually("both have knocked", || {
+        ["h0", "h1"].iter().all(|it| host(&rig, it)["direct_path"] == "open")
+    });
+    ["h0", "h1"].iter().for_each(|it| rig.signal(it, Signal::STOP));
+    rig.stop("q3", Signal::KILL);
+    std::fs::remove_dir_all(rig.path("data/q3")).unwrap();
+    rig.launch("q3");
+    eventually("it has them", || saved(&rig, "q3").is_some_and(|it| Some(it) == saved(&rig, "q1")));
+}

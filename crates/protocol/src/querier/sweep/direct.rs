@@ -399,6 +399,11 @@ impl OpenSweep {
         }
         let topology = Arc::clone(&self.receipts.topology);
         let Place { part, seat } = topology.place(agent)?;
+        if paths.contact(agent).is_none() {
+            // It was taken to be down.
+            paths.note(agent, true);
+            self.direct.reachable[part as usize] = None;
+        }
         let (part, asked) = (part as usize, self.direct.asked.get_mut(&(part as usize))?);
         let is_witness = matches!(reply, FromAgent::Witness { .. });
         let chore = if is_witness { &mut asked.witnesses } else { &mut asked.receipts };
