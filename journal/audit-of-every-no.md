@@ -27,7 +27,7 @@ Two more were started and gave nothing: 726306844 never finished enrolling, and 
 | A6 | 5 | With the port blocked, 23 of 59 answers did not say so. A host that had never knocked was not asked, and so nothing checked the path. | Fixed in the same commit: 64 of 64. |
 | D67 | 111703062 | Queriers took the dormant hosts of a saved answer for heard. So one that came back on its own disk was "131 s behind", and stayed unheard. | Fixed in `0f27d77c`. |
 | D1, D67 and ten more | 111703062 | 28 agents crashed and came back on old or empty disks. Each is unheard until an admin dismisses that, so for 13 minutes most answers were `suspect`, and no monitor recovered. | That is [the design](runs.md), and it narrows D67. The scene now dismisses them, and A18 checks that none says no first. |
-| B2 | 692618745 | 7 s after a restore, a host that had enrolled since the backup failed one question that it does not match. It was inside the interval, and said no 0.1 s later. Probably the restored ledger lacked its leave. | Open. The check stays as it is. |
+| B2 | 692618745 | 7 s after a restore, a host that had enrolled since the backup failed one question that it does not match. It was inside the interval, and said no 0.1 s later. Probably the restored ledger lacked its leave. | For five minutes after a restore, a run that says no is believed until its host gives notice. It would have got leave by asking. The check stays as it is, and the audit has not been repeated. |
 | D1, D23 | 655648826 | With two hosts hidden, sweeps took up to 1.7 s. The leader was killed, the lead moved again 1.8 s later, and three due questions got 503. The recorder stalled twice for 0.35 s, 2 s after that. | Open, and not traced. |
 | A8 | 111703062 | An `incomplete` answer after a restore had [243, 244], and the checker counted 245, of which one was revoked. | The checker was wrong. But that interval ends at the hosts that the querier knows of, so two that enrolled since the backup would have been beyond it. |
 | B11 | 692618745 | A question about one hidden store was `verified`. The path with no relay had brought all its eight hosts, and the count was true. | The checker was wrong. It now accepts just that case, and the same record keeps 57 of 57. |

@@ -14,6 +14,7 @@ use super::{
 pub struct Runs {
     /// By agent ID. It is 0, or left out, for a host that has given no notice.
     pub with_leave: Arc<Vec<u32>>,
+    pub of_backup: Option<Arc<Vec<Option<u32>>>>,
     /// By agent ID, when the last sweep began that heard a run with leave, in Unix seconds.
     heard_s: Vec<u32>,
     /// The latest such time. One sweep in each second is enough.
@@ -58,6 +59,13 @@ impl Querier {
             }
         }
         self.fleet.runs.with_leave = with_leave;
+    }
+
+    /// For a while after a restore, takes the run that the backup names for each host, unless that has
+    /// given notice since. The lost ledger may have given leave to a later run. So until a host gives
+    /// notice, its no counts from any run, since a run says no only if it has been given leave.
+    pub fn set_runs_of_backup(&mut self, runs: Option<Vec<Option<u32>>>) {
+        self.fleet.runs.of_backup = runs.map(Arc::new);
     }
 
     /// Whether the sweep behind [`Self::own_sweep`] heard the host's run that has leave. `None` if it

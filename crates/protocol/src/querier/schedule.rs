@@ -276,7 +276,7 @@ impl Querier {
         let is_light = self.fleet.pace.is_light(topology.hosts.len(), requests.len());
         let behind = self.sweeps.iter().map(|it| serial.number - it.signed.sweep.serial.number);
         let behind = behind.max().unwrap_or(0).try_into().unwrap_or(u8::MAX);
-        let sweep = OpenSweep::new(
+        let mut sweep = OpenSweep::new(
             now,
             (serial, behind, requests),
             (topology, late_by),
@@ -289,6 +289,7 @@ impl Querier {
         self.schedule.busy.push((serial.number, is_light));
         let hosts = sweep.receipts.topology.hosts.len();
         self.schedule.in_flight.push((serial.number, work(hosts, sweep.queries.len())));
+        Arc::make_mut(&mut sweep.receipts).runs_of_backup = self.fleet.runs.of_backup.clone();
         self.sweeps.push(sweep);
         let open = Vec::from_iter(self.sweeps.iter_mut().filter(|it| it.is_working(now)));
         // An idle sweep gives no reason to refuse a question.

@@ -21,6 +21,7 @@ use crate::fleet::leases::Leases;
 use crate::fleet::outsiders::Outsiders;
 use crate::fleet::presence::Presence;
 use crate::fleet::registry::Fleet;
+use crate::fleet::restore::mark::Mark;
 use crate::fleet::rollout::Rollout;
 use crate::overlay::{Overlay, unix_ms};
 use crate::refusal::Refusal;
@@ -36,6 +37,9 @@ const ONCE_DEPOSED: Duration = Duration::from_millis(300);
 
 /// After an outage, the others get this long to tell the leader who asked them for leave to start.
 const NEWCOMERS_PASSED_ON: Duration = Duration::from_millis(500);
+
+/// After a restore, by when every run that a sweep hears has asked for leave again.
+const LEAVE_REGAINED_WITHIN: Duration = Duration::from_secs(300);
 
 pub struct Standing {
     pub ledger: Ledger,
@@ -181,6 +185,7 @@ impl Standing {
         let least_version = self.rollout.hurry().await;
         self.leases.refresh().await?;
         self.leases.tell_runs(&self.overlay).await;
+        self.allow_for_lost_leave().await?;
         self.presence.refresh().await?;
         self.clones.take_over().await?;
         let leads = self.ledger.is_leader() && self.ledger.status().term == term;
@@ -199,6 +204,26 @@ impl Standing {
             self.reign().term = Some(term);
         }
         Ok(Known { least_version, absent, ..Known::default() })
+    }
+
+    /// After a restore, a host that has started since the backup would fail what it does not match,
+    /// until it had found that out and asked for leave again.
+    async fn allow_for_lost_leave(&self) -> Result<(), Refusal> {
+        let Some((Mark { since, .. }, _)) = Mark::read(&self.ledger)? else { return Ok(()) };
+        let left = (since + LEAVE_REGAINED_WITHIN).duration_since(tables::now());
+        let Ok(left) = Duration::try_from(left) else { return Ok(()) };
+        let of_backup = |agent| match self.leases.latest(AgentId(agent)) {
+            Some(notice) => (notice.at_s < since.as_second()).then_some(notice.run),
+            None => Some(0),
+        };
+        let runs = (0..self.fleet.registry().agents.len() as u32).map(of_backup).collect();
+        let overlay = self.overlay.clone();
+        tokio::spawn(async move {
+            sleep(left.min(LEAVE_REGAINED_WITHIN) + LOOK_EVERY).await;
+            overlay.tell(|querier, _, _| querier.set_runs_of_backup(None)).await;
+        });
+        self.overlay.tell(|querier, _, _| querier.set_runs_of_backup(Some(runs))).await;
+        Ok(())
     }
 
     /// Tells the next leader, which may have started too late to know of the outage.

@@ -323,3 +323,22 @@ fn a_session_in_the_backup_is_never_accepted_after_the_restore() {
     await_whole(&rig);
     assert_eq!(statuses(), [401; 3]);
 }
+
+#[test]
+fn hosts_that_enrolled_or_restarted_since_the_backup_fail_no_question_after_the_restore() {
+    let mut rig = Rig::start(3, 1, 2);
+    rig.run(&["settings", "--check-in-s", "3600"]);
+    ledger(&rig, "backup");
+    rig.stop("h1", Signal::TERM);
+    rig.launch("h1");
+    rig.add(&["h2".into()]);
+    eventually("all say no", || rig.ask("patch == 'none'").1["interval"] == json!([0, 0]));
+    eventually("it has checked in", || rig.get("/v1/hosts/h2")["checked_in_at"].is_string());
+    await_keepsakes(&rig, &["r0"]);
+    restart_from_backup(&mut rig);
+    eventually("all say no again", || {
+        let answer: Value = rig.client.ask("patch == 'none'").unwrap().json().unwrap();
+        assert!(answer["failed_count"].as_u64() < Some(1), "{answer}");
+        answer["status"] == "verified" && answer["complement"] == 3
+    });
+}

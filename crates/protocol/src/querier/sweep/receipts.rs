@@ -35,6 +35,8 @@ pub struct Receipts {
     with_leave: Arc<Vec<u32>>,
     /// The same as it is now. A run that has been given leave since still names itself.
     pub with_leave_now: Arc<Vec<u32>>,
+    /// See [`crate::Querier::set_runs_of_backup`].
+    pub runs_of_backup: Option<Arc<Vec<Option<u32>>>>,
     /// The hosts that were heard from another run, and that run.
     other_runs: Arc<BTreeMap<AgentId, u32>>,
 }
@@ -86,7 +88,7 @@ impl Opened {
             if run != known.run_with_leave(agent) {
                 other_runs.push((agent, run));
             }
-            if !known.is_with_leave(agent, run) {
+            if !known.is_with_leave(agent, run) && !known.may_have_lost_leave_of(agent) {
                 let doubted = |it| if it == Verdict::NoMatch { Verdict::Error } else { it };
                 verdicts = (0..queries).map(|query| doubted(verdicts.get(query))).collect();
             }
@@ -183,6 +185,7 @@ impl Receipts {
             findings: topology.parts.iter().map(|_| Arc::default()).collect(),
             with_leave: Arc::default(),
             with_leave_now: Arc::default(),
+            runs_of_backup: None,
             other_runs: Arc::default(),
             topology,
         }
@@ -198,6 +201,12 @@ impl Receipts {
 
     fn is_with_leave(&self, agent: AgentId, run: u32) -> bool {
         run == self.run_with_leave(agent) || self.with_leave_now.get(agent.index()) == Some(&run)
+    }
+
+    /// Whether the ledger was restored, and has had no notice from this host since.
+    fn may_have_lost_leave_of(&self, agent: AgentId) -> bool {
+        let of_backup = |runs: &Arc<Vec<_>>| runs.get(agent.index()).copied().unwrap_or(Some(0));
+        self.runs_of_backup.as_ref().and_then(of_backup) == Some(self.run_with_leave(agent))
     }
 
     /// The run that was heard, or else the one that has leave.
