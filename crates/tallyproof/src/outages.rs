@@ -14,7 +14,7 @@ pub fn list(client: &Client, as_json: bool) -> Result<()> {
     }
     let Outages { stores, unheard, cut_off, away, switched_off, .. } = outages;
     println!("{cut_off} cut off, {unheard} unheard, {away} away, {switched_off} switched off");
-    for alike in stores.chunk_by(|a, b| a.state == b.state) {
+    for alike in stores.chunk_by(|a, b| (a.state, &a.advice) == (b.state, &b.advice)) {
         println!("\n{}. {}\n", title(alike[0].state), alike[0].advice);
         print_row(["STORE", "REGION", "HOSTS", "CUT OFF", "UNHEARD", "AWAY", "SINCE", "RELAYS"]);
         for it in alike {

@@ -44,7 +44,7 @@ export function outagesPage(_, left) {
     const latest = JSON.stringify([outages.stores, cutOff, none]);
     if (latest === shown) return;
     shown = latest;
-    const alike = [...Map.groupBy(outages.stores, ({ state }) => state).values()];
+    const alike = [...Map.groupBy(outages.stores, (it) => it.state + it.advice).values()];
     fill(
       lists,
       alike.map((stores) => storesView(stores, refresh)),

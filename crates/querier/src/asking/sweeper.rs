@@ -577,6 +577,7 @@ impl Sweeper {
         let (doubts, was_interrupted) = (self.clones.doubts(asked), collected.was_interrupted);
         let registry = self.fleet.registry();
         let outsiders = self.standing.outsiders.with_news(outsiders);
+        let outdated = self.standing.presence.outdated.clone();
         let conclude = move || {
             let doubted = doubts.hosts().collect();
             let warnings = [
@@ -589,6 +590,7 @@ impl Sweeper {
             ];
             let (mut answer, evidence) = collected.conclude();
             answer.warnings.extend(warnings.into_iter().flatten());
+            outdated.explain(&mut answer, &evidence.statement.hosts);
             if !answer.has_empty_scope() {
                 answer.warnings.extend(spelling::warnings(&registry, &prompt.expression));
             }

@@ -214,3 +214,20 @@ fn a_querier_on_an_empty_disk_learns_the_hosts_addresses_before_they_knock() {
     rig.launch("q3");
     eventually("it has them", || saved(&rig, "q3").is_some_and(|it| Some(it) == saved(&rig, "q1")));
 }
+
+#[test]
+fn the_advice_is_to_finish_an_upgrade_for_as_long_as_the_silent_hosts_agents_are_old() {
+    let mut rig = Rig::start(3, 1, 6);
+    let hosts = ["h0", "h2", "h4"];
+    hosts.iter().for_each(|it| _ = rig.stop(it, Signal::KILL));
+    for (datagrams, is_advised) in [(4, true), (5, false)] {
+        let check_in = format!("/v1/card?have=1&datagrams={datagrams}");
+        eventually("the advice follows", || {
+            hosts.iter().for_each(|it| drop(rig.client_as(it).get(&check_in)));
+            let (answer, outages) = (rig.ask("true").1, rig.run(&["store", "outages"]));
+            let advice = [answer["reason"].to_string(), answer["warnings"].to_string(), outages];
+            answer["status"] == "suspect"
+                && advice.map(|it| it.contains("upgrading")) == [is_advised; 3]
+        });
+    }
+}

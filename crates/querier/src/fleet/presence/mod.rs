@@ -8,6 +8,7 @@ pub mod dormant;
 pub mod hosts;
 mod log;
 mod outages;
+mod outdated;
 pub mod review;
 mod unlinked;
 mod waking;
@@ -21,6 +22,7 @@ use tokio::sync::watch;
 
 use self::dormant::Dormant;
 use self::log::Log;
+use self::outdated::Outdated;
 use self::unlinked::Unlinked;
 use super::expired::Expired;
 use super::leases::Leases;
@@ -40,6 +42,7 @@ pub struct Presence {
     log: Mutex<Log>,
     dormant: Mutex<Arc<Dormant>>,
     pub expired: Arc<Expired>,
+    pub outdated: Arc<Outdated>,
     /// The saved states, and the revision of their row.
     saved: watch::Sender<(Arc<Silences>, Option<Revision>)>,
 }
@@ -61,6 +64,7 @@ impl Presence {
         store_networks: Vec<IpNet>,
     ) -> Self {
         Self {
+            outdated: Outdated::start(ledger.clone()),
             ledger,
             fleet,
             overlay,

@@ -44,8 +44,10 @@ impl Presence {
         let (registry, sizes) = (&fleet.registry, self.awake_in_each_store(&fleet));
         // By store and state, when each host was first missed.
         let mut silent = BTreeMap::<StoreId, [Vec<u32>; 3]>::new();
+        let (outdated, mut old) = (self.outdated.agents(), vec![0; registry.stores.len()]);
         for (agent, silence) in silences.iter() {
             let Some(entry) = registry.agents.get(agent.index()) else { continue };
+            old[entry.store.index()] += u32::from(outdated.contains(agent));
             silent.entry(entry.store).or_default()[silence.state as usize].push(silence.missed_s);
         }
         let unheard_stores: HashSet<_> = unheard_stores.iter().collect();
@@ -70,7 +72,13 @@ impl Presence {
                 store: entry.name.clone(),
                 region: fleet.region_of(id, None).map(Into::into),
                 state,
-                advice: state.advice().into(),
+                advice: match 2 * old[id.index()] > unheard + cut_off + away {
+                    true => format!(
+                        "Its agents are of another release, so {}.",
+                        super::outdated::ADVICE
+                    ),
+                    false => state.advice().into(),
+                },
                 hosts: sizes[id.index()] as usize,
                 unheard,
                 cut_off,
@@ -85,7 +93,9 @@ impl Presence {
         };
         let mut outages: Vec<_> =
             (0..).map(StoreId).zip(&registry.stores).filter_map(outage).collect();
-        outages.sort_by_key(|it| (it.state, std::cmp::Reverse(it.cut_off + it.unheard)));
+        outages.sort_by_cached_key(|it| {
+            (it.state, it.advice.clone(), std::cmp::Reverse(it.cut_off + it.unheard))
+        });
         outages
     }
 }

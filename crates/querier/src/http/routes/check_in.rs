@@ -143,9 +143,11 @@ pub async fn store_config(
 ) -> Result<Response, Refusal> {
     let Member::Agent(agent) = member else { return Err(not_yours()) };
     let AgentState { have, unlinked, routine, datagrams, version, platform, missed_run } = state;
+    let is_outdated = have > 0 && datagrams != Some(wire::VERSION);
+    presence.outdated.record(agent, is_outdated);
     let kind = match routine {
         // No relay can ask an agent that has a store config and other datagrams, so none is to blame.
-        _ if have > 0 && datagrams != Some(wire::VERSION) => Kind::Outside,
+        _ if is_outdated => Kind::Outside,
         true => Kind::Routine,
         false => Kind::Extra,
     };
