@@ -51,7 +51,11 @@ The amended check must not count as a second one, or one sweep would confirm its
 ## An honest fleet still recovers
 
 A debug build on 4 shared cores ran a lab of 10,000 hosts, 60 relays and 20% loss, with 500 hosts away for good. A monitor with a period of 2 s had three outbreaks of 40 hosts.
-It recovered 3.7, 4.0 and 4.0 s after the cures, with no other event. It has not been run at 400,000 hosts.
+It recovered 3.7, 4.0 and 4.0 s after the cures, with no other event.
+
+A release build alone on 32 cores ran `scripts/cure-and-opening target/release "cure cure opening" --agents 400000`, with seeds 1852365206 and 1157367341. About 20,000 hosts were away, and each outbreak had 400.
+The monitor fired 1.0 to 1.7 s after each, and recovered 2.5, 2.8, 3.5 and 3.2 s after the cures. All 24 checks were `verified`.
+No host vanished meanwhile. With `--churn 1` about 2,700 are unheard at any time, each for ten minutes, so recovery should take that long. That was not run.
 
 ## Sizes
 

@@ -47,4 +47,19 @@ Closing and opening last until those commands return.
 The other answers at closing were `suspect`, for 40 s, with up to 118,452 hosts unheard. The lab silences all 120,000 at once, and their notices take that long to follow.
 No count was above the inventory's, and none was below it by more than its interval and the hosts that were switched off. Evidence was not checked.
 
-These fleets were minutes old and had no opening hours, so no notice could lapse. Only the model above tests that rule at full size. Dormant hosts and monitors were not part of these runs.
+These fleets were minutes old and had no opening hours, so no notice could lapse. Dormant hosts and monitors were not part of these runs.
+
+## Notices that lapse at full size
+
+`scripts/cure-and-opening target/release opening --agents 400000` lists the stores' hours, closes three stores in ten, and moves the queriers' clocks on. A twentieth of the hosts are away.
+It ran three times in a release build, alone on 32 cores, with seeds 1852365206, 1157367341 and 2706369174, the last with `--churn 1`.
+
+| When | Answers | Switched off | Unheard or away |
+|---|---|--:|--:|
+| Night | 30 `verified` | 111,848 to 121,662 | 20,012 to 22,096 |
+| 74 minutes after opening time | 30 `verified` | The same | 20,012 to 22,087 |
+| Two hours after | 30 `suspect` | 0 | 133,921 to 141,696 |
+| All but one store in 200 have opened | 30 `verified` | 0 | 22,179 to 24,529 |
+
+The first answer with no notice in force came 4.3 to 6.4 s after the clocks moved. Learned hours were not part of these runs.
+In the last two rows, and throughout the run with churn, answers warned that the path with no relay was down. Probably some hosts had stopped before their first knock arrived, but that was not traced.
