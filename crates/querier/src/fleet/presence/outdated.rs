@@ -9,7 +9,6 @@ use tallyproof_ledger::{Change, Ledger, Scan};
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{AgentSet, Answer, HostSets, Status};
 
-use super::lock;
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 
@@ -18,6 +17,7 @@ const OUTDATED: &str = "outdated-agents";
 const LEAST_PAUSE: Duration = Duration::from_secs(1);
 /// Reading a row for every host takes at most a twentieth of the time.
 const PAUSE_PER_READING: u32 = 20;
+const UNPOISONED: &str = "nothing panics while holding the outdated agents";
 
 pub const ADVICE: &str = "finish upgrading the relays, and then the agents";
 
@@ -35,13 +35,13 @@ impl Outdated {
     }
 
     pub fn agents(&self) -> Arc<AgentSet> {
-        lock(&self.saved).clone()
+        self.saved.lock().expect(UNPOISONED).clone()
     }
 
     /// Only a change is written. One that is lost is made good at the agent's next check-in.
     pub fn record(&self, agent: AgentId, is_outdated: bool) {
         if self.agents().contains(agent) != is_outdated {
-            lock(&self.unsaved).insert(agent, is_outdated);
+            self.unsaved.lock().expect(UNPOISONED).insert(agent, is_outdated);
         }
     }
 
@@ -68,7 +68,7 @@ impl Outdated {
     async fn follow(self: Arc<Self>, ledger: Ledger) {
         let mut read = None;
         loop {
-            let unsaved = std::mem::take(&mut *lock(&self.unsaved));
+            let unsaved = std::mem::take(&mut *self.unsaved.lock().expect(UNPOISONED));
             if !unsaved.is_empty() {
                 let write = |change: Change, (AgentId(id), is_outdated)| match is_outdated {
                     true => change.put(OUTDATED, &id.to_string(), ""),
@@ -90,7 +90,7 @@ impl Outdated {
             if read != revision
                 && let Some(agents) = run_blocking(scan).await
             {
-                (read, *lock(&self.saved)) = (revision, agents.into());
+                (read, *self.saved.lock().expect(UNPOISONED)) = (revision, agents.into());
             }
             tokio::time::sleep(LEAST_PAUSE.max(began.elapsed() * PAUSE_PER_READING)).await;
         }
