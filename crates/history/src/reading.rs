@@ -8,6 +8,9 @@ use std::path::Path;
 use crate::coverage::Coverage;
 use crate::{Cause, Gap, Kind, Moment, Sighting, Tally, file};
 
+/// Only what is filled takes memory. glibc would keep a block of under 32 MiB after it was freed.
+const RESERVED_BYTES: usize = 33 << 20;
+
 /// A log's file, as it was at one moment. No recorder need be running.
 pub struct Reading {
     kind: Kind,
@@ -18,7 +21,7 @@ impl Reading {
     pub fn take(directory: &Path, kind: Kind) -> io::Result<Self> {
         let file = File::open(directory.join(kind.name()))?;
         let length = file.metadata()?.len().min(2 * kind.max_bytes() as u64);
-        let mut bytes = Vec::with_capacity(length as usize);
+        let mut bytes = Vec::with_capacity(RESERVED_BYTES);
         file.take(length).read_to_end(&mut bytes)?;
         Ok(Self { kind, bytes })
     }

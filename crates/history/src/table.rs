@@ -84,7 +84,12 @@ impl Table {
             let family = Sighting::from_key(key).filter(|_| is_recent).map(|it| self.family(it));
             (family.unwrap_or(0), Reverse(tally.last))
         };
-        let mut all = Vec::from_iter(self.entries.iter().map(|it| (place(it), it.0)));
+        // Losing a command leaves no gap, so nothing else gives way while those take half the room.
+        let has_command = |key: &Key| matches!(Sighting::from_key(key), Some(Sighting::Process(it)) if it.command.is_some());
+        let commands = self.entries.keys().filter(|it| has_command(it));
+        let spares_the_rest = commands.map(|it| weight(it)).sum::<usize>() > self.bytes / 2;
+        let liable = self.entries.iter().filter(|it| !spares_the_rest || has_command(it.0));
+        let mut all = Vec::from_iter(liable.map(|it| (place(it), it.0)));
         all.sort_unstable_by_key(|it| it.0);
         // From here on, an entry's place starts with the weight of all that is newer in its family.
         for family in all.chunk_by_mut(|left, right| left.0.0 == right.0.0) {

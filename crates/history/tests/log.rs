@@ -171,6 +171,18 @@ fn a_flood_of_commands_loses_only_its_older_commands() {
 }
 
 #[test]
+fn new_commands_of_many_programs_leave_no_gap() {
+    let mut it = Machine::new(Kind::Processes);
+    for n in 0..5000 {
+        let (name, command) = (&format!("p{}", n % 100), &format!("job {n}"));
+        let (path, command) = (Some(&**name), Some(&**command));
+        it.see(Sighting::Process(Process { name, path, command, ..Process::default() }));
+        it.pass(2);
+    }
+    assert_eq!(it.since(10_000).1, None);
+}
+
+#[test]
 fn a_file_that_is_cut_or_changed_anywhere_lacks_nothing_unseen_and_is_mended() {
     let mut it = Machine::new(Kind::Domains);
     it.look_up("a");

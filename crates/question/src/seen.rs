@@ -21,6 +21,7 @@ pub const SEEN_LISTS: [&str; 3] = ["connections", "domains", "processes"];
 
 /// What does not fit in this is a gap.
 const MAX_PACKED_BYTES: usize = 48 << 20;
+const SMALL_BYTES: usize = 512 << 10;
 const TOO_LARGE: &str = "the period holds too much: ask about a shorter one, or fewer members";
 
 /// Where a host's `seen` comes from.
@@ -70,7 +71,12 @@ impl Rows<'_> {
     }
 
     fn next(&mut self) -> Option<&mut Vec<u8>> {
-        self.list.as_mut().filter(|it| it.bytes() <= MAX_PACKED_BYTES).map(ListWriter::item)
+        let out = self.list.as_mut().filter(|it| it.bytes() <= MAX_PACKED_BYTES)?.item();
+        // Only what is filled takes memory. glibc would keep a block of under 32 MiB once freed.
+        if out.len() > SMALL_BYTES {
+            out.reserve_exact(MAX_PACKED_BYTES - out.len());
+        }
+        Some(out)
     }
 }
 

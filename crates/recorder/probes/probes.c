@@ -40,6 +40,8 @@ struct linux_binprm { struct file *file; const char *filename; };
 #define SHORT_LOOKUP_BYTES 128
 // A flow that goes on sending is reported this often. `Kind::slack_ms` allows for it.
 #define REPORT_EVERY_NS 5000000000ULL
+// The recorder has this many tries at opening a new program before that has gone.
+#define PROMPT_RUNS 8
 // Docker's resolver, whose port is rewritten before a packet gets here.
 #define DOCKER_RESOLVER 0x7f00000b
 
@@ -56,6 +58,8 @@ struct process {
 	// The name that it was called by, its path's parts from last to first, and its arguments.
 	char data[2 * PATH_BYTES + NAME_BYTES + COMMAND_BYTES];
 };
+
+struct file_version { __u64 inode, changed_s; __u32 changed_ns, device; };
 
 struct flow { __u32 address[4]; __u16 remote_port, local_port; __u32 protocol; };
 struct connection { struct head head; struct flow flow; };
@@ -75,6 +79,7 @@ struct { __uint(type, BPF_MAP_TYPE_RINGBUF); __uint(max_entries, RING_BYTES); } 
 	struct { __uint(type, kind); __uint(max_entries, entries); __type(key, key_type); __type(value, value_type); } name SEC(".maps")
 MAP(lost, BPF_MAP_TYPE_ARRAY, KINDS, __u32, __u64);
 MAP(scratch, BPF_MAP_TYPE_PERCPU_ARRAY, 1, __u32, struct process);
+MAP(runs, BPF_MAP_TYPE_LRU_HASH, 16384, struct file_version, __u32);
 MAP(flows, BPF_MAP_TYPE_LRU_HASH, 32768, struct flow_key, struct flow_state);
 
 static __always_inline void count_lost(__u32 kind)
@@ -84,7 +89,7 @@ static __always_inline void count_lost(__u32 kind)
 		__sync_fetch_and_add(count, 1);
 }
 
-// The recorder looks several times a second anyway, so packets wake it only when the ring fills.
+// The recorder looks several times a second anyway, so most events wake it only when the ring fills.
 static __always_inline __u64 wake_if_filling(void)
 {
 	return bpf_ringbuf_query(&events, BPF_RB_AVAIL_DATA) > RING_BYTES / 8 ? BPF_RB_FORCE_WAKEUP : BPF_RB_NO_WAKEUP;
@@ -109,6 +114,21 @@ static __always_inline void identify(struct process *event, struct inode *inode)
 		event->changed_s = BPF_CORE_READ(oldest, i_ctime.tv_sec);
 		event->changed_ns = BPF_CORE_READ(oldest, i_ctime.tv_nsec);
 	}
+}
+
+// Waking the recorder costs more than all the rest, so only a program's first runs do.
+static __always_inline __u64 wake_if_new(struct process *event)
+{
+	struct file_version file = { event->inode, event->changed_s, event->changed_ns, event->device };
+	__u32 one = 1, *count = bpf_map_lookup_elem(&runs, &file);
+
+	if (!count)
+		bpf_map_update_elem(&runs, &file, &one, BPF_ANY);
+	else if (*count < PROMPT_RUNS)
+		*count += 1;
+	else
+		return wake_if_filling();
+	return BPF_RB_FORCE_WAKEUP;
 }
 
 // Adds the file's path in its own mount namespace. Returns whether it is whole.
@@ -178,10 +198,9 @@ int on_exec(struct bpf_raw_tracepoint_args *context)
 		event->head.flags |= DATA_IS_CUT;
 		bytes = 0;
 	}
-	__u64 size = __builtin_offsetof(struct process, data) + at + bytes;
+	__u64 wake = wake_if_new(event), size = __builtin_offsetof(struct process, data) + at + bytes;
 	barrier_var(size);
-	// The recorder is woken at once, so that it can open the program before that has gone.
-	if (size > sizeof(*event) || bpf_ringbuf_output(&events, event, size, BPF_RB_FORCE_WAKEUP))
+	if (size > sizeof(*event) || bpf_ringbuf_output(&events, event, size, wake))
 		count_lost(PROCESS);
 	return 0;
 }

@@ -55,7 +55,7 @@ impl Kernel {
         Ok(Self { _probes: probes, events, lost, exec_info })
     }
 
-    /// Returns sooner if a program starts, the ring is filling, or a signal comes.
+    /// Returns sooner if a new program starts, the ring is filling, or a signal comes.
     pub fn wait(&self, longest: Duration) {
         let mut ring = [PollFd::new(self.events.as_fd(), PollFlags::POLLIN)];
         _ = poll(&mut ring, longest.as_millis() as u16);
