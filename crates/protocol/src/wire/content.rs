@@ -34,9 +34,10 @@ pub struct Hint {
 }
 
 impl Hint {
+    /// Sweeps keep room for this: a century of 1,000 changes to the ledger a second, and 20 million hosts.
     pub const LONGEST: Self = Self {
-        edition: Some(Edition { version: u64::MAX, check: Bytes([0; 4]) }),
-        spread_ms: u32::MAX,
+        edition: Some(Edition { version: (1 << 42) - 1, check: Bytes([0; 4]) }),
+        spread_ms: (1 << 21) - 1,
     };
 
     pub fn new(edition: Edition, agents: u32) -> Self {
