@@ -79,7 +79,17 @@ class Answer:
 
     def facts(self, host):
         """All the facts that the host may rightly have gone by."""
-        return self.world.facts_of(host, self.t - self.facts_age_s, self.period.b)
+        return self.with_lists(self.world.facts_of(host, self.t - self.facts_age_s, self.period.b))
+
+    def with_lists(self, held: list[dict]) -> list[dict]:
+        """Adds the entries of its lists, in the versions that it names, to each set of facts."""
+        lists = {it["name"]: self.world.lists.get((it["name"], it["version"]), (0, ()))[1] for it in self.lists or ()}
+        return [facts | {"lists": lists} for facts in held] if lists else held
+
+    @functools.cached_property
+    def lacking(self) -> set[str]:
+        """The hosts that said that they lack one of its lists."""
+        return self.named(protocol.sets_of(self.evidence)["lacking"])
 
     @functools.cached_property
     def truth(self):

@@ -11,7 +11,7 @@ import itertools
 import json
 import re
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from math import inf
 from typing import Any
 
@@ -33,6 +33,10 @@ CLONE_IS_FOUND_S = 3
 MONITOR_NOTICES_S = 10
 FULL_DISK_IS_NOTICED_S = 5
 FREED_DISK_REJOINS_S = 10
+LATE_HOST_IS_TAKEN_S = 10
+LATE_RECORD_CLOSES_S = 15
+PROGRESS_EVERY_S = 0.2
+WAITS = "replies missing_hosts slow_hosts small_count silent_stores direct_path witnesses deadline".split()
 RESTORE_IS_FOLLOWED_S = 30  # By the registry, for the hosts that enrolled or were revoked since the backup.
 
 
@@ -53,6 +57,18 @@ def unless(is_kept, t, what):
 def some(names):
     names = sorted(names)
     return ", ".join(map(str, names[:4])) + (f" and {len(names) - 4} more" if len(names) > 4 else "")
+
+
+def may_rightly_fail(answer: Answer, host: str, lacking: Container[str]) -> bool:
+    """An agent that has just started or woken may rightly have no fresh reading yet, and any agent may not have
+    finished a scan. Those in `lacking` may be without a list."""
+    return (
+        host in answer.period.possible
+        or answer.period.may_have_clone(host)
+        or "indicators" in answer.where
+        or questions.is_costly(answer.where)
+        or (bool(answer.lists) and host in lacking)
+    )
 
 
 class Audit:
@@ -242,18 +258,10 @@ class Audit:
             if answer.evidence
             else dict.fromkeys(answer.hosts, MATCH)
         )
-        # An agent that has just started or woken may rightly have no fresh reading yet, and any agent may not have
-        # finished a scan.
-        may_fail = lambda host: (
-            host in answer.period.possible
-            or answer.period.may_have_clone(host)
-            or "indicators" in answer.where
-            or questions.is_costly(answer.where)
-        )
         return {
             host: verdict
             for host, verdict in verdicts.items()
-            if verdict not in answer.truth[host] and not (verdict == ERROR and may_fail(host))
+            if verdict not in answer.truth[host] and not (verdict == ERROR and may_rightly_fail(answer, host, answer.lacking))
         }
 
     def hiding(self, least, most):
@@ -739,9 +747,10 @@ def keys_give_one_answer(a):
                 lambda: f"{key} gave the answers {some(ids)}, or one that is not saved",
             )
             for ask in asks:  # Once an answer is saved under it, a querier that is in touch must return that.
-                is_repeat = (ask.body["where"], ask.body.get("group_by")) == (
+                is_repeat = (ask.body["where"], ask.body.get("group_by"), ask.body.get("patience_ms")) == (
                     given[0].answer.where,
                     given[0].answer.group_by,
+                    given[0].body.get("patience_ms"),
                 ) and ask.t > given[0].t1
                 if is_repeat and "timeout_ms" not in ask.body and a.during(ask.t, ask.t1).queriers_were_calm:
                     yield unless(ask.answer, ask.t, lambda: f"a repeat of {key}: {a.describe(ask.event)}")
@@ -2047,6 +2056,157 @@ def older_disks_deny_nothing(a: Audit) -> Trials:
                         answer.t,
                         lambda: f"{answer} has a no from {host}, {answer.t - since:.1f} s after it lost its disk",
                     )
+
+
+def late_reads(a: Audit) -> Iterator[tuple[dict[str, Any], Answer, dict[str, Any]]]:
+    """Each read of a saved answer's late record, with the answer and the reply."""
+    return ((call, answer, a.world.json(call["reply"])) for call, answer, part in a.reads if part == "/late")
+
+
+def late_verdicts(record: dict[str, Any]) -> list[tuple[str, str]]:
+    lists = {"matched": MATCH, "failed": ERROR, "not_matched": questions.NO_MATCH}
+    return [(host, verdict) for name, verdict in lists.items() for host in record.get(name, [])]
+
+
+def faults_of_late_record(a: Audit, answer: Answer, record: dict[str, Any]) -> Iterator[str]:
+    verdicts, period = late_verdicts(record), a.during(answer.t, answer.t + LATE_RECORD_CLOSES_S)
+    if record["id"] != answer.id or not protocol.is_signed_by_fleet(record, b"tallyproof late v1", answer.registry):
+        yield "it is not signed for this answer"
+    if not record["heard"] == len(verdicts) == len(dict(verdicts)):
+        yield f"`heard` is {record['heard']}, and it names {len(verdicts)}"
+    if not record["complete"] and not record.get("reason"):
+        yield "it does not say why it is not complete"
+    for host, verdict in verdicts:
+        held = a.world.facts_of(host, answer.t - answer.facts_age_s, period.b)
+        truth = {questions.verdict(answer.where, facts) for facts in answer.with_lists(held)}
+        if answer.states.get(host) not in ("unheard", "away"):
+            yield f"the answer has {host} as {answer.states.get(host)}"
+        elif verdict not in truth and not (verdict == ERROR and may_rightly_fail(answer, host, answer.states)):
+            yield f"the facts of {host} rule out {verdict}"
+
+
+@promise("A19", "a late record has only unheard hosts, with true verdicts, is signed, and never changes once closed")
+def late_records_are_true(a: Audit) -> Trials:
+    closed = {}
+    for call, answer, record in sorted(late_reads(a), key=lambda it: it[0]["t1"]):
+        first = closed.get(answer.id)
+        restore = first and a.world.restore_that_undoes(first["t1"])
+        if restore and call["t1"] > restore["t1"]:  # It may have closed after the backup began.
+            first = closed[answer.id] = None
+        if call["status"] != 200:
+            if call["purpose"] == "late_final":
+                yield broken(call["t"], a.describe(call))
+        elif first and (record["closed"] or first["t1"] < call["t"]):
+            yield unless(
+                call["reply"] == first["reply"],
+                call["t"],
+                lambda: f"{a.describe(call)}: {record}, after {first['querier']} gave {a.world.json(first['reply'])}",
+            )
+        elif not record["closed"]:
+            yield unless(not late_verdicts(record), call["t"], lambda: f"the open record of {answer} names hosts")
+        elif answer.evidence:
+            closed[answer.id], faults = call, list(faults_of_late_record(a, answer, record))
+            yield unless(not faults, answer.t, lambda: f"the late record of {answer}: {some(faults)}")
+    records = [a.world.json(call["reply"]) for call in closed.values() if call]
+    a.remarks["A19"].append(
+        f"{len(records):,} records with {sum(it['heard'] for it in records):,} verdicts, and "
+        f"{sum(not it['complete'] for it in records):,} were not complete"
+    )
+
+
+@promise("A21", f"a late record closes within {LATE_RECORD_CLOSES_S} s, and is complete unless a querier failed")
+def late_records_close(a: Audit) -> Trials:
+    for call, answer, record in late_reads(a):
+        due = answer.t + LATE_RECORD_CLOSES_S
+        if not call["purpose"] and call["t"] > due and a.during(call["t"], call["t1"]).majority_of(call["querier"]):
+            yield unless(
+                record.get("closed") and (record["complete"] or not a.during(answer.t, due).queriers_were_calm),
+                answer.t,
+                lambda: f"{call['t'] - answer.t:.1f} s after the question, {a.describe(call)}: {record}",
+            )
+
+
+@promise("A22", f"a complete late record has each host that woke within {LATE_HOST_IS_TAKEN_S} s")
+def late_hosts_are_taken(a: Audit) -> Trials:
+    complete = {answer.id: (answer, record) for _, answer, record in late_reads(a) if record.get("complete")}
+    for answer, record in (it for it in complete.values() if it[0].evidence):
+        period = a.during(answer.t, answer.t + LATE_RECORD_CLOSES_S)
+        querier = next(filter(period.majority_of, a.world.queriers), None)
+        for host in answer.hosts_in("unheard") & answer.scope if querier and not period.possible_cuts else ():
+            faults = period.possible.get(host, [])
+            late_s = max((it.ended - answer.t if it.how == "STOP" else inf for it in faults), default=inf)
+            is_doubted = period.may_have_clone(host) or period.may_have_older_disk(host)
+            if late_s < LATE_HOST_IS_TAKEN_S and period.has_path(querier, host) and not is_doubted:
+                yield unless(
+                    host in dict(late_verdicts(record)),
+                    answer.t,
+                    lambda: f"the late record of {answer} lacks {host}, which woke after {late_s:.1f} s",
+                )
+
+
+@promise("A23", "progress comes five times a second, has no status, and counts no more than there are")
+def progress_is_shown(a: Audit) -> Trials:
+    for ask in (ask for ask in a.asks if "progress" in ask.event and ask.answer):
+        if ask.progress is None:
+            yield broken(ask.t, f"{ask.answer} came as a plain reply")
+            continue
+        most, figures = ask.answer.true_count(ask.answer.truth)[1], [json.loads(data) for _, data in ask.progress]
+        wrong = [
+            str(it)
+            for it in figures
+            if "status" in it
+            or it["matched"] > min(it["heard"], most)
+            or it["heard"] + it["pending"] > len(a.world.registry["agents"])
+        ]
+        yield unless(
+            not wrong and len(figures) >= int((ask.t1 - ask.t) / PROGRESS_EVERY_S),
+            ask.t,
+            lambda: f"{ask.answer} took {ask.t1 - ask.t:.2f} s, with {len(figures)} events. Wrong: {some(wrong)}",
+        )
+
+
+@promise("A24", "an answer has the patience that it was asked with, and a key is not used with another")
+def patience_is_repeated(a: Audit) -> Trials:
+    for ask in a.asks:
+        if ask.answer or ask.purpose == "other_patience" and ask.status:
+            yield unless(
+                not ask.answer or ask.reply.get("patience_ms") == ask.body.get("patience_ms"),
+                ask.t,
+                lambda: f"{ask.body} got {ask.answer}, with a patience of {ask.reply.get('patience_ms')}",
+            )
+
+
+@promise("A25", "an answer says what it waited for")
+def waits_are_named(a: Audit) -> Trials:
+    for answer in a.answers:
+        yield unless(
+            answer.waited_for in WAITS and (answer.waited_for != "small_count" or (answer.count or 0) <= 5),
+            answer.t,
+            lambda: f"{answer} waited for {answer.waited_for}",
+        )
+    a.remarks["A25"] += [f"{n} {wait}" for wait, n in Counter(it.waited_for for it in a.answers).most_common()]
+
+
+@promise("A26", "a question reads a list's newest version, a host that lacks it never says no, and it does arrive")
+def lists_are_current(a: Audit) -> Trials:
+    yield from (broken(note["t"], "no querier took the list") for note in a.world.notes("list_was_refused"))
+    arrived = defaultdict(bool)
+    for answer in (answer for answer in a.proven if " in lists." in answer.where):
+        name, asked = answer.where.split("lists.")[1], min([answer.t] + [ask.t for ask in answer.asks])
+        newest = max(version for (it, version), (at, _) in a.world.lists.items() if it == name and at < asked)
+        version = next((it["version"] for it in answer.lists or () if it["name"] == name), 0)
+        wrong, heard = a.wrong_verdicts(answer), answer.hosts_in(*HEARD)
+        arrived[name, newest] |= bool(heard - answer.lacking) or not answer.period.queriers_were_calm
+        yield unless(
+            version >= newest and not wrong and (answer.status != "verified" or len(answer.lacking) * 50 <= len(heard)),
+            answer.t,
+            lambda: f"{answer} read version {version} of {newest}, {len(answer.lacking)} lacked it: {some(wrong)}",
+        )
+    for it, has_arrived in arrived.items():
+        yield unless(has_arrived, a.world.lists[it][0], lambda: f"no host ever answered from {it}")
+    for ask in (ask for ask in a.asks if ask.purpose == "withdrawn_list" and ask.status):
+        yield unless(not ask.reply.get("saved"), ask.t, lambda: f"a withdrawn list gave {ask.answer}")
+    a.remarks["A26"].append(f"hosts lacked it in {sum(bool(it.lists and it.lacking) for it in a.proven)} answers")
 
 
 def results(audit, numbers=None):

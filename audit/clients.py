@@ -20,6 +20,7 @@ from .fleet import PATCHES, in_parallel, make_disk, wait_until
 from .network import ROUTER
 
 QUESTIONS_A_MINUTE = 190  # Races, repeats, failing over and the scenes add half as many again.
+LATE_RECORD_CLOSES_S = 15
 ANALYSTS = "ann", "bob", "cat", "dan"
 WEBHOOK_KEY = b"a key for the audit's webhook..."
 MONITORS = {
@@ -62,6 +63,7 @@ class Clients:
         self.fleet, self.record, self.stopping, self.threads = fleet, fleet.record, threading.Event(), []
         self.numbers = itertools.count()
         self.saved, self.keyed, self.live_tokens, self.revoked_tokens, self.extra_hosts = [], [], [], [], []
+        self.with_unheard_hosts = set()
         self.followers, self.is_over = {}, threading.Event()
         self.followers_disk, self.admins_rest, self.admins_at_work = fleet.dir / "followed", False, set()
 
@@ -69,6 +71,7 @@ class Clients:
         fleet = self.fleet
         for name, role in [*((name, "analyst") for name in ANALYSTS), ("eve", "analyst"), ("reader", "reader")]:
             fleet.must("token", "create", name, "--role", role, keep_as=name)
+        fleet.must("token", "create", "fay", "--role", "analyst", keep_as="fay")
         fleet.must("sensitive", "mark", "pin")
         self.receive_webhooks()
         for name, monitor in MONITORS.items():
@@ -96,6 +99,8 @@ class Clients:
         self.spawn(self.enrol_and_revoke, random.Random(f"{fleet.seed} enrolment"))
         for work, per_second in [
             (self.ask_something, QUESTIONS_A_MINUTE / 60),
+            (self.ask_for_progress, 0.25),
+            (self.ask_with_patience, 0.25),
             (self.read_something, 10),
             (self.try_a_token, 6),
             (self.replace_a_token, 0.3),
@@ -174,6 +179,28 @@ class Clients:
                 self.spawn(
                     self.fleet.call, random.choice(self.fleet.queriers), "GET", f"/v1/queries/{answer['id']}{path}"
                 )
+            if answer["unheard_count"] and answer["id"] not in self.with_unheard_hosts:
+                self.with_unheard_hosts.add(answer["id"])
+                self.spawn(self.read_late_record, answer["id"])
+
+    def read_late_record(self, answer: str) -> None:
+        """At once, while it may be open, and at two queriers together as it is due to close."""
+        read = lambda: self.fleet.call(random.choice(self.fleet.queriers), "GET", f"/v1/queries/{answer}/late")
+        pause = random.uniform(0, LATE_RECORD_CLOSES_S)
+        for seconds in 0, pause, LATE_RECORD_CLOSES_S - pause, 0:
+            time.sleep(seconds)
+            self.spawn(read)
+
+    def ask_for_progress(self, rng: random.Random) -> None:
+        querier, body = self.pick_querier(rng), questions.draw(rng, self.fleet)
+        self.keep(self.fleet.call(querier, "POST", "/v1/queries", body, "fay", accept="text/event-stream").json)
+
+    def ask_with_patience(self, rng: random.Random) -> None:
+        """Now and then its key is used again with another patience."""
+        body = questions.draw(rng, self.fleet) | {"patience_ms": rng.choice([0, 0, 0, 300, 2000, 5000])}
+        key = f"patient-{next(self.numbers)}" if rng.random() < 0.3 else None
+        if self.ask(self.pick_querier(rng), body, "fay", key, "patience").status == 200 and key:
+            self.ask(self.pick_querier(rng), body | {"patience_ms": 1}, "fay", key, "other_patience")
 
     def ask_something(self, rng):
         body, token, querier, kind = (
@@ -514,6 +541,9 @@ class Clients:
             tables = [f"/v1/{name}" for name in ("fleet", "tokens", "monitors", "quarantine", "keys")]
             for path in tables + [f"/v1/queries/{answer}{part}" for answer in answers for part in ("", "/evidence")]:
                 fleet.call(querier, "GET", path, purpose=purpose, connection=connection)
+            for answer in answers & self.with_unheard_hosts:
+                path = f"/v1/queries/{answer}/late"
+                fleet.call(querier, "GET", path, purpose=f"late_{purpose}", connection=connection)
 
         in_parallel(read_all, fleet.queriers, threads)
         return lengths

@@ -535,6 +535,58 @@ def a_hostile_value_is_shown_as_another(d):
     d.change_answer(answer, groups=[{**first, "value": "another"}, *rest])
 
 
+def late_record(d):
+    """A read of a record in which hosts that were paused for under 5 s match."""
+    return next(
+        (call, answer, record)
+        for call, answer, record in check.late_reads(d.a)
+        if record.get("complete")
+        and len(record["matched"]) == 3
+        and call["t"] > answer.t + check.LATE_RECORD_CLOSES_S
+        and (period := d.a.during(answer.t, call["t1"])).queriers_were_calm
+        and not period.possible_cuts
+        and all(it in answer.period.down and answer.period.down[it].ended < answer.t + 5 for it in record["matched"])
+        and all(answer.period.down[it].how == "STOP" for it in record["matched"])
+    )
+
+
+@lie("A19")
+def a_closed_late_record_changes(d):
+    call, _, record = late_record(d)
+    call["reply"] = d.text(json.dumps({**record, "complete": False}))
+
+
+@lie("A19", "A22")
+def a_late_record_drops_its_matches(d):
+    d.change(late_record(d)[0]["reply"], matched=[], heard=0)
+
+
+@lie("A21")
+def a_late_record_stays_open(d):
+    d.change(late_record(d)[0]["reply"], closed=False, matched=[])
+
+
+@lie("A23")
+def a_slow_answer_shows_no_progress(d):
+    next(ask for ask in d.a.asks if ask.answer and len(ask.progress or ()) > 5).event["progress"] = []
+
+
+@lie("A24")
+def an_answer_forgets_its_patience(d):
+    d.change_answer(next(it for it in d.a.proven if it.patience_ms == 0 and it.asks), patience_ms=None)
+
+
+@lie("A25", "D6")
+def a_large_count_waited_for_being_small(d):
+    d.change_answer(d.good_ask(lambda ask: ask.answer.count > 5).answer, waited_for="small_count")
+
+
+@lie("A26", "B2")
+def hosts_answer_from_another_version_of_a_list(d):
+    answer = next(it for it in d.a.proven if it.lists and it.lists[0]["version"] == 2 and it.count)
+    d.change_answer(answer, lists=[{**answer.lists[0], "version": 1}])
+
+
 def rows(audit, numbers=None):
     return {number: (is_kept, len(failures)) for number, _, is_kept, _, failures in check.results(audit, numbers)}
 

@@ -14,7 +14,7 @@ from nacl.bindings import crypto_shorthash_siphash24, crypto_sign_open
 from nacl.exceptions import BadSignatureError
 
 STATES = "matched", "failed", "unheard", "away", "switched_off", "not_asked", "dormant"
-VERDICT_BYTES = {"no_match": b"\0", "match": b"\1", "error": b"\2"}
+VERDICT_BYTES = {"no_match": b"\0", "match": b"\1", "error": b"\2", "lacking": b"\3"}
 
 
 def sha256(*parts):
@@ -43,8 +43,9 @@ def members_of(bitmap):
 
 
 def sets_of(evidence: dict) -> dict[str, set[int]]:
-    """The members in each state. Evidence leaves `dormant` out if there are none."""
-    return {"dormant": set()} | {name: members_of(bitmap) for name, bitmap in evidence["hosts"].items()}
+    """The members in each state. Evidence leaves `dormant` and `lacking` out if there are none."""
+    given = {name: members_of(bitmap) for name, bitmap in evidence["hosts"].items()}
+    return {"dormant": set(), "lacking": set()} | given
 
 
 def members_at(registry, version):
@@ -69,6 +70,14 @@ def fleet_key_at(registry, version):
     return in_force
 
 
+def is_signed_by_fleet(document: dict, name: bytes, registry: dict) -> bool:
+    """For evidence and late records, by the fleet key of the document's own version."""
+    unsigned = {field: value for field, value in document.items() if field != "signature"}
+    canonical = json.dumps(unsigned, sort_keys=True, separators=(",", ":"), ensure_ascii=False)
+    key = fleet_key_at(registry, document.get("registry_version", 0))
+    return bool(key) and is_signed(key, name + sha256(canonical.encode()), document.get("signature", ""))
+
+
 def leb128s(data):
     numbers, number, shift = [], 0, 0
     for byte in data:
@@ -79,12 +88,22 @@ def leb128s(data):
     return numbers
 
 
-def seal(witness, where, group_by):
+def terms_of(evidence: dict) -> bytes:
+    period = b"\xfe" + be32(evidence["since_s"]) if "since_s" in evidence else b""
+    return period + b"".join(
+        b"\xff" + be32(it["version"]) + bytes.fromhex(it["digest"]) + it["name"].encode()
+        for it in evidence.get("lists", [])
+    )
+
+
+def seal(witness, evidence):
+    where, group_by, terms = evidence["where"], evidence.get("group_by"), terms_of(evidence)
     salt, verdict, where = bytes.fromhex(witness["salt"]), VERDICT_BYTES[witness["verdict"]], where.encode()
     if group_by is None:
-        return sha256(b"tallyproof seal v1", salt, verdict, where)[:16]
+        return sha256(b"tallyproof seal v1", salt, verdict, where, terms)[:16]
     padded = witness["value"].encode().ljust(64, b"\0")
-    digest = sha256(b"tallyproof seal v2", salt, verdict, padded, be32(len(where)), where, group_by.encode())[:16]
+    question = be32(len(where)) + where + group_by.encode() + terms
+    digest = sha256(b"tallyproof seal v2", salt, verdict, padded, question)[:16]
     mask = hashlib.sha512(b"tallyproof value v1" + salt + digest).digest()
     return b"\xff" * 8 + digest + bytes(a ^ b for a, b in zip(padded, mask))
 
@@ -99,7 +118,7 @@ def bad_witnesses(evidence, registry):
 
     def is_valid(witness):
         agent = registry["agents"][witness["agent"]] if witness["agent"] in members else {}
-        message = prefix + be32(witness["agent"]) + seal(witness, evidence["where"], evidence.get("group_by"))
+        message = prefix + be32(witness["agent"]) + seal(witness, evidence)
         return (
             is_bound and agent.get("host") == witness["host"] and is_signed(agent["key"], message, witness["signature"])
         )
@@ -134,7 +153,8 @@ def mostly_failed(coverage, reads_indicators):
         if absent(scope) + scope["heard"]
         else coverage["failed"] / max(coverage["fleet"]["heard"], 1)
     )
-    return share >= (0.2 if reads_indicators else 0.75)
+    lacks_a_list = coverage.get("lacking_in_scope", 0) * 50 > scope["heard"] or coverage.get("lacking_stores", 0) > 0
+    return lacks_a_list or share >= (0.2 if reads_indicators else 0.75)
 
 
 def status_of(evidence, signed, withheld, not_awaited):
@@ -186,19 +206,7 @@ def examine(evidence, registry):
         if not holds:
             broken.append(f"rule {number}")
 
-    unsigned = json.dumps(
-        {k: v for k, v in evidence.items() if k != "signature"},
-        sort_keys=True,
-        separators=(",", ":"),
-        ensure_ascii=False,
-    )
-    key = fleet_key_at(registry, version)
-    rule(
-        1,
-        evidence["version"] in (3, 4)
-        and key
-        and is_signed(key, b"tallyproof evidence v1" + sha256(unsigned.encode()), evidence["signature"]),
-    )
+    rule(1, evidence["version"] in (3, 4) and is_signed_by_fleet(evidence, b"tallyproof evidence v1", registry))
     rule(
         3,
         all(
@@ -209,6 +217,8 @@ def examine(evidence, registry):
     rule(
         5,
         sets["cut_off"] <= sets["unheard"]
+        and sets["lacking"] <= sets["failed"]
+        and len(sets["lacking"]) >= coverage.get("lacking_in_scope", 0)
         and sum(len(sets[name]) for name in STATES) == len(set().union(*sets.values()))
         and all(len(sets[name]) == {"dormant": 0, **coverage, **fleet}[name] for name in STATES),
     )
@@ -216,6 +226,7 @@ def examine(evidence, registry):
         6,
         sum(fleet.values()) + coverage["not_asked"] + dormant == len(members)
         and coverage.get("dormant_in_scope", 0) <= dormant
+        and coverage.get("lacking_stores", 0) <= coverage.get("lacking_in_scope", 0) <= coverage["failed_in_scope"]
         and all(scope[name] <= fleet[name] for name in fleet)
         and coverage["failed_in_scope"] <= min(coverage["failed"], scope["heard"]),
     )
@@ -230,6 +241,7 @@ def examine(evidence, registry):
         dict.fromkeys(members - set().union(*sets.values()), "no_match")
         | dict.fromkeys(sets["matched"], "match")
         | dict.fromkeys(sets["failed"], "error")
+        | dict.fromkeys(sets["lacking"], "lacking")
     )
     sampled = {
         agent
@@ -300,5 +312,6 @@ def examine(evidence, registry):
     }
     if evidence["version"] >= 4:
         answer |= {"in_scope": scope, "dormant": dormant, "unregistered": strangers}
+        answer |= {name: evidence.get(name) for name in ("since_s", "lists", "waited_for", "patience_ms")}
         answer["certain"] = status == "verified" and answer["interval"] == [matched, matched]
     return broken, bad_witnesses(evidence, registry), answer

@@ -20,6 +20,7 @@ from math import inf
 from pathlib import Path
 from typing import Any
 
+from . import progress
 from .network import Network, shell
 from .questions import HOSTILE_VALUES
 
@@ -421,17 +422,33 @@ class Fleet:
         )
 
     def call(
-        self, querier, method, path, body=None, token="admin", key=None, purpose=None, connection=None, recorded=True
+        self,
+        querier,
+        method,
+        path,
+        body=None,
+        token="admin",
+        key=None,
+        purpose=None,
+        connection=None,
+        recorded=True,
+        accept=None,
     ):
         """One request to one querier. `token` is a token's name."""
         headers = {"Content-Type": "application/json", **({"Idempotency-Key": key} if key else {})}
         if token:
             headers["Authorization"] = f"Bearer {self.secrets[token]}"
+        if accept:
+            headers["Accept"] = accept
+        events = None
         link, began, error = connection or self.connect(querier, 8 if recorded else 1.5), time.time(), None
         try:
             link.request(method, path, None if body is None else json.dumps(body).encode(), headers)
             response = link.getresponse()
-            reply = Reply(response.status, response.read())
+            if response.headers.get_content_type() == "text/event-stream":
+                reply = Reply(*progress.read(response, events := []))
+            else:
+                reply = Reply(response.status, response.read())
         except (OSError, http.client.HTTPException) as failure:
             reply, error = Reply(0, b""), repr(failure)
         ended = time.time()
@@ -452,6 +469,7 @@ class Fleet:
                 status=reply.status,
                 reply=self.record.text(reply.raw),
                 error=error,
+                **({"progress": events} if accept else {}),
             )
         return reply
 

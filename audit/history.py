@@ -20,6 +20,7 @@ The checker reads nothing else. Where something takes time, `t` is when it began
 | scene     | a scene began. Only for people who read the record, and for the examples                          |
 | settled   | the wait for the fleet to recover after a scene has ended, well or not                            |
 | http      | a request to a querier, and its reply. A `status` of 0 means that none came                       |
+|           | If it asked for a stream, `progress` has the events, or is null if the reply was plain            |
 | cli       | a run of the command line, its exit code and its output                                           |
 | status    | a querier's readiness, or the leader that it names, has changed                                   |
 | webhook   | a call to our receiver, and the status that it was given                                          |

@@ -53,6 +53,7 @@ TESTS = [
     (r'alerts\.exists\(a, a == "([^"]*)"\)', lambda facts, alert: alert in facts["alerts"]),
     (r"size\(alerts\) > 0", lambda facts: bool(facts["alerts"])),
     (r'indicators\["[\w-]+"\]', lambda facts: facts["infected"]),
+    (r"ticket in lists\.(\w+)", lambda facts, name: str(facts["ticket"]) in facts["lists"][name]),
     ("|".join(map(re.escape, COSTLY)), lambda facts: True),
 ]
 GROUPS = {name: lambda facts, name=name: facts[name] for name in ("store", "region", "role", "patch", "scanner", "pin")}

@@ -599,6 +599,24 @@ def an_indicator_is_published(s):
 
 
 @among(FLEET_SCENES)
+def a_list_is_replaced_while_some_hosts_are_paused(s: Stage) -> None:
+    """Its two versions give opposite verdicts on every host. The other entries make it take a while to arrive."""
+    name = f"tickets_{next(s.clients.numbers)}"
+    where, path = f"ticket in lists.{name}", f"/v1/lists/{name}"
+    change = lambda method, body=None: s.fleet.call(s.rng.choice(s.queriers), method, path, body, "fay").status
+    for parity in 0, 1:
+        entries = [*map(str, range(parity, 1002, 2)), *(f"x{s.rng.getrandbits(60):x}" for _ in range(10_000))]
+        s.pause(*s.rng.sample(s.hosts, 3 * parity))
+        if not wait_until(lambda: change("PUT", {"kind": "text", "entries": entries}) in (200, 201), 60):
+            return s.note("list_was_refused")
+        s.keep_asking(2, [where], "list")
+        s.heal()
+        s.keep_asking(6, [where], "list")
+    if wait_until(lambda: change("DELETE") in (200, 204), 30):
+        s.keep_asking(1, [where], "withdrawn_list")
+
+
+@among(FLEET_SCENES)
 def a_disk_is_cloned(s, while_frozen=False, kills_the_leader=False):
     fleet, original = s.fleet, s.rng.choice(s.hosts)
     copy = fleet.add_host(fleet.store_of[original.name], s.rng)
@@ -717,6 +735,19 @@ def leader_reaches_only_a_top_relay_that_cannot_reach_one_store(s):
     s.cut([kept], stores[s.stores_holding(0)[0]], udp_only=True)
     s.cut([s.leader()], others, udp_only=True)
     s.hold(5, 8)
+
+
+@among(WHOLE_SCENES)
+def hosts_answer_late(s: Stage) -> None:
+    """The last time, the leader fails while it listens for them."""
+    for is_last in False, False, True:
+        hosts = s.rng.sample(s.hosts, 3)
+        s.pause(*hosts)
+        s.keep_asking(s.rng.uniform(5, 8))
+        if is_last:
+            s.kill_or_pause(s.leader())
+        in_parallel(Node.resume, hosts)
+        s.hold(4)
 
 
 @among(WHOLE_SCENES)

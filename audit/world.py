@@ -89,6 +89,15 @@ class World:
             run["words"][2]: run["t"] for run in reversed(self.events["cli"]) if run["words"][:2] == ["host", "revoke"]
         }
 
+    @functools.cached_property
+    def lists(self) -> dict[tuple[str, int], tuple[float, set[str]]]:
+        """By name and version: when it was first confirmed, and its entries."""
+        return {
+            (call["path"].split("/")[3], self.json(call["reply"])["version"]): (call["t1"], {*call["body"]["entries"]})
+            for call in reversed(self.events["http"])
+            if call["method"] == "PUT" and call["path"].startswith("/v1/lists/") and call["status"] in (200, 201)
+        }
+
     def _json(self, digest):
         try:
             return json.loads(self.texts[digest])
