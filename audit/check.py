@@ -65,6 +65,7 @@ def may_rightly_fail(answer: Answer, host: str, lacking: Container[str]) -> bool
     return (
         host in answer.period.possible
         or answer.period.may_have_clone(host)
+        or answer.period.may_have_older_disk(host)
         or "indicators" in answer.where
         or questions.is_costly(answer.where)
         or (bool(answer.lists) and host in lacking)
@@ -2158,8 +2159,9 @@ def progress_is_shown(a: Audit) -> Trials:
             or it["matched"] > min(it["heard"], most)
             or it["heard"] + it["pending"] > len(a.world.registry["agents"])
         ]
+        owed = int((ask.t1 - ask.t) / PROGRESS_EVERY_S) if a.during(ask.t, ask.t1).is_running(ask.querier) else 0
         yield unless(
-            not wrong and len(figures) >= int((ask.t1 - ask.t) / PROGRESS_EVERY_S),
+            not wrong and len(figures) >= owed,
             ask.t,
             lambda: f"{ask.answer} took {ask.t1 - ask.t:.2f} s, with {len(figures)} events. Wrong: {some(wrong)}",
         )
