@@ -262,7 +262,8 @@ class Audit:
         return {
             host: verdict
             for host, verdict in verdicts.items()
-            if verdict not in answer.truth[host] and not (verdict == ERROR and may_rightly_fail(answer, host, answer.lacking))
+            if verdict not in answer.truth[host]
+            and not (verdict == ERROR and may_rightly_fail(answer, host, answer.lacking))
         }
 
     def hiding(self, least, most):
