@@ -136,7 +136,7 @@ impl Sample {
         (not_awaited > allowed).then_some(Failure::NotAwaited { not_awaited, sampled })
     }
 
-    /// The figures of [`Self::failures`], if they are enough for a warning.
+    /// The figures of `failures`, if they are enough for a warning.
     pub fn often_failed(&self) -> Option<(u32, u32)> {
         let (failed, heard) = self.failures();
         (f64::from(failed) / f64::from(heard.max(1)) > OFTEN_FAILED).then_some((failed, heard))

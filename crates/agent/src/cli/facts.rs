@@ -33,7 +33,7 @@ pub struct ShowFacts {
     /// How far back `seen` goes, such as 12h or 7d
     #[arg(long, value_name = "TIME", value_parser = seconds, requires = "test")]
     since: Option<u32>,
-    /// An agent's config, or a file with just its [facts] table [default: the agent's, if any]
+    /// An agent's config, or a file with just its `[facts]` table [default: the agent's, if any]
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
 }

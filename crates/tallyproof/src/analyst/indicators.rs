@@ -47,7 +47,7 @@ enum Action {
     Try {
         #[command(flatten)]
         wanted: Wanted,
-        /// An agent's config, or a file with just its [facts] table [default: the agent's, if any]
+        /// An agent's config, or a file with just its `[facts]` table [default: the agent's, if any]
         #[arg(long, value_name = "FILE")]
         agent_config: Option<PathBuf>,
     },
