@@ -24,6 +24,7 @@ pub struct HostsToCheck {
 
 #[derive(Clone, Copy, PartialEq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
+#[schema(as = HostsToCheckKind)]
 pub enum ListKind {
     Withheld,
     SilentMatches,
