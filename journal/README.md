@@ -93,6 +93,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [leader-calls](leader-calls.md) | Electing at once, over a random wait | Saves stall for 136 ms when the leader is killed, against 1,053. |
 | [failover](failover.md) | Handing the lead on, over each querier sweeping | With the leader killed, 1.1 to 1.2 s against 2.1 to 2.3 s. |
 | [failover-and-admission](failover-and-admission.md) | Probing a querier, over hedging. Fair shares, over quotas | A frozen querier costs 0.7 s. Beside a greedy token, 11 of 12 questions got in. |
+| [forwarding](forwarding.md) | Keeping every attempt open when a leader is lost, by one rule in the service and the simulator | Chosen by reasoning. 38 of 38 simulated answers were as expected through a crash. |
 
 ## Running a fleet
 
@@ -125,12 +126,16 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [what-a-host-has-seen](what-a-host-has-seen.md) | Lists that are known in part, over dropping them whole | A host confirms what it has seen, and fails on the rest. |
 | [host-facts](host-facts.md) | A thread for each source, and packed facts | 21 MB among 3,000 processes, against 30. |
 | [fresh-facts](fresh-facts.md) | Reading again only the processes that have run | A new process is seen in 3.3 s, against 215 s, for 0.41% of a core. |
+| [facts-for-hunters](facts-for-hunters.md) | Hashing programs on their own thread, and one list of processes for all readers | An idle agent takes 0.14% of a core, against 0.10% before. |
+| [history](history.md) | eBPF over the other sources of events, and a record that knows its gaps | A program that ran for 7 ms was found an hour later. |
 | [monitors](monitors.md) | Firing on receipts, with a margin for recovery | A steady count near its threshold fires once in a week, against up to 2,569 times. |
 | [monitor-matches](monitor-matches.md) | A monitor's matches in the ledger, over the querier's memory | An unplugged match and a killed leader gave a false recovery, and now give none. |
 | [monitor-clearing](monitor-clearing.md) | Recovering only on the word of the hosts that could match | With a twentieth of 10,000 hosts away, a cure was seen in 4 s. |
 | [monitor-owners](monitor-owners.md) | The last to set a monitor owns it, and owners take turns | One analyst could take 200 places, and now 20. |
 | [census-and-groups](census-and-groups.md) † | Keeping a sweep's receipts, and a group value in each witness's seal | A census of 387,000 matches takes 0.6 s. 99.7% of the groups' intervals hold the truth. |
 | [indicators](indicators.md) | Agents fetch a signed list, and scan in a child process | All 400,000 were served in 40 s. |
+| [content](content.md) | Signed pieces through relays and LANs | 10,000 addresses reached 90% of 400,000 hosts in 11 to 20 s. It missed its targets at that size. |
+| [lists](lists.md) | One table for four kinds of list, searched in place, with each answer tied to a version | 200,000 entries, where a question held 44 addresses. |
 | [hash-index](hash-index.md) | One index of every local disk, for all hash indicators | On 209,000 files, 40 s of CPU at first and 3 s a scan. |
 | [yara-x](yara-x.md) | `boreal` with mended headers, over `yara-x` | Of 2,451 damaged files, a match was missed in none, against 905. |
 | [large-files](large-files.md) | Scanning in pieces, with rules that admit what they cannot tell | A marker in 65 MiB was called clean. One in 2 GiB is found within 18 MB. |
@@ -152,6 +157,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [audit](audit.md) | A separate recorder and checker, under faults | With flows, at 20,000 agents, no answer was wrong or lost. On an uneven fleet and a busy machine, some due answers were not `verified`. |
 | [audit-after-the-fixes](audit-after-the-fixes.md) | The listed promises again, with every node as its own process | Nothing was lost. One saved answer missed a new clone, and in most early runs some answers that were due as `verified` were not. |
 | [audit-of-every-no](audit-of-every-no.md) | Again, with the path with no relay, runs and dormant hosts | 77 of 79 rows were kept, and no host said no wrongly. Earlier runs found two holes in that path. |
+| [audit-of-the-timing-core](audit-of-the-timing-core.md) | Again, with late records and lists | Refusals after a leader was killed, a clone that was reported 12 s late, and a monitor's count that its answer lacks. |
 | [replaced-tests](replaced-tests.md) | A second person's review of changed fault tests | Most were as strict. Four are looser for a reason, and the rest were tightened. |
 | [attack](attack.md) † | Two attacks on the first design | Ten holes, all fixed. They missed the worst. |
 | [lying-relays](lying-relays.md) † | Six hostile modes | The targets were met, by attackers that were too weak. |
