@@ -28,4 +28,16 @@ The options below were weighed and not built, so only the chosen design has figu
 The guess was that the new facts would be the cost. By thread, of 94 ms more in two minutes, they took about 31: 17 for sockets' owners, 9 for programs, and 5 for users and autostarts.
 55 went on the listeners' search for namespaces, which listed `/proc` and read every CPU clock a second time. So the readers now wake on one beat, and share a list for 30 ms.
 
-**Left.** That is still 0.04% of a core more than `23f36eb5`, and over the script's limit on this machine. A file system that never answers stops all later hashes, and hosts then fail such searches. The Windows readers have been compiled, and never run. The lab's generated hosts lack these facts, since any list in each of 400,000 hosts would change what every benchmark measures.
+With the script's own 300 s, side by side, while that machine still compiled and ran tests, one run each:
+
+| Agent | Share of a core | Most memory |
+|---|---|---|
+| `23f36eb5`, release build | 0.071% | 12.4 MB |
+| Now, release build | 0.099% | 17.0 MB |
+| Now, `dist` build, which is packaged and which `.ci/release` measures | 0.095% | 15.0 MB |
+
+`perf` puts 70% of the time in the kernel: about 30% of the whole lists `/proc`, and 14% reads CPU clocks. No function of ours has over 2%.
+So only fewer listings would give much more room, and none of these ways was built. A beat of 4 s would leave under 0.9 s before processes go stale.
+The kernel's count of forks saves nothing on a host where anything forks. A namespace's last pid proves nothing, since pids go round.
+
+**Left.** The agent costs a third more than `23f36eb5`. It is barely within the script's limit, and was over it in the shorter runs above. A file system that never answers stops all later hashes, and hosts then fail such searches. The Windows readers have been compiled, and never run. The lab's generated hosts lack these facts, since any list in each of 400,000 hosts would change what every benchmark measures.
