@@ -136,8 +136,8 @@ fn an_answer_lists_its_hosts_by_state_and_refuses_states_that_it_does_not_keep()
     }
 
     let unknown = json!({"id": "0".repeat(32)});
-    let states =
-        "`matched`, `failed`, `unheard`, `away`, `cut_off`, `switched_off`, `dormant`, `withheld`";
+    let states = "`matched`, `failed`, `lacking`, `unheard`, `away`, `cut_off`, `switched_off`, \
+                  `dormant`, `withheld`";
     for (answer, state, code, reason) in
         [(&answer, "asleep", 400, states), (&unknown, "matched", 404, "no answer")]
     {
