@@ -120,6 +120,8 @@ fn a_querier_that_is_cut_off_soon_serves_no_token_unless_told_that_the_others_ar
     });
     let answer = format!("/v1/queries/{}", saved["id"].as_str().unwrap());
     let status = |client: &Client, path: &str| client.get_at(2, path).unwrap().status;
+    // The entry that calls an answer saved needs only two disks, so the third may not have it yet.
+    eventually("the third knows that it is saved", || status(&rig.client, &answer) == 200);
 
     // For all that the third can tell, the others carry on and revoke the token.
     ["q1", "q2"].iter().for_each(|querier| rig.signal(querier, Signal::STOP));
