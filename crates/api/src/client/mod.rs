@@ -374,11 +374,12 @@ impl Client {
             let is_out_of_date = response.headers().contains_key(OUT_OF_DATE_HEADER);
             Ok((Reply { status: response.status().as_u16(), body, is_out_of_date }, is_encrypted))
         };
-        // A querier that lost power resets its old connections once it is back. Reads and questions
+        // A querier that lost power resets its old connections once it is back, and one that
+        // refuses a request before its body has come closes that connection. Reads and questions
         // change nothing in the fleet, so they are safe to repeat on a new connection.
         let may_repeat = request.method() == Method::GET || path == QUERIES;
         let (mut reply, is_encrypted) = match exchange(self.http.config().max_idle_age()) {
-            Err(ureq::Error::Io(error)) if may_repeat && was_reset(&error) => {
+            Err(ureq::Error::Io(error)) if may_repeat && was_closed(&error) => {
                 exchange(Duration::ZERO)
             }
             outcome => outcome,
@@ -426,8 +427,9 @@ fn question_json(expression: &str, options: &AskOptions) -> Value {
     json!({ "where": expression, "group_by": options.group_by, "since_s": options.since_s, "patience_ms": options.patience_ms() })
 }
 
-fn was_reset(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::ConnectionReset | io::ErrorKind::BrokenPipe)
+fn was_closed(error: &io::Error) -> bool {
+    use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+    matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof)
 }
 
 /// The certificates in `ca_cert`, or the public certificate authorities if there is no file.

@@ -1,5 +1,5 @@
 use std::io::{self, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -134,6 +134,20 @@ fn look_ups_keep_to_the_deadline_and_the_exit_codes_of_ask() {
 
 #[test]
 fn a_connection_that_the_querier_forgot_in_a_power_cut_costs_no_request() {
+    // Closing a socket that has unread bytes resets it.
+    a_request_outlasts_its_connection(|_| {});
+}
+
+#[test]
+fn a_connection_that_the_querier_closes_just_as_it_is_reused_costs_no_request() {
+    a_request_outlasts_its_connection(|mut socket| {
+        socket.shutdown(Shutdown::Write).ok();
+        io::copy(&mut socket, &mut io::sink()).ok();
+    });
+}
+
+/// `end` gets the connection when its second request has come, and it is then closed.
+fn a_request_outlasts_its_connection(end: fn(&TcpStream)) {
     let rig = Rig::start(3, 0, 0);
     let mut config = ClientConfig::load(&rig.path("fleet/client.toml")).unwrap();
     let querier = config.url[0].replace("https://", "");
@@ -151,13 +165,13 @@ fn a_connection_that_the_querier_forgot_in_a_power_cut_costs_no_request() {
                     (&*near).write_all(&bytes[..n]).unwrap();
                 }
             });
-            // Closing a socket that has unread bytes resets it.
             let mut bytes = [0; 4096];
             while let Ok(n @ 1..) = near.peek(&mut bytes)
                 && !forgotten.swap(false, Ordering::Relaxed)
             {
                 io::copy(&mut (&*near).take(n as u64), &mut far).unwrap();
             }
+            end(&near);
         }
     });
 
