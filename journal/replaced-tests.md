@@ -484,6 +484,13 @@ Somebody who had not written the change read it, and ran the tests with early gr
 
 Somebody who had not written the change read it and ran it. The old test was wrong, since an open socket did not show that its caller was still waiting. The new one is stricter about the bug that it shows, and gives up only the check that the second call's reply is used. `a_clone_reports_to_the_next_querier_while_the_first_keeps_it_waiting` still requires that a querier takes such a call. The test fails for the right reason: the second call came after 3.3 s, with the first closed. Load can only make that later. With `post_urgently` in place of the notice's `post` it passed, with the second call after 0.5 s and the first still open. It cannot hang while the client tries both URLs, but its `accept` has no limit, so a client that never tried the second would hang it. Whoever mends the bug should add one.
 
+## A querier that is cut off just after a save
+
+`a_querier_that_is_cut_off_soon_serves_no_token_…` froze two queriers of three as soon as an answer was saved, and demanded that answer of the third. But the entry that marks it as saved commits on two disks, and a querier that cannot catch up is promised to give 503.
+With the third at the lowest priority on a busy machine, it did so in 7 of 64 cuts, and in none of 64 once it had served the answer. The test now waits for that. Its assertions and limits are the same. Nobody else has checked this change.
+
+Its other failure, in 1 run of 8, was the client's fault. It repeated a question after a reset, but not after a clean close, which can follow a refusal that did not read the request's body.
+
 ## A key for each run
 
 [runs.md](runs.md) changed what these tests stood for.
