@@ -1,6 +1,7 @@
 # The audit of the new timing core, late records and lists
 
 Someone in the project who wrote none of the audited code repeated [the audit](../audit/README.md), and added rows for late records, progress, `patience_ms`, `waited_for` and lists. They also read the tests that were restated for the new core.
+In neither full run was anything confirmed lost, no host said no wrongly, and no interval missed. **Each broke four rows, and no full run has the last fixes.**
 
 ## The runs
 
@@ -10,6 +11,7 @@ The builds were drafts of the commit that rewrites the timing core, so they are 
 | Seed | The draft was on | Scenes | Questions | Broken rows | D1: due answers missed |
 |---|---|--:|--:|---|--:|
 | 448508783 | `5d2c29bc` | 77 | 5,397 | D1, D19, D25, D60, and A23 by the checker's fault | 13 of 2,106 |
+| 809454202 | `d7cd2c22` | 77 | 5,822 | A5, B7, B2, A23 | 0 of 2,300 |
 
 A run of two scenes before these, with seed 348389167, served to try the new rows.
 
@@ -17,14 +19,19 @@ A run of two scenes before these, with seed 348389167, served to try the new row
 
 | Rows | Seed | What happened | Since then |
 |---|---|---|---|
-| D1, D25 | 448508783 | One token asked 30 questions at once, and the leader was killed. Its successor led within 0.06 s, and refused 13 with 429 while they had 4.7 s left. It verified the rest within 0.62 s. | Not traced. |
+| D1, D25 | 448508783 | One token asked 30 questions at once, and the leader was killed. Its successor led within 0.06 s, and refused 13 with 429 while they had 4.7 s left. It verified the rest within 0.62 s. | Not traced. The next run kept it. |
 | D19 | 448508783 | A frozen host woke beside its exact copy while the queriers had no majority. The two greeted each other at once, so the host failed questions and never said no. But the clone was reported only 12 s later, and until then answers were `verified`, with no warning. | Open. An agent that meets a twin could check in at once, and retry. The check stays as it is. |
 | D60 | 448508783 | A monitor rightly fired on two matches and two late ones. Its event had `count` 2, and the `answer_id` of the check that the late ones belong to, which was 12 s older and had a count of 0. | Open. The check stays as it is, since no document lets the two differ. |
+| A5 | 809454202 | Relays hid two matches, and then every querier restarted in turn. The path with no relay brought only one. For the remaining 5.5 s of the scene, 19 answers were `verified` without the other. It was inside their intervals, and those that were read had `was_down`. | Open, and not traced. |
+| B7 | 809454202 | Relays hid 51 hosts, and ten narrow questions were `verified` with no warning, six of them about a hidden store. Each count was true, since the path with no relay brought that store. The other 44 hosts were `not_asked`, so no rule counted their silence. | Open. The check stays as it is. |
+| B2 | 809454202 | A host restarted while there was no leader, and so had no leave. It failed questions as the majority came back. Eleven answers broke the row. | The manual allows that until its notice is saved, but gives no time. The check stays as it is. |
+| A23 | 809454202 | Two of 240 streams had their first event only after 0.4 s, and their questions were dated 0.3 s after the request. Another showed 98 matches for 97, in a question that was asked anew 2.3 s later. | Not traced. The recorder may have been slow, and the bound takes its truth from the last attempt alone. Two more were a paused querier's, and no longer count. |
 
 These broke no row:
 
 - **`waited_for` can mislead.** With 20 of 243 hosts paused, questions about the whole fleet took 1.46 s for 11 s on end, where 0.1 s is usual, and nearly all said `replies`. A25 checks little more than the name.
-- **B7 was near its limit,** at 114 of 119. The five that were not `suspect` were narrow questions whose whole scope was heard.
+- **A list was slow to arrive.** Of 246 hosts in 20 stores, about 20 had a list of 10,500 texts after 3 s. Few more had it until 6 s, and 130 and 164 still lacked its two versions after 7.5 s. The leader was cut off for part of that. Not traced.
+- **B7 was near its limit in the first run too,** at 114 of 119. The five that were not `suspect` were narrow questions whose whole scope was heard.
 
 ## Changes to the checker
 
@@ -60,3 +67,5 @@ Three of those scenes pass only half of their seeds or fewer, so they record ope
 | The six unit tests of a lost leader, now in `forwarding/tests.rs` | As strict, with one refusal now 429 in place of 503 |
 | `an_older_copy_never_says_no_…`, `a_host_that_enrolled_while_every_keeper_was_down_…`, and two expected failures of `direct_attacks` that are now plain | As strict or stricter, for the behaviour that the manual now gives |
 | `hosts_that_are_down_are_soon_not_asked_…` | Looser on purpose: one request in a sweep, where there was none. Asking none let relays hide a host that was back |
+| Two set-ups in `revocation.rs`, which now wait for a monitor's check and for a save to reach the third querier | As strict: the assertions and limits are the same |
+| `a_webhook_hears_when_answers_turn_suspect_…` | As strict, but for repeats under an ID that was already seen, which the manual allows |
