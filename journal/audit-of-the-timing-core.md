@@ -1,7 +1,8 @@
-# The audit of the new timing core, late records and lists
+# The audit of a draft timing core, late records and lists
 
 Someone in the project who wrote none of the audited code repeated [the audit](../audit/README.md), and added rows for late records, progress, `patience_ms`, `waited_for` and lists. They also read the tests that were restated for the new core.
-In neither full run was anything confirmed lost, no host said no wrongly, and no interval missed. **Each broke four rows, and no full run has the last fixes.**
+In neither full run was anything confirmed lost, no host said no wrongly, and no interval missed. Each broke four rows.
+**All three runs had a new timing core that has not shipped. The same code with the old core, which has, was not audited.** So it is not known which of these faults it shares.
 
 ## The runs
 
@@ -12,6 +13,7 @@ The builds were drafts of the commit that rewrites the timing core, so they are 
 |---|---|--:|--:|---|--:|
 | 448508783 | `5d2c29bc` | 77 | 5,397 | D1, D19, D25, D60, and A23 by the checker's fault | 13 of 2,106 |
 | 809454202 | `d7cd2c22` | 77 | 5,822 | A5, B7, B2, A23 | 0 of 2,300 |
+| 778794193 | `f4acad69` | 7 | 695 | D1, D23, D25 | 3 of 344 |
 
 A run of two scenes before these, with seed 348389167, served to try the new rows.
 
@@ -25,6 +27,7 @@ A run of two scenes before these, with seed 348389167, served to try the new row
 | A5 | 809454202 | Relays hid two matches, and then every querier restarted in turn. The path with no relay brought only one. For the remaining 5.5 s of the scene, 19 answers were `verified` without the other. It was inside their intervals, and those that were read had `was_down`. | Open, and not traced. |
 | B7 | 809454202 | Relays hid 51 hosts, and ten narrow questions were `verified` with no warning, six of them about a hidden store. Each count was true, since the path with no relay brought that store. The other 44 hosts were `not_asked`, so no rule counted their silence. | Open. The check stays as it is. |
 | B2 | 809454202 | A host restarted while there was no leader, and so had no leave. It failed questions as the majority came back. Eleven answers broke the row. | The manual allows that until its notice is saved, but gives no time. The check stays as it is. |
+| D1, D23, D25 | 778794193 | Forty of 244 agents crashed. Four questions that came 0.5 s later waited 3.9 s and got 429, with no fault among the queriers, while later ones were answered before them. | Not traced. |
 | A23 | 809454202 | Two of 240 streams had their first event only after 0.4 s, and their questions were dated 0.3 s after the request. Another showed 98 matches for 97, in a question that was asked anew 2.3 s later. | Not traced. The recorder may have been slow, and the bound takes its truth from the last attempt alone. Two more were a paused querier's, and no longer count. |
 
 These broke no row:
