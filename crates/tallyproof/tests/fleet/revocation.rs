@@ -95,10 +95,10 @@ fn a_querier_that_is_cut_off_warns_even_a_daily_monitors_webhook_and_then_calls_
     let (listener, (sender, calls)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
     let url = format!("http://{}/hook", listener.local_addr().unwrap());
     std::thread::spawn(move || listener.incoming().try_for_each(|_| sender.send(Instant::now())));
-    rig.run(&["monitor", "set", "m", "false", "--every", "1d", "--webhook", &url]);
+    rig.run(&["monitor", "set", "m", "true", "--above", "1", "--every", "1d", "--webhook", &url]);
     eventually("it has been checked", || {
         let monitor: Value = rig.client.get_at(2, "/v1/monitors/m").unwrap().json().unwrap();
-        monitor["health"] == "verified"
+        monitor["last_check"].is_object() && monitor["health"] == "verified"
     });
 
     ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
