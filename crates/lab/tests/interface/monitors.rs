@@ -576,14 +576,16 @@ fn a_webhook_hears_when_answers_turn_suspect_and_when_too_few_queriers_are_left(
     rig.fault(&["heal"]);
     await_events(&["suspect", "resumed"]);
 
+    // A leader that is killed before it has noted a delivery leaves that call to be repeated.
+    let earlier = BTreeSet::from_iter(receiver.calls(SECRET).into_iter().map(|(id, _)| id));
+    let later = || receiver.calls(SECRET).into_iter().filter(|(id, _)| !earlier.contains(id));
     rig.fault(&["kill", "q1", "q2", "q3"]);
-    eventually("both that are left call", || receiver.calls(SECRET).len() >= 4);
+    eventually("both that are left call", || later().count() >= 2);
     rig.fault(&["start", "q1", "q2", "q3"]);
-    eventually("both call again", || receiver.calls(SECRET).len() >= 6);
-    let mut calls: Vec<_> =
-        receiver.calls(SECRET).into_iter().map(|(id, body)| (id, body["type"].clone())).collect();
+    eventually("both call again", || later().count() >= 4);
+    let mut calls: Vec<_> = later().map(|(id, body)| (id, body["type"].clone())).collect();
     calls.dedup();
-    let types: Vec<_> = calls[2..].iter().map(|(_, kind)| kind).collect();
+    let types: Vec<_> = calls.iter().map(|(_, kind)| kind).collect();
     assert_eq!(types, ["monitor.stopped", "monitor.resumed"]);
 }
 
