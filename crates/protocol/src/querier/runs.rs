@@ -77,6 +77,11 @@ impl Querier {
         was_asked.then(|| is_heard && !self.fleet.runs.without_leave.contains(&agent))
     }
 
+    /// Whether the latest sweep heard the host from another run.
+    pub fn has_heard_without_leave(&self, agent: AgentId) -> bool {
+        self.fleet.runs.without_leave.contains(&agent)
+    }
+
     /// When the last sweep began that is known to have heard such a run, in Unix seconds, or 0.
     pub fn heard_with_leave_s(&self, agent: AgentId) -> u32 {
         self.fleet.runs.heard_s.get(agent.index()).copied().unwrap_or(0)

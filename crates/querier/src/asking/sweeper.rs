@@ -474,9 +474,12 @@ impl Sweeper {
         if self.ledger.is_leader() {
             return Ok(own);
         }
-        let leaders = self.forward::<u32>(&Call::HeardWithLeave(agent), ledger_deadline()).await;
+        let leaders =
+            self.forward::<(u32, bool)>(&Call::HeardWithLeave(agent), ledger_deadline()).await;
         // A leader that has restarted since the host switched off may know nothing of it.
-        leaders.map(|it| if it == 0 { own } else { it }).ok_or_else(leader_out_of_reach)
+        // But saved answers take any match for the earlier run's, even one from the new run.
+        let (leaders, has_answered) = leaders.ok_or_else(leader_out_of_reach)?;
+        Ok(if leaders == 0 && !has_answered { own } else { leaders })
     }
 
     async fn listen_here(&self, newcomer: Newcomer) -> Result<Listened, Refusal> {
@@ -638,9 +641,14 @@ impl Sweeper {
             Call::IsListening(answer) => encode(Some(self.late.is_listening(answer))),
             Call::Progress(question) => encode(self.overlay.progress(question).await),
             Call::DirectPath(agent) => encode(self.direct_path_here(agent).await),
-            Call::HeardWithLeave(agent) => {
-                encode(self.overlay.read(move |it| it.heard_with_leave_s(agent)).await.ok())
-            }
+            Call::HeardWithLeave(agent) => encode(
+                self.overlay
+                    .read(move |it| {
+                        (it.heard_with_leave_s(agent), it.has_heard_without_leave(agent))
+                    })
+                    .await
+                    .ok(),
+            ),
             Call::KnownPaths => encode(self.overlay.read(|it| it.known_paths()).await.ok()),
             Call::VersionInForce => encode(self.fleet.in_force()),
         }
