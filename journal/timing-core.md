@@ -1,6 +1,6 @@
 # A new timing core, which has yet to ship
 
-**The new core wins most of the simulator's hard scenes, and loses on real sockets under bursts of loss.** So the old one stays for now. [This patch](../experiments/patches/timing-core.patch.gz), against `ee83b30c`, has the new one, with its page of rules.
+**The new core wins most of the simulator's hard scenes, and is better on the uneven fleet at full size. It is slower on the uniform one, and some tests still fail.** So the old one stays for now. [This patch](../experiments/patches/timing-core.patch.gz), against `ee83b30c`, has the new one, with its page of rules.
 
 ## The problem
 
@@ -43,6 +43,18 @@ One fleet for the new core and four for the old, from seed 1000, so only large d
 
 At 20,000 hosts the simulator verified every question under those bursts. On the uniform fleet, most lone answers waited last for the path with no relay, which the simulator at that size hardly showed. So it has now chosen wrongly three times.
 
+I took those misses for the new core's own, since `23f36eb5` verified 96% and 84% there. That was wrong: **the old core, as it now is, does worse.** These are one run of 20 s each, in turn, on the same fleets and with no warm-up.
+
+| Fleet, and questions a minute | Old core, `ee83b30c` | Third draft |
+|---|---|---|
+| Uniform, 50 | 100%, 1.44, 2.43 s | 100%, **2.09**, 2.41 s |
+| Uniform, 600 | 100%, 2.12, 2.97 s | 100%, **2.50**, 2.98 s |
+| Uneven, 50 | 100%, 2.82, 3.93 s | 100%, 2.54, 3.11 s |
+| Uneven, 600 | **69%**, 3.75 s | 100%, 2.95, 3.88 s |
+| Bursts of 200 ms, 600 | **25%** | **27%** |
+
+The likeliest cause is the path with no relay, for which most of the old core's answers waited last. On the uniform fleet, most of the third draft's lone answers waited for hosts that it took for slow.
+
 ## What failed, and why
 
 - **Telling a queue by the lower quartile of the flows' delays** missed a shared link that drops a third of the requests. The upper quartile took bursts of loss for a queue, and stretched every sweep to 0.9 s. Comparing a sweep's later flows with its first ones passes both in the simulator.
@@ -57,4 +69,4 @@ At 20,000 hosts the simulator verified every question under those bursts. On the
 
 ## What is left
 
-Find what overflows under bursts, and why lone answers wait for the direct path. Seeds 9504668 and 10101648 fail. The whole scoreboard, and each rule's worth, have not been run.
+Find what overflows under bursts, why answers wait for the direct path, and why prompt hosts are taken for slow. Seeds 9504668 and 10101648 fail. The whole scoreboard, and each rule's worth, have not been run.
