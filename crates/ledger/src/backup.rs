@@ -99,7 +99,7 @@ fn forget_old_machines(store: &Store, peers: &BTreeMap<NodeId, String>) -> Resul
     let address_book = AddressBook::from_rows(store.view()?.scan(ADDRESSES, &Scan::default())?);
     let mut moved =
         peers.iter().filter(|(id, address)| address_book.moved(**id, address).is_some());
-    moved.try_for_each(|(id, _)| store.forget_row(ADDRESSES, &id.to_string()))
+    moved.try_for_each(|(id, _)| store.forget_row(ADDRESSES.name(), &id.to_string()))
 }
 
 /// Writes to a temporary file, which is locked, and is renamed only once the backup is complete.

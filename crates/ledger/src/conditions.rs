@@ -5,7 +5,7 @@
 
 use std::cell::RefCell;
 
-use crate::{Change, Revision, Unavailable};
+use crate::{Change, Revision, Table, Unavailable};
 
 tokio::task_local! {
     /// It has only expectations.
@@ -18,7 +18,7 @@ pub async fn with_conditions<F: Future>(work: F) -> F::Output {
 }
 
 /// Every later change of this work commits only if the row is still at this revision, or absent.
-pub fn require(table: &str, key: &str, revision: Option<Revision>) -> Result<(), Unavailable> {
+pub fn require(table: Table, key: &str, revision: Option<Revision>) -> Result<(), Unavailable> {
     let add = |all: &RefCell<Change>| _ = all.replace(all.take().expect(table, key, revision));
     CONDITIONS.try_with(add).map_err(|_| Unavailable::new("this work can have no conditions"))
 }

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::SystemTime;
 
 use crate::{Describe, Judge, PeerTls, Replay};
@@ -27,7 +29,7 @@ pub struct Config {
     pub peers: BTreeMap<NodeId, String>,
     pub tls: PeerTls,
     #[cfg(feature = "test-hooks")]
-    pub link_filter: Option<std::sync::Arc<dyn crate::link_filter::LinkFilter>>,
+    pub link_filter: Option<Arc<dyn crate::link_filter::LinkFilter>>,
     #[cfg(feature = "test-hooks")]
     pub clock_error_ms: i64,
     /// It leaves no marks as a leader, like an earlier release.
@@ -45,6 +47,8 @@ pub struct Config {
     pub tokens: &'static str,
     /// The tables that give answers their meaning. They are copied with those of a kept store.
     pub tables_of_answers: &'static [&'static str],
+    /// See [`crate::Ledger::hold_answers`].
+    pub holds_answers: Arc<AtomicBool>,
 }
 
 impl Config {
@@ -74,6 +78,7 @@ impl Config {
             describe: |_| None,
             tokens: "",
             tables_of_answers: &[],
+            holds_answers: Arc::default(),
         }
     }
 

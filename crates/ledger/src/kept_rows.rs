@@ -14,13 +14,13 @@ use tokio::task::spawn_blocking;
 use crate::consensus::Command;
 use crate::node::Node;
 use crate::store::{Fault, Ruins, Store, View};
-use crate::{Change, Scan};
+use crate::{Change, Scan, Table};
 
 /// By the name of a set of rows, then the table and the key.
-const ROWS: &str = "ledger.kept-rows";
+const ROWS: Table = Table::named("ledger.kept-rows");
 /// From an answer's ID to the name of its set. It is empty while the answer has come back, and its
 /// store has not been read.
-pub const SETS: &str = "ledger.kept-answers";
+pub const SETS: Table = Table::named("ledger.kept-answers");
 /// In a kept store, a line for each set that was made of it: how many writes it had, and the name.
 pub const MADE: &str = "sets-of-rows";
 const CHANGE_BYTES: usize = 512 << 10;

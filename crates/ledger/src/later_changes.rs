@@ -23,7 +23,9 @@ use crate::recovery::ask_everyone;
 use crate::retention::SETTINGS;
 use crate::store::{Fault, Later, LaterChange, View};
 use crate::tables::Write;
-use crate::{Change, Changed, NodeId, Revision, Scan, Unavailable, damaged, format, whole_file};
+use crate::{
+    Change, Changed, NodeId, Revision, Scan, Table, Unavailable, damaged, format, whole_file,
+};
 
 /// In a damaged store, until its later changes have been made. It holds where the ledger goes on
 /// without that store, and a digest of those changes. No other store has it, so a history that was
@@ -35,7 +37,7 @@ pub const LEFT: &str = "changes-to-make-by-hand";
 const REST_IS_LOST: &str = "the-rest-is-lost";
 /// A row for each change that was made again, by its ID. It is empty unless a part was left out.
 /// Each row that was appended again has one too.
-pub const REPEATED: &str = "ledger.repeated";
+pub const REPEATED: Table = Table::named("ledger.repeated");
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// What may be done with a write, if a change before it was destroyed.
@@ -44,7 +46,7 @@ pub enum Replay {
     /// It takes something away, or is sound by itself. It is made even if the rest of its change is not.
     Always,
     /// The same, together with these tables, keys and values, which a destroyed change had written.
-    After(Vec<(&'static str, String, Vec<u8>)>),
+    After(Vec<(Table, String, Vec<u8>)>),
     /// With its whole change, if what that expects still holds and its rows have not changed since.
     IfUnchanged,
     /// The same, and also with any write of its change that is made `Always`. So are appends.
@@ -52,7 +54,7 @@ pub enum Replay {
     /// It may build on what was destroyed, although its change does not say so.
     Never,
     /// It records removals, which these other tables, keys and values make again.
-    Instead(Vec<(&'static str, String, Vec<u8>)>),
+    Instead(Vec<(Table, String, Vec<u8>)>),
 }
 
 /// A write from a damaged store.
@@ -217,11 +219,12 @@ impl Revisions {
             (*was_made && table == self.tokens && tokens().next().is_some())
                 && tokens().all(|it| it.key.as_deref() != Some(key))
         };
-        change.expected.iter().try_fold(Change::new(), |all, (table, key, was)| {
+        change.expected.iter().try_fold(Change::new(), |mut all, (table, key, was)| {
             match was.map_or(Some(None), |was| self.translate(was).map(Some)) {
-                Some(now) => Some(all.expect(table, key, now)),
-                None => is_maker(table, key).then_some(all),
+                Some(now) => all.expected.push((table.clone(), key.clone(), now)),
+                None => is_maker(table, key).then_some(())?,
             }
+            Some(all)
         })
     }
 }
@@ -365,7 +368,7 @@ fn judge<'a>(
         };
         let replay = match table {
             _ if later.revision.is_none() && present.is_none() => Replay::Never,
-            SETTINGS => judge_retention(&shown),
+            _ if table == SETTINGS.name() => judge_retention(&shown),
             _ if table.starts_with("ledger.") => Replay::Never,
             _ => match judge(&shown) {
                 Replay::IfUnchanged if key.is_none() => Replay::Along,

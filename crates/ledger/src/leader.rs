@@ -14,13 +14,13 @@ use crate::consensus::{Command, LEASE, LeaderId, Outcome};
 use crate::node::{Node, Raft};
 use crate::peers::{ADDRESSES, Replacement, Reply, Request, timeout_for};
 use crate::store::{Found, Lookup, Serial};
-use crate::{NodeId, Unavailable};
+use crate::{NodeId, Table, Unavailable};
 
 /// An answer counts as saved once it is on this many disks.
 pub const COPIES: usize = 3;
 
 /// A row for each replacement whose record has been committed.
-const REPLACEMENTS: &str = "ledger.replacements";
+const REPLACEMENTS: Table = Table::named("ledger.replacements");
 
 /// The first attempt's timeout. It doubles after each timeout, so that a slow disk can finish.
 const FIRST_ATTEMPT: Duration = Duration::from_secs(1);

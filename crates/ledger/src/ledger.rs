@@ -16,12 +16,12 @@ use crate::later_changes::REPEATED;
 use crate::leader::{COPIES, too_few_disks};
 use crate::node::{Handler, Node};
 use crate::record::Packed;
-use crate::store::{Fault, Lineage, Lookup, Store, View};
+use crate::store::{Fault, Lookup, Store, View};
 use crate::tables::check_key;
 use crate::{
     AnswerPage, CallError, Change, Changed, Config, HistoryFilter, HistoryPage, KeptRows, Keyed,
-    NodeId, OpenError, Record, Revision, Row, Saved, Scan, Status, Summary, Unavailable, calls,
-    conditions, kept_rows, peers, recovery, supervisor,
+    NodeId, OpenError, Record, Revision, Row, Saved, Scan, Snapshot, Status, Summary, Table, Term,
+    Unavailable, calls, conditions, kept_rows, peers, recovery, supervisor,
 };
 
 const HISTORY_SYNC: Duration = Duration::from_millis(300);
@@ -119,11 +119,14 @@ impl Ledger {
         *self.watch(REPEATED).borrow()
     }
 
-    /// Local. A name for this history, if it began with a backup that was restored here.
+    /// Local. A name for the last history that began with a backup, if any did.
     pub fn restored(&self) -> Option<u128> {
-        let (lineage, origin) =
-            self.node.peek(|view| Ok((view.lineage()?, view.head.origin))).ok()?;
-        origin.filter(|_| matches!(lineage, Lineage::Forked { from_backup: true, .. }))
+        self.node.peek(View::restored).ok()?
+    }
+
+    /// Local. While this querier holds answers, it lets none expire.
+    pub fn hold_answers(&self, holds: bool) {
+        self.node.config.holds_answers.store(holds, Ordering::SeqCst);
     }
 
     /// Local. The Unix time by the middle one of the queriers' clocks, which no single wrong clock
@@ -365,29 +368,38 @@ impl Ledger {
     }
 
     /// Local, so it may be stale: see [`Status::caught_up`] and [`Ledger::sync`].
-    pub fn get(&self, table: &str, key: &str) -> Result<Option<Row>, Unavailable> {
+    pub fn get(&self, table: Table, key: &str) -> Result<Option<Row>, Unavailable> {
         if check_key(key).is_err() {
             return Ok(None);
         }
-        let (table, key) = (table.to_owned(), key.to_owned());
+        let key = key.to_owned();
         #[cfg(feature = "test-hooks")]
         let hung = self.node.hung.clone();
         self.peek_tables(move |view| {
             #[cfg(feature = "test-hooks")]
             drop(hung.read());
-            view.row(&table, &key)
+            view.row(table, &key)
         })
     }
 
     /// Local, like [`Ledger::get`].
-    pub fn scan(&self, table: &str, scan: Scan) -> Result<Vec<Row>, Unavailable> {
+    pub fn scan(&self, table: Table, scan: Scan) -> Result<Vec<Row>, Unavailable> {
         scan.after.iter().chain([&scan.prefix]).try_for_each(|key| check_key(key))?;
-        let table = table.to_owned();
-        self.peek_tables(move |view| view.scan(&table, &scan))
+        self.peek_tables(move |view| view.scan(table, &scan))
+    }
+
+    /// Local. All the rows of the tables in `whole`. The `others` count only for its revision.
+    pub fn snapshot(&self, whole: Vec<Table>, others: Vec<Table>) -> Result<Snapshot, Unavailable> {
+        self.peek_tables(move |view| Snapshot::of(view, &whole, &others))
+    }
+
+    /// Local. The latest, oldest first.
+    pub fn terms(&self) -> Result<Vec<Term>, Unavailable> {
+        self.peek_tables(View::terms)
     }
 
     /// Local. The revision of the table's last change, or 0.
-    pub fn watch(&self, table: &str) -> watch::Receiver<Revision> {
+    pub fn watch(&self, table: Table) -> watch::Receiver<Revision> {
         self.node.watches.subscribe(table)
     }
 

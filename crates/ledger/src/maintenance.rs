@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
@@ -51,6 +51,7 @@ async fn tidy(node: &Node, store: &Arc<Store>) -> Result<Infallible, Fault> {
         }
         node.peers.remember().await.map_err(|error| Fault::Disk(error.to_string()))?;
         let now_ms = node.clocks.median_ms(node.config.unix_ms());
+        let now_ms = if node.config.holds_answers.load(SeqCst) { 0 } else { now_ms };
         store.run(move |store| store.tidy_dropped(oldest_kept_ms(&store.view()?, now_ms)?)).await?;
         sweeper = store
             .run(move |store| store.retire_journals().and_then(|()| sweeper.step(store)))
@@ -79,6 +80,7 @@ async fn keep_in_touch(node: &Node) -> Infallible {
         join_all(in_touch.into_iter().map(|id| kinship::check(node, id))).await;
         // A change that is still to be repeated may keep answers for longer.
         if (node.leads() && node.is_caught_up())
+            && !node.config.holds_answers.load(SeqCst)
             && let Some(now_ms) = agreed_time_ms(clocks_ms, node.config.majority())
             && let Err(reason) = expire(node, now_ms).await
         {

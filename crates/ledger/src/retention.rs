@@ -1,8 +1,9 @@
 //! Where the ledger records how long answers are kept.
 
+use crate::Table;
 use crate::store::{Fault, View};
 
-pub const SETTINGS: &str = "ledger.settings";
+pub const SETTINGS: Table = Table::named("ledger.settings");
 /// In decimal. Without this row, nothing is ever deleted.
 pub const RETENTION_MS: &str = "retention_ms";
 

@@ -10,7 +10,28 @@ use tokio::sync::watch;
 use crate::Unavailable;
 
 /// The table that records what people did. Rows are only ever appended to it.
-pub const AUDIT: &str = "audit";
+pub const AUDIT: Table = Table::named("audit");
+
+/// A table's name. It is no plain text, so that a user of the ledger can declare all its tables in one
+/// place, and be sure that there are no others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Table(&'static str);
+
+impl Table {
+    pub const fn named(name: &'static str) -> Table {
+        Table(name)
+    }
+
+    pub const fn name(self) -> &'static str {
+        self.0
+    }
+}
+
+impl AsRef<str> for Table {
+    fn as_ref(&self) -> &str {
+        self.0
+    }
+}
 
 const MAX_KEY_BYTES: usize = 4096;
 const MAX_CHANGE_BYTES: usize = 48 << 20;
@@ -54,26 +75,26 @@ impl Change {
     }
 
     /// The row must be at this revision. `None` means that it must be absent.
-    pub fn expect(mut self, table: &str, key: &str, revision: Option<Revision>) -> Change {
-        self.expected.push((table.into(), key.into(), revision));
+    pub fn expect(mut self, table: Table, key: &str, revision: Option<Revision>) -> Change {
+        self.expected.push((table.0.into(), key.into(), revision));
         self
     }
 
-    pub fn put(self, table: &str, key: &str, value: impl Into<Bytes>) -> Change {
+    pub fn put(self, table: Table, key: &str, value: impl Into<Bytes>) -> Change {
         self.write(table, Some(key), Some(value.into()))
     }
 
-    pub fn delete(self, table: &str, key: &str) -> Change {
+    pub fn delete(self, table: Table, key: &str) -> Change {
         self.write(table, Some(key), None)
     }
 
     /// Adds a row under a new key that sorts after those of all earlier appends.
-    pub fn append(self, table: &str, value: impl Into<Bytes>) -> Change {
+    pub fn append(self, table: Table, value: impl Into<Bytes>) -> Change {
         self.write(table, None, Some(value.into()))
     }
 
-    fn write(mut self, table: &str, key: Option<&str>, value: Option<Bytes>) -> Change {
-        self.writes.push(Write { table: table.into(), key: key.map(Into::into), value });
+    fn write(mut self, table: Table, key: Option<&str>, value: Option<Bytes>) -> Change {
+        self.writes.push(Write { table: table.0.into(), key: key.map(Into::into), value });
         self
     }
 
@@ -121,8 +142,8 @@ pub(crate) fn check_key(key: &str) -> Result<(), Unavailable> {
 pub(crate) struct Watches(Mutex<HashMap<String, watch::Sender<Revision>>>);
 
 impl Watches {
-    pub fn subscribe(&self, table: &str) -> watch::Receiver<Revision> {
-        self.with(table, |sender| sender.subscribe())
+    pub fn subscribe(&self, table: Table) -> watch::Receiver<Revision> {
+        self.with(table.0, |sender| sender.subscribe())
     }
 
     pub fn raise(&self, table: &str, revision: Revision) {

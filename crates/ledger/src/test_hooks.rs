@@ -6,7 +6,7 @@ pub use crate::link_filter::LinkFilter;
 use crate::peers::{Hello, Reply, Request};
 use crate::record::Packed;
 use crate::store::Piece;
-use crate::{Change, wire};
+use crate::{Change, Table, wire};
 
 /// Decodes a frame as each type of message that a peer could send.
 pub fn decode_peer_frame(frame: &[u8]) {
@@ -25,7 +25,11 @@ pub fn mark_format(store: &std::path::Path, format: u32) {
 
 /// Some sound frames, for the fuzzer to start from.
 pub fn peer_frames() -> Vec<Vec<u8>> {
-    let change = Change::new().expect("table", "key", Some(7)).put("table", "key", "value");
+    let change = Change::new().expect(Table::named("table"), "key", Some(7)).put(
+        Table::named("table"),
+        "key",
+        "value",
+    );
     let command = Command::Change { receipt: 1, change: change.into() };
     vec![
         wire::encode(&Request::Lead { task: Task::Write(command), pass_on: true }, Vec::new()),

@@ -5,7 +5,7 @@
 
 use serde::de::DeserializeOwned;
 use tallyproof_api::token::{FIRST_NAME, Token};
-use tallyproof_ledger::{LaterWrite, Replay};
+use tallyproof_ledger::{LaterWrite, Replay, Table};
 use tallyproof_registry::{AgentId, Amendment, Edit, PublicKey, RelayId};
 
 use crate::access::sensitive::{MARKS, SEARCHABLE};
@@ -14,30 +14,24 @@ use crate::fleet::edits::{Pending, Queued};
 use crate::fleet::history;
 use crate::fleet::keys::{self, Salted};
 use crate::fleet::registry::Numbered;
-use crate::lists::{LAST_CHANGE, LISTS};
-use crate::monitors::owners::NEWEST;
-use crate::monitors::stored::{
-    CHECKS, CLEARED, DEFINITIONS, EVENTS, EXCUSED, MATCHES, OUTBOX, STATES, WAIVED,
-};
 use crate::tables::{
-    self, AMENDMENTS, AUDIT, AuditEntry, BARS, CONTENT, CONTENT_BYTES, CONTENT_VERSION, HARDWARE,
-    INDICATOR_DEFINITIONS, INDICATOR_VERSION, INDICATORS, KEYS, OPERATOR, PENDING, QUARANTINE,
-    QUESTIONS, REPEATED, SESSIONS, SNAPSHOTS, STORE_LIST, TOKEN_NAMES, TOKEN_USES, TOKENS,
-    VOUCHER_KEYS, WARRANTS,
+    self, AMENDMENTS, AUDIT, AfterDamage, AuditEntry, BARS, HARDWARE, KEYS, OPERATOR, PENDING,
+    REPEATED, SESSIONS, SNAPSHOTS, TOKEN_USES, TOKENS,
 };
 
 const SETTINGS_CHANGE: &str = "settings.change";
 /// Well under the limit on one change.
 const MAX_RESTORED_BYTES: usize = 24 << 20;
 
-type NewRow = (&'static str, String, Vec<u8>);
+type NewRow = (Table, String, Vec<u8>);
 
 pub fn judge(write: &LaterWrite) -> Replay {
-    let is_of_a_version = write.beside.contains(AMENDMENTS);
-    match (write.table, write.value) {
+    let Some(declared) = tables::declared(write.table) else { return Replay::Never };
+    let is_of_a_version = write.beside.contains(AMENDMENTS.name());
+    match (declared.table, write.value) {
         (TOKENS, _) if ends_sooner(write) => Replay::Always,
         (SESSIONS, None) | (BARS, Some(_)) | (MARKS, Some(b"true")) => Replay::Always,
-        (SEARCHABLE, None) if write.beside.contains(MARKS) => Replay::Along,
+        (SEARCHABLE, None) if write.beside.contains(MARKS.name()) => Replay::Along,
         (SEARCHABLE, None) => Replay::Always,
         (KEYS, row) if read::<Salted>(row).is_some() => Replay::Always,
         (AMENDMENTS, row) => read(row).map_or(Replay::Never, |it| version(write, it)),
@@ -47,39 +41,37 @@ pub fn judge(write: &LaterWrite) -> Replay {
         (AUDIT, row) if !is_of_a_version => {
             read(row).and_then(audited_removal).unwrap_or(Replay::Along)
         }
-        // Nothing may be opened again without what closed it.
-        (TOKENS | SESSIONS | MARKS | SEARCHABLE, _) if write.may_be_undone => Replay::Never,
-        (AUDIT | QUESTIONS | QUARANTINE | STORE_LIST, _) => Replay::IfUnchanged,
-        // These make sense only with the other rows of their change.
-        _ if !write.is_logged => Replay::Never,
-        (TOKENS | TOKEN_NAMES | VOUCHER_KEYS | WARRANTS | SESSIONS | MARKS | SEARCHABLE, _)
-        | (DEFINITIONS | STATES | INDICATORS | INDICATOR_DEFINITIONS | INDICATOR_VERSION, _)
-        | (MATCHES | EXCUSED | CLEARED | WAIVED | CHECKS | EVENTS | OUTBOX, None) => {
-            Replay::IfUnchanged
-        }
-        (CONTENT | CONTENT_BYTES | LISTS, _) => Replay::IfUnchanged,
-        (table, _) if table == LAST_CHANGE.0 => Replay::IfUnchanged,
-        (CONTENT_VERSION, _) => Replay::Along,
-        (table, _) if table == NEWEST.0 => Replay::IfUnchanged,
-        _ => Replay::Never,
+        _ => as_declared(declared.after_damage, write),
     }
+}
+
+fn as_declared(fate: AfterDamage, write: &LaterWrite) -> Replay {
+    let is_made = match fate {
+        AfterDamage::Along => return Replay::Along,
+        AfterDamage::ByItself => true,
+        AfterDamage::WithItsChange => write.is_logged,
+        AfterDamage::Grant => write.is_logged && !write.may_be_undone,
+        AfterDamage::OnlyDeletions => write.is_logged && write.value.is_none(),
+        AfterDamage::OwnRule | AfterDamage::Dropped => false,
+    };
+    if is_made { Replay::IfUnchanged } else { Replay::Never }
 }
 
 /// Its line in the audit log, unless it is made good in another way.
 pub fn describe(write: &LaterWrite) -> Option<String> {
-    if write.table == PENDING && write.is_last {
+    if write.table == PENDING.name() && write.is_last {
         let Pending { by, action, subject, .. } = read(write.value)?;
         return removal_for(&action).is_none().then(|| format!("waiting: {by} {action} {subject}"));
     }
     let AuditEntry { at, by, action, subject } =
-        read(write.value.filter(|_| write.table == AUDIT))?;
-    let is_made = write.beside.contains(AMENDMENTS)
+        read(write.value.filter(|_| write.table == AUDIT.name()))?;
+    let is_made = write.beside.contains(AMENDMENTS.name())
         && (removal_for(&action).is_some() || action == SETTINGS_CHANGE);
     (!is_made && action != "session.begin").then(|| format!("{at} {by} {action} {subject}"))
 }
 
 fn newest_version(write: &LaterWrite) -> Option<u32> {
-    read((write.look_up)(AMENDMENTS, None).as_deref()).map(|newest: Numbered| newest.version)
+    read((write.look_up)(AMENDMENTS.name(), None).as_deref()).map(|newest: Numbered| newest.version)
 }
 
 fn is_a_spare_to_come(write: &LaterWrite) -> bool {
@@ -90,12 +82,12 @@ fn is_a_spare_to_come(write: &LaterWrite) -> bool {
 /// The rows of the versions between the ledger's newest and this one, from their spares.
 fn lost_before(write: &LaterWrite, amendment: &Amendment) -> Option<Vec<NewRow>> {
     let has_salt = |it: &Amendment| {
-        let salt = |key| (write.look_up)(KEYS, Some(&keys::row_key(&key)));
+        let salt = |key| (write.look_up)(KEYS.name(), Some(&keys::row_key(&key)));
         it.newest_fleet_key().is_none_or(|key| salt(key).is_some())
     };
     let (mut version, mut rows, mut bytes) = (newest_version(write)?, Vec::new(), 0);
     while !amendment.follows(version) {
-        let spare = (write.look_up)(SNAPSHOTS, Some(&history::spare_key(version)))?;
+        let spare = (write.look_up)(SNAPSHOTS.name(), Some(&history::spare_key(version)))?;
         let json = history::unpack_spare(&spare)?;
         bytes += json.len();
         let fits = |it: &Amendment| it.follows(version) && it.version < amendment.version;
@@ -206,7 +198,7 @@ mod tests {
             })
         };
         let judged = |present: Option<&[u8]>, new: &[u8], may_be_undone| {
-            let (table, key, value) = (TOKENS, Some("hash"), Some(new));
+            let (table, key, value) = (TOKENS.name(), Some("hash"), Some(new));
             let (is_logged, beside) = (true, &Default::default());
             let look_up = &|_: &str, _: Option<&str>| None;
             judge(&LaterWrite {

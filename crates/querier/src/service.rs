@@ -55,6 +55,7 @@ use crate::monitors::webhook::Webhooks;
 use crate::monitors::{delivery, outage};
 use crate::outbound::Outbound;
 use crate::overlay::{Findings, Overlay};
+use crate::tables::{AMENDMENTS, KEYS, SNAPSHOTS, TOKENS};
 
 /// The work here is light, and more threads would only wake each other.
 const API_THREADS: usize = 3;
@@ -389,13 +390,12 @@ pub fn ledger_config(config: &QuerierConfig) -> Result<tallyproof_ledger::Config
         numbered().map(|(id, peer)| (id, peer.ledger.clone())).collect(),
         PeerTls::from_secrets(&secrets[0], &secrets[1..]),
     );
-    let tables_of_answers =
-        &[crate::tables::AMENDMENTS, crate::tables::SNAPSHOTS, crate::tables::KEYS];
+    let tables_of_answers = const { &[AMENDMENTS.name(), SNAPSHOTS.name(), KEYS.name()] };
     let (judge, describe) = (crate::later_changes::judge, crate::later_changes::describe);
     Ok(tallyproof_ledger::Config {
         judge,
         describe,
-        tokens: crate::tables::TOKENS,
+        tokens: TOKENS.name(),
         tables_of_answers,
         ..settings
     })

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Revision, Row};
+use crate::{NodeId, Revision, Row, Table};
 
 /// The table that holds them: from a querier's number to `host:port`.
-pub const ADDRESSES: &str = "ledger.addresses";
+pub const ADDRESSES: Table = Table::named("ledger.addresses");
 
 /// Queriers also swap address books when they connect, since one with an old disk must find the others
 /// before it can read the table.

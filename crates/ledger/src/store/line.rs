@@ -15,9 +15,10 @@ use super::keys::{self, ENTRY};
 use super::rows::{REVISIONS, appended_by};
 use super::{Fault, Serial, View, decode, encode};
 use crate::consensus::{Command, Entry, LeaderId, LogId};
-use crate::{AUDIT, Change, Revision, Scan};
+use crate::{AUDIT, Change, Revision, Row, Scan, Table, Term};
 
-const TABLE: &str = "ledger.line";
+/// It gains a row whenever a term begins.
+pub const TERMS: Table = Table::named("ledger.line");
 /// How many of the newest marks are compared.
 const COMPARED: usize = 4096;
 
@@ -78,11 +79,11 @@ impl View {
     pub fn next_mark(&self, leader: LeaderId, is_fresh: bool) -> Change {
         let after = self.head.last_command.0.or(self.head.applied);
         Change::new()
-            .append(TABLE, encode(&Mark { random: rand::random(), leader, after, is_fresh }))
+            .append(TERMS, encode(&Mark { random: rand::random(), leader, after, is_fresh }))
     }
 
     pub fn line(&self) -> Result<Line, Fault> {
-        let rows = self.scan(TABLE, &Scan { reverse: true, limit: COMPARED, ..Scan::default() })?;
+        let rows = self.latest_marks()?;
         let from = rows.get(COMPARED - 1).map_or(0, |row| row.revision);
         let (applied, last_command) = (self.head.applied, self.head.last_command.0);
         let (mut marks, mut last) = (Vec::new(), applied);
@@ -126,8 +127,30 @@ impl View {
         })
     }
 
+    /// The latest, oldest first.
+    pub fn terms(&self) -> Result<Vec<Term>, Fault> {
+        let (mut terms, mut end) = (Vec::new(), self.head.applied);
+        for row in self.latest_marks()? {
+            let Mark { random, after, is_fresh, .. } = decode(&row.value)?;
+            let last = end.index().unwrap_or(0).max(row.revision);
+            terms.push(Term { id: random as u64, first: row.revision, last, is_fresh });
+            end = after;
+        }
+        terms.reverse();
+        Ok(terms)
+    }
+
+    fn latest_marks(&self) -> Result<Vec<Row>, Fault> {
+        self.scan(TERMS, &Scan { reverse: true, limit: COMPARED, ..Scan::default() })
+    }
+
+    /// That of the table's last change, or 0.
+    pub fn revision_of(&self, table: Table) -> Result<Revision, Fault> {
+        Ok(self.row(REVISIONS, table.name())?.map_or(0, |row| row.revision))
+    }
+
     pub fn last_in_tables(&self) -> Result<[Place; 2], Fault> {
-        let audited = self.row(REVISIONS, AUDIT)?.map_or(0, |row| row.revision);
+        let audited = self.revision_of(AUDIT)?;
         Ok([Place::Audited(audited), Place::Change(self.head.changes.saturating_sub(1))])
     }
 
@@ -184,7 +207,7 @@ impl View {
 
 fn mark_in(entry: &Entry) -> Option<Mark> {
     let EntryPayload::Normal(Command::Change { change, .. }) = &entry.payload else { return None };
-    decode(change.writes.first().filter(|write| write.table == TABLE)?.value.as_ref()?).ok()
+    decode(change.writes.first().filter(|write| write.table == TERMS.name())?.value.as_ref()?).ok()
 }
 
 impl Line {

@@ -4,7 +4,12 @@ use fjall::Readable;
 use serde::{Deserialize, Serialize};
 
 use super::{Fault, Head, Serial, Store, View, decode, encode, keys};
+use crate::Table;
 use crate::consensus::LogId;
+
+/// One row, with the origin of the last history that began with a backup. Unlike the lineage, it is
+/// in every copy of the store.
+const RESTORED: Table = Table::named("ledger.restored");
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Lineage {
@@ -20,6 +25,14 @@ impl View {
     pub fn lineage(&self) -> Result<Lineage, Fault> {
         let stored = self.snapshot.get(&self.log, keys::LINEAGE)?;
         stored.map_or(Ok(Lineage::Plain), |bytes| decode(&bytes))
+    }
+
+    pub fn restored(&self) -> Result<Option<u128>, Fault> {
+        // A store that an earlier release restored has no row.
+        if let Lineage::Forked { from_backup: true, .. } = self.lineage()? {
+            return Ok(self.head.origin);
+        }
+        self.row(RESTORED, "")?.map(|row| decode(&row.value)).transpose()
     }
 
     /// Whether a copy that broke off has left answers past the head.
@@ -39,8 +52,15 @@ impl Store {
         }
         let mut batch = self.database.batch();
         batch.insert(&self.log, keys::LINEAGE, encode(&lineage));
-        if origin.is_some() {
-            batch.insert(&self.state, keys::HEAD, encode(&Head { origin, ..self.view()?.head }));
+        if let Some(name) = origin {
+            let mut head = Head { origin, ..self.view()?.head };
+            if let Lineage::Forked { from_backup: true, at, .. } = lineage {
+                let row = (at.map_or(0, |it| it.index), encode(&name));
+                let key = keys::row(head.generation, RESTORED.name(), "");
+                batch.insert(&self.state, key, encode(&row));
+                head.rows_sum = Default::default();
+            }
+            batch.insert(&self.state, keys::HEAD, encode(&head));
         }
         batch.commit()?;
         self.sync()

@@ -44,7 +44,7 @@ pub use dropped::Held;
 pub use fault::Fault;
 pub use journal::{OldLog, Remains};
 pub use later::{Later, LaterChange};
-pub use line::{Line, Place};
+pub use line::{Line, Place, TERMS};
 pub use lineage::Lineage;
 pub use log::Log;
 pub use machine::{Machine, SnapshotData};

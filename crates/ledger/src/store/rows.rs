@@ -19,13 +19,13 @@ const RECEIPT_RING: &str = "ledger.receipt-ring";
 pub(super) const KEPT_RECEIPTS: u64 = 16_384;
 
 impl View {
-    pub fn row(&self, table: &str, key: &str) -> Result<Option<Row>, Fault> {
-        let stored = self.get(&keys::row(self.head.generation, table, key))?;
+    pub fn row(&self, table: impl AsRef<str>, key: &str) -> Result<Option<Row>, Fault> {
+        let stored = self.get(&keys::row(self.head.generation, table.as_ref(), key))?;
         Ok(stored.map(|(revision, value)| Row { key: key.into(), value, revision }))
     }
 
-    pub fn scan(&self, table: &str, scan: &Scan) -> Result<Vec<Row>, Fault> {
-        let stored_key = |key| keys::row(self.head.generation, table, key);
+    pub fn scan(&self, table: impl AsRef<str>, scan: &Scan) -> Result<Vec<Row>, Fault> {
+        let stored_key = |key| keys::row(self.head.generation, table.as_ref(), key);
         let mut start = stored_key(&scan.prefix);
         // No UTF-8 text holds the byte 0xff.
         let mut end = [&start[..], &[0xff]].concat();

@@ -117,7 +117,7 @@ impl Ruins {
         };
         // No two histories have one of these at the same revision.
         let mut shared = None;
-        for table in [RECEIPTS, AUDIT] {
+        for table in [RECEIPTS, AUDIT.name()] {
             let mut rows = Vec::from_iter(of(table).filter_map(|(key, row)| Some((row?, key))));
             rows.sort_unstable();
             for (row, key) in rows.into_iter().rev() {

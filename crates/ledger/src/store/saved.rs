@@ -1,9 +1,9 @@
 //! Which answers are known to be on three disks, where a commit shows only two.
 
 use super::{Fault, Serial, View};
-use crate::{Change, Revision};
+use crate::{Change, Revision, Table};
 
-const TABLE: &str = "ledger.copies";
+const TABLE: Table = Table::named("ledger.copies");
 /// In decimal. Every answer before this serial has been on three disks.
 const SAVED_END: &str = "saved_end";
 

@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use super::*;
 use crate::consensus::{Command, Entry, Outcome, Types, Vote};
 use crate::record::Packed;
-use crate::{Change, Changed, Record, Summary};
+use crate::{Change, Changed, Record, Summary, Table};
 
 struct Fresh;
 
@@ -67,9 +67,13 @@ fn apply(store: &Store, command: &Command) -> Outcome {
 #[test]
 fn a_change_that_is_proposed_twice_takes_effect_once() {
     let (_dir, store) = fresh();
-    let command =
-        Command::change(Change::new().expect("t", "k", None).put("t", "k", "v").append("log", "x"))
-            .unwrap();
+    let command = Command::change(
+        Change::new()
+            .expect(Table::named("t"), "k", None)
+            .put(Table::named("t"), "k", "v")
+            .append(Table::named("log"), "x"),
+    )
+    .unwrap();
     assert_eq!([(); 2].map(|()| apply(&store, &command)), [Outcome::Changed(Changed::Done(1)); 2]);
     assert_eq!(store.view().unwrap().scan("log", &Default::default()).unwrap().len(), 1);
 }
@@ -404,8 +408,8 @@ fn a_store_comes_back_exactly_or_not_at_all_whatever_the_damage() {
     for number in 0..120 {
         let (key, gone) = (random.random_range(0..40), random.random_range(0..40));
         let value = &evidence(number)[..random.random_range(0..2000)];
-        let change = Change::new().put("t", &key.to_string(), value.to_vec());
-        let change = Command::change(change.delete("t", &gone.to_string())).unwrap();
+        let change = Change::new().put(Table::named("t"), &key.to_string(), value.to_vec());
+        let change = Command::change(change.delete(Table::named("t"), &gone.to_string())).unwrap();
         for command in [save(number, &number.to_string()), change] {
             apply(&store, &command);
             (number < 60).then(|| apply(&peer, &command));
@@ -529,7 +533,7 @@ fn command_shows_after(command: Command, later: u64) -> bool {
     for index in [1, later] {
         let head = Head { changes: index - 1, ..new.view().unwrap().head };
         new.state.insert(keys::HEAD, encode(&head)).unwrap();
-        let command = Command::change(Change::new().put("t", "k", "later")).unwrap();
+        let command = Command::change(Change::new().put(Table::named("t"), "k", "later")).unwrap();
         let log_id = LogId::new(Vote::new(2, 1).leader_id, index);
         new.apply(&Entry { log_id, payload: EntryPayload::Normal(command) }).unwrap();
     }
@@ -545,7 +549,7 @@ fn command_shows_after(command: Command, later: u64) -> bool {
 
 #[test]
 fn an_audited_change_of_another_history_shows_for_ever_and_any_other_while_receipts_last() {
-    let change = || Change::new().put("t", "k", "v");
+    let change = || Change::new().put(Table::named("t"), "k", "v");
     assert!(shows_after(change().append(crate::AUDIT, "ann"), rows::KEPT_RECEIPTS + 1));
     assert!(shows_after(change(), rows::KEPT_RECEIPTS));
 }
@@ -560,6 +564,7 @@ fn an_answer_of_another_history_shows_for_ever_although_the_new_one_saves_none()
 #[test]
 #[should_panic(expected = "it passes for an old disk")]
 fn any_change_of_another_history_shows_for_ever() {
-    let shows = shows_after(Change::new().put("t", "k", "v"), rows::KEPT_RECEIPTS + 1);
+    let shows =
+        shows_after(Change::new().put(Table::named("t"), "k", "v"), rows::KEPT_RECEIPTS + 1);
     assert!(shows, "it passes for an old disk");
 }

@@ -14,14 +14,14 @@ use crate::rig::*;
 async fn an_empty_and_an_old_disk_refill_together_after_the_log_was_compacted() {
     let mut cluster = Cluster::new(5).await;
     cluster.save(1, 0..10).await;
-    cluster.at(1).change(Change::new().put("t", "gone", "1"), long_deadline()).await.unwrap();
+    cluster.at(1).change(Change::new().put(T, "gone", "1"), long_deadline()).await.unwrap();
     cluster.assert_all_hold(0..10).await;
     cluster.stop(&[2]).await;
     cluster.keep_disk(2);
     cluster.start(&[2]).await;
     cluster
         .at(1)
-        .change(Change::new().delete("t", "gone").put("t", "kept", "2"), long_deadline())
+        .change(Change::new().delete(T, "gone").put(T, "kept", "2"), long_deadline())
         .await
         .unwrap();
     cluster.save(1, 10..100).await;
@@ -30,11 +30,11 @@ async fn an_empty_and_an_old_disk_refill_together_after_the_log_was_compacted() 
     cluster.wipe(&[1]);
     cluster.put_back_kept_disk(2);
     cluster.start(&[1, 2]).await;
-    let watch = cluster.at(2).watch("t");
+    let watch = cluster.at(2).watch(T);
     cluster.save(3, 100..120).await;
     cluster.assert_all_hold(0..120).await;
     for id in [1, 2] {
-        let rows = cluster.at(id).scan("t", Scan::default()).unwrap();
+        let rows = cluster.at(id).scan(T, Scan::default()).unwrap();
         assert_eq!(rows.iter().map(|row| &row.key).collect::<Vec<_>>(), ["kept"]);
         assert_eq!(*watch.borrow(), rows[0].revision);
     }
@@ -143,7 +143,7 @@ async fn cluster_with_last_copies(damage: impl Fn(&Cluster)) -> Cluster {
     }
     cluster.stop(&[4, 5]).await;
     cluster.save(1, 2..30).await;
-    cluster.at(1).change(Change::new().put("t", "k", "v"), long_deadline()).await.unwrap();
+    cluster.at(1).change(Change::new().put(T, "k", "v"), long_deadline()).await.unwrap();
     cluster.stop(&[1, 2, 3]).await;
     cluster.wipe(&[1, 2]);
     damage(&cluster);
@@ -155,7 +155,7 @@ async fn cluster_with_last_copies(damage: impl Fn(&Cluster)) -> Cluster {
 async fn the_last_copies_of_an_answer_and_a_change_come_back_from_a_damaged_store() {
     let cluster = cluster_with_last_copies_in_a_damaged_log("id-0").await;
     cluster.assert_all_hold(0..30).await;
-    assert!(cluster.at(4).get("t", "k").unwrap().is_some());
+    assert!(cluster.at(4).get(T, "k").unwrap().is_some());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -193,7 +193,7 @@ async fn an_answer_that_is_lost_for_good_takes_no_other_answer_and_no_change_wit
         let found = ledger.evidence(&summary.id, long_deadline()).await.unwrap();
         assert!(found == Some(evidence).filter(|_| summary.id != "id-5"), "{}", summary.id);
     }
-    assert!(ledger.get("t", "k").unwrap().is_some());
+    assert!(ledger.get(T, "k").unwrap().is_some());
     assert_eq!(ledger.status().answers, 29);
     assert_eq!(ledger.history(HistoryFilter::default()).await.unwrap().items.len(), 29);
     assert_eq!(ledger.answers_from(5, 1).await.unwrap().answers[0].0, 6);
@@ -205,7 +205,7 @@ async fn a_lost_change_needs_an_operator_and_the_answers_after_it_come_back() {
     cluster.save(1, 0..1).await;
     cluster.assert_all_hold(0..1).await;
     cluster.stop(&[4, 5]).await;
-    cluster.at(3).change(Change::new().put("t", "revoked", ""), long_deadline()).await.unwrap();
+    cluster.at(3).change(Change::new().put(T, "revoked", ""), long_deadline()).await.unwrap();
     cluster.save(1, 1..30).await;
     cluster.stop(&[1, 2, 3]).await;
     cluster.wipe(&[1, 2]);
@@ -223,7 +223,7 @@ async fn a_lost_change_takes_no_later_change_with_it() {
     cluster.assert_all_hold(0..1).await;
     cluster.stop(&[4, 5]).await;
     for key in ["destroyed", "whole"] {
-        cluster.at(3).change(Change::new().put("t", key, ""), long_deadline()).await.unwrap();
+        cluster.at(3).change(Change::new().put(T, key, ""), long_deadline()).await.unwrap();
         cluster.at(3).sync(long_deadline()).await.unwrap();
     }
     cluster.stop(&[1, 2, 3]).await;
@@ -232,7 +232,7 @@ async fn a_lost_change_takes_no_later_change_with_it() {
     cluster.start(&cluster.ids()).await;
     accept_the_loss(&cluster).await;
     await_reading(&cluster.data_dir(3).join("kept-1")).await;
-    assert!(cluster.at(3).get("t", "whole").unwrap().is_some(), "a whole change was lost");
+    assert!(cluster.at(3).get(T, "whole").unwrap().is_some(), "a whole change was lost");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -242,7 +242,7 @@ async fn a_lost_change_takes_no_later_row_whose_log_entry_is_lost_too() {
     cluster.assert_all_hold(0..1).await;
     cluster.stop(&[2]).await;
     for key in ["destroyed", "only-a-row", "last"] {
-        cluster.at(3).change(Change::new().put("t", key, ""), long_deadline()).await.unwrap();
+        cluster.at(3).change(Change::new().put(T, key, ""), long_deadline()).await.unwrap();
         cluster.at(3).sync(long_deadline()).await.unwrap();
     }
     cluster.stop(&[1, 3]).await;
@@ -253,8 +253,8 @@ async fn a_lost_change_takes_no_later_row_whose_log_entry_is_lost_too() {
     await_reason(cluster.at(3), "kept-1").await;
     fs::rename(cluster.data_dir(3).join("damaged"), cluster.data_dir(3).join("kept-1")).unwrap();
     await_reading(&cluster.data_dir(3).join("kept-1")).await;
-    assert!(cluster.at(3).get("t", "last").unwrap().is_some());
-    assert!(cluster.at(3).get("t", "only-a-row").unwrap().is_some(), "a whole row was lost");
+    assert!(cluster.at(3).get(T, "last").unwrap().is_some());
+    assert!(cluster.at(3).get(T, "only-a-row").unwrap().is_some(), "a whole row was lost");
 }
 
 /// Revocations, and rows that build on each other unseen.
@@ -277,27 +277,22 @@ async fn after_a_lost_change_removals_win_and_other_changes_need_their_condition
         if let Changed::Done(revision) = changed { Some(revision) } else { None }
     };
     let put = |table, key, value: &'static str| Change::new().put(table, key, value);
-    let tokens =
-        ["ann", "bob", "cy"].iter().fold(Change::new(), |all, it| all.put("tokens", it, ""));
+    let tokens = ["ann", "bob", "cy"].iter().fold(Change::new(), |all, it| all.put(TOKENS, it, ""));
     let old = make(&cluster, tokens).await;
     cluster.assert_all_hold(0..0).await;
     cluster.stop(&[4, 5]).await;
-    let lost = make(&cluster, put("t", "destroyed", "").put("tokens", "ann", "rotated")).await;
-    let revoke = put("tokens", "ann", "revoked").expect("tokens", "ann", lost);
-    make(&cluster, revoke.put("t", "beside", "").append("audit", "ann")).await;
-    make(&cluster, put("t", "dependent", "").expect("tokens", "cy", old).put("chain", "2", ""))
-        .await;
-    make(&cluster, Change::new().delete("tokens", "bob").put("chain", "3", "")).await;
-    let first = make(&cluster, put("t", "twice", "1").expect("tokens", "cy", old)).await;
-    make(&cluster, put("t", "twice", "2").expect("t", "twice", first)).await;
-    make(&cluster, put("tokens", "eve", "before a gap")).await;
-    make(&cluster, put("tokens", "cy", "revoked").append("audit", "only in the log")).await;
+    let lost = make(&cluster, put(T, "destroyed", "").put(TOKENS, "ann", "rotated")).await;
+    let revoke = put(TOKENS, "ann", "revoked").expect(TOKENS, "ann", lost);
+    make(&cluster, revoke.put(T, "beside", "").append(AUDIT, "ann")).await;
+    make(&cluster, put(T, "dependent", "").expect(TOKENS, "cy", old).put(CHAIN, "2", "")).await;
+    make(&cluster, Change::new().delete(TOKENS, "bob").put(CHAIN, "3", "")).await;
+    let first = make(&cluster, put(T, "twice", "1").expect(TOKENS, "cy", old)).await;
+    make(&cluster, put(T, "twice", "2").expect(T, "twice", first)).await;
+    make(&cluster, put(TOKENS, "eve", "before a gap")).await;
+    make(&cluster, put(TOKENS, "cy", "revoked").append(AUDIT, "only in the log")).await;
     // It would be made now, if its refusal were forgotten.
-    assert_eq!(
-        make(&cluster, put("tokens", "dan", "revoked").expect("t", "twice", old)).await,
-        None
-    );
-    make(&cluster, put("t", "last", "").put("tokens", "fay", "new")).await;
+    assert_eq!(make(&cluster, put(TOKENS, "dan", "revoked").expect(T, "twice", old)).await, None);
+    make(&cluster, put(T, "last", "").put(TOKENS, "fay", "new")).await;
     cluster.stop(&[1, 2, 3]).await;
     cluster.wipe(&[1, 2]);
     damage_every_copy(&cluster, "destroyed");
@@ -311,9 +306,9 @@ async fn after_a_lost_change_removals_win_and_other_changes_need_their_condition
         let rows = cluster.at(4).scan(table, Scan::default()).unwrap().into_iter();
         Vec::from_iter(rows.map(|it| format!("{}={}", it.key, it.value.escape_ascii())))
     };
-    assert_eq!(rows("tokens"), ["ann=revoked", "cy=revoked", "fay=new"]);
-    assert_eq!(rows("t"), ["last=", "twice=2"]);
-    assert_eq!((rows("chain").len(), rows("audit").len()), (0, 2));
+    assert_eq!(rows(TOKENS), ["ann=revoked", "cy=revoked", "fay=new"]);
+    assert_eq!(rows(T), ["last=", "twice=2"]);
+    assert_eq!((rows(CHAIN).len(), rows(AUDIT).len()), (0, 2));
 }
 
 /// Querier 3 alone has a destroyed change and these later ones, and waits for an operator. Queriers
@@ -323,10 +318,10 @@ async fn cluster_with_later_changes(
     edit: fn(Config) -> Config,
 ) -> Cluster {
     let mut cluster = Cluster::new(5).await;
-    cluster.at(3).change(Change::new().put("tokens", "ann", ""), long_deadline()).await.unwrap();
+    cluster.at(3).change(Change::new().put(TOKENS, "ann", ""), long_deadline()).await.unwrap();
     cluster.assert_all_hold(0..0).await;
     cluster.cuts.separate(&[1, 2, 3], &[4, 5]);
-    for change in [Change::new().put("t", "destroyed", "")].into_iter().chain(later) {
+    for change in [Change::new().put(T, "destroyed", "")].into_iter().chain(later) {
         cluster.at(3).change(change, long_deadline()).await.unwrap();
         cluster.at(3).sync(long_deadline()).await.unwrap();
     }
@@ -341,13 +336,13 @@ async fn cluster_with_later_changes(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_querier_is_ready_before_a_later_revocation_is_back() {
-    let others = (0..40).map(|number| Change::new().put("t", &number.to_string(), ""));
-    let revoke = Change::new().put("tokens", "ann", "revoked");
+    let others = (0..40).map(|number| Change::new().put(T, &number.to_string(), ""));
+    let revoke = Change::new().put(TOKENS, "ann", "revoked");
     let cluster = cluster_with_later_changes(others.chain([revoke]), with_judge).await;
     fs::rename(cluster.data_dir(3).join("damaged"), cluster.data_dir(3).join("kept-1")).unwrap();
     let at_readiness = async |ledger: Ledger| {
         tokio::time::timeout_at(long_deadline().into(), ledger.ready()).await.unwrap();
-        ledger.get("tokens", "ann").unwrap().unwrap().value
+        ledger.get(TOKENS, "ann").unwrap().unwrap().value
     };
     assert_eq!(join_all(cluster.running().into_values().map(at_readiness)).await, ["revoked"; 5]);
 }
@@ -357,13 +352,13 @@ async fn a_replay_that_is_cut_short_holds_all_up_and_then_makes_each_change_once
     let put = |table, key, value: &'static str| Change::new().put(table, key, value);
     let later = [
         // It is made only in part, and the next undoes it.
-        put("tokens", "ann", "revoked").put("chain", "2", "").append("audit", "first"),
-        put("tokens", "ann", "restored").append("audit", "second"),
-        put("chain", "3", "").append("audit", "third"),
+        put(TOKENS, "ann", "revoked").put(CHAIN, "2", "").append(AUDIT, "first"),
+        put(TOKENS, "ann", "restored").append(AUDIT, "second"),
+        put(CHAIN, "3", "").append(AUDIT, "third"),
     ];
     let described = |config| {
         let describe = |write: &LaterWrite| {
-            (write.table == AUDIT).then(|| write.value.unwrap().escape_ascii().to_string())
+            (write.table == AUDIT.name()).then(|| write.value.unwrap().escape_ascii().to_string())
         };
         Config { describe, ..with_judge(config) }
     };
@@ -386,14 +381,14 @@ async fn a_replay_that_is_cut_short_holds_all_up_and_then_makes_each_change_once
     fs::remove_dir(kept.join("changes-to-make-by-hand.new")).unwrap();
     cluster.start_with(&[3], described).await;
     cluster.ready().await;
-    assert_eq!(cluster.at(4).get("tokens", "ann").unwrap().unwrap().value, "restored");
+    assert_eq!(cluster.at(4).get(TOKENS, "ann").unwrap().unwrap().value, "restored");
     assert_eq!(audit(&cluster), 2);
     let left = fs::read_to_string(kept.join("changes-to-make-by-hand")).unwrap();
     assert_eq!(left, "first (in part)\nthird\n");
 }
 
 fn revocation() -> Change {
-    Change::new().put("tokens", "ann", "revoked").append(AUDIT, "ann")
+    Change::new().put(TOKENS, "ann", "revoked").append(AUDIT, "ann")
 }
 
 /// Accepts the loss, but the kept store lacks its journal as yet. Returns where that is, and belongs.
@@ -414,7 +409,7 @@ async fn changes_are_not_repeated_from_a_store_that_is_still_being_copied_in() {
     let [journal, place] = keep_without_the_journal(&cluster).await;
     fs::rename(journal, place).unwrap();
     cluster.ready().await;
-    assert_eq!(cluster.at(4).get("tokens", "ann").unwrap().unwrap().value, "revoked");
+    assert_eq!(cluster.at(4).get(TOKENS, "ann").unwrap().unwrap().value, "revoked");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -433,7 +428,7 @@ async fn changes_are_repeated_from_a_store_whose_note_has_no_digest() {
     fs::write(damaged.join("changes-to-repeat"), &note[..note.len() - 33]).unwrap();
     fs::rename(&damaged, damaged.with_file_name("kept-1")).unwrap();
     cluster.ready().await;
-    assert_eq!(cluster.at(4).get("tokens", "ann").unwrap().unwrap().value, "revoked");
+    assert_eq!(cluster.at(4).get(TOKENS, "ann").unwrap().unwrap().value, "revoked");
 }
 
 /// Querier 3 is lost before it has repeated anything, and is replaced. Returns its kept store.
@@ -459,21 +454,21 @@ async fn a_store_that_turns_up_late_builds_on_no_row_that_it_never_saw() {
         };
         Config { judge, ..config }
     };
-    let later = [Change::new().put("chain", "2", ""), revocation()];
+    let later = [Change::new().put(CHAIN, "2", ""), revocation()];
     let mut cluster = cluster_with_later_changes(later, judged).await;
     let found = replace_the_holder(&mut cluster).await;
-    cluster.at(1).change(Change::new().put("chain", "1", ""), long_deadline()).await.unwrap();
+    cluster.at(1).change(Change::new().put(CHAIN, "1", ""), long_deadline()).await.unwrap();
     let kept = cluster.data_dir(1).join("kept-1");
     fs::rename(found, &kept).unwrap();
     let left = kept.join("changes-to-make-by-hand");
     eventually("they are repeated", || left.exists().then_some(())).await;
-    assert_eq!(cluster.at(1).get("tokens", "ann").unwrap().unwrap().value, "revoked");
-    assert!(cluster.at(1).get("chain", "2").unwrap().is_none(), "it built on another's row");
+    assert_eq!(cluster.at(1).get(TOKENS, "ann").unwrap().unwrap().value, "revoked");
+    assert!(cluster.at(1).get(CHAIN, "2").unwrap().is_none(), "it built on another's row");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn two_holders_of_a_damaged_store_make_each_change_once() {
-    let put = |number: u8| Change::new().put("t", "k", number.to_string()).append(AUDIT, "");
+    let put = |number: u8| Change::new().put(T, "k", number.to_string()).append(AUDIT, "");
     let mut cluster = cluster_with_later_changes((0..12).map(put), with_judge).await;
     cluster.stop(&[2]).await;
     let kept = [2, 3].map(|id| cluster.data_dir(id).join("kept-1"));
@@ -482,14 +477,14 @@ async fn two_holders_of_a_damaged_store_make_each_change_once() {
     fs::rename(cluster.data_dir(3).join("damaged"), &kept[1]).unwrap();
     join_all(kept.iter().map(|it| await_reading(it))).await;
     cluster.ready().await;
-    assert_eq!(cluster.at(4).get("t", "k").unwrap().unwrap().value, "11");
+    assert_eq!(cluster.at(4).get(T, "k").unwrap().unwrap().value, "11");
     assert_eq!(cluster.at(4).scan(AUDIT, Scan::default()).unwrap().len(), 12);
 }
 
 /// One knows the change by its entry in the log, and the other only by its rows.
 #[tokio::test(flavor = "multi_thread")]
 async fn so_do_two_whose_damage_differs() {
-    let later = Change::new().put("tokens", "ann", "revoked").append(AUDIT, "only a row");
+    let later = Change::new().put(TOKENS, "ann", "revoked").append(AUDIT, "only a row");
     let cluster = cluster_with_later_changes([later], with_judge).await;
     let (damaged, other) = (cluster.data_dir(3).join("damaged"), cluster.dir.path().join("other"));
     copy_dir(&damaged, &other);
@@ -502,7 +497,7 @@ async fn so_do_two_whose_damage_differs() {
         eventually("its changes are repeated", is_done).await;
     }
     cluster.at(4).sync(long_deadline()).await.unwrap();
-    assert_eq!(cluster.at(4).get("tokens", "ann").unwrap().unwrap().value, "revoked");
+    assert_eq!(cluster.at(4).get(TOKENS, "ann").unwrap().unwrap().value, "revoked");
     let entries = cluster.at(4).scan(AUDIT, Scan::default()).unwrap();
     assert!(entries.len() < 2, "it is in the audit log twice");
     assert_eq!(entries.len(), 1);
@@ -518,7 +513,7 @@ async fn no_answer_expires_before_a_longer_retention_is_back() {
     cluster.operator().set_retention(Some(HOUR)).await.unwrap();
     cluster.at(2).sync(long_deadline()).await.unwrap();
     cluster.stop(&[2]).await;
-    cluster.at(3).change(Change::new().put("t", "destroyed", ""), long_deadline()).await.unwrap();
+    cluster.at(3).change(Change::new().put(T, "destroyed", ""), long_deadline()).await.unwrap();
     cluster.at(3).sync(long_deadline()).await.unwrap();
     cluster.at(1).sync(long_deadline()).await.unwrap();
     cluster.operator().set_retention(Some(24 * HOUR)).await.unwrap();
@@ -538,7 +533,7 @@ async fn no_answer_expires_before_a_longer_retention_is_back() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_answer_gets_the_rows_of_its_kept_store_that_are_copied_in_after_it() {
     let (mut other, mut cluster) = (Cluster::new(3).await, Cluster::stopped(3));
-    other.at(3).change(Change::new().put("t", "its-row", ""), long_deadline()).await.unwrap();
+    other.at(3).change(Change::new().put(T, "its-row", ""), long_deadline()).await.unwrap();
     other.at(3).sync(long_deadline()).await.unwrap();
     other.save(3, 0..1).await;
     other.assert_all_hold(0..1).await;
@@ -610,7 +605,7 @@ async fn a_damaged_disk_and_an_empty_one_need_no_operator_if_the_third_has_more(
     let mut cluster = Cluster::new(3).await;
     cluster.save(1, 0..2).await;
     cluster.stop(&[3]).await;
-    cluster.at(1).change(Change::new().put("t", "k", "v"), long_deadline()).await.unwrap();
+    cluster.at(1).change(Change::new().put(T, "k", "v"), long_deadline()).await.unwrap();
     cluster.stop(&[1, 2]).await;
     cluster.wipe(&[2]);
     scribble(&cluster.data_dir(3).join("ledger/keyspaces/1/current"), 12);
@@ -800,14 +795,14 @@ async fn a_read_of_a_table_gives_up_on_a_disk_that_hangs() {
     let (ledger, (done, outcome)) = (cluster.at(1).clone(), std::sync::mpsc::channel());
     cluster.at(1).while_rows_hang(|| {
         // Only the first may wait.
-        std::thread::spawn(move || done.send((0..100).all(|_| ledger.get("t", "k").is_err())));
+        std::thread::spawn(move || done.send((0..100).all(|_| ledger.get(T, "k").is_err())));
         assert!(
             outcome.recv_timeout(Duration::from_secs(4)) == Ok(true),
             "a hung read holds its thread"
         );
         assert!(!cluster.at(1).status().ready);
     });
-    eventually("it reads again", || cluster.at(1).get("t", "k").ok()).await;
+    eventually("it reads again", || cluster.at(1).get(T, "k").ok()).await;
     eventually("it is ready again", || cluster.at(1).status().ready.then_some(())).await;
 }
 
@@ -815,10 +810,10 @@ async fn a_read_of_a_table_gives_up_on_a_disk_that_hangs() {
 async fn a_leader_that_hangs_while_it_applies_an_entry_is_replaced() {
     let cluster = Cluster::new(5).await;
     let leader = cluster.leader().await;
-    let (other, watch) = (cluster.all_but(&[leader])[0], cluster.at(leader).watch("t"));
+    let (other, watch) = (cluster.all_but(&[leader])[0], cluster.at(leader).watch(T));
     // Applying a change tells the table's watchers, and so waits for this one as for a disk.
     let _hung = watch.borrow();
-    cluster.at(other).change(Change::new().put("t", "k", "v"), long_deadline()).await.unwrap();
+    cluster.at(other).change(Change::new().put(T, "k", "v"), long_deadline()).await.unwrap();
     cluster.save(other, 0..1).await;
 }
 
@@ -837,7 +832,7 @@ async fn flush_and_lose_the_journal_of_3(cluster: &mut Cluster) {
 async fn a_querier_that_has_lost_its_journal_holds_what_the_others_do() {
     let whole_log = |config| Config { kept_log_entries: 512, ..config };
     let put = async |cluster: &Cluster, value: &'static str| {
-        cluster.at(3).change(Change::new().put("t", "ann", value), long_deadline()).await.unwrap();
+        cluster.at(3).change(Change::new().put(T, "ann", value), long_deadline()).await.unwrap();
     };
     let mut cluster = Cluster::stopped(3);
     cluster.start_with(&[1, 2, 3], whole_log).await;
@@ -851,7 +846,7 @@ async fn a_querier_that_has_lost_its_journal_holds_what_the_others_do() {
     put(&cluster, "revoked").await;
     cluster.save(1, 30..70).await;
     cluster.assert_all_hold(0..70).await;
-    let rows = cluster.at(3).scan("t", Scan::default()).unwrap();
+    let rows = cluster.at(3).scan(T, Scan::default()).unwrap();
     assert_eq!(rows[0].value, "revoked", "an old row has come back");
 }
 
@@ -864,7 +859,7 @@ async fn a_last_copy_of_a_change_comes_back_from_a_store_that_has_lost_its_journ
     [1, 2].into_iter().for_each(|id| cluster.keep_disk(id));
     cluster.start(&[1, 2]).await;
     cluster.ready().await;
-    cluster.at(3).change(Change::new().put("t", "revoked", ""), long_deadline()).await.unwrap();
+    cluster.at(3).change(Change::new().put(T, "revoked", ""), long_deadline()).await.unwrap();
     cluster.save(1, 1..3).await;
     cluster.assert_all_hold(0..3).await;
     flush_and_lose_the_journal_of_3(&mut cluster).await;
@@ -873,6 +868,6 @@ async fn a_last_copy_of_a_change_comes_back_from_a_store_that_has_lost_its_journ
     cluster.start(&[1, 2, 3]).await;
     cluster.ready().await;
     cluster.at(1).sync(long_deadline()).await.unwrap();
-    assert!(cluster.at(1).get("t", "revoked").unwrap().is_some(), "a whole change was lost");
+    assert!(cluster.at(1).get(T, "revoked").unwrap().is_some(), "a whole change was lost");
     cluster.assert_all_hold(0..3).await;
 }

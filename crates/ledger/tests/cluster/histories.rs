@@ -61,7 +61,7 @@ async fn a_rollback_that_left_no_marks_shows_in_the_answers() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rollback_that_left_no_marks_shows_in_the_log() {
     let change = async |it: &Cluster| {
-        it.at(1).change(Change::new().put("t", "k", "v"), long_deadline()).await.unwrap();
+        it.at(1).change(Change::new().put(T, "k", "v"), long_deadline()).await.unwrap();
     };
     assert_it_stays_out(rolled_back(without_marks, change).await, 1).await;
 }
@@ -69,7 +69,7 @@ async fn a_rollback_that_left_no_marks_shows_in_the_log() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rollback_that_left_no_marks_shows_in_a_change_that_the_logs_have_dropped() {
     let change = async |it: &Cluster| {
-        it.at(1).change(Change::new().put("t", "k", "v"), long_deadline()).await.unwrap();
+        it.at(1).change(Change::new().put(T, "k", "v"), long_deadline()).await.unwrap();
     };
     assert_it_stays_out(rolled_back(without_marks, change).await, 80).await;
 }

@@ -15,11 +15,8 @@ use crate::rig::*;
 async fn a_backup_restores_into_a_new_cluster_of_another_size() {
     let old = Cluster::new(3).await;
     old.save(1, 0..30).await;
-    let changed = old
-        .at(1)
-        .change(Change::new().put("tokens", "ann", "hash"), long_deadline())
-        .await
-        .unwrap();
+    let changed =
+        old.at(1).change(Change::new().put(TOKENS, "ann", "hash"), long_deadline()).await.unwrap();
     old.operator().replace(2, &old.addresses[&2]).await.unwrap();
     let backup = old.dir.path().join("backup");
     assert_eq!(old.operator().backup(&backup).await.unwrap(), 30);
@@ -35,7 +32,7 @@ async fn a_backup_restores_into_a_new_cluster_of_another_size() {
     new.start(&new.ids()).await;
     new.save(1, 30..31).await;
     new.assert_all_hold(0..31).await;
-    assert_eq!(Changed::Done(new.at(5).get("tokens", "ann").unwrap().unwrap().revision), changed);
+    assert_eq!(Changed::Done(new.at(5).get(TOKENS, "ann").unwrap().unwrap().revision), changed);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -14,6 +14,10 @@ use tempfile::TempDir;
 /// The timeout for events that must happen. It is generous, since the machine may be busy.
 const TIMEOUT: Duration = Duration::from_secs(60);
 
+pub const T: Table = Table::named("t");
+pub const TOKENS: Table = Table::named("tokens");
+pub const CHAIN: Table = Table::named("chain");
+
 pub fn long_deadline() -> Instant {
     Instant::now() + TIMEOUT
 }

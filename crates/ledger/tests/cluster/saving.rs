@@ -98,13 +98,13 @@ async fn no_answer_is_shown_by_a_querier_whose_tables_are_older() {
     let leader = cluster.leader().await;
     let cut_off = leader % 5 + 1;
     cluster.cuts.separate(&[cut_off], &[leader]);
-    let revocation = Change::new().put("t", "k", "revoked");
+    let revocation = Change::new().put(T, "k", "revoked");
     cluster.at(leader).change(revocation, long_deadline()).await.unwrap();
     cluster.save(leader, 0..1).await;
     let ledger = cluster.at(cut_off);
     assert!(ledger.answer("id-0", long_deadline()).await.unwrap().is_some());
     // It catches up if the lead happens to move.
-    let knows = || ledger.get("t", "k").unwrap().is_some();
+    let knows = || ledger.get(T, "k").unwrap().is_some();
     assert!(ledger.answer_to_show("id-0", briefly()).await.is_err() || knows());
     assert!(ledger.evidence_to_show("id-0", briefly()).await.is_err() || knows());
     cluster.cuts.heal();
@@ -117,7 +117,7 @@ async fn three_queriers_save_only_while_all_three_are_up() {
     cluster.save(1, 0..2).await;
     cluster.stop(&[3]).await;
     assert!(cluster.at(1).save(record(2), briefly()).await.is_err());
-    assert!(cluster.at(1).change(Change::new().put("t", "k", "v"), long_deadline()).await.is_ok());
+    assert!(cluster.at(1).change(Change::new().put(T, "k", "v"), long_deadline()).await.is_ok());
     cluster.start(&[3]).await;
     cluster.save(1, 2..3).await;
     cluster.assert_all_hold(0..3).await;

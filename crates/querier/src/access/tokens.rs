@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use jiff::{SignedDuration, Timestamp};
 use tallyproof_api::enrolment::{Voucher, Warrant};
 use tallyproof_api::token::{self, FIRST_NAME, Role, Token};
-use tallyproof_ledger::{Change, Ledger, Revision};
+use tallyproof_ledger::{Change, Ledger, Revision, Table};
 use tokio::sync::Semaphore;
 
 use crate::deadlines::ledger_deadline;
@@ -187,7 +187,7 @@ impl TokenStore {
 
     fn look_up(
         &self,
-        table: &str,
+        table: Table,
         hash: &str,
     ) -> Result<Option<(Token, Option<Revision>)>, Refusal> {
         match self.ledger.get(table, hash)? {
@@ -355,7 +355,7 @@ fn with_voucher_key(change: Change, secret: &str) -> Change {
     change.put(VOUCHER_KEYS, &voucher_key(secret), tables::encode(&token::hash(secret)))
 }
 
-fn row_of(secret: &str) -> (&'static str, String) {
+fn row_of(secret: &str) -> (Table, String) {
     (if token::is_session(secret) { SESSIONS } else { TOKENS }, token::hash(secret))
 }
 

@@ -15,7 +15,7 @@ use std::time::Duration;
 use miniz_oxide::deflate::compress_to_vec_zlib;
 use miniz_oxide::inflate::decompress_to_vec_zlib;
 use serde::{Deserialize, Serialize};
-use tallyproof_ledger::{Change, Changed, KeptRows, Ledger, Revision, Row, Scan};
+use tallyproof_ledger::{Change, Changed, KeptRows, Ledger, Revision, Row, Scan, Table};
 use tallyproof_registry::{Amendment, Bytes, Registry};
 
 use super::keys;
@@ -73,10 +73,11 @@ pub fn replay(ledger: &Ledger, mut registry: Arc<Registry>) -> Result<Arc<Regist
 
 /// The newest version that the rows of a kept store lead to, from the fleet's `first`.
 pub fn of_kept(rows: &KeptRows, first: Registry) -> Option<Registry> {
-    let row = |table: &str, key: &str| rows.get(&(table.into(), key.into())).map(|it| &it[..]);
+    let row =
+        |table: Table, key: &str| rows.get(&(table.name().into(), key.into())).map(|it| &it[..]);
     let head = row(AMENDMENTS, HEAD).and_then(|head| serde_json::from_slice::<Head>(head).ok());
     let mut snapshots = BTreeMap::<u32, Vec<u8>>::new();
-    for ((_, name), piece) in rows.iter().filter(|((table, _), _)| table == SNAPSHOTS) {
+    for ((_, name), piece) in rows.iter().filter(|((table, _), _)| table == SNAPSHOTS.name()) {
         let Some(version) = version_of_piece(name) else { continue };
         let bytes = snapshots.entry(version).or_default();
         // Nothing is added after a piece that is missing.
@@ -349,25 +350,25 @@ mod tests {
             let (amendment, before) = (registry.amendment(&edits), registry.version);
             let json = tables::encode(&amendment);
             rows.insert(
-                (SNAPSHOTS.into(), spare_key(before)),
+                (SNAPSHOTS.name().into(), spare_key(before)),
                 compress_to_vec_zlib(&json, 1).into(),
             );
-            rows.insert((AMENDMENTS.into(), key_after(before)), json.into());
+            rows.insert((AMENDMENTS.name().into(), key_after(before)), json.into());
             registry.amend(amendment);
             if round % 3 == 0 {
                 let (version, bytes) = (registry.version, registry.to_bytes());
                 rows.retain(|(table, key), _| {
-                    table == SNAPSHOTS && !is_unused(key, previous, version)
+                    table == SNAPSHOTS.name() && !is_unused(key, previous, version)
                 });
                 for (number, piece) in bytes.chunks(PIECE_BYTES).enumerate() {
                     rows.insert(
-                        (SNAPSHOTS.into(), piece_key(version, number)),
+                        (SNAPSHOTS.name().into(), piece_key(version, number)),
                         piece.to_vec().into(),
                     );
                 }
                 let head =
                     Head { version, bytes: bytes.len(), hash: Bytes(blake3::hash(&bytes).into()) };
-                rows.insert((AMENDMENTS.into(), HEAD.into()), tables::encode(&head).into());
+                rows.insert((AMENDMENTS.name().into(), HEAD.into()), tables::encode(&head).into());
                 previous = Some(version);
             }
         }

@@ -25,7 +25,8 @@ impl Fleet {
             Ok::<_, Refusal>((history::of_kept(&rows, first).filter(|_| !rows.is_empty()), rows))
         })
         .await?;
-        let salt = |key: &str| serde_json::from_slice(rows.get(&(KEYS.into(), key.into()))?).ok();
+        let salt =
+            |key: &str| serde_json::from_slice(rows.get(&(KEYS.name().into(), key.into()))?).ok();
         let kept = registry.map(|registry| KeptRegistry {
             key: self.files.secrets_from(|key| Ok(salt(key)), &registry).ok().map(|it| it.in_force),
             registry: Arc::new(registry),

@@ -6,7 +6,7 @@
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tallyproof_api::lists::{NewList, PublishedList, contents};
-use tallyproof_ledger::{Change, Changed, Ledger};
+use tallyproof_ledger::{Change, Changed, Ledger, Table};
 use tallyproof_protocol::content::{ContentId, id_of};
 use tallyproof_question::list::{self, Encoded, List, ListKind};
 use tokio::sync::Mutex;
@@ -14,13 +14,12 @@ use tokio::sync::Mutex;
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::refusal::Refusal;
+use crate::tables::LISTS;
 use crate::{callers, content, tables};
 
-/// By the list's name.
-pub const LISTS: &str = "lists";
 /// One row, which every change to a list expects and replaces, since lists share the room on hosts,
 /// and may share their entries.
-pub const LAST_CHANGE: (&str, &str) = ("list-changes", "last");
+const LAST_CHANGE: (Table, &str) = (tables::LIST_CHANGES, "last");
 const MAX_DESCRIPTION_BYTES: usize = 1000;
 /// One change wins each race, and each querier makes one at a time.
 const ATTEMPTS: usize = 20;

@@ -7,9 +7,8 @@ use tallyproof_ledger::{Change, Ledger, Row, Scan};
 use utoipa::ToSchema;
 
 use crate::refusal::Refusal;
-use crate::tables;
+use crate::tables::{self, EVENT_LOG};
 
-pub const EVENT_LOG: &str = "monitor-event-log";
 const KEPT_FOR: SignedDuration = SignedDuration::from_hours(30 * 24);
 /// How many of the oldest rows each new event looks at.
 const PRUNED_TOGETHER: usize = 16;

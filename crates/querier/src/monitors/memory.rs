@@ -5,7 +5,7 @@
 
 use jiff::Timestamp;
 use tallyproof_api::monitor::Check;
-use tallyproof_ledger::{Change, Ledger};
+use tallyproof_ledger::{Change, Ledger, Table};
 use tallyproof_sketch::{AgentSet, Answer, HostSets, Sample, Verdict};
 
 use super::clearing::{Clearing, excused_from, still_excused};
@@ -113,7 +113,7 @@ impl Memory {
         }
     }
 
-    fn rows(&self) -> [(&'static str, &Option<AgentSet>); 4] {
+    fn rows(&self) -> [(Table, &Option<AgentSet>); 4] {
         [
             (MATCHES, &self.matches),
             (EXCUSED, &self.excused),

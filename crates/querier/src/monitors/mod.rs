@@ -32,7 +32,7 @@ use serde::de::DeserializeOwned;
 use tallyproof_api::monitor::{DeliveryState, Excuse, Monitor, MonitorHistory, NewMonitor};
 use tallyproof_api::period;
 use tallyproof_api::token::{Role, Token};
-use tallyproof_ledger::{Change, Ledger, Scan};
+use tallyproof_ledger::{Change, Ledger, Scan, Table};
 use tallyproof_question::Question;
 
 use self::stored::{
@@ -192,7 +192,7 @@ async fn change(
 
 fn newest<T: DeserializeOwned>(
     ledger: &Ledger,
-    table: &str,
+    table: Table,
     name: &str,
     limit: usize,
 ) -> Result<Vec<T>, Refusal> {
@@ -200,7 +200,7 @@ fn newest<T: DeserializeOwned>(
     ledger.scan(table, scan)?.iter().map(tables::decode).collect()
 }
 
-fn clear(ledger: &Ledger, change: Change, table: &str, name: &str) -> Result<Change, Refusal> {
+fn clear(ledger: &Ledger, change: Change, table: Table, name: &str) -> Result<Change, Refusal> {
     let rows = ledger.scan(table, rows_of(name))?;
     Ok(rows.iter().fold(change, |change, row| change.delete(table, &row.key)))
 }

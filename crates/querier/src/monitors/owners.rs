@@ -2,7 +2,7 @@
 
 use tallyproof_api::monitor::NewMonitor;
 use tallyproof_api::token::{Role, Token};
-use tallyproof_ledger::{Change, Ledger};
+use tallyproof_ledger::{Change, Ledger, Table};
 
 use super::stored::{DEFINITIONS, Definition};
 use crate::access::sign_on;
@@ -12,7 +12,7 @@ use crate::tables;
 
 /// One row, which every new monitor expects and replaces, so that racing requests cannot each take
 /// the last place.
-pub const NEWEST: (&str, &str) = ("monitor-quota", "newest");
+const NEWEST: (Table, &str) = (tables::MONITOR_QUOTA, "newest");
 
 const MAX_MONITORS: usize = 200;
 /// The last places, which only admins can fill.

@@ -14,22 +14,9 @@ use super::state::State;
 use crate::deadlines::ledger_deadline;
 use crate::refusal::Refusal;
 use crate::tables;
-
-/// A [`Definition`] by name.
-pub const DEFINITIONS: &str = "monitors";
-/// A [`State`] by name.
-pub const STATES: &str = "monitor-states";
-/// The sets of a [`Memory`](super::memory::Memory) by name. A row changes only together with that
-/// monitor's state.
-pub const MATCHES: &str = "monitor-matches";
-pub const EXCUSED: &str = "monitor-excused";
-pub const CLEARED: &str = "monitor-cleared";
-pub const WAIVED: &str = "monitor-waived";
-/// Checks and events are keyed by [`numbered`].
-pub const CHECKS: &str = "monitor-checks";
-pub const EVENTS: &str = "monitor-events";
-/// An empty row under the key of each event that has yet to be delivered.
-pub const OUTBOX: &str = "monitor-outbox";
+pub use crate::tables::{
+    CHECKS, CLEARED, DEFINITIONS, EVENTS, EXCUSED, MATCHES, OUTBOX, STATES, WAIVED,
+};
 
 /// The checks kept for each monitor. At one check a minute that is a day.
 pub const KEPT_CHECKS: u64 = 1440;

@@ -14,10 +14,8 @@ use tallyproof_registry::AgentEntry;
 
 use crate::deadlines::ledger_deadline;
 use crate::refusal::Refusal;
-use crate::tables::{self, INDICATORS};
+use crate::tables::{self, FINDINGS as REPORTS, FINDINGS_REQUESTS as REQUESTS, INDICATORS};
 
-const REQUESTS: &str = "findings-requests";
-const REPORTS: &str = "findings";
 /// The parts of facts that a report holds, as expressions that read them.
 pub const FACTS: [&str; 4] = ["indicators", "indicator_scans", "signatures", "signature_files"];
 

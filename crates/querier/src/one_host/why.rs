@@ -12,9 +12,8 @@ use tallyproof_registry::{AgentEntry, PublicKey};
 
 use crate::deadlines::ledger_deadline;
 use crate::refusal::Refusal;
-use crate::tables;
+use crate::tables::{self, WHY_REQUESTS as REQUESTS};
 
-const REQUESTS: &str = "why-requests";
 /// Far longer than an analyst waits, since the queriers' clocks may differ.
 const KEPT_FOR: SignedDuration = SignedDuration::from_mins(5);
 const MOST_CLEARED_AT_ONCE: usize = 16;

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tallyproof_api::stream::Stream;
 use tallyproof_api::token::Token;
-use tallyproof_ledger::{Ledger, Row, Scan};
+use tallyproof_ledger::{Ledger, Row, Scan, Table};
 use tallyproof_sketch::Answer;
 use utoipa::ToSchema;
 
@@ -21,9 +21,9 @@ pub use self::cursor::Cursor;
 use crate::access::sensitive::{self, Hidden};
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
-use crate::monitors::event_log::{EVENT_LOG, LoggedEvent};
+use crate::monitors::event_log::LoggedEvent;
 use crate::refusal::Refusal;
-use crate::tables::{self, AUDIT, AuditEntry};
+use crate::tables::{self, AUDIT, AuditEntry, EVENT_LOG};
 
 pub enum Start {
     Oldest,
@@ -117,7 +117,7 @@ struct Answered {
 fn rows<T: DeserializeOwned>(
     ledger: &Ledger,
     stream: Stream,
-    table: &str,
+    table: Table,
     start: Start,
     limit: usize,
     content: impl Fn(T) -> (Timestamp, Content),

@@ -2,7 +2,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use rustix::process::Signal;
-use tallyproof_ledger::{Change, Ledger, Operator, Scan};
+use tallyproof_ledger::{Change, Ledger, Operator, Scan, Table};
 use tallyproof_querier::config::QuerierConfig;
 use tallyproof_registry::{AgentId, Edit, Registry, SecretKey};
 
@@ -19,7 +19,7 @@ fn amendments(rig: &Rig, versions: usize) -> (Change, Registry) {
         edits.extend((n > 0).then(|| Edit::RemoveAgent(AgentId(registry.agents.len() as u32 - 1))));
         let amendment = registry.amendment(&edits);
         let row = serde_json::to_vec(&amendment).unwrap();
-        change = change.put("amendments", &format!("{:010}", amendment.version), row);
+        change = change.put(Table::named("amendments"), &format!("{:010}", amendment.version), row);
         registry.amend(amendment);
     }
     (change, registry)
@@ -107,7 +107,8 @@ fn nothing_is_compacted_while_changes_are_coming_back_from_a_damaged_store() {
     runtime.block_on(ledger.change(change, Instant::now() + Duration::from_secs(90))).unwrap();
     // The leader looks every 2 s.
     thread::sleep(Duration::from_secs(5));
-    let rows = ledger.scan("amendments", Scan { limit: 300, ..Scan::default() }).unwrap();
+    let rows =
+        ledger.scan(Table::named("amendments"), Scan { limit: 300, ..Scan::default() }).unwrap();
     assert_eq!(rows.len(), 300, "they were compacted");
 
     runtime.block_on(ledger.shutdown());

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tallyproof_api::client::Client;
-use tallyproof_ledger::{Change, Ledger};
+use tallyproof_ledger::{Change, Ledger, Table};
 use tallyproof_querier::config::QuerierConfig;
 
 use crate::rig::{QUESTION, Rig, eventually};
@@ -140,8 +140,8 @@ fn forget_matches(rig: &mut Rig) {
     let ledger = Ledger::open(tallyproof_querier::ledger_config(&config).unwrap());
     let ledger = runtime.block_on(ledger).unwrap();
     eventually("the matches are deleted", || {
-        let tables = ["monitor-matches", "monitor-excused", "monitor-cleared"];
-        let change = tables.iter().fold(Change::new(), |change, table| change.delete(table, "m"));
+        let tables = ["monitor-matches", "monitor-excused", "monitor-cleared"].map(Table::named);
+        let change = tables.iter().fold(Change::new(), |change, &table| change.delete(table, "m"));
         runtime.block_on(ledger.change(change, Instant::now() + Duration::from_secs(2))).is_ok()
     });
     runtime.block_on(ledger.shutdown());

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tallyproof_api::token::{self, Role, Token};
-use tallyproof_ledger::{Change, Ledger};
+use tallyproof_ledger::{Change, Ledger, Table};
 use tallyproof_querier::config::QuerierConfig;
 
 use crate::restore::{ledger, lose_keepsakes, restart_from_backup};
@@ -296,7 +296,8 @@ fn begin_session(rig: &mut Rig) -> String {
     let secret = token::generate_session();
     let session = serde_json::to_vec(&Token::new("person:ann".into(), Role::Admin)).unwrap();
     eventually("the session is saved", || {
-        let change = Change::new().put("sessions", &token::hash(&secret), session.clone());
+        let change =
+            Change::new().put(Table::named("sessions"), &token::hash(&secret), session.clone());
         runtime.block_on(ledger.change(change, Instant::now() + Duration::from_secs(2))).is_ok()
     });
     runtime.block_on(ledger.shutdown());

@@ -223,7 +223,7 @@ mod tests {
     #[tokio::test(flavor = "multi_thread")]
     async fn records_share_changes_and_the_first_for_an_answer_stands_until_that_is_gone() {
         let directory = tempfile::tempdir().unwrap();
-        let first = Change::new().put("any", "row", "");
+        let first = Change::new().put(tables::QUESTIONS, "row", "");
         let ledger = tables::tests::lone_ledger(directory.path(), first).await;
         let count = |table| ledger.scan(table, Scan::default()).unwrap().len();
         let writers = [(); 2].map(|()| Rows::new(ledger.clone()));

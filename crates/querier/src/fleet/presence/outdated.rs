@@ -11,9 +11,8 @@ use tallyproof_sketch::{AgentSet, Answer, HostSets, Status};
 
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
+use crate::tables::OUTDATED;
 
-/// An empty row by the agent's ID.
-const OUTDATED: &str = "outdated-agents";
 const LEAST_PAUSE: Duration = Duration::from_secs(1);
 /// Reading a row for every host takes at most a twentieth of the time.
 const PAUSE_PER_READING: u32 = 20;

@@ -18,17 +18,12 @@ use super::mark::Mark;
 use crate::blocking::run_blocking;
 use crate::fleet::registry::Fleet;
 use crate::refusal::Refusal;
-use crate::tables::{
-    AMENDMENTS, BARS, MARKS, SEARCHABLE, TOKEN_NAMES, TOKEN_USES, TOKENS, VOUCHER_KEYS, WARRANTS,
-};
+use crate::tables::{self, AMENDMENTS, BARS, InRestore, MARKS, TOKENS};
 
 /// How many relays hold one. Each fetches it whole at every change.
 pub(super) const KEEPERS: usize = 16;
 /// The most enrolments, moves and revocations of hosts in one.
 const MAX_CHANGES: usize = 16_384;
-/// The tables that say who may get in, and see what. A keepsake has all their rows.
-const TABLES: [&str; 8] =
-    [TOKENS, TOKEN_NAMES, TOKEN_USES, VOUCHER_KEYS, WARRANTS, BARS, MARKS, SEARCHABLE];
 const LOOK_AT_LEAST_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Serialize, Deserialize)]
@@ -71,9 +66,9 @@ pub fn keepers(registry: &Registry) -> impl Iterator<Item = RelayId> {
 impl Contents {
     fn gather(ledger: &Ledger, registry: &Registry) -> Result<Self, Refusal> {
         let mut rows = Vec::new();
-        for table in TABLES {
+        for table in tables::with_fate(InRestore::Kept) {
             rows.extend(ledger.scan(table, Scan::default())?.into_iter().map(|row| KeptRow {
-                table: table.into(),
+                table: table.name().into(),
                 value: String::from_utf8_lossy(&row.value).into(),
                 key: row.key,
                 revision: row.revision,
@@ -172,7 +167,9 @@ impl Keepsakes {
             [TOKENS, BARS, MARKS, AMENDMENTS].map(|table| ledger.watch(table));
         let mut made_from = None;
         loop {
-            let revisions = TABLES.map(|table| *ledger.watch(table).borrow());
+            let revisions = Vec::from_iter(
+                tables::with_fate(InRestore::Kept).map(|table| *ledger.watch(table).borrow()),
+            );
             let registry = fleet.current().await;
             let sources = Some((registry.version, revisions));
             if !matches!(Mark::read(&ledger), Ok(None)) {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tallyproof_api::restore::{Keepsake, Stage, Unfinished};
 use tallyproof_api::token::Token;
-use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan};
+use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan, Table};
 use tallyproof_registry::{Edit, Registry, RelayId};
 
 use super::keepsake::{Contents, KeptHost, KeptRow, keepers};
@@ -19,8 +19,7 @@ use crate::fleet::registry::Fleet;
 use crate::fleet::turned_away::Applicant;
 use crate::refusal::Refusal;
 use crate::tables::{
-    self, BARS, KEEPSAKES, LAST_TOUCHES, MARKS, OPERATOR, PENDING, RESTORES, SEARCHABLE, SESSIONS,
-    TOKENS,
+    self, BARS, KEEPSAKES, LAST_TOUCHES, MARKS, OPERATOR, PENDING, RESTORES, SEARCHABLE, TOKENS,
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -73,7 +72,7 @@ impl Recovery {
         let mut change = tables::audited(OPERATOR, "ledger.restore", "from a backup")
             .expect(RESTORES, &history, None)
             .put(RESTORES, &history, "");
-        for table in [SESSIONS, KEEPSAKES, LAST_TOUCHES] {
+        for table in tables::with_fate(tables::InRestore::Emptied) {
             change = self.emptying(change, table)?;
         }
         let mut mark = Mark::new(self.fleet.current().await.version);
@@ -235,8 +234,9 @@ impl Recovery {
     fn with_rows(&self, mut change: Change, kept: &Contents) -> Result<Change, Refusal> {
         let restored = last_restore(&self.ledger)?;
         let (searchable, rows): (Vec<_>, _) =
-            kept.rows.iter().partition(|it| it.table == SEARCHABLE);
+            kept.rows.iter().partition(|it| it.table == SEARCHABLE.name());
         for KeptRow { table, key, value, revision } in rows {
+            let Some(table) = tables::declared(table).map(|it| it.table) else { continue };
             let held = self.ledger.get(table, key)?;
             let value = match &held {
                 None => Some(value.clone().into_bytes()),
@@ -265,7 +265,7 @@ impl Recovery {
     fn removing(&self, mut change: Change, registry: &Registry, kept: &Contents) -> Change {
         let bar = |change: Change, it: Barred| change.put(BARS, &it.row_key(), tables::encode(&0));
         // A key that an earlier restore forgot, and then barred, may be enrolled in this backup.
-        let bars = kept.rows.iter().filter(|it| it.table == BARS);
+        let bars = kept.rows.iter().filter(|it| it.table == BARS.name());
         let barred = bars.filter_map(|it| Barred::key_in(&it.key));
         let revoked = kept.hosts.iter().filter(|it| it.until.is_some()).map(|it| it.key);
         for key in revoked.chain(barred) {
@@ -332,7 +332,7 @@ impl Recovery {
         self.emptying(self.emptying(Mark::end(change), KEEPSAKES)?, LAST_TOUCHES)
     }
 
-    fn emptying(&self, change: Change, table: &str) -> Result<Change, Refusal> {
+    fn emptying(&self, change: Change, table: Table) -> Result<Change, Refusal> {
         let rows = self.ledger.scan(table, Scan::default())?;
         Ok(rows.iter().fold(change, |change, row| change.delete(table, &row.key)))
     }

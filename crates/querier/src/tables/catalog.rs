@@ -1,0 +1,152 @@
+//! Every table, with what becomes of it in a restore and after damage. Neither has a default.
+
+use tallyproof_ledger::Table;
+
+use super::fate::AfterDamage::*;
+use super::fate::InRestore::*;
+use super::fate::{Declared, InRestore};
+
+macro_rules! tables {
+    ($($(#[$doc:meta])* $constant:ident = $name:expr, $in_restore:expr, $after_damage:expr;)*) => {
+        $(
+            $(#[$doc])*
+            #[expect(clippy::disallowed_methods, reason = "this is where tables are declared")]
+            pub const $constant: Table = Table::named($name);
+        )*
+
+        pub const DECLARED: &[Declared] = &[$(
+            Declared { table: $constant, in_restore: $in_restore, after_damage: $after_damage },
+        )*];
+    };
+}
+
+/// `None` for a table of another release.
+pub fn declared(name: &str) -> Option<&'static Declared> {
+    DECLARED.iter().find(|it| it.table.name() == name)
+}
+
+pub fn with_fate(in_restore: InRestore) -> impl Iterator<Item = Table> {
+    DECLARED.iter().filter(move |it| it.in_restore == in_restore).map(|it| it.table)
+}
+
+tables! {
+    /// By the hash of the token.
+    TOKENS = "tokens", Kept, Grant;
+    /// From a token's name to its newest hash. A name is never used twice, so `asked_by` means one token.
+    TOKEN_NAMES = "token-names", Kept, WithItsChange;
+    /// From the key that signs a token's vouchers to the token's hash.
+    VOUCHER_KEYS = "voucher-keys", Kept, WithItsChange;
+    /// From the same key to the warrants that hosts which enrol with the token are given.
+    WARRANTS = "warrants", Kept, WithItsChange;
+    /// By the host's key. See [`crate::fleet::turned_away`].
+    TURNED_AWAY = "turned-away", Lost, Dropped;
+    /// The hosts that an admin has expired, by their key. See [`crate::fleet::presence::dormant`].
+    DORMANT = "dormant", Lost, Dropped;
+    /// One row, with what the audit log says of earlier expiries. See [`crate::fleet::expired`].
+    EXPIRED = "expired", Relearned, Dropped;
+    /// By the token's name. See [`crate::fleet::token_uses`].
+    TOKEN_USES = "token-uses", Kept, OwnRule;
+    /// How each store looked, packed, by the quarter of an hour. See [`crate::fleet::opening`].
+    OPEN_STORES = "open-stores", Relearned, Dropped;
+    /// By the relay's ID, while a restore is unfinished, when it was last in touch with the lost ledger.
+    LAST_TOUCHES = "restore-last-touches", Emptied, Dropped;
+    /// By path, whether a fact is sensitive. A row is `false` only to override one of the defaults.
+    MARKS = "sensitive-facts", Kept, Grant;
+    /// The sensitive paths that any analyst's `where` may read.
+    SEARCHABLE = "searchable-facts", Kept, Grant;
+    /// By the holiday's name.
+    HOLIDAYS = "holidays", Lost, Dropped;
+    /// One packed row with the imported stores and their subnets, and one with their hours.
+    STORE_LIST = "store-list", Lost, ByItself;
+    /// From a machine's fingerprint to its key, and back. See [`crate::fleet::hardware`].
+    HARDWARE = "hardware", Lost, OwnRule;
+    /// Each agent's version and platform, as text, by its ID.
+    BUILDS = "agent-builds", Relearned, Dropped;
+    /// By the hash of the session's secret.
+    SESSIONS = "sessions", Emptied, Grant;
+    /// By the relay's name.
+    QUARANTINE = "quarantine", Lost, ByItself;
+    /// By the question's name.
+    QUESTIONS = "questions", Lost, ByItself;
+    /// The registry's changes since its last snapshot. See [`crate::fleet::history`].
+    AMENDMENTS = "amendments", Remade, OwnRule;
+    /// The registry's last snapshot, in pieces.
+    SNAPSHOTS = "registry-snapshots", Remade, OwnRule;
+    /// Edits that are waiting for the next version, by what they are about.
+    PENDING = "pending-edits", Remade, OwnRule;
+    /// The salt of each fleet key that is accepted, by its public half. See [`crate::fleet::keys`].
+    KEYS = "keys", Remade, OwnRule;
+    /// The `HOST:PORT` of each relay that is given by name. See [`crate::fleet::relay_addresses`].
+    DNS_NAMES = "relay-dns-names", Relearned, Dropped;
+    /// By the relay's name, the registry version above which a certificate is newer than its address.
+    RELAY_MOVES = "relay-moves", Relearned, Dropped;
+    /// Names and keys that were revoked while the registry lacked them. See [`crate::fleet::bars`].
+    BARS = "bars", Kept, OwnRule;
+    /// The last two periods' batches of check-ins, in the order of writing. These rows are packed.
+    CHECK_INS = "check-in-batches", Relearned, Dropped;
+    /// One packed row, with the state of every host that is silent without notice.
+    SILENCES = "silences", Relearned, Dropped;
+    /// What is remembered of each recent question's matches, packed, by the hash of its text.
+    EARLIER_MATCHES = "earlier-matches", Lost, Dropped;
+    /// The same for the questions that a full memory has pushed out, by the day of that and the hash.
+    PUSHED_OUT = "pushed-out-matches", Lost, Dropped;
+    /// Each answer's late record, as packed JSON, by the answer's ID. See [`crate::asking::late`].
+    LATE_RECORDS = "late-records", Lost, Dropped;
+    /// Which of those were saved together, in the order of writing.
+    LATE_BATCHES = "late-batches", Lost, Dropped;
+    /// Batches of notices of switching off and on, in the order of writing. These rows are postcard.
+    NOTICES = "notices", Relearned, Dropped;
+    /// One row, with the time until which notices from before the last outage are set aside.
+    SETTLING = "settling", Relearned, Dropped;
+    /// Clones' reports of themselves, by their key and run. See [`crate::fleet::clones`].
+    CLONES = "clones", Lost, Dropped;
+    /// One packed row, with the agents that are silent until it is known whether they are clones.
+    NEWCOMERS = "newcomers", Relearned, Dropped;
+    /// Indicators and their definitions, both by the indicator's name.
+    INDICATORS = "indicators", Lost, WithItsChange;
+    INDICATOR_DEFINITIONS = "indicator-definitions", Lost, WithItsChange;
+    /// One row, which every change to an indicator expects and replaces, so that such changes are
+    /// serialised.
+    INDICATOR_VERSION = "indicator-version", Lost, WithItsChange;
+    /// The items that every host is handed, and their bytes, both by their hash. See [`crate::content`].
+    CONTENT = "content", Lost, WithItsChange;
+    CONTENT_BYTES = "content-bytes", Lost, WithItsChange;
+    /// One row, which every change to those replaces. Its revision is their version.
+    CONTENT_VERSION = "content-version", Lost, Along;
+    /// An empty row for each restore of the whole ledger, by the ID of the history that it began.
+    RESTORES = "restores", Remade, Dropped;
+    /// One row, while a restored ledger may lack hosts and revocations. See [`crate::fleet::restore`].
+    RESTORE_MARK = "restore-mark", Remade, Dropped;
+    /// The sealed keepsakes that relays have returned meanwhile, by the relay's ID.
+    KEEPSAKES = "keepsakes", Emptied, Dropped;
+    AUDIT = tallyproof_ledger::AUDIT.name(), Lost, ByItself;
+    /// By the list's name.
+    LISTS = "lists", Lost, WithItsChange;
+    /// One row, which every change to a list expects and replaces.
+    LIST_CHANGES = "list-changes", Lost, WithItsChange;
+    /// Each monitor's definition, by its name. See [`crate::monitors::stored`].
+    DEFINITIONS = "monitors", Lost, WithItsChange;
+    /// Each monitor's state, by its name.
+    STATES = "monitor-states", Lost, WithItsChange;
+    /// The sets of hosts that a monitor remembers, by its name. A row changes only together with
+    /// that monitor's state.
+    MATCHES = "monitor-matches", Lost, OnlyDeletions;
+    EXCUSED = "monitor-excused", Lost, OnlyDeletions;
+    CLEARED = "monitor-cleared", Lost, OnlyDeletions;
+    WAIVED = "monitor-waived", Lost, OnlyDeletions;
+    /// A monitor's checks and events, by its name and their number.
+    CHECKS = "monitor-checks", Lost, OnlyDeletions;
+    EVENTS = "monitor-events", Lost, OnlyDeletions;
+    /// An empty row under the key of each event that has yet to be delivered.
+    OUTBOX = "monitor-outbox", Lost, OnlyDeletions;
+    /// Every monitor's events, in the order of writing.
+    EVENT_LOG = "monitor-event-log", Lost, Dropped;
+    /// One row, which every new monitor expects and replaces.
+    MONITOR_QUOTA = "monitor-quota", Lost, WithItsChange;
+    /// What analysts are asking of one host, and its replies. See [`crate::one_host`].
+    WHY_REQUESTS = "why-requests", Relearned, Dropped;
+    FINDINGS_REQUESTS = "findings-requests", Relearned, Dropped;
+    FINDINGS = "findings", Relearned, Dropped;
+    /// An empty row for each agent whose datagrams are of another version, by its ID.
+    OUTDATED = "outdated-agents", Relearned, Dropped;
+}
