@@ -180,6 +180,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [uneven-lab](uneven-lab.md) | An uplink for each store, with one queue and shared outages | The old protocol overfilled DSL queues until they dropped 56%. |
 | [simulator](simulator.md) | Seeded faults on virtual time, with real signatures | At first 92 of 200 seeds failed. The first 10,000 now pass, and later ones found six more faults. |
 | [timing-core](timing-core.md) | One estimator, retry rule, controller and closing rule | Not shipped: better on the uneven fleet, slower on the uniform one, and as poor under bursts. |
+| [draft-of-0.3.0](draft-of-0.3.0.md) | That core, with takeover, hunts and exact groups | Not shipped: it failed CI, and missed nearly every target. |
 | [scoreboard](scoreboard.md) | Fixed scenes on fresh seeds, with prices for computing, and one judge | It found two faults of `23f36eb5`. Near saturation it is kinder than real sockets. |
 | [checking](checking.md) | Recording first, and judging afterwards | It caught a querier that was weakened on purpose, within 75 faults. |
 | [judging-counts](judging-counts.md) | Holding every count against the truth | `bench` had passed exact counts that lacked 9 of 80. |

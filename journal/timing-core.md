@@ -1,6 +1,6 @@
 # A new timing core, which has yet to ship
 
-**The new core wins most of the simulator's hard scenes, and is better on the uneven fleet at full size. It is slower on the uniform one, and some tests still fail.** So the old one stays for now. [This patch](../experiments/patches/timing-core.patch.gz), against `ee83b30c`, has the new one, with its page of rules.
+**The new core wins most of the simulator's hard scenes, and is better on the uneven fleet at full size. It is slower on the uniform one, and some tests still fail.** So the old one stays for now. [The draft of 0.3.0](draft-of-0.3.0.md) has a later form of the new one, with its page of rules.
 
 ## The problem
 
