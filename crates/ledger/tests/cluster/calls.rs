@@ -1,9 +1,10 @@
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use tallyproof_ledger::*;
 use tokio::sync::{Barrier, Notify};
 use tokio::task::JoinHandle;
@@ -210,33 +211,56 @@ async fn a_call_fails_when_the_leader_falls_silent_with_its_connections_open() {
     cluster.at(leader).watch_leader().wait_for(|now| *now != Some(leader)).await.unwrap();
 }
 
+/// Opens this many endless calls at one leader, and returns that and their caller. On a busy machine
+/// a lease can lapse meanwhile, which rightly fails a call that is opening, or moves the lead.
+async fn open_calls(
+    cluster: &Cluster,
+    wanted: usize,
+) -> (NodeId, NodeId, Vec<JoinHandle<Result<Bytes, CallError>>>) {
+    let (tell, starts) = std::sync::mpsc::channel();
+    for (id, ledger) in cluster.running() {
+        let tell = tell.clone();
+        ledger.serve_calls(move |request| {
+            _ = tell.send((request, id));
+            std::future::pending()
+        });
+    }
+    let (mut leader, mut follower) = roles(cluster).await;
+    let (mut calls, mut served_by) = (HashMap::<Bytes, JoinHandle<_>>::new(), HashMap::new());
+    let mut requests = (0_u32..).map(|it| Bytes::from(it.to_string()));
+    eventually("all calls run at one leader", || {
+        served_by.extend(starts.try_iter());
+        let leader_now = cluster.at(follower).status().leader?;
+        if leader_now != leader {
+            calls.drain().for_each(|(_, call)| call.abort());
+            (leader, follower) = (leader_now, cluster.all_but(&[leader_now])[0]);
+        }
+        let strays = calls.iter().filter(|it| served_by.get(it.0).is_some_and(|&id| id != leader));
+        strays.for_each(|(_, call)| call.abort());
+        calls.retain(|_, call| !call.is_finished());
+        let running = calls.keys().filter(|it| served_by.get(*it) == Some(&leader)).count();
+        // They begin ten at a time, since all their handshakes at once can cost the leader its place.
+        for request in requests.by_ref().take(wanted.min(running + 10).saturating_sub(calls.len()))
+        {
+            let (caller, sent) = (cluster.at(follower).clone(), request.clone());
+            let call = async move { caller.call_leader(sent, long_deadline()).await };
+            calls.insert(request, tokio::spawn(call));
+        }
+        (running == wanted).then_some(())
+    })
+    .await;
+    (leader, follower, calls.into_values().collect())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn many_open_calls_end_once_a_silent_leader_has_a_successor() {
-    const CALLS: usize = 300;
     let cluster = Cluster::new(5).await;
-    let (leader, follower) = roles(&cluster).await;
-    let started = Arc::new(AtomicUsize::new(0));
-    cluster.at(leader).serve_calls({
-        let started = started.clone();
-        move |_| {
-            started.fetch_add(1, SeqCst);
-            std::future::pending()
-        }
-    });
-    // They begin ten at a time, since all their handshakes at once can cost the leader its place.
-    let call = async |number: usize| {
-        let is_due = || (started.load(SeqCst) + 10 > number).then_some(());
-        eventually("the earlier calls run", is_due).await;
-        cluster.at(follower).call_leader(Bytes::new(), long_deadline()).await
-    };
-    let freeze = async {
-        eventually("all calls run", || (started.load(SeqCst) == CALLS).then_some(())).await;
-        cluster.cuts.separate(&[leader], &cluster.all_but(&[leader]));
-        let mut seen = cluster.at(follower).watch_leader();
-        seen.wait_for(|now| now.is_some_and(|id| id != leader)).await.unwrap();
-        Instant::now()
-    };
-    let (results, elected) = tokio::join!(join_all((0..CALLS).map(call)), freeze);
+    let (leader, follower, calls) = open_calls(&cluster, 300).await;
+    cluster.cuts.separate(&[leader], &cluster.all_but(&[leader]));
+    let mut seen = cluster.at(follower).watch_leader();
+    seen.wait_for(|now| now.is_some_and(|id| id != leader)).await.unwrap();
+    let elected = Instant::now();
+    let results = try_join_all(calls).await.unwrap();
     assert!(results.iter().all(|result| matches!(result, Err(CallError::Lost(_)))));
     // The allowance for a busy leader would be half a minute.
     assert!(elected.elapsed() < Duration::from_secs(10));
