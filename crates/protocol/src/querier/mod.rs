@@ -446,7 +446,8 @@ impl Querier {
             Collected::new(asked, sampled, Arc::clone(&sweep.receipts), self.earlier.clone());
         (collected.complete, collected.was_interrupted) = (complete, sweep.is_cut_short);
         collected.waited_for = waited_for;
-        collected.direct_path = sweep.direct.account(now, query, &sweep.receipts, &self.paths);
+        collected.direct_path =
+            sweep.account_for_direct(now, query, &self.paths, &self.fleet.last_heard);
         let unsigned = if complete { withheld.len() } else { query.unsigned_matches() };
         // The hosts that have filled the direct path's bound count, wherever they are.
         let is_spared =
@@ -546,7 +547,7 @@ impl Querier {
         let sweep =
             self.sweeps.iter_mut().chain(&mut self.closed).find(|it| it.signed.id() == id)?;
         sweep.receipts.topology.direct_key(agent).filter(|it| it.verifies(frame))?;
-        sweep.take_direct(now, agent, &message, &mut self.paths)?;
+        sweep.take_direct(now, agent, &message, &mut self.paths, &mut self.fleet)?;
         self.events.extend(sweep.close_records(now));
         Some(())
     }

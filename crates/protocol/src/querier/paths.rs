@@ -35,6 +35,9 @@ const HOSTS_PER_TRIP: usize = 15;
 /// At 20% loss, this many knocks in a row are lost about once in 400,000.
 const LOST_WHEN_CLOSED: u32 = 8;
 
+/// A host that knocks this often in a row without having had a reply is probably not getting them.
+const KNOCKS_WHEN_ONE_WAY: u8 = 3;
+
 pub struct Paths {
     /// By agent ID.
     hosts: Vec<Option<Path>>,
@@ -55,11 +58,29 @@ struct Path {
     contact: Contact,
     /// `None` until the host has said that replies reach it.
     round_trip_ms: Option<u16>,
-    /// `None` if the contact was saved by an earlier run.
+    /// How many knocks in a row have not said so.
+    unanswered: u8,
+    /// `None` if the contact is from an earlier run, or from another querier.
     knocked_at: Option<Time>,
+    /// When it first knocked from this address.
+    known_since: Time,
     /// How many times the address has changed. Each spoils all earlier cookies.
     changes: u16,
     misses: u8,
+}
+
+impl Path {
+    fn to(contact: Contact) -> Self {
+        Self {
+            contact,
+            round_trip_ms: None,
+            unanswered: 0,
+            knocked_at: None,
+            known_since: Time::NEVER,
+            changes: 0,
+            misses: 0,
+        }
+    }
 }
 
 /// How a host's direct path to one querier stands.
@@ -94,16 +115,18 @@ impl Paths {
         };
         let (contact, secret) = (Contact { address, segment }, self.secret);
         let known = self.of(agent).map(|it| it.contact);
-        let new = Path { contact, round_trip_ms, knocked_at: Some(now), changes: 0, misses: 0 };
+        let new = Path { round_trip_ms, knocked_at: Some(now), ..Path::to(contact) };
         let path = self.slot(agent).get_or_insert(new);
         if path.contact.address != address {
             let needed = Some(key.cookie(&(secret, path.changes, address, nonce)));
             if cookie != needed {
                 return reply(needed);
             }
-            path.changes = path.changes.wrapping_add(1);
+            (path.changes, path.known_since) = (path.changes.wrapping_add(1), now);
         }
-        *path = Path { changes: path.changes, ..new };
+        let unanswered = round_trip_ms.map_or(path.unanswered.saturating_add(1), |_| 0);
+        let known_since = path.known_since.min(now);
+        *path = Path { changes: path.changes, unanswered, known_since, ..new };
         self.changes += u64::from(known != Some(contact));
         if wants_reply {
             reply(None);
@@ -115,9 +138,24 @@ impl Paths {
         self.of(agent).filter(|it| it.misses < MISSES_WHEN_DOWN).map(|it| it.contact)
     }
 
-    /// Whether the host has ever knocked, as far as this querier knows.
-    pub fn knows(&self, agent: AgentId) -> bool {
-        self.of(agent).is_some()
+    /// Whether a request could reach the host if that still ran, going by when it was last known to. If
+    /// not, its silence here is no sign that it has stopped.
+    pub fn could_reach(
+        &self,
+        (asked_at, running_at): (Time, Time),
+        agent: AgentId,
+        topology: &Topology,
+    ) -> bool {
+        self.in_use(running_at, agent, topology)
+            .is_some_and(|it| it.known_since <= asked_at && it.unanswered < KNOCKS_WHEN_ONE_WAY)
+    }
+
+    /// The host's path, if its knocks were still coming at that time.
+    fn in_use(&self, at: Time, agent: AgentId, topology: &Topology) -> Option<Path> {
+        let registry = &topology.registry;
+        let seats = registry.stores[registry.agents.get(agent.index())?.store.index()].seats;
+        let longest = knock_every(seats) * LOST_WHEN_CLOSED;
+        self.of(agent).filter(|it| it.knocked_at.is_some_and(|last| at - last < longest))
     }
 
     /// The median round trip of some of these hosts. No relay has a part in it.
@@ -145,13 +183,12 @@ impl Paths {
         }
         self.called_at = Some(sweep.started_at);
         let (OpenSweep { receipts, signed, .. }, hosts) = (sweep, &self.hosts);
-        self.down.retain(|&agent, _| {
-            hosts[agent.index()].is_some_and(|it| it.misses >= MISSES_WHEN_DOWN)
-                && receipts.presence(agent) == Some(Presence::Unheard)
-        });
-        let mut in_turn = Vec::from_iter(&mut self.down);
+        self.down.retain(|it, _| hosts[it.index()].is_some_and(|it| it.misses >= MISSES_WHEN_DOWN));
+        let is_unheard = |it: &(&AgentId, _)| receipts.presence(*it.0) == Some(Presence::Unheard);
+        let mut in_turn = Vec::from_iter(self.down.iter_mut().filter(is_unheard));
         in_turn.sort_by_key(|it| *it.1);
-        let (stamp, copies, request) = (Stamp::default(), TUNING.copies, Request::Receipt);
+        let (stamp, copies, request) =
+            (Stamp::at(sweep.started_at), TUNING.copies, Request::Receipt);
         let ask = ToAgent::Ask { relay: DIRECT, sweep: signed.id(), stamp, copies, request };
         let (topology, mut sent) = (&receipts.topology, HashMap::new());
         let has_room = |(agent, _): &(&AgentId, _)| {
@@ -208,26 +245,19 @@ impl Querier {
         self.paths.changes
     }
 
-    /// Takes an earlier run's contacts, or another querier's, for the hosts that have none here.
+    /// Takes an earlier run's contacts, or another querier's, for the hosts that have yet to knock here.
     pub fn restore_paths(&mut self, known: Vec<Option<Contact>>) {
         self.paths.changes += 1;
         for (agent, contact) in (0..).zip(known).filter_map(|(n, it)| Some((AgentId(n), it?))) {
-            let path =
-                Path { contact, round_trip_ms: None, knocked_at: None, changes: 0, misses: 0 };
-            self.paths.slot(agent).get_or_insert(path);
+            let slot = self.paths.slot(agent);
+            if slot.is_none_or(|it| it.knocked_at.is_none() && it.contact != contact) {
+                *slot = Some(Path::to(contact));
+            }
         }
     }
 
     pub fn direct_path(&self, now: Time, agent: AgentId) -> PathState {
-        let registry = &self.topology.registry;
-        let seats = registry
-            .agents
-            .get(agent.index())
-            .map_or(0, |it| registry.stores[it.store.index()].seats);
-        let is_recent = |it: &Path| {
-            it.knocked_at.is_some_and(|at| now - at < knock_every(seats) * LOST_WHEN_CLOSED)
-        };
-        match self.paths.of(agent).filter(is_recent) {
+        match self.paths.in_use(now, agent, &self.topology) {
             Some(Path { round_trip_ms: Some(_), .. }) => PathState::Open,
             Some(_) => PathState::Unconfirmed,
             None => PathState::Closed,

@@ -144,7 +144,7 @@ impl Budget {
             self.counted_at = now;
         }
         self.asked += f32::from(counted);
-        Stamp { sent_ms: clock_ms(now), is_counted: counted > 0 }
+        Stamp { is_counted: counted > 0, ..Stamp::at(now) }
     }
 
     /// Call it for every copy of a reply.
@@ -216,16 +216,12 @@ impl Budget {
 
 /// How long ago the request left that an agent has echoed, to the millisecond.
 pub fn age(now: Time, stamp: Stamp) -> Duration {
-    Duration::from_millis(clock_ms(now).wrapping_sub(stamp.sent_ms).into())
+    Duration::from_millis(Stamp::at(now).sent_ms.wrapping_sub(stamp.sent_ms).into())
 }
 
 /// Whether a request of this `age` left at `time` or later.
 pub fn has_left_since(time: Time, now: Time, age: Duration) -> bool {
     age <= now - time + Duration::from_millis(1)
-}
-
-fn clock_ms(now: Time) -> u16 {
-    (now.micros / 1000) as u16
 }
 
 #[cfg(test)]

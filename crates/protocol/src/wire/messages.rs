@@ -205,6 +205,12 @@ pub struct Stamp {
     pub is_counted: bool,
 }
 
+impl Stamp {
+    pub fn at(now: crate::Time) -> Self {
+        Self { sent_ms: (now.micros / 1000) as u16, is_counted: false }
+    }
+}
+
 /// The registry versions that staged the key in force and the newest key. An agent whose store
 /// config is older than either checks in to fetch keys.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -47,7 +47,7 @@ pub fn cut_off(world: &mut World, stores: impl Fn(usize) -> bool + 'static) {
     });
 }
 
-fn says_it_was_down(answer: &Answer) -> bool {
+pub fn says_it_was_down(answer: &Answer) -> bool {
     answer.direct_path.was_down && answer.warnings.iter().any(|it| it.contains("no relay was down"))
 }
 

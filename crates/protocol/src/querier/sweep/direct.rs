@@ -14,10 +14,17 @@ use rand::{Rng, RngExt, seq::SliceRandom};
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{DirectPath, Sketch, Witness};
 
-use super::{Flow, OpenQuery, OpenSweep, Presence, Receipts, Strain, receipts::Opened};
+use super::{
+    Flow, OpenQuery, OpenSweep, Presence, Receipts, Strain, receipts::Opened, replies::TEACHES_FOR,
+};
 use crate::{
     Outbox, Time,
-    querier::{Topology, paths::Paths, topology::Place},
+    querier::{
+        Topology,
+        fleet_state::{FleetState, LastHeard},
+        paths::Paths,
+        topology::Place,
+    },
     relay::{Budget, Context, Job, Part},
     tuning::TUNING,
     wire::{
@@ -128,27 +135,6 @@ impl Direct {
 
     fn left_out(&self, query: &OpenQuery) -> u32 {
         self.left_out.iter().filter(|it| query.waits_for(it.0)).map(|it| it.1 as u32).sum()
-    }
-
-    /// For the query's evidence.
-    pub fn account(
-        &self,
-        now: Time,
-        query: &OpenQuery,
-        receipts: &Receipts,
-        paths: &Paths,
-    ) -> DirectPath {
-        // A host that has never knocked cannot be asked, so no canary speaks for it.
-        let lacks_a_path = |(part, &scope): (usize, &Seats)| {
-            let unheard = receipts.seats(part, Presence::Unheard) & scope;
-            receipts.topology.agents(part, unheard).any(|it| !paths.knows(it))
-        };
-        DirectPath {
-            heard: self.heard(receipts),
-            left_out: self.left_out(query),
-            was_down: self.is_down(now)
-                || query.request.scope.seats.iter().enumerate().any(lacks_a_path),
-        }
     }
 
     fn is_down(&self, now: Time) -> bool {
@@ -372,8 +358,7 @@ impl OpenSweep {
             if let Some((contact, key)) =
                 path.and_then(|it| Some((it, topology.direct_key(agent)?)))
             {
-                let (sweep, stamp, request) =
-                    (self.signed.id(), Stamp::default(), Request::Receipt);
+                let (sweep, stamp, request) = (self.signed.id(), Stamp::at(now), Request::Receipt);
                 let ask = ToAgent::Ask { relay: DIRECT, sweep, stamp, copies: 2, request };
                 out.write(contact.address, 2, |to| {
                     key.write(to, Kind::ToAgent, agent.0, &ask, &[])
@@ -393,6 +378,7 @@ impl OpenSweep {
         agent: AgentId,
         reply: &FromAgent,
         paths: &mut Paths,
+        fleet: &mut FleetState,
     ) -> Option<()> {
         if let Some(canaries) = &mut self.direct.canaries {
             canaries.unanswered.remove(&agent);
@@ -413,10 +399,10 @@ impl OpenSweep {
         chore.job.iter_mut().for_each(|job| job.take_reply(seat, reply, cx));
         match reply {
             &FromAgent::Receipt { receipt, .. } => {
-                self.take_direct_receipts(now, part, &Aggregate::single(seat, receipt))
+                self.take_direct_receipts(now, part, &Aggregate::single(seat, receipt), fleet)
             }
             FromAgent::Collected { receipts, .. } if asked.method == Method::OverLan => {
-                self.take_direct_receipts(now, part, receipts)
+                self.take_direct_receipts(now, part, receipts, fleet)
             }
             &FromAgent::Witness { query: index, seal, signature, .. } => {
                 let query = self
@@ -441,6 +427,7 @@ impl OpenSweep {
         now: Time,
         part: usize,
         aggregate: &Aggregate,
+        fleet: &mut FleetState,
     ) -> Option<()> {
         let (asked, heard) =
             (self.direct.asked.get_mut(&part)?, self.receipts.seats(part, Presence::Heard));
@@ -451,12 +438,53 @@ impl OpenSweep {
             return None;
         };
         asked.heard_at = now;
+        // As for a receipt that a relay brings, or relays could keep a slow host from ever being awaited.
+        if now - self.started_at < TEACHES_FOR {
+            let topology = &self.receipts.topology;
+            topology.agents(part, new.seats).for_each(|it| fleet.expect(now, topology, it));
+            if asked.tried_at() < now {
+                let flow = &mut self.flows[part];
+                flow.allow_for_slow_witnesses(now, new.seats);
+                fleet.note_slow(now, topology.parts[part].id, new.seats, flow.is_very_late(now));
+            }
+        }
         self.queries.iter_mut().for_each(|query| query.vet(&mut new));
         let receipts = Arc::make_mut(&mut self.receipts);
         receipts.insert(&new);
         receipts.bypassed[part] |= new.seats;
         self.queries.iter_mut().filter(|it| !it.is_answered).for_each(|it| it.take_receipts(&new));
         Some(())
+    }
+
+    /// For the query's evidence.
+    pub fn account_for_direct(
+        &self,
+        now: Time,
+        query: &OpenQuery,
+        paths: &Paths,
+        last_heard: &LastHeard,
+    ) -> DirectPath {
+        let (receipts, topology) = (&*self.receipts, &*self.receipts.topology);
+        // The canaries speak for the fleet, and not for a host behind a firewall of its own.
+        let lacks_a_path = |(part, &scope): (usize, &Seats)| {
+            (receipts.seats(part, Presence::Unheard) & scope).iter().any(|seat| {
+                let agent = topology.host(part, seat).0;
+                let heard_ms =
+                    last_heard.silent.get(&agent).copied().unwrap_or(last_heard.swept_at);
+                let checks_in = receipts.cut_off[part].contains(seat);
+                let silent_ms =
+                    if checks_in { 0 } else { self.unix_ms.saturating_sub(heard_ms.unwrap_or(0)) };
+                let running_for = (self.started_at - Time::default())
+                    .saturating_sub(Duration::from_millis(silent_ms));
+                !paths.could_reach((self.started_at, running_for.into()), agent, topology)
+            })
+        };
+        DirectPath {
+            heard: self.direct.heard(receipts),
+            left_out: self.direct.left_out(query),
+            was_down: self.direct.is_down(now)
+                || query.request.scope.seats.iter().enumerate().any(lacks_a_path),
+        }
     }
 
     /// Tells the paths who was down. Returns the hosts that only this path has brought.

@@ -545,6 +545,12 @@ impl Flow {
         (self.witnesses_late_at, self.witness_orders.has_new) = (now + self.round_trip, true);
     }
 
+    /// These hosts' receipts have come late, and not through their relays. Their witnesses will too.
+    pub fn allow_for_slow_witnesses(&mut self, now: Time, seats: Seats) {
+        self.overdue |= seats;
+        self.witnesses_late_at = self.witnesses_late_at.max(now);
+    }
+
     /// Whether its witnesses are overdue, and none has come.
     pub fn is_mute(&self, now: Time) -> bool {
         !self.witnesses.is_empty() && self.testified.is_empty() && self.witnesses_late_at <= now

@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// A host that is later than this could be in no answer, so it is not waited for in the next.
-const TEACHES_FOR: Duration = Duration::from_millis(3700);
+pub const TEACHES_FOR: Duration = Duration::from_millis(3700);
 
 /// An aggregate that has yet to be checked.
 pub struct Arrival {

@@ -1,0 +1,93 @@
+//! Hidden hosts whose path with no relay is slow, blocked or out of date.
+
+use tallyproof_protocol::Time;
+
+use crate::{
+    direct::{hide, is_direct, open_quickly, says_it_was_down},
+    world::{World, assert_exactly, ms},
+};
+
+fn lossless_fleet(seed: u64) -> World {
+    let mut world = World::with_stores(1200, 24, 12, 3, seed);
+    world.loss = 0.0;
+    open_quickly(&mut world);
+    (0..12).for_each(|_| _ = world.time("n < 0", 0));
+    world
+}
+
+#[test]
+fn a_hidden_host_that_has_been_slow_is_waited_for_and_testifies() {
+    for delay_ms in [500, 1000, 2000] {
+        let mut world = lossless_fleet(1);
+        let slow = world.agent_port(7);
+        hide(&mut world, |n| n == 7);
+        world.hold_back(move |port| port == slow, delay_ms);
+        for _ in 0..3 {
+            world.ask("n > 100");
+            world.wait(2);
+        }
+        for (question, matches) in [("n == 7", 1), ("n < 20", 20)].repeat(3) {
+            assert_exactly(&world.ask(question), matches);
+            world.wait(1);
+        }
+    }
+}
+
+/// Stamps hold the low 16 bits of the clock, so the last seconds of each cycle come just before 0.
+#[test]
+fn a_hidden_host_that_is_just_back_is_counted_at_any_time_of_the_clock() {
+    let mut world = lossless_fleet(2);
+    for (host, cycle_ms) in [(7, 61_000), (8, 63_000), (9, 64_000)] {
+        world.unplug(move |n| n == host);
+        for _ in 0..3 {
+            world.time("n < 0", 0);
+            world.wait(3);
+        }
+        let clock_ms = (world.now - Time::default()).as_millis() as u64;
+        world.pass(ms((cycle_ms + 65_536 - clock_ms % 65_536) % 65_536));
+        world.heal();
+        hide(&mut world, move |n| n == host);
+        assert_exactly(&world.ask(&format!("n == {host}")), 1);
+        world.heal();
+    }
+}
+
+#[test]
+fn an_answer_says_that_the_path_was_down_if_a_firewall_has_closed_one_hosts() {
+    for is_one_way in [false, true] {
+        let mut world = lossless_fleet(3);
+        let host = world.agent_port(7);
+        world.drop_if(move |it| {
+            is_direct(it) && (it.to() == host || it.from == host && !is_one_way)
+        });
+        world.wait(280);
+        assert_exactly(&world.ask("n == 0"), 1);
+        hide(&mut world, |n| n == 7);
+        let answer = world.ask("n == 7");
+        assert!(says_it_was_down(&answer), "{answer:?}");
+    }
+}
+
+#[test]
+fn a_host_whose_path_was_open_until_it_crashed_is_no_sign_that_the_path_is_down() {
+    let mut world = lossless_fleet(4);
+    world.unplug(|n| n == 7);
+    for _ in 0..4 {
+        assert!(!says_it_was_down(&world.ask("n == 7")));
+        world.wait(90);
+    }
+}
+
+#[test]
+fn the_leaders_address_for_a_host_replaces_one_that_was_only_saved() {
+    let mut world = lossless_fleet(5);
+    let (current, mut saved) = (world.querier.known_paths(), world.querier.known_paths());
+    saved[7].as_mut().unwrap().address.set_port(60_000);
+    world.restart_querier(2);
+    world.querier.restore_paths(saved);
+    hide(&mut world, |n| n == 7);
+    let answer = world.ask("n == 7");
+    assert!(says_it_was_down(&answer), "{answer:?}");
+    world.querier.restore_paths(current);
+    assert_exactly(&world.ask("n == 7"), 1);
+}
