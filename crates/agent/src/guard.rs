@@ -71,13 +71,14 @@ impl<F: FnMut(&mut Agent)> Guarded<'_, F> {
         let start = Instant::now();
         (self.refresh)(self.agent);
         let (mut all, mut replies) = (Outbox::default(), Outbox::default());
+        let had_a_twin = self.agent.may_have_a_twin();
         step(self, &mut all);
         for it in all.iter() {
             // A poll holds no verdict, and the collector is already timing it.
             let is_poll = Frame::parse(it.bytes).is_some_and(|it| it.kind == Kind::Poll);
             if is_poll { &mut *out } else { &mut replies }.push(it.to, it.bytes, it.copies);
         }
-        if !replies.is_empty() {
+        if !replies.is_empty() || self.agent.may_have_a_twin() != had_a_twin {
             // A costly question must not use up the wait for the disk.
             self.gate.hold(now + start.elapsed(), self.agent.replay_window(), replies);
         }

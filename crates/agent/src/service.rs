@@ -125,7 +125,7 @@ fn answer_as(
         config.longest_write_ms.map_or(LONGEST_WRITE, |it| Duration::from_millis(it.into()));
     let window = WindowFile::open(&config.data_dir, longest, move || on_synced.wake())
         .context("cannot start a thread")?;
-    agent.restore_replay_window(window.saved());
+    agent.restore_replay_window(driver.now(), window.saved());
     notices.switch_on(&agent);
     while let Some(until) = notices.silent_until().filter(|_| !stop.requested()) {
         driver

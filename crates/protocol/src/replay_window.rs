@@ -1,6 +1,6 @@
 use serde::Deserialize;
 use smallvec::SmallVec;
-use tallyproof_registry::{Bytes, QuerierId};
+use tallyproof_registry::{Bytes, PublicKey, QuerierId};
 use tallyproof_sketch::Serial;
 
 /// Exceeds the number of sweeps that one querier can have open at once.
@@ -19,6 +19,9 @@ const HEADER: &[u8; SLOT_BYTES] = b"\0tallyproof replay window 2\0\0\0\0\0";
 /// The slot with this querier, which no fleet has, holds the date of the last sweep as its number.
 const DATE: QuerierId = QuerierId(u8::MAX);
 
+/// The slot with this one says that another machine has the key whose first bytes are its `boot`.
+const TWIN: QuerierId = QuerierId(u8::MAX - 1);
+
 /// The queriers' clocks differ by less than this, unless one has been set.
 const CLOCKS_APART_S: u32 = 60;
 
@@ -34,11 +37,13 @@ pub struct ReplayWindow {
     windows: SmallVec<[Window; 1]>,
     /// See [`Self::date`]. It is 0 on an empty disk, and `None` on one of an earlier release.
     swept_s: Option<u32>,
+    /// The start of the key that had a twin when this was saved.
+    twin_of: Option<Bytes<4>>,
 }
 
 impl Default for ReplayWindow {
     fn default() -> Self {
-        Self { windows: SmallVec::new(), swept_s: Some(0) }
+        Self { windows: SmallVec::new(), swept_s: Some(0), twin_of: None }
     }
 }
 
@@ -52,11 +57,18 @@ struct Window {
 impl ReplayWindow {
     /// Each run keeps its place, so a write that is torn leaves every run as it was, or as it is.
     pub fn to_bytes(&self) -> Vec<u8> {
+        self.to_bytes_with(None)
+    }
+
+    /// Also saves that this key has a twin. A copy that is given a key of its own keeps its disk.
+    pub fn to_bytes_with(&self, twin_of: Option<PublicKey>) -> Vec<u8> {
+        let twin = |key| Serial { querier: TWIN, boot: start_of(key), number: 0 };
+        let twin = twin_of.map(|it| Window { newest: twin(it), seen: 0 });
         let mut bytes = HEADER.to_vec();
         let date = |number| Serial { querier: DATE, boot: Bytes([0; 4]), number };
         let date = self.swept_s.map(|it| Window { newest: date(it), seen: 0 });
         for Window { newest: Serial { querier, boot, number }, seen } in
-            date.iter().chain(&self.windows)
+            date.iter().chain(&self.windows).chain(&twin)
         {
             bytes.extend([querier.0].into_iter().chain(boot.0).chain(number.to_be_bytes()));
             bytes.extend(seen.to_be_bytes());
@@ -78,13 +90,19 @@ impl ReplayWindow {
             Some(Window { newest, seen: u128::from_be_bytes(*rest.first_chunk()?) })
         };
         let windows = slots.as_chunks().0.iter().filter_map(window);
-        Self::from_windows(windows.filter(|it| it.seen != 0 || it.newest.querier == DATE).collect())
+        let twin_of = windows.clone().find(|it| it.newest.querier == TWIN).map(|it| it.newest.boot);
+        let windows = windows.filter(|it| it.seen != 0 || it.newest.querier == DATE);
+        Self { twin_of, ..Self::from_windows(windows.collect()) }
+    }
+
+    pub fn had_a_twin(&self, key: PublicKey) -> bool {
+        self.twin_of == Some(start_of(key))
     }
 
     fn from_windows(mut windows: SmallVec<[Window; 1]>) -> Self {
         let date = windows.iter().position(|it| it.newest.querier == DATE);
         let swept_s = date.map(|at| windows.remove(at).newest.number);
-        Self { swept_s: swept_s.or(windows.is_empty().then_some(0)), windows }
+        Self { swept_s: swept_s.or(windows.is_empty().then_some(0)), windows, twin_of: None }
     }
 
     /// Records when a sweep began that is about to be marked. The date only grows, unless a querier's
@@ -137,6 +155,10 @@ impl Window {
     fn is_for(&self, serial: Serial) -> bool {
         is_same_run(self.newest, serial)
     }
+}
+
+fn start_of(key: PublicKey) -> Bytes<4> {
+    Bytes::truncated(&key.0.0)
 }
 
 fn check(run: &[u8]) -> [u8; SLOT_BYTES - CHECKED_BYTES] {

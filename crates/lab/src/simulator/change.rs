@@ -130,7 +130,7 @@ impl Shard {
             _ if empty_disk => {}
             (SimNode::Relay(new, _), SimNode::Relay(old, _)) => new.restore(old.contacts()),
             (SimNode::Agent(new), SimNode::Agent(old)) => {
-                new.shipped.restore_replay_window(&old.shipped.replay_window());
+                new.shipped.restore_replay_window(time(now_ms), &old.shipped.replay_window());
             }
             _ => {}
         }

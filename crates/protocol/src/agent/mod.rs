@@ -279,16 +279,6 @@ impl Agent {
         self.direct.have_been_tried()
     }
 
-    /// The record of which sweeps have been evaluated, and of the last one's date. Save it across
-    /// restarts, so that old sweeps cost nothing, and a restart can be told from an older copy.
-    pub fn replay_window(&self) -> Vec<u8> {
-        self.evaluated.to_bytes()
-    }
-
-    pub fn restore_replay_window(&mut self, saved: &[u8]) {
-        self.evaluated = ReplayWindow::from_bytes(saved);
-    }
-
     /// The sweep that this datagram would have the agent check and evaluate, if any, and the relay
     /// that has sent it. A poll has none.
     pub fn new_sweep_in(&self, datagram: &[u8]) -> Option<(Option<RelayId>, Serial)> {
@@ -377,7 +367,8 @@ impl Agent {
             }
             ToAgent::Greeting { greeting, .. } => {
                 self.take_greeting(now, (from, greeting), out);
-                return Some(());
+                // One that gets no reply is repeated byte for byte, and must not pass for a copy.
+                return None;
             }
             ToAgent::Welcome { next_hello_ms, keys, moved, nonce, .. } => {
                 // An agent that has just started is expected to have a new address.
@@ -385,6 +376,7 @@ impl Agent {
                 self.has_moved |= has_moved;
                 self.keyring.compare(self.credentials.store_config.version, keys, was_cut_off);
                 let keepalive_s = self.credentials.store_config.keepalive_s;
+                let was_up = uplink.is_up();
                 let is_answer = uplink.take_welcome(now, (nonce, next_hello_ms), keepalive_s);
                 self.is_rekeyed &= !is_answer;
                 if is_answer && has_moved && self.may_move_at <= now {
@@ -400,6 +392,9 @@ impl Agent {
                     // would leave them without our address for seconds, and they would be blamed.
                     let others = self.uplinks.iter_mut().filter(|uplink| !uplink.is_up());
                     others.for_each(|uplink| uplink.hello_at = now);
+                }
+                if is_answer && !was_up {
+                    self.greet_over_new_link(now, from, out);
                 }
                 self.set_timer();
                 // So that the copies of a first welcome do not pass for later ones.
@@ -576,7 +571,7 @@ impl Agent {
             (&self.host, &self.content),
             &self.keyring,
             definitions,
-            self.may_be_a_clone(now),
+            self.may_be_a_clone(),
         );
         let host = opened.has_groups().then(|| (Arc::clone(&self.host), self.definitions.clone()));
         let (polls, signed, receipts, witnesses) = Default::default();

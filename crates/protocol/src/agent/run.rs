@@ -6,6 +6,7 @@ use std::{net::SocketAddr, time::Duration};
 use super::{Agent, next_idle, twins::Twins};
 use crate::{
     Node, Outbox, Time,
+    replay_window::ReplayWindow,
     tuning::TUNING,
     wire::{Frame, FromAgent, Greeting, Kind, ToAgent},
 };
@@ -31,7 +32,7 @@ pub struct Run {
     /// Until then its receipts name it.
     named_until: Time,
     may_call_at: Time,
-    /// Made when it is first needed, which for most runs is only while they start.
+    /// A simulated host has none until it is greeted or moved.
     twins: Option<Box<Twins>>,
 }
 
@@ -69,7 +70,7 @@ impl Agent {
         match leave {
             Leave::Held => {
                 self.run.named_until = now + KNOWN_AFTER;
-                self.twins().rest(now);
+                self.twins().rest();
                 self.set_timer();
             }
             Leave::Lacking => {
@@ -101,9 +102,29 @@ impl Agent {
         self.evaluated.swept_s()
     }
 
+    /// The record of which sweeps have been evaluated, of the last one's date, and of any twin. Save it
+    /// across restarts, so that old sweeps cost nothing, and a restart can be told from an older copy.
+    pub fn replay_window(&self) -> Vec<u8> {
+        self.evaluated.to_bytes_with(self.may_have_a_twin().then(|| self.key.public()))
+    }
+
+    /// Call it after [`Self::begin_run`].
+    pub fn restore_replay_window(&mut self, now: Time, saved: &[u8]) {
+        self.evaluated = ReplayWindow::from_bytes(saved);
+        if self.evaluated.had_a_twin(self.key.public()) {
+            self.twins().doubt(now);
+            self.set_timer();
+        }
+    }
+
+    /// Whether this run or an earlier one has met a twin, which has yet to miss enough greetings.
+    pub fn may_have_a_twin(&self) -> bool {
+        self.run.twins.as_ref().is_some_and(|it| it.is_in_doubt())
+    }
+
     /// While another machine may be the host, this one's "no" proves nothing.
-    pub(super) fn may_be_a_clone(&self, now: Time) -> bool {
-        self.run.leave == Leave::Lacking || self.twin(now).is_some()
+    pub(super) fn may_be_a_clone(&self) -> bool {
+        self.run.leave == Leave::Lacking || self.may_have_a_twin()
     }
 
     /// A tag was wrong, perhaps because the ledger no longer names this run.
@@ -114,15 +135,24 @@ impl Agent {
     }
 
     pub(super) fn greet(&mut self, now: Time, out: &mut Outbox) -> Option<()> {
-        let twins = self.run.twins.as_mut()?;
-        let greeting = FromAgent::Greeting(twins.greet(now)?);
+        let (has_a_link, twins) = (self.has_a_link(), self.run.twins.as_mut()?);
+        let greeting = FromAgent::Greeting(twins.greet(now, has_a_link)?);
         if self.run.leave == Leave::Held {
-            twins.rest(now);
+            twins.rest();
         }
         for uplink in &self.uplinks {
             uplink.send(self.credentials.agent, &greeting, TUNING.copies, out);
         }
         Some(())
+    }
+
+    /// A copy that has been running meanwhile may not greet again for a long pause.
+    pub(super) fn greet_over_new_link(&mut self, now: Time, uplink: usize, out: &mut Outbox) {
+        if let Some(twins) = &mut self.run.twins {
+            twins.greet_soon(now);
+            let greeting = FromAgent::Greeting(twins.opening());
+            self.uplinks[uplink].send(self.credentials.agent, &greeting, TUNING.copies, out);
+        }
     }
 
     pub(super) fn take_greeting(

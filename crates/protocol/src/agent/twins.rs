@@ -15,7 +15,6 @@ use crate::{
     wire::{Greeting, LinkKey, Mac},
 };
 
-/// Most runs have leave by then, and never greet.
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 /// The pause doubles up to this, or to the keepalive if that is shorter.
 const LONGEST_PAUSE: Duration = Duration::from_secs(20);
@@ -34,6 +33,11 @@ pub struct Twins {
     longest_pause: Duration,
     /// The other run, and until when it is taken to be there.
     twin: Option<(u32, Time)>,
+    /// For how much longer a twin must miss greetings before it is taken to be gone. Time alone shows
+    /// nothing, since this host may have been off, frozen or cut off.
+    doubt: Duration,
+    /// When that was last brought up to date.
+    counted_at: Time,
     /// By uplink.
     may_reply_at: [Time; MAX_PATHS],
 }
@@ -48,12 +52,24 @@ impl Twins {
             pause: FIRST_PAUSE,
             longest_pause: Duration::from_secs(keepalive_s.max(1).into()).min(LONGEST_PAUSE),
             twin: None,
+            doubt: Duration::ZERO,
+            counted_at: Time::default(),
             may_reply_at: Default::default(),
         }
     }
 
     pub fn twin(&self, now: Time) -> Option<u32> {
         self.twin.filter(|&(_, until)| now < until).map(|(run, _)| run)
+    }
+
+    /// Whether another machine may still have this key.
+    pub fn is_in_doubt(&self) -> bool {
+        !self.doubt.is_zero()
+    }
+
+    pub fn doubt(&mut self, now: Time) {
+        (self.doubt, self.counted_at) = (self.longest_pause * MISSED_WHEN_GONE, now);
+        self.greet_at.get_or_insert(now + self.longest_pause);
     }
 
     /// Sets a time for the next greeting, unless there is one.
@@ -69,16 +85,26 @@ impl Twins {
     }
 
     /// Stops greeting, unless there is a twin to keep track of.
-    pub fn rest(&mut self, now: Time) {
-        self.greet_at = self.greet_at.filter(|_| self.twin(now).is_some());
+    pub fn rest(&mut self) {
+        self.greet_at = self.greet_at.filter(|_| self.is_in_doubt());
     }
 
     /// The greeting to send through every relay, if one is due.
-    pub fn greet(&mut self, now: Time) -> Option<Greeting> {
+    pub fn greet(&mut self, now: Time, has_a_link: bool) -> Option<Greeting> {
         self.greet_at.filter(|&at| at <= now)?;
+        let elapsed = now - std::mem::replace(&mut self.counted_at, now);
+        if has_a_link {
+            self.doubt = self.doubt.saturating_sub(elapsed.min(self.longest_pause));
+        }
         self.pause = self.longest_pause.min(self.pause * 2);
-        self.greet_at = Some(now + self.pause);
-        Some(self.greeting(Some(self.challenge()), None))
+        let ends_sooner = has_a_link && self.is_in_doubt() && self.doubt < self.pause;
+        self.greet_at = Some(now + if ends_sooner { self.doubt } else { self.pause });
+        Some(self.opening())
+    }
+
+    /// The first of the three greetings.
+    pub fn opening(&self) -> Greeting {
+        self.greeting(Some(self.challenge()), None)
     }
 
     /// Returns the reply to send back through the same uplink.
@@ -89,7 +115,7 @@ impl Twins {
         if echo == Some(self.challenge()) {
             self.accepted += 1;
             self.twin = Some((run, now + self.longest_pause * MISSED_WHEN_GONE));
-            self.greet_at.get_or_insert(now + self.longest_pause);
+            self.doubt(now);
         }
         challenge.filter(|_| self.may_reply_at[uplink] <= now)?;
         self.may_reply_at[uplink] = now + REPLY_GAP;
@@ -125,7 +151,7 @@ mod tests {
     /// Returns all that was said.
     fn meet(now: Time, first: &mut Twins, second: &mut Twins) -> Vec<Greeting> {
         first.greet_at_once(now);
-        let (mut said, mut turns) = (Vec::from_iter(first.greet(now)), [second, first]);
+        let (mut said, mut turns) = (Vec::from_iter(first.greet(now, true)), [second, first]);
         while let Some(reply) = turns[0].take(now, 0, *said.last().unwrap()) {
             said.push(reply);
             turns.reverse();
@@ -149,7 +175,7 @@ mod tests {
         for mut target in [original, run_of(1, 9)] {
             let mut known = recorded.clone();
             target.greet_at_once(at(200));
-            known.extend(target.greet(at(200)));
+            known.extend(target.greet(at(200), true));
             // The relay plays back all that it has, and all that this draws out.
             for second in 200..300 {
                 let greeting = known[second as usize % known.len()];

@@ -3,6 +3,7 @@
 
 mod backlog;
 mod budget;
+mod elsewhere;
 mod job;
 mod neighbours;
 mod receipts;

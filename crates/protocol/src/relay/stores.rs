@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, RelayId, RelayView, SecretKey, StoreId};
 
 use super::budget::Budget;
+use super::elsewhere::Elsewhere;
 use crate::{
     Outbox, Time,
     tuning::TUNING,
@@ -62,8 +63,7 @@ pub struct AgentLink {
     pub contact: Option<Contact>,
     /// Its address before that, until the next welcome has told both.
     moved_from: Option<SocketAddr>,
-    /// The last address but `contact`'s from which the key was used. A copy of the agent may be there.
-    elsewhere: Option<SocketAddr>,
+    elsewhere: Elsewhere,
     /// How many collectors in a row have not heard it.
     pub lan_misses: u8,
     /// How much earlier than most of the relay's agents it is to say hello.
@@ -183,7 +183,7 @@ impl AgentLink {
             key,
             contact,
             moved_from,
-            elsewhere: None,
+            elsewhere: Elsewhere::default(),
             lan_misses,
             hello_lead: Duration::ZERO,
             hello_due_at,
@@ -218,7 +218,8 @@ impl AgentLink {
         }
         let before = self.contact.replace(contact).map(|it| it.address);
         self.moved_from = before.filter(|&it| it != contact.address).or(self.moved_from);
-        self.elsewhere = self.moved_from.or(self.elsewhere);
+        self.elsewhere.forget(contact.address);
+        self.moved_from.into_iter().for_each(|it| self.elsewhere.note(it));
         self.keepalive_s = keepalive_s;
         self.hello_due_at = now + 2 * Duration::from_secs(keepalive_s.max(1).into());
         if self.next_welcome_at <= now {
@@ -237,11 +238,12 @@ impl AgentLink {
         greeting: Greeting,
         out: &mut Outbox,
     ) -> Option<()> {
-        let to = match self.contact.map(|it| it.address) {
-            Some(linked) if linked == from => self.elsewhere,
-            linked => linked.or(self.elsewhere.replace(from)),
-        };
-        let (key, to) = (self.key?, to.filter(|&it| it != from)?);
+        let linked = self.contact.map(|it| it.address);
+        if linked != Some(from) {
+            self.elsewhere.note(from);
+        }
+        let to = linked.filter(|&it| it != from).or_else(|| self.elsewhere.next_but(from));
+        let (key, to) = (self.key?, to?);
         out.write(to, 1, |buffer| {
             key.write(
                 buffer,

@@ -143,7 +143,7 @@ fn limit_an_agent_answers_an_old_sweep_again_only_if_it_has_lost_its_disk() {
     world.ask("false");
 
     let mut restarted = world.new_agent(0);
-    restarted.restore_replay_window(&world.agents[0].replay_window());
+    restarted.restore_replay_window(world.now, &world.agents[0].replay_window());
     let wiped = world.new_agent(0);
     for (mut agent, answers) in [(world.agents.remove(0), false), (restarted, false), (wiped, true)]
     {

@@ -164,9 +164,10 @@ fn run_beside(world: &mut World, copy: &mut Agent, seconds: u64) -> Vec<Vec<u8>>
         world.tick();
         let mut out = Outbox::default();
         for (to, bytes) in seen.try_iter() {
-            match to == own {
-                true => recorded.push(bytes),
-                false => copy.receive(world.now, address(relay), &bytes, &mut out),
+            if to == own {
+                recorded.push(bytes);
+            } else if to == COPY {
+                copy.receive(world.now, address(relay), &bytes, &mut out);
             }
         }
         copy.wake(world.now, &mut out);
@@ -196,6 +197,83 @@ fn a_copy_that_reaches_one_relay_keeps_its_host_from_saying_no_and_recordings_of
 }
 
 #[test]
+fn a_copy_that_knows_itself_for_one_is_found_within_a_second() {
+    let mut world = World::new(24, 3, 3, 4);
+    let mut copy = new_run(&world, 0, 7);
+    world.loss = 0.0;
+    copy.greet_at_once(world.now);
+    run_beside(&mut world, &mut copy, 1);
+    assert_eq!(nobody(&mut world), (Some([0, 1]), 1));
+}
+
+#[test]
+fn a_copy_whose_first_greeting_got_no_reply_is_found_by_its_second() {
+    let mut world = World::new(24, 3, 3, 4);
+    let (mut copy, own) = (new_run(&world, 0, 7), world.agent_port(0));
+    world.loss = 0.0;
+    world.drop_if(move |sent| sent.from == own);
+    run_beside(&mut world, &mut copy, 1);
+    assert_eq!(world.agents[0].twin(world.now), None);
+    run_beside(&mut world, &mut copy, 2);
+    assert_eq!(nobody(&mut world), (Some([0, 1]), 1));
+}
+
+/// Host 0 has met its copy, whose next greeting is over 10 s away.
+fn met_copy() -> (World, Agent) {
+    let mut world = World::new(24, 3, 3, 4);
+    let mut copy = new_run(&world, 0, 7);
+    run_beside(&mut world, &mut copy, 52);
+    assert_eq!(nobody(&mut world), (Some([0, 1]), 1));
+    (world, copy)
+}
+
+fn restart_with_leave(world: &mut World, run: u32, disk: &[u8]) {
+    world.agents[0] = new_run(world, 0, run);
+    world.agents[0].restore_replay_window(world.now, disk);
+    give_leave(world);
+}
+
+#[test]
+fn a_host_doubts_itself_through_restarts_until_its_copy_has_missed_its_greetings() {
+    let (mut world, _) = met_copy();
+    for run in 1..=3 {
+        let disk = world.agents[0].replay_window();
+        restart_with_leave(&mut world, run, &disk);
+        world.wait(5);
+        assert_eq!(nobody(&mut world), (Some([0, 1]), 1));
+    }
+    world.wait(125);
+    assert_eq!(nobody(&mut world), (Some([0, 0]), 0));
+}
+
+#[test]
+fn a_copy_that_gets_a_key_of_its_own_inherits_no_doubt() {
+    let (mut world, _) = met_copy();
+    let disk = world.agents[0].replay_window();
+    world.agents[1].restore_replay_window(world.now, &disk);
+    assert_eq!(nobody(&mut world), (Some([0, 1]), 1));
+}
+
+#[test]
+fn a_host_that_was_cut_off_does_not_take_its_copy_to_be_gone() {
+    let (mut world, _) = met_copy();
+    world.unplug(|n| n == 0);
+    world.wait(300);
+    world.heal();
+    world.wait(15);
+    assert_eq!(nobody(&mut world), (Some([0, 1]), 1));
+}
+
+#[test]
+fn a_host_that_starts_beside_a_copy_that_it_has_never_met_does_not_wait_to_be_greeted() {
+    let (mut world, mut copy) = met_copy();
+    world.loss = 0.0;
+    restart_with_leave(&mut world, 1, &[]);
+    run_beside(&mut world, &mut copy, 2);
+    assert_eq!(nobody(&mut world), (Some([0, 1]), 1));
+}
+
+#[test]
 fn a_disk_has_the_date_of_the_last_sweep_that_heard_it_with_leave() {
     let mut world = World::new(24, 3, 3, 5);
     let dates = |world: &mut World| {
@@ -208,7 +286,7 @@ fn a_disk_has_the_date_of_the_last_sweep_that_heard_it_with_leave() {
     assert!(last_s == heard_s && first_s + 5 <= last_s);
 
     restart(&mut world, &[0], 7);
-    world.agents[0].restore_replay_window(&old_disk);
+    world.agents[0].restore_replay_window(world.now, &old_disk);
     assert_eq!(dates(&mut world), (first_s, last_s));
 }
 

@@ -391,7 +391,27 @@ fn the_match_of_a_copy_on_other_hardware_that_reaches_no_querier_is_not_missed()
     eventually("the copy has tried to report", || {
         fs::read_to_string(rig.path("copy.log")).unwrap().contains("cannot report this clone")
     });
+    // The protocol's tests, whose clock no load can upset, hold this to a second.
+    eventually("the original fails the question", || rig.ask(QUESTION).1["failed_count"] == 1);
     assert!(!is_missed_within(&rig, 60), "the copy's match is missed");
+}
+
+#[test]
+fn a_host_that_has_met_its_copy_does_not_say_no_after_a_restart() {
+    let mut rig = Rig::start(3, 3, HOSTS);
+    copy_to_other_hardware(&mut rig);
+    configure(&rig, "copy", |it| it.queriers = vec!["https://127.0.0.1:9".into()]);
+    rig.launch("copy");
+    eventually("the original fails the question", || rig.ask(QUESTION).1["failed_count"] == 1);
+    rig.stop("h0", Signal::KILL);
+    // As in the pause between two of its greetings.
+    rig.signal("copy", Signal::STOP);
+    rig.launch("h0");
+    eventually("the new run has leave", || {
+        fs::read_to_string(rig.path("h0.log")).unwrap().matches("answering host").count() == 3
+    });
+    let answer = answer_where(&rig, 0, |it| it["status"] == "verified" && it["unheard_count"] == 0);
+    assert_eq!(answer["interval"], json!([0, 1]), "{answer}");
 }
 
 #[test]
