@@ -26,7 +26,7 @@
 | What its audits and known issues record | In the shipped code |
 |---|---|
 | An interval lacks later hosts while a restore is unfinished. | Shared, as K23. |
-| A frozen host is missing from complete late records, since its backlog drops whole sweeps. | Shared: the backlog is the same. |
+| A frozen host is missing from complete late records, since its backlog drops whole sweeps. | Shared, and [fixed](bugs/r3-new-a-frozen-host-drops-sweeps.md). |
 | An overdue late record reads as open at one querier and closed at another. | Seen once there too, and not traced. |
 | Four of twelve earlier matches are hidden in a fleet of 80, and the answer is `verified`. | The same test of chance applies. The interval holds them. |
 | Collectors that fail use up a hurried question's tries on the path with no relay. | The same rule applies. Not reproduced. |
