@@ -14,3 +14,7 @@ pub mod scanner;
 pub use findings::{Finding, Match};
 pub use indicator::{Definition, Indicator, MAX_DEFINITION_BYTES, MAX_INDICATORS, MAX_LIST_BYTES};
 pub use limits::{HashScope, Limits};
+
+fn regex(pattern: &str) -> regex::Regex {
+    regex::Regex::new(pattern).expect("the pattern is a constant")
+}

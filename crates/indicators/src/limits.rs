@@ -70,7 +70,10 @@ impl Limits {
             self.max_memory_bytes / 2 >= self.max_file_bytes,
             "`max_memory_bytes` must be at least twice `max_file_bytes`"
         );
-        self.exclusions().map(drop)
+        for text in &self.exclude {
+            glob::Pattern::new(text).with_context(|| format!("{text:?} in `exclude`"))?;
+        }
+        Ok(())
     }
 
     /// A host that has taken some default out of `paths` has asked not to be read there. So its
@@ -110,12 +113,5 @@ impl Limits {
             text.replace_range(text.floor_char_boundary(MAX_COVERS_BYTES).., "…");
         }
         text
-    }
-
-    pub(crate) fn exclusions(&self) -> Result<Vec<glob::Pattern>> {
-        let pattern = |text: &String| {
-            glob::Pattern::new(text).with_context(|| format!("{text:?} in `exclude`"))
-        };
-        self.exclude.iter().map(pattern).collect()
     }
 }

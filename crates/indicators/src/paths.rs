@@ -8,7 +8,7 @@ use glob::{MatchOptions, Pattern};
 use regex::{Captures, Regex};
 
 use crate::indicator::start_of;
-use crate::platform;
+use crate::{platform, regex};
 
 /// How a pattern is held against a name or a path.
 pub const MATCHING: MatchOptions = MatchOptions {
@@ -113,7 +113,8 @@ pub fn meanings(written: &str, accounts: &[Account]) -> Result<Vec<Sought>> {
     paths.iter().map(|path| Sought::new(path, shown)).collect()
 }
 
-fn with_start_filled_in(path: &str, accounts: &[Account]) -> Vec<String> {
+/// Puts each home or folder of Windows that `path` may start with in place of its short name.
+pub fn with_start_filled_in(path: &str, accounts: &[Account]) -> Vec<String> {
     let mut paths = Vec::new();
     if let Some(found) = HOME.captures(path) {
         let (user, rest) = (found.get(1).map_or("", |it| it.as_str()), &path[found[0].len()..]);
@@ -146,10 +147,6 @@ fn on_windows(found: &Captures) -> Vec<String> {
 
 fn has_drive(path: &str) -> bool {
     matches!(path.as_bytes(), [b'A'..=b'Z' | b'a'..=b'z', b':', b'\\' | b'/', ..])
-}
-
-fn regex(pattern: &str) -> Regex {
-    Regex::new(pattern).expect("the pattern is a constant")
 }
 
 impl Sought {

@@ -17,6 +17,7 @@ use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::scanner::mounts::Mount;
 use crate::scanner::moves::{Change, Place};
 use crate::scanner::times::{FileSystem, Stamp};
 use crate::scanner::walk::{FileId, Listed};
@@ -110,6 +111,17 @@ pub fn on_host(root: &Path, located: &Path) -> PathBuf {
 /// Follows links as the host would. In a container, the kernel would take an absolute link into
 /// the container's own files, where nothing is found.
 pub fn resolve(root: &Path, located: &Path) -> io::Result<PathBuf> {
+    resolve_until(root, located, |_| false)
+}
+
+/// Takes each path that `is_left_alone` for no link.
+pub fn resolve_until(
+    root: &Path,
+    located: &Path,
+    is_left_alone: impl Fn(&Path) -> bool,
+) -> io::Result<PathBuf> {
+    let is_link =
+        |it: &Path| io::Result::Ok(!is_left_alone(it) && it.symlink_metadata()?.is_symlink());
     let (mut resolved, mut rest, mut links) = (root.to_owned(), on_host(root, located), 0);
     loop {
         let mut components = rest.components();
@@ -120,7 +132,7 @@ pub fn resolve(root: &Path, located: &Path) -> io::Result<PathBuf> {
             Component::RootDir | Component::Prefix(_) => resolved = root.to_owned(),
             Component::ParentDir if resolved != root => _ = resolved.pop(),
             Component::ParentDir | Component::CurDir => {}
-            Component::Normal(name) if resolved.join(name).symlink_metadata()?.is_symlink() => {
+            Component::Normal(name) if is_link(&resolved.join(name))? => {
                 links += 1;
                 (links <= MAX_LINKS).then_some(()).ok_or(Errno::LOOP)?;
                 after = resolved.join(name).read_link()?.join(after);
@@ -284,28 +296,40 @@ impl Watches {
 pub fn is_mount_point(path: &Path) -> bool {
     let parent = path.parent().and_then(|it| it.canonicalize().ok());
     let path = parent.zip(path.file_name()).map(|(parent, name)| parent.join(name));
-    path.zip(mounts().ok()).is_some_and(|(path, mounts)| mounts.iter().any(|it| it.0 == path))
+    path.zip(mounts().ok()).is_some_and(|(path, mounts)| mounts.iter().any(|it| it.path == path))
 }
 
-/// Where each file system is mounted, oldest first, and whether it is on this host's disks or in its
-/// memory.
-pub fn mounts() -> io::Result<Vec<(PathBuf, bool)>> {
+/// Oldest first.
+pub fn mounts() -> io::Result<Vec<Mount>> {
     // The kernel lists those that need a block device with an empty first column.
     let kinds = fs::read_to_string("/proc/filesystems")?;
     let local = kinds.lines().filter_map(|it| it.strip_prefix('\t')).chain(LOCAL_WITHOUT_DEVICE);
     let local = Vec::from_iter(local.map(str::as_bytes));
     let mount = |line: &[u8]| {
         let mut fields = line.split(|it| *it == b' ');
-        let (path, kind) = (fields.nth(4)?, fields.skip_while(|it| *it != b"-").nth(1)?);
-        let mut parts = path.split(|it| *it == b'\\');
-        let mut path = parts.next()?.to_vec();
-        for (octal, rest) in parts.filter_map(|it| it.split_at_checked(3)) {
-            path.push(u8::from_str_radix(str::from_utf8(octal).ok()?, 8).ok()?);
-            path.extend(rest);
-        }
-        Some((OsStr::from_bytes(&path).into(), local.contains(&kind)))
+        let (major, minor) = str::from_utf8(fields.nth(2)?).ok()?.split_once(':')?;
+        let device = rustix::fs::makedev(major.parse().ok()?, minor.parse().ok()?);
+        let (top, path) = (unescaped(fields.next()?)?, unescaped(fields.next()?)?);
+        let kind = fields.skip_while(|it| *it != b"-").nth(1)?;
+        Some(Mount { path, is_local: local.contains(&kind), source: Some((device, top)) })
     };
     Ok(fs::read("/proc/self/mountinfo")?.split(|it| *it == b'\n').filter_map(mount).collect())
+}
+
+/// A path in `mountinfo`, which has octal numbers for spaces and the like.
+fn unescaped(field: &[u8]) -> Option<PathBuf> {
+    let mut parts = field.split(|it| *it == b'\\');
+    let mut path = parts.next()?.to_vec();
+    for (octal, rest) in parts.filter_map(|it| it.split_at_checked(3)) {
+        path.push(u8::from_str_radix(str::from_utf8(octal).ok()?, 8).ok()?);
+        path.extend(rest);
+    }
+    Some(OsStr::from_bytes(&path).into())
+}
+
+/// Whether it belongs to root, or to the agent's own user.
+pub fn is_admins(file: &Metadata) -> bool {
+    [0, rustix::process::geteuid().as_raw()].contains(&file.uid())
 }
 
 /// Only Windows has alternate data streams.

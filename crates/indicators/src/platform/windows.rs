@@ -16,6 +16,7 @@ use notify::{Event, EventKind, RecommendedWatcher, RecursiveMode, Watcher};
 use winsafe::{HPROCESS, co};
 
 use super::cover::Cover;
+use crate::scanner::mounts::Mount;
 use crate::scanner::moves::{Change, Place};
 use crate::scanner::times::{FileSystem, Stamp, TICK};
 use crate::scanner::walk::{FileId, Listed};
@@ -96,6 +97,19 @@ pub fn on_host(_root: &Path, located: &Path) -> PathBuf {
 
 pub fn resolve(_root: &Path, located: &Path) -> io::Result<PathBuf> {
     canonical(located)
+}
+
+pub fn resolve_until(
+    root: &Path,
+    located: &Path,
+    _: impl Fn(&Path) -> bool,
+) -> io::Result<PathBuf> {
+    resolve(root, located)
+}
+
+/// Metadata names no owner here, and any user can make a junction.
+pub fn is_admins(_file: &Metadata) -> bool {
+    false
 }
 
 pub fn is_kernel_state(_directory: &Path) -> bool {
@@ -239,14 +253,17 @@ pub fn is_mount_point(_path: &Path) -> bool {
 }
 
 /// The drives. A volume that is mounted on a directory looks like a link, and is not followed.
-pub fn mounts() -> io::Result<Vec<(PathBuf, bool)>> {
+pub fn mounts() -> io::Result<Vec<Mount>> {
     let drives = winsafe::GetLogicalDriveStrings().map_err(io::Error::other)?;
     let is_local = |drive: &str| match winsafe::GetDriveType(Some(drive)) {
         co::DRIVE::FIXED | co::DRIVE::RAMDISK => true,
         co::DRIVE::REMOVABLE | co::DRIVE::CDROM => fs::metadata(drive).is_ok(),
         _ => false,
     };
-    Ok(drives.iter().map(|drive| (drive.into(), is_local(drive))).collect())
+    Ok(drives
+        .iter()
+        .map(|it| Mount { path: it.into(), is_local: is_local(it), ..Mount::default() })
+        .collect())
 }
 
 /// The paths of the alternate data streams of a file or a directory.

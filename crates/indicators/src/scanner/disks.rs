@@ -1,12 +1,12 @@
 //! Which of a host's file systems are its own: those on its disks and in its memory.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 
 use super::files::Scope;
-use crate::platform;
+use super::mounts::{Mount, Mounts};
 
 #[derive(Default)]
 pub struct Disks {
@@ -18,23 +18,16 @@ pub struct Disks {
 
 impl Disks {
     pub fn of(scope: &Scope) -> Result<Self> {
-        let mounts = platform::mounts().context("cannot list the host's file systems")?;
-        Ok(Self::among(&scope.locate(&platform::top_directory()), mounts, |it| scope.excludes(it)))
+        Ok(Self::among(&scope.mounts()?, |it| scope.excludes(it)))
     }
 
-    /// `mounts` come in the order in which they were made, each with whether it is local.
-    fn among(root: &Path, mounts: Vec<(PathBuf, bool)>, excludes: impl Fn(&Path) -> bool) -> Self {
-        let mut mounts = BTreeMap::from_iter(mounts);
-        // On Windows, each drive is a root.
-        mounts
-            .retain(|path, _| path.starts_with(root) || (cfg!(windows) && path.parent().is_none()));
-        mounts.insert(root.into(), true);
+    fn among(mounts: &Mounts, excludes: impl Fn(&Path) -> bool) -> Self {
         let mut disks = Self::default();
-        for (path, &is_local) in &mounts {
-            let above = path.ancestors().skip(1).find_map(|it| mounts.get(it));
+        for Mount { path, is_local, .. } in mounts.all() {
+            let above = path.parent().and_then(|it| mounts.holding(it));
             if !is_local {
                 disks.foreign.insert(path.clone());
-            } else if above != Some(&true) && !path.ancestors().any(&excludes) {
+            } else if above.is_none_or(|it| !it.is_local) && !excludes(path) {
                 disks.tops.push(path.clone());
             }
         }
@@ -61,8 +54,13 @@ mod tests {
             ("/host/home/keys/disk", true),
             ("/host/var", true),
         ];
-        let mounts = mounts.map(|(path, is_local)| (path.into(), is_local)).into();
-        let disks = Disks::among("/host".as_ref(), mounts, |it| it.ends_with("keys"));
+        let mounts = mounts.map(|(path, is_local)| Mount {
+            path: path.into(),
+            is_local,
+            ..Mount::default()
+        });
+        let mounts = Mounts::among("/host".as_ref(), mounts.into());
+        let disks = Disks::among(&mounts, |it| it.starts_with("/host/home/keys"));
         assert_eq!(disks.tops, ["/host", "/host/home/scratch"].map(PathBuf::from));
         assert_eq!(disks.foreign, ["/host/home".into()].into());
     }

@@ -1,13 +1,16 @@
 //! Safe access to files whose owner may be hostile.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use glob::Pattern;
 
-use crate::paths::MATCHING;
+use super::exclusions::Exclusions;
+use super::mounts::Mounts;
+use crate::paths::Account;
 use crate::{Limits, platform};
 
 const MAX_SHOWN_BYTES: usize = 256;
@@ -21,13 +24,36 @@ pub enum Contents {
 /// The host's file system, less what its config excludes.
 pub struct Scope {
     root: PathBuf,
-    exclusions: Vec<Pattern>,
+    pub accounts: Vec<Account>,
+    exclusions: Exclusions,
+    /// The real place of each start of a walk that the config gives another name.
+    real_starts: RefCell<BTreeMap<PathBuf, PathBuf>>,
 }
 
 impl Scope {
     pub fn new(root: &Path, limits: &Limits) -> Result<Self> {
         let root = platform::canonical(root).with_context(|| format!("cannot read {root:?}"))?;
-        Ok(Self { root, exclusions: limits.exclusions()? })
+        let accounts = accounts(&root);
+        let exclusions = Exclusions::new(&root, &limits.exclude, &accounts)?;
+        Ok(Self { root, accounts, exclusions, real_starts: RefCell::default() })
+    }
+
+    pub fn mounts(&self) -> Result<Mounts> {
+        Mounts::under(&self.root)
+    }
+
+    /// Where to start walking, for these paths of the host's config. Then those that cannot be walked,
+    /// since the kernel would follow them out of the host's files.
+    pub fn starts(&self, paths: &[PathBuf]) -> (Vec<PathBuf>, Vec<PathBuf>) {
+        paths.iter().flat_map(|path| expand(&self.locate(path))).partition(|path| {
+            if self.excludes(path) {
+                return true;
+            }
+            let real = self.resolve(path).ok();
+            let other = real.clone().filter(|it| it.as_os_str() != path.as_os_str());
+            self.real_starts.borrow_mut().extend(other.map(|it| (path.clone(), it)));
+            real == platform::canonical(path).ok()
+        })
     }
 
     /// The path at which this process sees the host's `path`. The two differ in a container.
@@ -40,9 +66,15 @@ impl Scope {
         platform::resolve(&self.root, located)
     }
 
+    /// Whether it lies in what is excluded, by this name or by its real one.
     pub fn excludes(&self, located: &Path) -> bool {
-        let mut patterns = self.exclusions.iter();
-        patterns.any(|it| it.matches_with(&self.on_host(located).to_string_lossy(), MATCHING))
+        let is_covered = |path: &Path| self.exclusions.cover(&self.on_host(path));
+        let is_really_covered = |(start, real): (&PathBuf, &PathBuf)| {
+            let rest = located.strip_prefix(start);
+            rest.is_ok_and(|rest| is_covered(&PathBuf::from_iter(real.iter().chain(rest))))
+        };
+        !self.exclusions.is_empty()
+            && (is_covered(located) || self.real_starts.borrow().iter().any(is_really_covered))
     }
 
     /// As the host would write it, and short enough for a fact.
@@ -57,9 +89,19 @@ impl Scope {
     }
 }
 
+/// Those in /etc/passwd. The homes of any others are taken to be in the usual place.
+fn accounts(root: &Path) -> Vec<Account> {
+    let table = fs::read(platform::locate(root, "/etc/passwd".as_ref())).unwrap_or_default();
+    let account = |line: &str| match Vec::from_iter(line.split(':'))[..] {
+        [name, _, _, _, _, home, ..] => Some(Account { name: name.into(), home: home.into() }),
+        _ => None,
+    };
+    String::from_utf8_lossy(&table).lines().filter_map(account).collect()
+}
+
 /// Replaces each name that is `*` with every name in its directory. A directory that cannot be
 /// listed stays as it is, so that the walk reports it.
-pub fn expand(path: &Path) -> Vec<PathBuf> {
+fn expand(path: &Path) -> Vec<PathBuf> {
     let Some(star) = path.ancestors().filter(|it| it.ends_with("*")).last() else {
         return vec![path.into()];
     };

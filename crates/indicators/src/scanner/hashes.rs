@@ -63,10 +63,7 @@ pub fn search(scan: &Scan, mut progress: Progress) -> Result<Scanned> {
     let (named, disks, programs) = match limits.hash_scope() {
         HashScope::Under(paths) => (progress.locate(paths), Disks::default(), None),
         HashScope::EveryLocalDisk => {
-            let named = limits.paths.iter().flat_map(|it| super::files::expand(&scope.locate(it)));
-            let is_inside =
-                |path: &PathBuf| scope.resolve(path).ok() == platform::canonical(path).ok();
-            (named.filter(is_inside).collect(), Disks::of(scope)?, Some(Wanted::All))
+            (scope.starts(&limits.paths).0, Disks::of(scope)?, Some(Wanted::All))
         }
     };
     // The likeliest places come first.

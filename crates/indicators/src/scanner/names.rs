@@ -19,7 +19,7 @@ use super::times::Times;
 use super::walk::{MAX_LISTINGS, each_listed, is_listed};
 use super::{Outcome, Scan};
 use crate::indicator::start_of;
-use crate::paths::{Account, Name, Sought, meanings};
+use crate::paths::{Name, Sought, meanings};
 use crate::{Match, platform};
 
 #[derive(Clone, Copy)]
@@ -65,10 +65,10 @@ fn search_with(
         scope.resolve(&path).unwrap_or(path)
     };
     let allowed: &Vec<_> = &scan.limits.name_paths.iter().map(resolve).collect();
-    let (mut rules, mut unclear, accounts) = (Vec::new(), Outcome::Clean, accounts(scope));
+    let (mut rules, mut unclear) = (Vec::new(), Outcome::Clean);
     for path in &scan.definition.paths {
         // An earlier release let such a path be published. It can still match as it is written.
-        let all = meanings(path, &accounts).unwrap_or_else(|_| {
+        let all = meanings(path, &scope.accounts).unwrap_or_else(|_| {
             unclear = unclear.clone().then(Outcome::OutsideLimits(start_of(path).into()));
             Vec::from_iter(Sought::as_written(path))
         });
@@ -101,16 +101,6 @@ fn search_with(
         _ => return Ok(outcome),
     };
     Ok(followed.err().unwrap_or(Outcome::Clean))
-}
-
-/// Those in /etc/passwd. The homes of any others are taken to be in the usual place.
-fn accounts(scope: &Scope) -> Vec<Account> {
-    let table = fs::read(scope.locate("/etc/passwd".as_ref())).unwrap_or_default();
-    let account = |line: &str| match Vec::from_iter(line.split(':'))[..] {
-        [name, _, _, _, _, home, ..] => Some(Account { name: name.into(), home: home.into() }),
-        _ => None,
-    };
-    String::from_utf8_lossy(&table).lines().filter_map(account).collect()
 }
 
 impl Search<'_> {
@@ -304,8 +294,7 @@ impl Search<'_> {
     }
 
     fn allows(&self, path: &Path) -> bool {
-        self.allowed.iter().any(|allowed| path.starts_with(allowed))
-            && !path.ancestors().any(|it| self.scope.excludes(it))
+        self.allowed.iter().any(|allowed| path.starts_with(allowed)) && !self.scope.excludes(path)
     }
 
     fn failed(&self, path: &Path, error: &io::Error) -> Outcome {

@@ -146,7 +146,7 @@ impl<V: Visitor> Programs<'_, V> {
             }
             _ => is_within(&former),
         };
-        is_wanted && !former.ancestors().any(|it| self.scope.excludes(it))
+        is_wanted && !self.scope.excludes(&former)
     }
 
     fn file(&mut self, link: PathBuf, path: &str) -> io::Result<()> {

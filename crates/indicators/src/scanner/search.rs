@@ -6,9 +6,8 @@ use std::path::{Path, PathBuf};
 use super::Outcome;
 use super::budget::Budget;
 use super::collector::Collector;
-use super::files::{self, Scope};
+use super::files::Scope;
 use super::walk::Entry;
-use crate::platform::canonical;
 
 pub struct Progress<'a> {
     pub scope: &'a Scope,
@@ -75,13 +74,8 @@ impl<'a> Progress<'a> {
 
     /// Where to start walking, for these paths of the host's config.
     pub fn locate(&mut self, paths: &[PathBuf]) -> Vec<PathBuf> {
-        // A path that the kernel would follow out of the host's files cannot be searched. Its target is
-        // not searched in its place, since `exclude` would not apply there.
-        let scope = self.scope;
-        let (paths, astray): (Vec<_>, Vec<_>) =
-            (paths.iter().flat_map(|path| files::expand(&scope.locate(path))))
-                .partition(|path| scope.resolve(path).ok() == canonical(path).ok());
-        astray.first().inspect(|it| self.note(Outcome::OutsideLimits(scope.shown(it))));
+        let (paths, astray) = self.scope.starts(paths);
+        astray.first().inspect(|it| self.note(Outcome::OutsideLimits(self.scope.shown(it))));
         paths
     }
 

@@ -2,6 +2,7 @@
 
 mod as_published;
 mod disks;
+mod exclusions;
 
 use std::fs;
 use std::os::unix::fs::{FileExt, symlink};

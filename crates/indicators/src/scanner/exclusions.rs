@@ -1,0 +1,123 @@
+//! What a host's `exclude` covers, by whichever name a scan comes to it.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Component, Path, PathBuf};
+
+use anyhow::Result;
+use glob::Pattern;
+
+use super::mounts::Mounts;
+use crate::paths::{Account, MATCHING, with_start_filled_in};
+use crate::platform;
+
+const ANY_DEPTH: &str = "**";
+
+pub struct Exclusions(Vec<Pattern>);
+
+/// Follows patterns through the host's directories, and writes each again wherever a link or a mount
+/// gives a directory another name.
+struct Tracer<'a> {
+    root: &'a Path,
+    mounts: Mounts,
+    patterns: BTreeSet<PathBuf>,
+}
+
+impl Exclusions {
+    pub fn new(root: &Path, written: &[String], accounts: &[Account]) -> Result<Self> {
+        if written.is_empty() {
+            return Ok(Self(Vec::new()));
+        }
+        let mut tracer = Tracer { root, mounts: Mounts::under(root)?, patterns: BTreeSet::new() };
+        for pattern in written.iter().flat_map(|it| with_start_filled_in(it, accounts)) {
+            let pattern = tidy(&pattern);
+            match pattern.ancestors().last().filter(|it| it.has_root()) {
+                Some(top) => tracer.add(&platform::locate(root, top), pattern.strip_prefix(top)?),
+                None if pattern.as_os_str().is_empty() => {}
+                None => _ = tracer.patterns.insert(Path::new(ANY_DEPTH).join(pattern)),
+            }
+        }
+        let with_contents = tracer.patterns.into_iter().flat_map(|it| [it.join(ANY_DEPTH), it]);
+        let patterns = with_contents.map(|it| Pattern::new(&it.to_string_lossy()));
+        Ok(Self(patterns.collect::<Result<_, _>>()?))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Whether the host's `path`, or a directory above it, is excluded.
+    pub fn cover(&self, path: &Path) -> bool {
+        let path = path.to_string_lossy();
+        self.0.iter().any(|it| it.matches_with(&path, MATCHING))
+    }
+}
+
+/// Without `.`, `..`, or a doubled or final slash.
+fn tidy(pattern: &str) -> PathBuf {
+    let mut tidy = PathBuf::new();
+    for name in Path::new(pattern).components() {
+        match name {
+            Component::CurDir => {}
+            Component::ParentDir => _ = tidy.pop(),
+            _ => tidy.push(name),
+        }
+    }
+    tidy
+}
+
+impl Tracer<'_> {
+    /// Excludes the pattern `rest` under the real path `place`.
+    fn add(&mut self, place: &Path, rest: &Path) {
+        let start = Pattern::escape(&platform::on_host(self.root, place).to_string_lossy());
+        if self.patterns.insert(Path::new(&start).iter().chain(rest).collect()) {
+            self.trace(place, rest);
+        }
+    }
+
+    fn trace(&mut self, place: &Path, rest: &Path) {
+        for other in self.mounts.of_directory(place) {
+            self.add(&other, rest);
+        }
+        let mut names = rest.iter();
+        // A mount may be excluded just so that it is not read twice, so its source is still read.
+        let Some(name) = names.next().and_then(|it| it.to_str()) else { return };
+        for other in self.mounts.sources_of(place) {
+            self.add(&other, rest);
+        }
+        // A share may be excluded because it hangs.
+        if name == ANY_DEPTH || self.mounts.is_foreign(place) {
+            return;
+        }
+        let (rest, is_plain) = (names.as_path(), Pattern::escape(name) == name);
+        let paths = match is_plain {
+            true => vec![place.join(name)],
+            // The links among a directory's contents exclude nothing outside it.
+            false if rest.as_os_str().is_empty() => Vec::new(),
+            false => matching(place, name),
+        };
+        for path in paths {
+            match (!self.mounts.is_foreign(&path)).then(|| path.symlink_metadata()) {
+                Some(Ok(link)) if link.is_symlink() => {
+                    // Or any user could blind the scanner with a link to `/`.
+                    if platform::is_admins(&link)
+                        && let Ok(target) = self.mounts.resolve_locally(&path)
+                    {
+                        self.add(&target, rest);
+                    }
+                }
+                Some(Err(_)) => {}
+                _ => self.trace(&path, rest),
+            }
+        }
+    }
+}
+
+fn matching(directory: &Path, pattern: &str) -> Vec<PathBuf> {
+    let Ok(pattern) = Pattern::new(pattern) else { return Vec::new() };
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    entries
+        .filter(|it| pattern.matches_with(&it.file_name().to_string_lossy(), MATCHING))
+        .map(|it| it.path())
+        .collect()
+}

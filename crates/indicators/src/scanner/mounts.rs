@@ -1,0 +1,87 @@
+//! The file systems that are mounted on a host. Nothing here touches one that is not its own.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+
+use crate::platform;
+
+#[derive(Clone, Default)]
+pub struct Mount {
+    pub path: PathBuf,
+    /// Whether it is on this host's disks or in its memory.
+    pub is_local: bool,
+    /// The file system's device, and the directory in it that is mounted. Windows gives none.
+    pub source: Option<(u64, PathBuf)>,
+}
+
+pub struct Mounts {
+    root: PathBuf,
+    /// The newest at each path.
+    by_path: BTreeMap<PathBuf, Mount>,
+}
+
+impl Mounts {
+    /// Those of the host whose file system is at `root`.
+    pub fn under(root: &Path) -> Result<Self> {
+        let mounts = platform::mounts().context("cannot list the host's file systems")?;
+        Ok(Self::among(&platform::locate(root, &platform::top_directory()), mounts))
+    }
+
+    /// `mounts` come in the order in which they were made.
+    pub fn among(root: &Path, mounts: Vec<Mount>) -> Self {
+        let by_path = mounts.into_iter().map(|it| (it.path.clone(), it)).collect();
+        let mut all = Self { root: root.into(), by_path };
+        let top = Mount { path: root.into(), is_local: true, source: all.source_of(root) };
+        // On Windows, each drive is a root.
+        all.by_path
+            .retain(|it, _| it.starts_with(root) || (cfg!(windows) && it.parent().is_none()));
+        all.by_path.insert(root.into(), top);
+        all
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Mount> {
+        self.by_path.values()
+    }
+
+    pub fn holding(&self, path: &Path) -> Option<&Mount> {
+        path.ancestors().find_map(|it| self.by_path.get(it))
+    }
+
+    pub fn is_foreign(&self, path: &Path) -> bool {
+        self.holding(path).is_some_and(|it| !it.is_local)
+    }
+
+    /// Follows links until the path leaves the host's own file systems.
+    pub fn resolve_locally(&self, path: &Path) -> io::Result<PathBuf> {
+        platform::resolve_until(&self.root, path, |it| self.is_foreign(it))
+    }
+
+    /// The other places at which this very directory is mounted.
+    pub fn of_directory(&self, path: &Path) -> Vec<PathBuf> {
+        let source = self.source_of(path);
+        let is_other = |it: &&Mount| it.path != path && it.path != self.root;
+        let mounts = self.all().filter(|it| source.is_some() && it.source == source);
+        mounts.filter(is_other).map(|it| it.path.clone()).collect()
+    }
+
+    /// If `path` is a mount, the places at which its directory shows in other mounts.
+    pub fn sources_of(&self, path: &Path) -> Vec<PathBuf> {
+        let in_other = |other: &Mount| {
+            let (source, (_, top)) =
+                self.by_path.get(path)?.source.as_ref().zip(other.source.as_ref())?;
+            let place =
+                PathBuf::from_iter(other.path.iter().chain(source.1.strip_prefix(top).ok()?));
+            (place != path && self.source_of(&place)? == *source).then_some(place)
+        };
+        self.all().filter_map(in_other).collect()
+    }
+
+    fn source_of(&self, path: &Path) -> Option<(u64, PathBuf)> {
+        let mount = self.holding(path)?;
+        let (device, top) = mount.source.as_ref()?;
+        Some((*device, top.join(path.strip_prefix(&mount.path).ok()?)))
+    }
+}

@@ -1,0 +1,70 @@
+//! `exclude` keeps every kind of indicator out, however it and the scan name a place.
+
+use std::os::unix::fs::{lchown, symlink};
+
+use super::{HASH, Host};
+
+const ANY_ABC: &str = r#"rule Abc { strings: $a = "abc" condition: $a }"#;
+
+fn finds(host: &Host, path: &str) -> [bool; 3] {
+    [host.scan_with(ANY_ABC), host.scan(&["--hash", HASH]), host.scan(&["--path", path])]
+        .map(|it| it.starts_with("found"))
+}
+
+fn host_that_excludes(pattern: &str) -> Host {
+    Host::new(&format!("cpu_percent = 100\nexclude = ['{pattern}']"))
+}
+
+#[test]
+fn a_directory_is_excluded_however_its_pattern_is_written() {
+    for (pattern, is_found) in [
+        ("/usr/local/bin/key", true),
+        ("/usr/local/bin/keys/", false),
+        ("/usr//local/./sbin/../bin/keys", false),
+        ("/usr/*/bin/k?ys/", false),
+        ("/usr/local", false),
+        ("/usr", false),
+        ("keys", false),
+        ("*.pem", false),
+        ("~/keys", false),
+    ] {
+        let host = host_that_excludes(pattern);
+        host.plant("usr/local/bin/keys/a.pem", "abc");
+        host.plant("etc/passwd", "deploy:x:1:1::/usr/local/bin:/bin/sh");
+        assert_eq!(finds(&host, "/usr/local/bin/keys/a.pem"), [is_found; 3], "{pattern}");
+    }
+}
+
+#[test]
+fn a_directory_with_two_names_is_excluded_by_either() {
+    for pattern in ["/tmp/keys", "/data/tmp/keys", "/data", "/t*/keys", "/tmp/**/a", "/other"] {
+        let host = host_that_excludes(pattern);
+        host.plant("data/tmp/keys/a", "abc");
+        symlink("data/tmp", host.path("tmp")).unwrap();
+        for path in ["/tmp/keys/a", "/data/tmp/keys/a"] {
+            assert_eq!(finds(&host, path), [pattern == "/other"; 3], "{pattern}, {path}");
+        }
+    }
+    for (pattern, set_up) in [
+        ("/tmp/keys", "mkdir -p tmp; mount --bind data/tmp tmp"),
+        ("/data/tmp/keys", "mkdir -p tmp; mount --bind data/tmp tmp"),
+        ("/data/tmp/keys", "mkdir -p tmp/keys; mount --bind data/tmp/keys tmp/keys"),
+    ] {
+        let host = host_that_excludes(pattern);
+        host.plant("data/tmp/keys/a", "abc");
+        let Some(host) = host.after(set_up) else { return };
+        assert_eq!(finds(&host, "/tmp/keys/a"), [false; 3], "{pattern} after {set_up}");
+    }
+}
+
+#[test]
+fn a_users_link_in_an_excluded_place_excludes_nothing_else() {
+    let host = host_that_excludes("/home/*/.cache");
+    host.plant("home/eve/notes", "");
+    host.plant("tmp/skimmer", "abc");
+    symlink("../../tmp", host.path("home/eve/.cache")).unwrap();
+    if lchown(host.path("home/eve/.cache"), Some(4321), None).is_err() {
+        return eprintln!("skipped: only root can give a link away");
+    }
+    assert_eq!(finds(&host, "/tmp/skimmer"), [true; 3]);
+}

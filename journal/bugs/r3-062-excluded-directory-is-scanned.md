@@ -1,0 +1,15 @@
+# An excluded directory was scanned
+
+**State:** fixed
+
+**Found by** a model testing what one agent says.
+
+**How it showed.** A published rule or hash read a file inside `exclude` if the pattern ended in a slash, named a directory above one of `paths`, or named a directory that a link gave a second name.
+
+**Cause.** A pattern was held only against the path by which the walk had come, and never against what lay above a starting point.
+
+**Fix.** `scanner/exclusions.rs` tidies each pattern, makes it cover all below it, and follows it through root's links and through bind mounts, so that it has every name of the place. A walk's start is judged by its real place too. A user's link is not followed, since one to `/` would blind the scanner. No share is touched in doing so.
+
+**Test.** `a_directory_is_excluded_however_its_pattern_is_written` and its neighbours in `crates/tallyproof/tests/scanner/exclusions.rs`.
+
+**Cost.** A pattern that is not a full path used to exclude nothing, and now applies at any depth. On Windows a pattern is not followed through junctions, whose owner the scanner cannot tell.
