@@ -82,11 +82,7 @@ fn a_damaged_entry_is_refused_with_its_line_unless_it_is_to_be_skipped() {
             read(&feed, &Wanted { skip_damaged: true, ..Wanted::default() }).unwrap();
         assert!(entries == "evil.example" && remarks.contains("with damage"), "{remarks}");
     }
-    assert!(
-        read("<html>Not found</html>", &Wanted::default())
-            .unwrap_err()
-            .contains("it has no addresses")
-    );
+    assert!(read("Nothing today", &Wanted::default()).unwrap_err().contains("it has no addresses"));
 }
 
 #[test]

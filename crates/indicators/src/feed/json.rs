@@ -1,5 +1,6 @@
 //! Feeds in JSON: STIX 2, MISP, and any other that has hashes in its strings.
 
+use std::borrow::Cow;
 use std::collections::HashSet;
 use std::sync::LazyLock;
 
@@ -7,22 +8,31 @@ use anyhow::{Context, Result};
 use regex::Regex;
 use serde_json::{Deserializer, Map, Value};
 
+use super::labels::{Place, is_of_sources, words_of};
+use super::network::{Habit, found_in};
 use super::text::{digests_in, other_label};
-use super::{Entry, Kind};
+use super::{Entry, Kind, ranges, regex};
+
+/// In a STIX pattern.
+const STRING: &str = r"'(?:[^'\\]|\\.)*'";
+/// These say no more of a value than the key above them does.
+const PLAIN_KEYS: [&str; 6] = ["name", "value", "values", "data", "items", "list"];
+/// A key such as `host.name` is a field's, though it ends as a domain may.
+const FIELD_ENDINGS: [&str; 4] = [".name", ".id", ".email", ".data"];
 
 static JSON_START: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r#"^\s*(?:\{\s*["}]|\[\s*[\[\]{"])"#).expect("it is a constant"));
 /// One comparison in a STIX pattern: an object's path, an operator, and a string or a set of them.
 static COMPARISON: LazyLock<Regex> = LazyLock::new(|| {
-    let string = r"'(?:[^'\\]|\\.)*'";
     let path = r#"[a-z][\w-]*:(?:[\w.\[\]*"-]|'[^']*')+"#;
     let operator = r"(?:NOT\s+)?(?:[!<>]?=|<>|[A-Z]+)";
-    let pattern = format!(r"({path})\s*({operator})\s*({string}|\((?:\s*{string}\s*,?)*\s*\))");
+    let pattern = format!(r"({path})\s*({operator})\s*({STRING}|\((?:\s*{STRING}\s*,?)*\s*\))");
     Regex::new(&pattern).expect("it is a constant")
 });
+static STRINGS: LazyLock<Regex> = LazyLock::new(|| regex(STRING));
 /// The names that MISP, STIX and others give the hash of a whole file.
 static FILE_HASH: LazyLock<Regex> = LazyLock::new(|| {
-    let prefix = r"filename\||filehash-|file:|(?:file|process|artifact):(?:\w+_ref\.)*hashes\.";
+    let prefix = r"filename\||filehash-|file:|(?:file:|process:|artifact:|email-message:body_multipart\[[*\d]+\]\.)(?:\w+_ref\.)*hashes\.";
     Regex::new(&format!(
         r#"(?i)^(?:(?:{prefix})?['"]?(?:md5|sha-?1|sha-?256)['"]?|malware-sample)$"#
     ))
@@ -50,24 +60,34 @@ pub fn entries(text: &str) -> Result<Vec<Entry>> {
 
 fn collect(value: &Value, key: &str, entries: &mut Vec<Entry>) {
     match value {
-        Value::String(text) if OTHER_KEY.is_match(key) && digests_in(text, None).is_empty() => {
-            entries.push(Entry::new(Kind::Labelled(key.into()), text));
-        }
         Value::String(text) => {
-            // A link or a domain may have a digest in it.
-            if OTHER_KEY.is_match(key) && text.contains('.') {
-                entries.push(Entry::new(Kind::Labelled(key.into()), text));
+            let digests = digests_in(text, other_label(key).as_deref());
+            let mut found = network_in(text, key, || Place::under(key));
+            if found.is_empty() && digests.is_empty() && OTHER_KEY.is_match(key) {
+                found.push(Entry::new(Kind::Labelled(key.into()), text));
             }
+            entries.append(&mut found);
             // Under other keys, a run of hex digits is as likely to be an ID.
             let is_sure =
                 |it: &Entry| it.kind != Kind::DamagedHash || key.is_empty() || holds_hashes(key);
-            entries
-                .extend(digests_in(text, other_label(key).as_deref()).into_iter().filter(is_sure));
+            entries.extend(digests.into_iter().filter(is_sure));
         }
-        Value::Array(all) => all.iter().for_each(|it| collect(it, key, entries)),
+        Value::Array(all) => {
+            let mut found = Vec::new();
+            all.iter().for_each(|it| collect(it, key, &mut found));
+            if all.iter().all(|it| scalar(it).is_some()) {
+                ranges::join(&mut found, std::iter::empty());
+            }
+            entries.append(&mut found);
+        }
         Value::Object(object) => {
-            let first = entries.len();
-            collect_object(object, entries);
+            let (first, mut found) = (entries.len(), Vec::new());
+            collect_object(object, key, &mut found);
+            if object.values().any(Value::is_string) {
+                let fields = object.iter().filter_map(|(key, it)| Some((&**key, scalar(it)?)));
+                ranges::join(&mut found, fields);
+            }
+            entries.append(&mut found);
             if is_withdrawn(object) {
                 entries[first..].iter_mut().for_each(|it| it.kind = Kind::Withdrawn);
             }
@@ -76,7 +96,39 @@ fn collect(value: &Value, key: &str, entries: &mut Vec<Entry>) {
     }
 }
 
-fn collect_object(object: &Map<String, Value>, entries: &mut Vec<Entry>) {
+fn scalar(value: &Value) -> Option<Cow<'_, str>> {
+    value.as_str().map(Cow::from).or_else(|| Some(value.as_number()?.to_string().into()))
+}
+
+/// The addresses and domains in a string, which has this key or type.
+fn network_in(text: &str, label: &str, place: impl Fn() -> Option<Place>) -> Vec<Entry> {
+    if !text.contains(['.', ':', '。', '[', '(', '{']) {
+        return Vec::new();
+    }
+    match place() {
+        Some(Place::Aside) => in_passing(found_in(text, Some(Place::Aside), Habit::Plain)),
+        Some(place) => found_in(text, Some(place), Habit::Plain),
+        None if may_hold_anything(label) => found_in(text, None, Habit::Plain),
+        // A whole domain may be a source or a file's name here, and a sentence may be about anything.
+        None => match found_in(text, Some(Place::AmongWords), Habit::Defangs) {
+            found
+                if text.trim().contains(' ') || found.iter().any(|it| it.kind.list().is_none()) =>
+            {
+                in_passing(found)
+            }
+            found => found,
+        },
+    }
+}
+
+fn in_passing(mut found: Vec<Entry>) -> Vec<Entry> {
+    let is_digest =
+        |it: &Entry| matches!(it.kind, Kind::Hash | Kind::DamagedHash | Kind::Withdrawn);
+    found.iter_mut().filter(|it| !is_digest(it)).for_each(|it| it.kind = Kind::Mentioned);
+    found
+}
+
+fn collect_object(object: &Map<String, Value>, above: &str, entries: &mut Vec<Entry>) {
     let text = |key: &str| object.get(key).and_then(Value::as_str);
     let first = entries.len();
     match (text("type"), text("pattern"), text("value").or(text("indicator"))) {
@@ -86,15 +138,19 @@ fn collect_object(object: &Map<String, Value>, entries: &mut Vec<Entry>) {
             let hashes = object.get("hashes").unwrap_or(&Value::Null);
             entries.push(Entry::new(Kind::Labelled(label.into()), &hashes.to_string()));
         }
-        _ => return object.iter().for_each(|member| collect_member(member, entries)),
+        _ => return object.iter().for_each(|member| collect_member(member, above, entries)),
     }
     // A hash elsewhere in such an entry is a file's if its key says so. Any other is only named.
     let is_of_no_file = text("type").and_then(other_label).is_some();
     let own = entries[first..].iter().flat_map(|it| digests_in(&it.value, None));
     let own = HashSet::<String>::from_iter(own.map(|it| it.value));
-    for member @ (key, _) in object {
+    for member @ (key, value) in object {
         let mut found = Vec::new();
-        collect_member(member, &mut found);
+        collect_member(member, "", &mut found);
+        // A link beside an entry is usually to the page about it.
+        if !found.is_empty() && !value.is_object() && Place::under(key) == Some(Place::Labelled) {
+            entries.extend(found.extract_if(.., |it| it.kind != Kind::Hash));
+        }
         found.retain(|it| it.kind == Kind::Hash && !own.contains(&it.value));
         if is_of_no_file || !holds_hashes(key) {
             found.iter_mut().for_each(|it| it.kind = Kind::Labelled(key.clone()));
@@ -104,29 +160,35 @@ fn collect_object(object: &Map<String, Value>, entries: &mut Vec<Entry>) {
 }
 
 /// A feed may be a map from each entry to what is known of it.
-fn collect_member((key, value): (&String, &Value), entries: &mut Vec<Entry>) {
+fn collect_member((key, value): (&String, &Value), above: &str, entries: &mut Vec<Entry>) {
     let mut named = digests_in(key, None);
     named.retain(|it| it.kind == Kind::Hash);
-    named.extend(key.contains('.').then(|| Entry::new(Kind::Labelled(String::new()), key)));
+    if !FIELD_ENDINGS.iter().any(|it| key.ends_with(it)) {
+        named.extend(found_in(key, None, Habit::Plain));
+    }
     if value.as_object().is_some_and(is_withdrawn) {
         named.iter_mut().for_each(|it| it.kind = Kind::Withdrawn);
     }
+    // The words in an entry say nothing of what is known of it.
+    let label = match &**key {
+        _ if !named.is_empty() => "about",
+        key if PLAIN_KEYS.contains(&key) && Place::under(above).is_some_and(Place::is_labelled) => {
+            above
+        }
+        key => key,
+    };
     entries.append(&mut named);
-    let first = entries.len();
-    collect(value, key, entries);
-    // STIX lists its sources so.
-    if key == "external_references" {
-        let labelled =
-            entries[first..].iter_mut().filter(|it| matches!(it.kind, Kind::Labelled(_)));
-        labelled.for_each(|it| it.kind = Kind::Mentioned);
-    }
+    let mut found = Vec::new();
+    collect(value, label, &mut found);
+    let lists_sources = !found.is_empty() && value.is_array() && is_of_sources(key);
+    entries.extend(if lists_sources { in_passing(found) } else { found });
 }
 
 /// Whether a key says no more of its value than that it is to be looked for.
-pub fn may_hold_anything(key: &str) -> bool {
-    let key = key.to_lowercase();
-    let is_general = |word| key.trim_end_matches('s').rsplit('_').next() == Some(word);
-    ["", "ioc", "indicator", "value"].into_iter().any(is_general)
+fn may_hold_anything(key: &str) -> bool {
+    let words = words_of(key);
+    let last = words.trim_end_matches('s').rsplit(' ').next().unwrap_or_default();
+    ["", "ioc", "indicator", "value", "blocklist", "blacklist", "denylist"].contains(&last)
 }
 
 fn holds_hashes(key: &str) -> bool {
@@ -148,11 +210,13 @@ fn in_pattern(pattern: &str) -> Vec<Entry> {
     for (whole, [path, operator, values]) in
         COMPARISON.captures_iter(pattern).map(|it| it.extract())
     {
-        if !matches!(operator, "=" | "IN") {
+        // Some of the other operators deny the value.
+        if !matches!(operator, "=" | "IN" | "ISSUBSET") {
             entries.push(Entry::new(Kind::Labelled(format!("{path} {operator}")), whole));
             continue;
         }
-        entries.extend(values.split('\'').skip(1).step_by(2).flat_map(|it| labelled(path, it)));
+        let strings = STRINGS.find_iter(values).map(|it| &values[it.start() + 1..it.end() - 1]);
+        entries.extend(strings.flat_map(|it| labelled(path, it)));
     }
     if entries.is_empty() {
         entries.push(Entry::new(Kind::Labelled("pattern".into()), pattern));
@@ -173,6 +237,11 @@ fn labelled(label: &str, value: &str) -> Vec<Entry> {
     match FILE_HASH.is_match(label) {
         is_files if has_hash && (is_files || may_be_files()) => found,
         true => vec![Entry::new(Kind::DamagedHash, value)],
-        false => vec![Entry::new(Kind::Labelled(label.into()), value)],
+        false => match network_in(value, label, || Place::of_type(label)) {
+            found if found.iter().all(|it| it.kind == Kind::Mentioned) => {
+                vec![Entry::new(Kind::Labelled(label.into()), value)]
+            }
+            found => found,
+        },
     }
 }

@@ -1,18 +1,22 @@
 //! The lists that a feed gives: one for each kind of entry in it.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashSet};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
 use tallyproof_question::list::{ListKind, MAX_ENTRIES};
+use tallyproof_question::spelling::Addresses;
 use utoipa::ToSchema;
 
-use super::network::{Habit, Place, found_in};
-use super::{Entry, Feed, Kind, as_text, json, rows, text};
+use super::column::Column;
+use super::labels::Place;
+use super::{Entry, Feed, Kind, account, as_text, json, messages, ranges, rows, sites, text};
 
 /// STIX takes several hundred bytes for each entry.
 pub const MAX_FILE_BYTES: usize = 128 << 20;
-const HOSTS_NAMED: usize = 10;
+/// Of the entries that match more than the feed may have meant.
+const WIDE_NAMED: usize = 10;
 
 /// What to take from a feed.
 #[derive(Clone, Debug, Default)]
@@ -31,6 +35,12 @@ pub struct FeedLists {
     pub lists: Vec<FeedList>,
     /// Sentences about what was left out, or taken only in part.
     pub remarks: Vec<String>,
+    /// Every entry that the remarks count as left out, with its line, but for plain text.
+    #[serde(skip)]
+    pub left_out: Vec<String>,
+    /// Whether it could be what a server says in place of its feed.
+    #[serde(skip)]
+    pub is_like_a_message: bool,
 }
 
 #[derive(Debug, Serialize, ToSchema)]
@@ -44,20 +54,24 @@ impl FeedLists {
     /// It fails if a wanted entry is damaged, since what was meant would pass for clean.
     pub fn read(bytes: &[u8], wanted: &Wanted) -> Result<Self> {
         let text = as_text(bytes, MAX_FILE_BYTES)?;
-        let cells = wanted.column.as_deref().map(|it| rows::column(&text, it)).transpose()?;
-        let place = (wanted.kind == Some(ListKind::Domains)).then_some(Place::Labelled);
-        let read = match cells {
-            _ if wanted.kind == Some(ListKind::Text) => Self::of_texts(&text, cells)?,
-            Some(cells) => {
-                let in_cell = |(line, cell): (usize, String)| {
-                    in_lines(&cell, place)
-                        .into_iter()
-                        .map(move |it| Entry { line: Some(line), ..it })
-                };
-                Self::of_entries(cells.into_iter().flat_map(in_cell).collect(), wanted)?
-            }
-            None if json::is_json(&text) => Self::of_entries(in_json(&text)?, wanted)?,
-            None => Self::of_entries(in_lines(&text, place), wanted)?,
+        let heading = wanted.column.as_deref();
+        let column = heading.map(|it| Column::of(&text, it)).transpose()?;
+        let read = if wanted.kind == Some(ListKind::Text) {
+            Self::of_texts(&text, column)?
+        } else {
+            let place = heading.and_then(Place::under).filter(|it| it.is_labelled());
+            let place =
+                place.or((wanted.kind == Some(ListKind::Domains)).then_some(Place::Labelled));
+            let mut entries = match column {
+                Some(column) => in_column(column, place),
+                None if json::is_json(&text) => json::entries(&text)?,
+                None => in_lines(&text, place),
+            };
+            let unread = account::unread(&text, &entries);
+            let lines = HashSet::<_>::from_iter(unread.iter().map(|it| it.line));
+            entries.retain(|it| it.kind != Kind::Text || !lines.contains(&it.line));
+            entries.extend(unread);
+            Self::of_entries(entries, wanted)?
         };
         let what = wanted.kind.map_or("addresses, domains or hashes", ListKind::name);
         ensure!(!read.lists.is_empty(), "it has no {what}. {}", read.remarks.join(" "));
@@ -68,10 +82,11 @@ impl FeedLists {
                 "it has {count} entries of {kind}, and a list may have {MAX_ENTRIES}: split it"
             );
         }
-        Ok(read)
+        Ok(Self { is_like_a_message: messages::is_like_one(&text), ..read })
     }
 
-    fn of_texts(text: &str, cells: Option<Vec<(usize, String)>>) -> Result<Self> {
+    fn of_texts(text: &str, column: Option<Column>) -> Result<Self> {
+        let (cells, doubtful) = column.map(|it| (it.cells, it.doubtful)).unzip();
         let (unit, texts) = match cells {
             Some(cells) => ("line", cells),
             None if json::is_json(text) => {
@@ -89,10 +104,15 @@ impl FeedLists {
             ListKind::Text.usual(&text).map_err(|expected| anyhow!("{unit} {at} is not {expected}"))
         };
         let entries = texts.into_iter().map(usual).collect::<Result<_>>()?;
-        Ok(Self {
-            lists: FeedList::of(ListKind::Text, entries).into_iter().collect(),
-            remarks: Vec::new(),
-        })
+        let lists = FeedList::of(ListKind::Text, entries).into_iter().collect();
+        Ok(Self::new(lists, Vec::new(), Feed { entries: doubtful.unwrap_or_default() }))
+    }
+
+    fn new(lists: Vec<FeedList>, mut remarks: Vec<String>, rest: Feed) -> Self {
+        let named = rest.entries.iter().filter(|it| it.kind != Kind::Text);
+        let left_out = named.map(Entry::quoted).collect();
+        remarks.extend(rest.left_out());
+        Self { lists, remarks, left_out, is_like_a_message: false }
     }
 
     fn of_entries(entries: Vec<Entry>, wanted: &Wanted) -> Result<Self> {
@@ -114,6 +134,8 @@ impl FeedLists {
         }
         let mut remarks =
             Vec::from_iter(about_links(&feed.entries).filter(|_| is_wanted(ListKind::Domains)));
+        remarks.extend(about_ranges(&feed.entries).filter(|_| is_wanted(ListKind::Addresses)));
+        remarks.extend(about_sites(&feed.entries).filter(|_| is_wanted(ListKind::Domains)));
         let mut take = |kind| {
             let taken = feed.entries.extract_if(.., |it| it.kind.list() == Some(kind));
             FeedList::of(kind, taken.map(|it| it.value).collect())
@@ -122,8 +144,7 @@ impl FeedLists {
             ListKind::ALL.into_iter().filter(|&it| is_wanted(it)).filter_map(&mut take).collect();
         let taken = HashSet::<_>::from_iter(lists.iter().flat_map(|it| &it.entries));
         feed.entries.retain(|it| it.kind != Kind::Mentioned || !taken.contains(&it.value));
-        remarks.extend(feed.left_out());
-        Ok(Self { lists, remarks })
+        Ok(Self::new(lists, remarks, feed))
     }
 }
 
@@ -134,7 +155,7 @@ impl FeedList {
 }
 
 impl Kind {
-    fn list(&self) -> Option<ListKind> {
+    pub(super) fn list(&self) -> Option<ListKind> {
         match self {
             Self::Address => Some(ListKind::Addresses),
             Self::Domain | Self::HostOfLink => Some(ListKind::Domains),
@@ -159,21 +180,11 @@ fn in_lines(text: &str, alone: Option<Place>) -> Vec<Entry> {
     entries
 }
 
-fn in_json(text: &str) -> Result<Vec<Entry>> {
-    let of_entry = |entry: Entry| {
-        let Kind::Labelled(label) = &entry.kind else { return vec![entry] };
-        // STIX's other operators follow the label, and some of them deny the value.
-        let is_compared =
-            label.contains(':') && label.contains(' ') && !label.ends_with("value ISSUBSET");
-        let place = match Place::under(label) {
-            Some(Place::Labelled) if !is_compared => Some(Place::Labelled),
-            None if json::may_hold_anything(label) => None,
-            _ => return vec![entry],
-        };
-        let found = found_in(&entry.value, place, Habit::Plain);
-        if found.is_empty() { vec![entry] } else { found }
+fn in_column(Column { cells, doubtful }: Column, alone: Option<Place>) -> Vec<Entry> {
+    let in_cell = |(line, cell): (usize, String)| {
+        in_lines(&cell, alone).into_iter().map(move |it| Entry { line: Some(line), ..it })
     };
-    Ok(json::entries(text)?.into_iter().flat_map(of_entry).collect())
+    cells.into_iter().flat_map(in_cell).chain(doubtful).collect()
 }
 
 /// Names the domains that are listed only for the sake of one of their pages.
@@ -182,12 +193,31 @@ fn about_links(entries: &[Entry]) -> Option<String> {
         BTreeSet::from_iter(entries.iter().filter(|it| it.kind == kind).map(|it| it.value.as_str()))
     };
     let hosts = Vec::from_iter(&of(Kind::HostOfLink) - &of(Kind::Domain));
-    let more = if hosts.len() > HOSTS_NAMED { " and others" } else { "" };
-    (!hosts.is_empty()).then(|| {
-        format!(
-            "Took the domains of links, {} in all, so any visit to them matches: {}{more}.",
-            hosts.len(),
-            hosts[..hosts.len().min(HOSTS_NAMED)].join(", ")
-        )
-    })
+    took("the domains of links", "any visit to them", &hosts)
+}
+
+/// Names the domains that clean hosts visit too.
+fn about_sites(entries: &[Entry]) -> Option<String> {
+    let domains = entries.iter().filter(|it| it.kind == Kind::Domain).map(|it| &*it.value);
+    let sites = BTreeSet::from_iter(domains.filter(|it| sites::is_well_known(it)));
+    took("sites that everyone uses", "any visit to them", &Vec::from_iter(sites))
+}
+
+/// Names the ranges, widest first, since a slip in one matches many hosts.
+fn about_ranges(entries: &[Entry]) -> Option<String> {
+    let addresses = entries.iter().filter(|it| it.kind == Kind::Address).map(|it| &*it.value);
+    let by_width = |it| Some((Reverse(ranges::span(&Addresses::parse(it)?)), it));
+    let ranges =
+        BTreeSet::from_iter(addresses.filter(|it| it.contains(['/', '-'])).filter_map(by_width));
+    let mut ranges = Vec::from_iter(ranges.into_iter().map(|it| it.1));
+    // Any range of IPv6 has more addresses than the widest of IPv4.
+    ranges.sort_by_key(|it| it.contains(':'));
+    took("ranges", "any address in them", &ranges)
+}
+
+fn took(what: &str, matching: &str, all: &[&str]) -> Option<String> {
+    let more = if all.len() > WIDE_NAMED { " and others" } else { "" };
+    let (count, named) = (all.len(), all[..all.len().min(WIDE_NAMED)].join(", "));
+    (count > 0)
+        .then(|| format!("Took {what}, {count} in all, so {matching} matches: {named}{more}."))
 }

@@ -4,10 +4,18 @@
 //! and gets a sentence about all the rest, so that nothing is dropped unsaid.
 //! [`FeedLists::read`] takes the addresses and domains too.
 
+mod account;
+mod column;
 mod json;
+mod labels;
 mod lists;
+mod messages;
 mod network;
+mod ranges;
 mod rows;
+mod signs;
+mod sites;
+mod table;
 mod text;
 
 use std::borrow::Cow;
@@ -19,10 +27,13 @@ use utoipa::ToSchema;
 
 pub use self::lists::{FeedList, FeedLists, MAX_FILE_BYTES, Wanted};
 use crate::indicator::start_of;
+use crate::regex;
 
 pub const MAX_FEED_BYTES: usize = 16 << 20;
 /// Of each kind that is left out.
 const MAX_EXAMPLES: usize = 3;
+/// Of those that were perhaps meant to be looked for.
+const MAX_DOUBTS_NAMED: usize = 20;
 const MAX_KINDS_NAMED: usize = 20;
 
 pub struct Feed {
@@ -48,6 +59,10 @@ enum Kind {
     HostOfLink,
     DamagedAddress,
     DamagedDomain,
+    /// It has the form of an indicator, and no reader gave an entry for it.
+    Unread,
+    /// A line of a table that does not fit the heading.
+    Misfit,
     /// A link to a page on a site that everyone uses.
     OnSharedSite,
     /// An address or a domain that the feed does not seem to warn of.
@@ -72,8 +87,13 @@ pub struct Taken {
 impl Feed {
     pub fn read(bytes: &[u8]) -> Result<Self> {
         let text = as_text(bytes, MAX_FEED_BYTES)?;
-        let entries =
+        let mut entries =
             if json::is_json(&text) { json::entries(&text)? } else { text::entries(&text) };
+        // A line with no hash is counted whole, whatever addresses it has.
+        let plain = entries.iter().filter(|it| it.kind == Kind::Text).map(|it| it.line);
+        let plain = HashSet::<_>::from_iter(plain);
+        let is_new = |it: &Entry| !plain.contains(&it.line) || !it.value.contains(['.', ':']);
+        entries.extend(account::unread(&text, &entries).into_iter().filter(is_new));
         Ok(Self { entries })
     }
 
@@ -103,7 +123,7 @@ impl Feed {
             let is_named = others.len() < MAX_KINDS_NAMED
                 || others.contains_key(&entry.kind)
                 || !matches!(entry.kind, Kind::Labelled(_));
-            let kind = if is_named { entry.kind.clone() } else { Kind::Text };
+            let kind = if is_named { entry.kind.clone() } else { Kind::Labelled("other".into()) };
             others.entry(kind).or_default().push(entry);
         }
         others.iter().map(|(kind, all)| left_out(kind, all)).collect()
@@ -117,6 +137,11 @@ fn as_text(bytes: &[u8], most_bytes: usize) -> Result<Cow<'_, str>> {
         !text.contains('\0'),
         "this is not text: unpack it, or save it as text or CSV in UTF-8"
     );
+    let text = match text.contains('\r') {
+        true => text.replace("\r\n", "\n").replace('\r', "\n").into(),
+        false => text,
+    };
+    messages::refuse(&text)?;
     Ok(text)
 }
 
@@ -131,6 +156,8 @@ fn left_out(kind: &Kind, entries: &[Entry]) -> String {
         Kind::DamagedHash | Kind::DamagedAddress | Kind::DamagedDomain => {
             "with damage, so what was meant is not looked for".into()
         }
+        Kind::Unread => "in the form of an indicator, but not read as one".into(),
+        Kind::Misfit => "not fitting the table's heading or quotes, so a cell may be lost".into(),
         Kind::Hash => "with a file's hash".into(),
         Kind::Address => "with an address".into(),
         Kind::Domain | Kind::HostOfLink => "with a domain".into(),
@@ -142,9 +169,11 @@ fn left_out(kind: &Kind, entries: &[Entry]) -> String {
         Kind::Labelled(label) => format!("of the kind {:?}", start_of(label)),
         Kind::Text => "with nothing to look for".into(),
     };
-    let examples = Vec::from_iter(entries.iter().take(MAX_EXAMPLES).map(Entry::quoted)).join(", ");
+    let is_doubt = matches!(kind, Kind::Unread | Kind::Misfit);
+    let most = if is_doubt { MAX_DOUBTS_NAMED } else { MAX_EXAMPLES };
+    let examples = Vec::from_iter(entries.iter().take(most).map(Entry::quoted)).join(", ");
     let noun = if entries.len() == 1 { "entry" } else { "entries" };
-    let more = if entries.len() > MAX_EXAMPLES { " and others" } else { "" };
+    let more = if entries.len() > most { " and others" } else { "" };
     format!("Left out {} {noun} {what}: {examples}{more}.", entries.len())
 }
 
@@ -253,7 +282,7 @@ mod tests {
             (stix("[domain-name:value = 'example.com']".into(), false), "example.com"),
             (misp(json!({"type": "md5", "value": OTHER, "to_ids": false})), "not for detection"),
             (misp(json!({"type": "ja3-fingerprint-md5", "value": OTHER})), "ja3"),
-            (misp(json!({"type": "ip-dst", "value": "203.0.113.9"})), "ip-dst"),
+            (misp(json!({"type": "ip-dst", "value": "203.0.113.9"})), "address: \"203.0.113.9"),
         ] {
             let Taken { values, left_out } = read(&feed).unwrap();
             assert_eq!(values, [SHA256], "{feed}");
@@ -271,7 +300,8 @@ mod tests {
             (format!("{MD5}\n{}", SHA256.replacen('1', "l", 1)), "(line 2) is not a hash"),
             (json!([MD5, {"type": "md5", "value": "0cc1"}]).to_string(), "\"0cc1\" is not a hash"),
             (format!("{{\"md5\": \"{MD5}\", \"sha"), "JSON"),
-            ("<html>Not found</html>".into(), "no file's SHA-256"),
+            ("<html>Not found</html>".into(), "a web page"),
+            ("Nothing today".into(), "no file's SHA-256"),
             ("PK\x03\x04\0\0".into(), "not text"),
         ] {
             let complaint = format!("{:#}", read(&feed).unwrap_err());

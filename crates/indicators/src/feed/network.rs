@@ -8,50 +8,39 @@ use std::sync::LazyLock;
 
 use regex::Regex;
 use tallyproof_question::list::{ListKind, host_in};
-use tallyproof_question::spelling::refang;
+use tallyproof_question::spelling::{Addresses, refang};
+use url::Url;
 
-use super::{Entry, Kind};
+use super::labels::Place;
+use super::signs::{has_real_ending, signs_in, tidy};
+use super::{Entry, Kind, ranges, regex, sites};
 
-/// Endings that are in use, though the root zone lacks them.
-const OTHER_ENDINGS: &str = "onion i2p bit test example invalid local internal lan corp";
-/// Anyone can put a page on these, and most hosts visit some of them.
-const SHARED_SITES: &str = "github.com githubusercontent.com gitlab.com bitbucket.org google.com \
-    storage.googleapis.com firebasestorage.googleapis.com www.googleapis.com s3.amazonaws.com \
-    dropbox.com dropboxusercontent.com dropboxapi.com live.com 1drv.ms microsoft.com discord.com \
-    discordapp.com t.me telegram.org pastebin.com twitter.com x.com t.co facebook.com youtube.com \
-    bit.ly tinyurl.com mega.nz mediafire.com archive.org steamcommunity.com";
-/// Reports link to these for their sources.
-const PUBLISHERS: &str = "virustotal.com mitre.org cisa.gov nist.gov ncsc.gov.uk abuse.ch urlscan.io \
-    alienvault.com talosintelligence.com welivesecurity.com sophos.com paloaltonetworks.com \
-    securelist.com mandiant.com crowdstrike.com trendmicro.com amnesty.org wikipedia.org";
+/// With no label, `198.51.100.9/8` is likelier to be a link than a prefix wider than this.
+const WIDEST_ROUND_A_HOST: u128 = 1 << 16;
+const VERSION_WORDS: [&str; 5] = ["version", "versions", "ver", "build", "firmware"];
 
-static ODD_DOT: LazyLock<Regex> =
-    LazyLock::new(|| regex(r" [\[(](?:\.|dot)[\])] |\[ \. \]|\((?:\.|dot)\)|\{\.\}"));
 /// A link runs on through the marks that part other words.
-static WORD: LazyLock<Regex> =
-    LazyLock::new(|| regex(r#"[^\s,;|"'“”‘’<>`(){}^=/]+(?:/[^\s,;|"'“”<>`()]*)?"#));
+static WORD: LazyLock<Regex> = LazyLock::new(|| {
+    let ends = r#"\s,;|"'“”„«»<>`()，、；：（）【】「」→"#;
+    regex(&format!(r"[^{ends}‘’{{}}^=/]+(?:/[^{ends}]*)?"))
+});
 static LIKE_AN_ADDRESS: LazyLock<Regex> =
     LazyLock::new(|| regex(r"^(?:\d{1,3}\.){3}\d{1,3}(?:/\d+)?$"));
-static NETWORK_LABEL: LazyLock<Regex> = LazyLock::new(|| {
-    regex(
-        r"(?i)(?:^|[^a-z])(?:ips?|ipv[46]|ipaddr(?:ess)?|address(?:es)?|cidrs?|subnets?|prefix(?:es)?|domains?|domainname|fqdns?|host(?:name)?s?|ur[li]s?|(?:src|dst)_ref|c2s?|c&c)(?:$|[^a-z])",
-    )
-});
-static ASIDE_LABEL: LazyLock<Regex> = LazyLock::new(|| {
-    regex(
-        r"(?i)note|comment|descr|detail|refer|link|^source$|report|e-?mail|version|agent|file.?(?:name|path)|^file$|^path$|package|whois",
-    )
-});
+/// With the slips that reports make in one.
+static SCHEME: LazyLock<Regex> =
+    LazyLock::new(|| regex(r"(?i)^[^/\\.]*(?:\w\w\W?:/{2,}|(?:https?|ftp)(?::[/\\]+|//))"));
+/// Windows writes `example.com@SSL@443`, where a browser would see a user's name.
+static WEBDAV_PORT: LazyLock<Regex> =
+    LazyLock::new(|| regex(r"^([^/\\@]+)(?:@(?i:ssl)|@[0-9]{1,5})+($|[/\\])"));
 
-#[derive(Clone, Copy, PartialEq)]
-pub enum Place {
-    /// Under a label for addresses, domains or links.
-    Labelled,
-    /// At the start of its line or cell, or after the address there, as in /etc/hosts.
-    First,
-    AmongWords,
-    /// Under a label for something else, such as notes or files' names.
-    Aside,
+/// A word of a feed, and what is round it.
+#[derive(Clone, Copy)]
+struct Word<'a> {
+    written: &'a str,
+    place: Place,
+    habit: Habit,
+    /// Its line or cell has no plain words.
+    is_alone: bool,
 }
 
 /// Whether a feed defangs what it warns of. If so, a domain that it leaves whole in a sentence
@@ -60,15 +49,6 @@ pub enum Place {
 pub enum Habit {
     Defangs,
     Plain,
-}
-
-impl Place {
-    pub fn under(label: &str) -> Option<Self> {
-        match ASIDE_LABEL.is_match(label) {
-            true => Some(Self::Aside),
-            false => NETWORK_LABEL.is_match(label).then_some(Self::Labelled),
-        }
-    }
 }
 
 impl Habit {
@@ -85,88 +65,181 @@ impl Habit {
 
 /// Every address and domain in a line, a cell or a value. Without a `place`, it goes by the text.
 pub fn found_in(text: &str, place: Option<Place>, habit: Habit) -> Vec<Entry> {
-    if !text.contains(['.', ':', '。']) && !text.contains("dot") {
+    if !text.contains(['.', ':', '。']) && !text.contains("dot") && !text.contains("DOT") {
         return Vec::new();
     }
-    let text = super::text::without_invisibles(text);
-    let text = ODD_DOT.replace_all(&text, "[.]");
+    let text = tidy(text);
+    let text = ranges::as_words(&text);
     let words = WORD.find_iter(&text).map(|it| it.as_str());
     let words = Vec::from_iter(words.filter(|it| it.contains(char::is_alphanumeric)));
-    let of_word = |(at, word): (usize, &&str)| {
-        let is_version =
-            at > 0 && words[at - 1].trim_end_matches(':').eq_ignore_ascii_case("version");
+    let is_alone = words.iter().all(|it| it.contains(['.', '。']));
+    let in_word = |(at, &written): (usize, &&str)| {
+        let before = at.checked_sub(1).map_or("", |it| words[it].trim_end_matches([':', '.']));
         let is_first = at == 0 || at == 1 && words[0].parse::<IpAddr>().is_ok();
-        let place = place.unwrap_or(if is_first { Place::First } else { Place::AmongWords });
-        let place = if is_version { Place::Aside } else { place };
-        let after_label = || {
-            let (_, value) = word.split_once(':').filter(|it| NETWORK_LABEL.is_match(it.0))?;
-            of_word(value, Place::Labelled, habit)
+        let place = match place {
+            _ if VERSION_WORDS.iter().any(|it| it.eq_ignore_ascii_case(before)) => Place::Aside,
+            Some(place) => place,
+            None if is_first => Place::First,
+            None if before.eq_ignore_ascii_case("url")
+                && LIKE_AN_ADDRESS.is_match(&refang(written)) =>
+            {
+                Place::Link
+            }
+            None => Place::AmongWords,
         };
-        of_word(word, place, habit).or_else(after_label)
+        let word = Word { written, place, habit, is_alone };
+        word.whole().map_or_else(|| word.parts(), |it| vec![it])
     };
-    words.iter().enumerate().filter_map(of_word).collect()
+    words.iter().enumerate().flat_map(in_word).collect()
 }
 
-fn of_word(word: &str, place: Place, habit: Habit) -> Option<Entry> {
-    let plain = refang(word);
-    let is_defanged = plain != word;
-    let plain = plain.trim_end_matches(['.', '!', '?']);
-    // Brackets that are left are a list's or a link's, or a slip such as `example[.com`.
-    let bare = plain
-        .replace("[.", ".")
-        .trim_start_matches('[')
-        .split('[')
-        .next()?
-        .replace(']', "")
-        .replace(r"\.", ".");
-    let bare = bare.trim_matches(['*', '+', '•', ':']);
-    let host = host_in(bare);
-    let is_link = bare.contains("://");
-    let is_meant = |is_domain: bool| match place {
-        _ if is_defanged => true,
-        Place::Labelled | Place::First => true,
-        Place::AmongWords => !(is_domain && habit == Habit::Defangs),
-        Place::Aside => false,
-    };
-    let has_digit = plain.contains(|it: char| it.is_ascii_digit());
-    if has_digit
-        && let Some(address) =
-            [plain, bare].iter().find_map(|it| ListKind::Addresses.usual(it).ok())
-    {
+/// Without the bullets, brackets and punctuation round it, but for those that are `kept`.
+fn trimmed<'a>(word: &'a str, kept_first: &str, kept_last: &str) -> &'a str {
+    word.trim_start_matches(|it: char| !is_letter(it) && !kept_first.contains(it))
+        .trim_end_matches(|it: char| !is_letter(it) && !kept_last.contains(it))
+}
+
+fn is_letter(letter: char) -> bool {
+    letter.is_alphanumeric() || letter == char::REPLACEMENT_CHARACTER
+}
+
+impl Word<'_> {
+    /// If it is one address, range, domain or link.
+    fn whole(self) -> Option<Entry> {
+        if !self.written.contains(['.', ':', '。']) {
+            return None;
+        }
+        let plain = refang(self.written).replace(r"\.", ".");
+        let bare = trimmed(&plain, if plain.ends_with('_') { r"\" } else { r"\_" }, "");
+        if let Some(scheme) = SCHEME.find(&plain) {
+            return self.link(&plain[scheme.end()..]);
+        }
+        let forms = [("[:", "]:*"), (":", ":*"), (":", ":"), ("", "")];
+        let forms = forms.map(|(first, last)| trimmed(&plain, first, last));
+        let address = forms.iter().find_map(|it| Some((*it, Addresses::parse(it)?)));
+        match address.filter(|it| it.0.contains(|it: char| it.is_ascii_digit())) {
+            Some((written, range)) => self.address(written, &range),
+            None if LIKE_AN_ADDRESS.is_match(bare) => {
+                let is_sure =
+                    self.is_defanged() || self.place.is_labelled() || self.place == Place::First;
+                let in_link = (self.place == Place::Link && bare.contains('/'))
+                    .then(|| self.host(host_in(bare), true, true));
+                in_link.flatten().or_else(|| is_sure.then(|| self.left_out(Kind::DamagedAddress)))
+            }
+            None => self.host(host_in(bare), bare.contains(['/', '?']), false),
+        }
+    }
+
+    /// What is stuck to a label, to a port or to other entries.
+    fn parts(self) -> Vec<Entry> {
+        let (mut found, mut is_past_host) = (Vec::new(), false);
+        for sign in signs_in(self.written) {
+            let is_in_link = ["//", r"\\"].iter().any(|it| sign.before.ends_with(it));
+            let is_mail = sign.before.ends_with('@')
+                || sign.before.ends_with("[@]")
+                || sign.before.ends_with("[at]")
+                || !is_in_link && ["@", "[@]", "[at]"].iter().any(|it| sign.after.starts_with(it));
+            let label = sign
+                .before
+                .strip_suffix(':')
+                .filter(|_| found.is_empty())
+                .and_then(Place::after_cell);
+            let is_sure = sign.stands_apart()
+                && (sign.is_defanged()
+                    || sign.is_address
+                    || label.is_some()
+                    || sign.before.ends_with("//"));
+            if is_mail && !sign.is_address {
+                found.push(self.left_out(Kind::Mentioned));
+                break;
+            }
+            if is_past_host || sign.is_in_path() || !is_sure {
+                continue;
+            }
+            is_past_host = is_in_link || sign.after.starts_with('/');
+            let rest = &self.written[sign.before.len()..];
+            let written = if sign.after.starts_with('/') { rest } else { sign.written };
+            let place = if self.place == Place::First { Place::AmongWords } else { self.place };
+            let entry = Word { written, place: label.unwrap_or(place), ..self }.whole();
+            // Only a label makes it sure that a part of a word was meant as an address.
+            found.extend(entry.filter(|it| it.kind != Kind::DamagedAddress || label.is_some()));
+        }
+        found
+    }
+
+    /// `rest` is what follows the scheme.
+    fn link(self, rest: &str) -> Option<Entry> {
+        // AsciiDoc puts a link's text in brackets after it.
+        let rest =
+            if rest.starts_with('[') { rest } else { trimmed(rest.split('[').next()?, "_", "") };
+        let rest = &*WEBDAV_PORT.replace(rest, "$1$2");
+        let link = Url::parse(&format!("http://{rest}")).ok()?;
+        // A browser would read `010` as 8, and fill in an address that lacks a number.
+        let written = host_in(rest);
+        let is_numbers =
+            written.contains('.') && written.bytes().all(|it| it == b'.' || it.is_ascii_digit());
+        let host = if is_numbers { written } else { link.host_str()? };
+        (!host.starts_with("0.0.")).then_some(())?;
+        self.host(host, link.path() != "/" || link.query().is_some(), true)
+    }
+
+    fn address(self, written: &str, range: &Addresses) -> Option<Entry> {
+        let is_too_wide = ranges::span(range) >= WIDEST_ROUND_A_HOST && range.first.is_ipv4();
+        let is_link = self.place == Place::Link
+            || self.place != Place::Labelled && is_too_wide && ranges::has_host_bits(written);
+        let written = written.split_once('/').filter(|_| is_link).map_or(written, |it| it.0);
+        let address = ListKind::Addresses.usual(written).ok()?;
         // Files in the form of /etc/hosts have one before each domain.
         let is_own =
             address.parse().is_ok_and(|it: IpAddr| it.is_loopback() || it.is_unspecified());
-        return Some(Entry::new(
-            if is_meant(false) && !is_own { Kind::Address } else { Kind::Mentioned },
+        let is_like_version = written.ends_with('*') && written.matches('.').count() < 3;
+        let is_meant = self.is_defanged()
+            || self.place.is_labelled()
+            || self.place != Place::Aside
+                && (!is_like_version || self.is_alone && self.place == Place::First);
+        Some(Entry::new(
+            if is_meant && !is_own { Kind::Address } else { Kind::Mentioned },
             &address,
-        ));
+        ))
     }
-    if LIKE_AN_ADDRESS.is_match(bare) {
-        let is_sure = is_defanged || matches!(place, Place::Labelled | Place::First);
-        return is_sure.then(|| Entry::new(Kind::DamagedAddress, word));
-    }
-    let is_damaged = host.contains(char::REPLACEMENT_CHARACTER);
-    let domain = ListKind::Domains.usual(&host.replace(char::REPLACEMENT_CHARACTER, "")).ok()?;
-    let ending = domain.rsplit_once('.')?.1;
-    let is_real = tld::exist(ending) || OTHER_ENDINGS.split(' ').any(|it| it == ending);
-    if !is_real && !ending.starts_with("xn--") && place != Place::Labelled && !is_link {
-        return None;
-    }
-    let has_path = bare.split_once(host).is_some_and(|it| it.1.trim_end_matches('/').contains('/'));
-    let is_within =
-        |site| domain.strip_suffix(site).is_some_and(|it| it.is_empty() || it.ends_with('.'));
-    Some(match has_path {
-        _ if !is_meant(true) => Entry::new(Kind::Mentioned, word),
-        _ if is_damaged => Entry::new(Kind::DamagedDomain, word),
-        true if PUBLISHERS.split_whitespace().any(is_within) => Entry::new(Kind::Mentioned, word),
-        true if SHARED_SITES.split_whitespace().any(is_within) => {
-            Entry::new(Kind::OnSharedSite, word)
-        }
-        true => Entry::new(Kind::HostOfLink, &domain),
-        false => Entry::new(Kind::Domain, &domain),
-    })
-}
 
-fn regex(pattern: &str) -> Regex {
-    Regex::new(pattern).expect("it is a constant")
+    fn host(self, host: &str, has_path: bool, is_link: bool) -> Option<Entry> {
+        if let Some(address) = Addresses::parse(host) {
+            return host
+                .contains(|it: char| it.is_ascii_digit())
+                .then(|| self.address(host, &address))?;
+        }
+        (!host.contains(['–', '—'])).then_some(())?;
+        let domain =
+            ListKind::Domains.usual(&host.replace(char::REPLACEMENT_CHARACTER, "")).ok()?;
+        // An ending has no dash, so in `example.com-dropper` something is stuck to it.
+        let may_end_so = domain.rsplit_once('.')?.1.bytes().all(|it| it.is_ascii_alphanumeric());
+        if !(has_real_ending(&domain) || may_end_so && (self.place.is_labelled() || is_link)) {
+            return None;
+        }
+        let is_meant = match self.place {
+            _ if self.is_defanged() => true,
+            Place::Labelled | Place::Link | Place::First => true,
+            Place::AmongWords => {
+                self.habit == Habit::Plain && (has_path || !sites::is_well_known(&domain))
+            }
+            Place::Aside => false,
+        };
+        Some(match has_path {
+            _ if !is_meant => self.left_out(Kind::Mentioned),
+            _ if host.contains(char::REPLACEMENT_CHARACTER) => self.left_out(Kind::DamagedDomain),
+            true if sites::is_a_publishers(&domain) => self.left_out(Kind::Mentioned),
+            true if sites::is_shared(&domain) => self.left_out(Kind::OnSharedSite),
+            true => Entry::new(Kind::HostOfLink, &domain),
+            false => Entry::new(Kind::Domain, &domain),
+        })
+    }
+
+    fn is_defanged(self) -> bool {
+        refang(self.written) != self.written
+    }
+
+    fn left_out(self, kind: Kind) -> Entry {
+        Entry::new(kind, self.written)
+    }
 }

@@ -2,23 +2,24 @@
 
 use std::sync::LazyLock;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use regex::Regex;
 
-use super::network::{Habit, Place, found_in};
-use super::text::{cells, delimiter_of, is_comment, lines};
-use super::{Entry, Kind};
+use super::labels::{Place, could_be_label, is_of_sources, words_of};
+use super::network::{Habit, found_in};
+use super::table::{Row, delimiter_of};
+use super::text::{from_line, is_comment, lines};
+use super::{Entry, Kind, ranges, regex};
 
-/// No column's name is longer, nor is a cell that says what the next one is.
-const LABEL_BYTES: usize = 32;
-
-static VALUE_LABEL: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"(?i)indicator|ioc|value|data|md5|sha|hash").expect("it is a constant")
-});
+static VALUE_LABEL: LazyLock<Regex> =
+    LazyLock::new(|| regex(r"(?i)indicator|ioc|value|data|md5|sha|hash|start\W+end"));
 
 struct Heading {
     delimiter: u8,
+    names: Vec<String>,
     places: Vec<Option<Place>>,
+    /// The column of values, and the one that says what kind each is.
+    typed: Option<(usize, usize)>,
     /// MISP's column for whether a row is for detection.
     to_ids: Option<usize>,
 }
@@ -27,16 +28,36 @@ struct Heading {
 /// its line.
 pub fn entries(text: &str, alone: Option<Place>) -> Vec<Entry> {
     let (mut entries, mut heading, habit) = (Vec::new(), None::<Heading>, Habit::of(text));
-    let mut follows_a_row = false;
-    for (number, line) in lines(text) {
-        let row = heading.as_ref().and_then(|it| Some((it, it.cells(line)?)));
-        let (is_row, is_comment) =
-            (row.is_some(), is_comment(line, heading.as_ref().map(|it| it.delimiter)));
+    let (mut follows_a_row, mut is_among_sources, mut lines) = (false, false, lines(text));
+    while let Some((number, line)) = lines.next() {
+        let is_comment = is_comment(line, heading.as_ref().map(|it| it.delimiter));
+        let rest = if is_comment { line } else { from_line(text, line) };
+        let row = heading.as_ref().and_then(|it| Some((it, it.row(rest, line)?)));
+        let more_lines = row.as_ref().map_or(0, |it| it.1.written.matches('\n').count());
+        let last = lines.by_ref().take(more_lines).last().map_or(number, |it| it.0);
+        let is_row = row.is_some();
+        if line.contains(char::is_alphanumeric) {
+            let label = line.split_once(':').map_or(line, |it| it.0);
+            let is_link = line.contains("http://") || line.contains("https://");
+            let is_heading = || !line[label.len()..].contains(char::is_alphanumeric);
+            is_among_sources = is_among_sources && is_link
+                || is_of_sources(label)
+                    && !is_comment_of_feed(line, habit)
+                    && (is_link || is_heading());
+        }
         let found = match row {
             _ if is_comment => withdrawn(found_in(line, None, habit)),
-            Some((heading, cells)) => heading.in_row(&cells, habit),
+            Some((heading, row)) if heading.withdraws(&row) => {
+                let mark = |line| Entry { line: Some(line), ..Entry::new(Kind::Withdrawn, "") };
+                entries.extend((number..=last).map(mark));
+                withdrawn(heading.in_row(&row, habit))
+            }
+            Some((heading, row)) => heading.in_row(&row, habit),
+            None if is_among_sources => found_in(line, Some(Place::Aside), habit),
             None => in_line(line, alone, habit),
         };
+        // A source that is named on its label's line is the only one.
+        is_among_sources &= found.is_empty() || !line.split(':').next().is_some_and(is_of_sources);
         if found.is_empty()
             && !(is_row && follows_a_row)
             && let Some(new) = Heading::of(line)
@@ -50,10 +71,24 @@ pub fn entries(text: &str, alone: Option<Place>) -> Vec<Entry> {
     entries
 }
 
+/// A plain feed's entries follow its comments, whatever those say. In a report, `#` starts a heading.
+fn is_comment_of_feed(line: &str, habit: Habit) -> bool {
+    habit == Habit::Plain
+        && is_comment(line, None)
+        && !line.starts_with("## ")
+        && !line.starts_with("### ")
+}
+
 fn in_line(line: &str, alone: Option<Place>, habit: Habit) -> Vec<Entry> {
-    let (line, remark) = line.split_once(" #").or(line.split_once("\t#")).unwrap_or((line, ""));
+    // `#1` is a number.
+    let starts_remark = |(at, _): &(usize, &str)| {
+        line[..*at].ends_with([' ', '\t']) && !line[at + 1..].starts_with(char::is_numeric)
+    };
+    let (line, remark) =
+        line.split_at(line.match_indices('#').find(starts_remark).map_or(line.len(), |it| it.0));
     let is_alone = !line.trim().contains([' ', '\t', ',', ';', '|']);
     let mut found = found_in(line, alone.filter(|_| is_alone), habit);
+    ranges::join(&mut found, std::iter::empty());
     found.extend(found_in(remark, Some(Place::Aside), habit));
     found
 }
@@ -62,78 +97,56 @@ fn withdrawn(found: Vec<Entry>) -> Vec<Entry> {
     found.into_iter().map(|it| Entry { kind: Kind::Withdrawn, ..it }).collect()
 }
 
-fn could_be_label(cell: &str) -> bool {
-    cell.len() < LABEL_BYTES
-        && !cell.contains(['.', '\\'])
-        && !cell.starts_with(|it: char| it.is_ascii_digit())
-}
-
-fn name(cell: &str) -> &str {
+/// Of a column, from its cell in the heading.
+pub fn name(cell: &str) -> &str {
     cell.trim_matches(|it: char| it.is_whitespace() || "#\"".contains(it))
 }
 
 impl Heading {
     fn of(line: &str) -> Option<Self> {
         let delimiter = delimiter_of(line);
-        let cells = cells(line, delimiter);
-        let names = Vec::from_iter(cells.iter().map(name));
+        let cells = Row::first_in(line, delimiter).cells;
+        let names = Vec::from_iter(cells.iter().map(|it| name(it).to_owned()));
         (names.iter().filter(|it| !it.is_empty()).count() > 1
             && names.iter().all(|it| could_be_label(it)))
         .then_some(())?;
         let places = Vec::from_iter(names.iter().map(|it| Place::under(it)));
-        let is_one = places.contains(&Some(Place::Labelled)) || VALUE_LABEL.is_match(line);
-        is_one.then(|| Self {
-            delimiter,
-            places,
-            to_ids: names.iter().position(|it| *it == "to_ids"),
-        })
+        let column = |all: &[&str]| names.iter().position(|it| all.contains(&&*words_of(it)));
+        let values = column(&["value", "indicator", "ioc", "ioc value", "indicator value", "data"]);
+        let typed = values.zip(column(&["type", "indicator type", "ioc type"]));
+        let to_ids = column(&["to ids"]);
+        let is_one =
+            places.iter().flatten().any(|it| it.is_labelled()) || VALUE_LABEL.is_match(line);
+        is_one.then_some(Self { delimiter, names, places, typed, to_ids })
     }
 
-    fn cells(&self, line: &str) -> Option<csv::StringRecord> {
-        Some(cells(line, self.delimiter)).filter(|it| it.len() == self.places.len())
-    }
-
-    fn in_row(&self, cells: &csv::StringRecord, habit: Habit) -> Vec<Entry> {
-        let in_cell = |(at, cell): (usize, &str)| {
-            let label =
-                || at.checked_sub(1).map(|it| name(&cells[it])).filter(|it| could_be_label(it));
-            found_in(cell, self.places[at].or_else(|| Place::under(label()?)), habit)
+    /// The row that starts with `line`, if it fits. It runs on into the `rest` of the feed only if
+    /// none of its further lines is a row by itself, as they are between two stray quotes.
+    fn row<'a>(&self, rest: &'a str, line: &'a str) -> Option<Row<'a>> {
+        let fitting = |text| {
+            Some(Row::first_in(text, self.delimiter))
+                .filter(|it| it.cells.len() == self.names.len())
         };
-        let mut found = Vec::from_iter(cells.iter().enumerate().flat_map(in_cell));
-        if self.to_ids.is_some_and(|at| ["0", "false"].contains(&&*name(&cells[at]).to_lowercase()))
-        {
-            found.push(Entry::new(Kind::Withdrawn, ""));
-            return withdrawn(found);
-        }
+        let is_one = |row: &Row<'a>| row.written.lines().skip(1).all(|it| fitting(it).is_none());
+        fitting(rest).filter(is_one).or_else(|| fitting(line))
+    }
+
+    fn withdraws(&self, row: &Row) -> bool {
+        self.to_ids
+            .is_some_and(|at| ["0", "false"].contains(&&*name(&row.cells[at]).to_lowercase()))
+    }
+
+    fn in_row(&self, Row { cells, .. }: &Row, habit: Habit) -> Vec<Entry> {
+        let by_row = |at: usize| match self.typed {
+            Some((values, types)) if at == values => Place::of_type(&cells[types]),
+            _ => Place::after_cell(name(&cells[at.checked_sub(1)?])),
+        };
+        let in_cell =
+            |at: usize| found_in(&cells[at], self.places[at].or_else(|| by_row(at)), habit);
+        let mut found = Vec::from_iter((0..cells.len()).flat_map(in_cell));
+        ranges::join(&mut found, self.names.iter().map(String::as_str).zip(cells.iter().cloned()));
         found
     }
-}
-
-/// The cells under the heading `wanted`, with their lines.
-pub fn column(text: &str, wanted: &str) -> Result<Vec<(usize, String)>> {
-    let place = |(number, line): (usize, &str)| {
-        let delimiter = delimiter_of(line);
-        let cells = cells(line, delimiter);
-        Some((
-            number,
-            delimiter,
-            cells.iter().position(|it| name(it).to_lowercase() == wanted.to_lowercase())?,
-        ))
-    };
-    let (heading, delimiter, at) =
-        lines(text).find_map(place).with_context(|| format!("no column is named {wanted:?}"))?;
-    let rest = Vec::from_iter(lines(text).skip(heading).map(|it| it.1)).join("\n");
-    let mut reader = csv::ReaderBuilder::new();
-    reader.delimiter(delimiter).has_headers(false).flexible(true).comment(Some(b'#'));
-    let mut found = Vec::new();
-    for row in reader.from_reader(rest.as_bytes()).into_records() {
-        let row = row?;
-        let line = heading + row.position().map_or(0, csv::Position::line) as usize;
-        found.extend(
-            row.get(at).map(str::trim).filter(|it| !it.is_empty()).map(|it| (line, it.into())),
-        );
-    }
-    Ok(found)
 }
 
 /// Each line that is not blank or a comment.

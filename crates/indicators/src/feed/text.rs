@@ -3,12 +3,14 @@
 //! A hash is known by its form, wherever it stands. Labels and columns matter only where they say
 //! that something of that form is not the hash of a file.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::sync::LazyLock;
 
 use regex::{Captures, Regex};
 
-use super::{Entry, Kind};
+use super::table::{Row, delimiter_of};
+use super::{Entry, Kind, regex};
 use crate::indicator::HASH_LENGTHS;
 
 /// A shorter run of hex digits is taken for a number or a name.
@@ -18,6 +20,8 @@ const OTHER_DIGESTS: [(usize, &str); 4] =
 
 /// Names of digests that have the form of a file's hash, and are not one.
 const OTHER_LABELS: &str = r"imp_?hash|impfuzzy|authentihash|pehash|telfhash|gimphash|cdhash|vhash|rich_?(?:pe_?)?(?:header_?)?hash|ja3s?|jarm|hassh|x509|thumbprint|sha3|tlsh|ssdeep";
+/// Those of them whose digests have other forms, and so follow their label.
+const OF_OTHER_FORMS: [&str; 5] = ["ssdeep", "impfuzzy", "tlsh", "telfhash", "jarm"];
 /// A label is looked for no further before its digest.
 const LABEL_BYTES: usize = 60;
 
@@ -28,9 +32,12 @@ static LABEL_BEFORE: LazyLock<Regex> =
 /// In the next cell, with no digest of its own after it.
 static LABEL_AFTER: LazyLock<Regex> = LazyLock::new(|| {
     with_labels(
-        r#"^"?\s*[,;|\t(]\s*"?(LABELS)[\w-]*["\s)]*(?:$|[,;|\t]["\s]*(?:$|[^[:xdigit:]"\s]|[[:xdigit:]]{1,15}(?:$|[[:^xdigit:]])))"#,
+        r#"^"?\s*[,;|\t(]\s*"?(LABELS)(?:[_-][\w-]*)?["\s)]*(?:$|[,;|\t]["\s]*(?:$|[^[:xdigit:]"\s]|[[:xdigit:]]{1,15}(?:$|[[:^xdigit:]])))"#,
     )
 });
+/// A digest that has this before it takes no label from the next cell.
+static FILE_LABEL_BEFORE: LazyLock<Regex> =
+    LazyLock::new(|| regex(r"(?i)(?:md5|sha-?(?:1|256))(?:sum|[ _-]hash)?\W*$"));
 /// As `certutil` and `openssl` print a digest.
 static IN_PAIRS: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"\b(?:[[:xdigit:]]{2}[: -]){15,}[[:xdigit:]]{2}\b").expect("it is a constant")
@@ -78,7 +85,7 @@ pub fn entries(text: &str) -> Vec<Entry> {
             let has_words = trimmed.contains(char::is_alphanumeric);
             found.extend(has_words.then(|| Entry::new(Kind::Text, trimmed)));
         } else if let Some(Heading { delimiter, columns }) = &heading {
-            let cells = cells(line, *delimiter);
+            let cells = Row::first_in(line, *delimiter).cells;
             if cells.len() == columns.len() {
                 found = in_row(columns, &cells, found);
             }
@@ -88,9 +95,14 @@ pub fn entries(text: &str) -> Vec<Entry> {
     entries
 }
 
-/// Each line and its number, whatever ends it.
+/// Each line and its number.
 pub fn lines(text: &str) -> impl Iterator<Item = (usize, &str)> {
-    (1..).zip(text.lines().flat_map(|it| it.split('\r')))
+    (1..).zip(text.lines())
+}
+
+/// All of `text` from the start of `line`, which must be one of its [`lines`].
+pub fn from_line<'a>(text: &'a str, line: &str) -> &'a str {
+    &text[line.as_ptr().addr() - text.as_ptr().addr()..]
 }
 
 /// `delimiter` is that of the table that the line is in.
@@ -106,13 +118,8 @@ pub fn without_invisibles(text: &str) -> String {
     text.replace(['\u{ad}', '\u{200b}', '\u{200c}', '\u{200d}', '\u{2060}', '\u{feff}'], "")
 }
 
-pub fn delimiter_of(line: &str) -> u8 {
-    let count = |it: &u8| line.matches(char::from(*it)).count();
-    [b',', b';', b'\t', b'|'].into_iter().max_by_key(count).unwrap_or(b',')
-}
-
 /// What `found` in a whole row becomes, now that its columns are known.
-fn in_row(columns: &[Column], cells: &csv::StringRecord, found: Vec<Entry>) -> Vec<Entry> {
+fn in_row(columns: &[Column], cells: &[Cow<str>], found: Vec<Entry>) -> Vec<Entry> {
     // With no column for other digests, a label in the next cell may still name one.
     let has_others = columns.iter().any(|it| matches!(it, Column::Other(_)));
     let labelled =
@@ -148,10 +155,12 @@ pub fn digests_in(text: &str, label: Option<&str>) -> Vec<Entry> {
             let before =
                 &before[before.floor_char_boundary(before.len().saturating_sub(LABEL_BYTES))..];
             let after = &after[..after.floor_char_boundary(LABEL_BYTES)];
-            Some(
-                LABEL_BEFORE.captures(before).or_else(|| LABEL_AFTER.captures(after))?[1]
-                    .to_lowercase(),
-            )
+            let label = |found: Captures| found[1].to_lowercase();
+            LABEL_BEFORE.captures(before).map(label).or_else(|| {
+                let next = LABEL_AFTER.captures(after).map(label)?;
+                (!FILE_LABEL_BEFORE.is_match(before) && !OF_OTHER_FORMS.contains(&&*next))
+                    .then_some(next)
+            })
         };
         let Some(kind) = kind_of(digits) else { continue };
         let kind = match (kind, label.map(String::from).or_else(own)) {
@@ -190,7 +199,7 @@ impl Heading {
             return None;
         }
         let delimiter = delimiter_of(line);
-        let cells = cells(line, delimiter);
+        let cells = Row::first_in(line, delimiter).cells;
         let names = Vec::from_iter(cells.iter().map(|it| it.trim_matches(['#', '"', ' ', '\t'])));
         let is_name = |it: &&str| !it.starts_with(|it: char| it.is_ascii_digit());
         (names.len() > 1 && names.iter().all(is_name))
@@ -218,15 +227,4 @@ impl Column {
         }
         found
     }
-}
-
-pub fn cells(line: &str, delimiter: u8) -> csv::StringRecord {
-    // Making a reader takes longer than all else that is done to a line.
-    let parts = line.split(char::from(delimiter));
-    if parts.clone().all(|it| it.matches('"').count() % 2 == 0) {
-        return parts.map(|it| it.trim_matches('"')).collect();
-    }
-    let mut reader = csv::ReaderBuilder::new();
-    reader.delimiter(delimiter).has_headers(false).buffer_capacity(line.len() + 1);
-    reader.from_reader(line.as_bytes()).into_records().flatten().next().unwrap_or_default()
 }

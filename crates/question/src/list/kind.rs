@@ -102,9 +102,12 @@ pub fn host_in(text: &str) -> &str {
 fn range_key(text: &str) -> Option<Key> {
     let in_link = || {
         let plain = refang(text);
-        // `10.0.0.0/33` is a mistaken prefix.
-        let is_mask =
-            |it: &str| !it.is_empty() && it.bytes().all(|it| b"0123456789.-".contains(&it));
+        // `10.0.0.0/33` and `10.0.0.0/8]` are mistaken prefixes.
+        let is_mask = |path: &str| {
+            let word = path.split_whitespace().next().unwrap_or_default();
+            word.starts_with(|it: char| it.is_ascii_digit() || ".-".contains(it))
+                && !word.contains(char::is_alphabetic)
+        };
         plain.split_once('/').filter(|it| !is_mask(it.1))?;
         Addresses::parse(host_in(&plain))
     };

@@ -18,7 +18,7 @@ pub(crate) use self::domain::{domain_in_own_alphabet, may_be_a_foreign_domain};
 /// No hash, CVE or domain is longer.
 pub(crate) const MAX_BYTES: usize = 512;
 /// How reports keep an address or a link from being clicked.
-const DEFANGED: [(&str, &str); 14] = [
+const DEFANGED: [(&str, &str); 11] = [
     ("[.]", "."),
     ("(.)", "."),
     ("{.}", "."),
@@ -30,9 +30,6 @@ const DEFANGED: [(&str, &str); 14] = [
     ("[://]", "://"),
     ("[/]", "/"),
     ("[@]", "@"),
-    ("hxxp", "http"),
-    ("hXXp", "http"),
-    ("HXXP", "http"),
 ];
 /// The digits of MD5, SHA-1 and the SHA-2s, and of a MAC address.
 const HEX_LENGTHS: [usize; 7] = [12, 32, 40, 56, 64, 96, 128];
@@ -127,17 +124,32 @@ impl Meaning {
     }
 }
 
-/// `203.0.113[.]7` as `203.0.113.7`, and `hxxp` as `http`.
+/// `203.0.113[.]7` as `203.0.113.7`, and the scheme `hxxp` as `http`.
 pub fn refang(text: &str) -> Cow<'_, str> {
     let mut text = Cow::from(text);
-    if text.contains(['[', '(', '{']) || strip_prefix_in_any_case(&text, "hxxp").is_some() {
+    if text.contains(['[', '(', '{']) {
         for (defanged, plain) in DEFANGED {
             if text.contains(defanged) {
                 text = text.replace(defanged, plain).into();
             }
         }
     }
+    let starts =
+        memchr::memchr2_iter(b'x', b'X', text.as_bytes()).filter_map(|it| it.checked_sub(1));
+    for start in Vec::from_iter(starts.filter(|it| has_defanged_scheme(&text, *it))) {
+        text.to_mut().replace_range(start..start + "http".len(), "http");
+    }
     text
+}
+
+/// Anywhere but in a scheme, the same letters are a part of a name.
+fn has_defanged_scheme(text: &str, at: usize) -> bool {
+    let Some((before, rest)) = text.split_at_checked(at) else { return false };
+    strip_prefix_in_any_case(rest, "hxxp").is_some_and(|after| {
+        let after = after.strip_prefix(['s', 'S']).unwrap_or(after);
+        let is_whole = before.is_empty() && ["", ":"].contains(&after);
+        is_whole || [":/", ":\\", "//"].iter().any(|it| after.starts_with(it))
+    })
 }
 
 /// A CVE's name, or the start of one, with plain hyphens in place of whatever parts it.

@@ -1,5 +1,6 @@
 //! `tallyproof list`: publish an advisory's or a feed's entries, and find the hosts that touched them.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::PathBuf;
@@ -87,7 +88,7 @@ struct Publish {
     /// Who may change it while others' monitors read it. Needs the admin role
     #[arg(long, value_name = "NAME")]
     owner: Option<String>,
-    /// Print the entries, and publish nothing. It needs no fleet
+    /// Print the entries and all that is left out, and publish nothing. It needs no fleet
     #[arg(long)]
     dry_run: bool,
     /// Print one JSON object for each list
@@ -125,8 +126,8 @@ impl List {
                 reply => print(listing(&reply.json::<AllLists>()?.lists))?,
             },
             Action::Show { name, entries, json } => {
-                let query = if entries { format!("?entries={MAX_ENTRIES}") } else { String::new() };
-                match client()?.get(&(route(&name) + &query))?.success()? {
+                let route = if entries { with_entries(&name) } else { route(&name) };
+                match client()?.get(&route)?.success()? {
                     reply if json => print_json(&reply.body)?,
                     reply => print(in_full(reply.json()?))?,
                 }
@@ -144,7 +145,7 @@ impl List {
 }
 
 impl Publish {
-    fn read(&self) -> Result<Vec<FeedList>> {
+    fn read(&self) -> Result<FeedLists> {
         let (source, mut bytes) = (self.from.display(), Vec::new());
         let mut read =
             |from: &mut dyn Read| from.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes);
@@ -160,11 +161,12 @@ impl Publish {
         };
         let read = FeedLists::read(&bytes, &wanted).with_context(|| format!("in {source}"))?;
         read.remarks.iter().for_each(|it| eprintln!("{}", harmless(it)));
-        Ok(read.lists)
+        Ok(read)
     }
 
-    fn print(&self, lists: Vec<FeedList>) -> Result<()> {
-        for list in lists {
+    fn print(&self, feed: FeedLists) -> Result<()> {
+        feed.left_out.iter().for_each(|it| eprintln!("left out\t{}", harmless(it)));
+        for list in feed.lists {
             match self.json {
                 true => print_json(&serde_json::to_vec(&list)?)?,
                 false => print(
@@ -175,8 +177,11 @@ impl Publish {
         Ok(())
     }
 
-    fn run(&self, client: &Client, lists: Vec<FeedList>) -> Result<()> {
-        let mut earlier = family(client, &self.name)?;
+    fn run(&self, client: &Client, feed: FeedLists) -> Result<()> {
+        let (mut earlier, lists) = (family(client, &self.name)?, feed.lists);
+        if feed.is_like_a_message {
+            self.refuse_a_message(client, &earlier, &lists)?;
+        }
         let is_alone = lists.len() == 1 && earlier.is_empty();
         for FeedList { kind, entries } in lists {
             let kept =
@@ -207,6 +212,33 @@ impl Publish {
         for ShownList { list, .. } in earlier.iter().filter(|_| self.kind.is_none()) {
             eprintln!("The file has no {}, so {} stays as it was.", list.kind.name(), list.name);
         }
+        Ok(())
+    }
+
+    /// A server's message may be in any words, and may name a few addresses or links. But it has
+    /// fewer entries than the feed had, and none of the same.
+    fn refuse_a_message(
+        &self,
+        client: &Client,
+        earlier: &[ShownList],
+        lists: &[FeedList],
+    ) -> Result<()> {
+        let new = HashSet::<_>::from_iter(lists.iter().flat_map(|it| &it.entries));
+        let mut old = Vec::new();
+        for ShownList { list, .. } in
+            earlier.iter().filter(|it| self.kind.is_none_or(|kind| kind == it.list.kind))
+        {
+            let reply = client.get(&with_entries(&list.name))?.success()?;
+            old.extend(reply.json::<ShownList>()?.entries.unwrap_or_default());
+        }
+        ensure!(
+            old.len() <= new.len() || old.iter().any(|it| new.contains(it)),
+            "{} reads like a server's message, and has none of the {} entries of {}, which stays as \
+             it was. If it is the next version, give its entries alone, one to a line",
+            self.from.display(),
+            old.len(),
+            written_name(&self.name)
+        );
         Ok(())
     }
 }
@@ -291,6 +323,10 @@ fn of_kind(name: &str, kind: ListKind) -> String {
 
 fn route(name: &str) -> String {
     format!("{LISTS}/{}", escaped(name))
+}
+
+fn with_entries(name: &str) -> String {
+    format!("{}?entries={MAX_ENTRIES}", route(name))
 }
 
 fn listing(lists: &[ShownList]) -> Vec<String> {

@@ -138,3 +138,24 @@ fn a_refused_change_loses_nothing_and_an_analyst_cannot_silence_anothers_monitor
     assert_eq!(json!([kept["version"], kept["entries"]]), json!([3, ["192.0.2.4"]]));
     assert_eq!(publish(&bob, "twin", &["192.0.2.4"]).1["version"], 2);
 }
+
+#[test]
+fn a_message_in_any_words_replaces_no_list() {
+    let rig = Rig::start(3, 3, 1);
+    let file = rig.path("feed.txt");
+    let is_published = |text| {
+        fs::write(&file, text).unwrap();
+        let mut command = rig.command(&["list", "publish", "c2", "--from", file.to_str().unwrap()]);
+        command.output().unwrap().status.success()
+    };
+    assert!(is_published("203.0.113.7\n203.0.113.9\n203.0.113.11\n"));
+    for message in [
+        "Wir sind gleich wieder da.\nIhre Adresse: 198.51.100.9",
+        r#"{"notice": "moved", "url": "https://feeds.example.com/v2"}"#,
+    ] {
+        assert!(!is_published(message), "{message}");
+    }
+    assert!(rig.run(&["list", "list"]).contains("3 addresses"));
+    assert!(is_published("It now calls only 203.0.113.7 and 203.0.113.9."));
+    assert!(is_published("198.51.100.9\n"));
+}

@@ -1,0 +1,124 @@
+//! Accounts for every word of a feed that could be an indicator, whichever reader ran.
+//!
+//! It searches the feed's own text, and knows nothing of keys, columns or comments. So whatever a
+//! reader drops or misreads is still counted and shown.
+
+use std::borrow::Cow;
+use std::collections::HashSet;
+use std::net::IpAddr;
+use std::sync::LazyLock;
+
+use regex::Regex;
+use tallyproof_question::list::ListKind;
+use tallyproof_question::spelling::Addresses;
+
+use super::signs::{Sign, signs_in, tidy};
+use super::text::lines;
+use super::{Entry, Kind, json, ranges, regex};
+use crate::indicator::{HASH_LENGTHS, start_of};
+
+static JSON_STRING: LazyLock<Regex> = LazyLock::new(|| regex(r#""(?:[^"\\]|\\.)*""#));
+static DIGITS: LazyLock<Regex> = LazyLock::new(|| regex("[[:xdigit:]]{32,}"));
+/// What makes a range of the address before it.
+static REST_OF_RANGE: LazyLock<Regex> = LazyLock::new(|| {
+    regex(&format!(r"^(?:/[0-9]+|(?:{})[[:xdigit:].:\[\]]{{6,50}}[[:xdigit:]])", ranges::THROUGH))
+});
+
+/// What is taken, or would be shown as left out.
+#[derive(Default)]
+struct Known {
+    words: HashSet<String>,
+    /// The start of each range that is taken, in order, and the furthest end of those up to it.
+    ranges: Vec<(IpAddr, IpAddr)>,
+}
+
+/// An entry for each such word of `feed` that `entries` lack.
+pub fn unread(feed: &str, entries: &[Entry]) -> Vec<Entry> {
+    let (mut known, mut unread) = (Known::of(entries), Vec::new());
+    let is_json = json::is_json(feed);
+    for (number, line) in lines(feed) {
+        let texts = match is_json {
+            true => JSON_STRING.find_iter(line).map(|it| unquoted(it.as_str())).collect(),
+            false => vec![line.into()],
+        };
+        for word in texts.iter().flat_map(|it| known.learn(it)) {
+            unread.push(Entry { kind: Kind::Unread, value: word, line: Some(number) });
+        }
+    }
+    unread
+}
+
+fn unquoted(string: &str) -> Cow<'_, str> {
+    let unescaped = string.contains('\\').then(|| serde_json::from_str::<String>(string).ok());
+    unescaped.flatten().map_or(string.into(), Cow::from)
+}
+
+impl Known {
+    fn of(entries: &[Entry]) -> Self {
+        let mut known = Self::default();
+        for Entry { kind, value, .. } in entries.iter().filter(|it| it.kind != Kind::Text) {
+            known.words.extend(DIGITS.find_iter(value).map(|it| it.as_str().to_lowercase()));
+            match kind.list() {
+                Some(_) => _ = known.words.insert(value.trim_start_matches('_').into()),
+                None => _ = known.learn(start_of(value)),
+            }
+        }
+        let taken = entries.iter().filter(|it| it.kind == Kind::Address);
+        let ranges = taken.filter_map(|it| Addresses::parse(&it.value));
+        known.ranges = ranges.map(|it| (it.first, it.last)).collect();
+        known.ranges.sort_unstable();
+        for at in 1..known.ranges.len() {
+            known.ranges[at].1 = known.ranges[at].1.max(known.ranges[at - 1].1);
+        }
+        known
+    }
+
+    /// Returns the words in `text` that could be indicators, and were not known.
+    fn learn(&mut self, text: &str) -> Vec<String> {
+        let text = tidy(text).replace(r"\.", ".");
+        let (text, mut new) = (ranges::as_words(&text), Vec::new());
+        for sign in signs_in(&text) {
+            let written = with_its_range(&sign);
+            let kind = if sign.is_address { ListKind::Addresses } else { ListKind::Domains };
+            let is_taken =
+                sign.is_address && Addresses::parse(&written).is_some_and(|it| self.covers(&it));
+            if !is_taken
+                && self.words.insert(kind.usual(&written).unwrap_or_else(|_| written.clone()))
+            {
+                new.push(written);
+            }
+        }
+        for written in DIGITS.find_iter(&text).map(|it| it.as_str()) {
+            let digits = written.to_lowercase();
+            // An escape before a hash, such as `%3A`, ends in two digits.
+            let is_escaped =
+                HASH_LENGTHS.contains(&(digits.len() - 2)) && self.words.contains(&digits[2..]);
+            let is_mixed = digits.contains(char::is_numeric);
+            if is_mixed && !is_escaped && self.words.insert(digits) {
+                new.push(written.into());
+            }
+        }
+        new
+    }
+
+    fn covers(&self, range: &Addresses) -> bool {
+        let begun = self.ranges.partition_point(|it| it.0 <= range.first);
+        self.ranges[..begun].last().is_some_and(|it| it.1 >= range.last)
+    }
+}
+
+/// A range is accounted for only as a whole, and not by its ends.
+fn with_its_range(sign: &Sign) -> String {
+    let may_be_one = sign.is_address && !sign.before.ends_with("//");
+    let rest = may_be_one.then(|| REST_OF_RANGE.find(sign.after)).flatten();
+    let rest = rest.filter(|it| !sign.after[it.end()..].starts_with(char::is_alphanumeric));
+    let range = rest.map(|it| format!("{}{}", sign.written, it.as_str()));
+    let dashed = |range: String| match &signs_in(&range)[..] {
+        [first, last] => format!("{}-{}", first.written, last.written),
+        _ => range.clone(),
+    };
+    range
+        .map(dashed)
+        .filter(|it| Addresses::parse(it).is_some())
+        .unwrap_or_else(|| sign.written.into())
+}

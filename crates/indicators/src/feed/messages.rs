@@ -1,0 +1,112 @@
+//! Tells a feed from what its server sends in its place, such as a page about maintenance.
+
+use std::sync::LazyLock;
+
+use anyhow::{Result, ensure};
+use regex::Regex;
+use serde_json::{Map, Value};
+
+use super::signs::{signs_in, tidy};
+use super::table::{Row, delimiter_of};
+use super::text::{digests_in, is_comment, lines};
+use super::{json, regex};
+use crate::indicator::start_of;
+
+/// No message is longer, unless it is a page. A page shows itself within as much.
+const MAX_MESSAGE_BYTES: usize = 8 << 10;
+/// A longer text that speaks of an error may be a report.
+const MAX_ERROR_LINES: usize = 5;
+
+static PAGE: LazyLock<Regex> = LazyLock::new(|| {
+    let before = r"(?:\s|<\?xml[^>]*>|<!--(?s:.*?)-->)*";
+    let whole = r"!doctype\s+html|html|head|body|title|meta|script|errors?|errorresponse";
+    let part = "h[1-6]|div|center|p|br|b|a|span|pre|style|link";
+    regex(&format!(
+        r"(?i)\A(?:HTTP/[0-9](?s:.*?)\n\n)?{before}<(?:(?:{whole})[\s>]|(?:{part})[\s/>](?s:.*)>\s*\z)"
+    ))
+});
+static ERROR: LazyLock<Regex> = LazyLock::new(|| {
+    regex(
+        r"(?im)^\W*(?:error\s*(?::|code|[0-9]|$)|(?:HTTP\S* )?[45][0-9]{2}:? [a-z]|(?:forbidden|unauthori[sz]ed)\W*$)|not found|access denied|too many requests|rate.limit|(?:quota|limit) exceeded|try again|(?:for|under|scheduled) maintenance|(?:service|temporarily) unavailable|bad gateway|gateway time|server error|(?:invalid|missing|expired) (?:api.?key|auth|token)",
+    )
+});
+static SENTENCE: LazyLock<Regex> =
+    LazyLock::new(|| regex(r"^\s*<|(?:^|\s)[^\W\d]+[,:]? [^\W\d]+(?:$|[,:.!]?\s|[.!]$)"));
+
+/// Fails if `text` is plainly no feed.
+pub fn refuse(text: &str) -> Result<()> {
+    let start = &text[..text.floor_char_boundary(MAX_MESSAGE_BYTES)];
+    ensure!(
+        !PAGE.is_match(start),
+        "this is a web page, and not a feed: check where it came from, or save an advisory's page as text"
+    );
+    let is_error = match object(text) {
+        Some(object) => tells_of_failure(&object),
+        None => {
+            is_like_one(text)
+                && ERROR.is_match(text)
+                && content(text).count() <= MAX_ERROR_LINES
+                && !content(text).any(starts_with_entry)
+        }
+    };
+    ensure!(!is_error, "this is a server's error, and not a feed: {:?}", start_of(text.trim()));
+    Ok(())
+}
+
+/// Whether `text` could be a message in any words: it is short, has sentences, defangs nothing, and
+/// is no table or list of records.
+pub fn is_like_one(text: &str) -> bool {
+    if text.len() > MAX_MESSAGE_BYTES || tidy(text).contains("[.]") {
+        return false;
+    }
+    if json::is_json(text) {
+        return object(text).is_some_and(|it| !it.values().any(has_list));
+    }
+    let delimiter = content(text).next().map_or(b',', delimiter_of);
+    let widths = Vec::from_iter(content(text).map(|it| Row::first_in(it, delimiter).cells.len()));
+    let is_table = widths.len() > 1 && widths.iter().all(|it| *it > 1 && *it == widths[0]);
+    let is_prose =
+        |it: &str| (SENTENCE.is_match(it) || ERROR.is_match(it)) && !starts_with_entry(it);
+    !is_table && content(text).any(is_prose)
+}
+
+fn content(text: &str) -> impl Iterator<Item = &str> {
+    lines(text).map(|it| it.1).filter(|it| !it.trim().is_empty() && !is_comment(it, None))
+}
+
+fn starts_with_entry(line: &str) -> bool {
+    let mut words = line.split_whitespace();
+    let word = words.find(|it| it.contains(char::is_alphanumeric)).unwrap_or_default();
+    let is_entry = !signs_in(word).is_empty() || !digests_in(word, None).is_empty();
+    is_entry && !word.contains("://")
+}
+
+fn object(text: &str) -> Option<Map<String, Value>> {
+    (text.len() <= MAX_MESSAGE_BYTES).then(|| serde_json::from_str(text).ok())?
+}
+
+fn has_list(value: &Value) -> bool {
+    match value {
+        Value::Array(all) => !all.is_empty(),
+        Value::Object(object) => object.values().any(has_list),
+        _ => false,
+    }
+}
+
+fn tells_of_failure(object: &Map<String, Value>) -> bool {
+    object.iter().any(|(key, value)| {
+        let said = value.as_str().map_or_else(|| value.to_string(), str::to_lowercase);
+        match &*key.to_lowercase().replace('_', "") {
+            "error" | "errors" | "errormessage" | "errorcode" => {
+                !["", "null", "false", "0", "[]", "{}", "none", "ok"].contains(&&*said)
+            }
+            "success" | "ok" => said == "false",
+            "status" | "statuscode" | "code" | "querystatus" => {
+                said.parse().is_ok_and(|it: u16| (400..600).contains(&it))
+                    || ["error", "fail"].iter().any(|it| said.starts_with(it))
+            }
+            "message" | "detail" => ERROR.is_match(&said) && !object.values().any(has_list),
+            _ => false,
+        }
+    })
+}

@@ -1,0 +1,157 @@
+//! Ranges of addresses that a feed writes as several words, cells or members.
+
+use std::borrow::Cow;
+use std::net::IpAddr;
+use std::sync::LazyLock;
+
+use regex::{Captures, Regex};
+use tallyproof_question::list::ListKind;
+use tallyproof_question::spelling::{Addresses, refang};
+
+use super::labels::words_of;
+use super::signs::DOT;
+use super::{Entry, Kind, regex};
+
+/// Two listed addresses may bound a smaller block by chance.
+const LEAST_BLOCK: u128 = 16;
+/// What may stand between the ends of a range.
+pub const THROUGH: &str = r"\s*(?:[-‐‑‒–—−~…]|--|\.\.\.?)\s*|\s+(?i:to|through|thru|until)\s+";
+
+static TWO_ENDS: LazyLock<Regex> = LazyLock::new(|| {
+    let address = format!("{}|[[:xdigit:]]{{4}}:[[:xdigit:]:]{{1,35}}", ipv4());
+    regex(&format!("({address})({THROUGH})({address})"))
+});
+/// `203.0.113.64-127`, or `203.0.113.[64-127]`.
+static LAST_NUMBERS: LazyLock<Regex> = LazyLock::new(|| {
+    let start = format!("(?:[0-9]+{DOT}){{3}}");
+    regex(&format!(r"({start})\[?([0-9]+)[-–~]([0-9]+)\]?($|[^\w.\[-]|\.(?:$|\s))"))
+});
+static WITH_MASK: LazyLock<Regex> = LazyLock::new(|| {
+    let mask = format!("(?:255|0){DOT}[0-9]+{DOT}[0-9]+{DOT}[0-9]+");
+    let between = r#"[\s,;|"/(]+(?i:(?:subnet |net)?mask[\s:=]+)?"#;
+    regex(&format!(
+        r"({})(?:{between}({mask})|(?: /|\t/| / |/ |\[/\])([0-9]{{1,2}})($|[^\w.\[/:-]))",
+        ipv4()
+    ))
+});
+static END_LABEL: LazyLock<Regex> = LazyLock::new(|| {
+    regex(
+        "(?:^| )(?:ip)?(?:(start|begin|first|from|low|min)|end|stop|last|to|high|max)(?:ip|ing)?(?: |$)",
+    )
+});
+static LENGTH_LABEL: LazyLock<Regex> = LazyLock::new(|| {
+    regex("^(?:(?:cidr|prefix|(?:sub)?net|(?:subnet |net)?mask|netblock) ?(?:len|length|bits)?)$")
+});
+
+fn ipv4() -> String {
+    format!("[0-9]+(?:{DOT}[0-9]+){{3}}")
+}
+
+/// Writes each range in a tidy text as one word.
+pub fn as_words(text: &str) -> Cow<'_, str> {
+    if ![&TWO_ENDS, &LAST_NUMBERS, &WITH_MASK].iter().any(|it| it.is_match(text)) {
+        return text.into();
+    }
+    let or_as_it_is = |found: &Captures, range: Option<String>, after: &str| {
+        let range = range.filter(|it| Addresses::parse(it).is_some());
+        range.map_or_else(|| found[0].into(), |it| it + after)
+    };
+    let text = TWO_ENDS.replace_all(text, |it: &Captures| {
+        let range = format!("{}-{}", &it[1], &it[3]);
+        // A dash or `to` also stands between two hosts that have talked, or in a list.
+        let most = if it[2].trim().eq_ignore_ascii_case("to") { 1 << 8 } else { 1 << 16 };
+        let is_one = Addresses::parse(&range).is_some_and(|it| span(&it) < most || is_block(&it));
+        or_as_it_is(it, is_one.then_some(range), "")
+    });
+    let text = LAST_NUMBERS.replace_all(&text, |it: &Captures| {
+        or_as_it_is(it, Some(format!("{0}{1}-{0}{2}", &it[1], &it[2], &it[3])), &it[4])
+    });
+    let text = WITH_MASK.replace_all(&text, |it: &Captures| match it.get(2) {
+        Some(mask) => {
+            or_as_it_is(it, length_of(mask.as_str()).map(|bits| format!("{}/{bits}", &it[1])), "")
+        }
+        None => {
+            // A port may follow a slash too.
+            let prefix = format!("{}/{}", &it[1], &it[3]);
+            or_as_it_is(it, (!has_host_bits(&prefix)).then_some(prefix), &it[4])
+        }
+    });
+    text.into_owned().into()
+}
+
+/// Of a netmask, or of its inverse as routers write it.
+fn length_of(mask: &str) -> Option<u32> {
+    let mask = refang(mask).parse::<std::net::Ipv4Addr>().ok()?.to_bits();
+    let mask = if mask.leading_zeros() > 0 && mask != 0 { !mask } else { mask };
+    (mask != 0 && mask.leading_ones() == mask.count_ones()).then(|| mask.count_ones())
+}
+
+/// Whether the address before the slash is not the first of its prefix.
+pub fn has_host_bits(prefix: &str) -> bool {
+    let own = prefix.split_once('/').and_then(|it| Addresses::parse(it.0));
+    own.zip(Addresses::parse(prefix)).is_some_and(|(own, all)| own.first != all.first)
+}
+
+/// Joins the range that one line, row or object gives in parts. `fields` are its labels and values.
+pub fn join<'a>(found: &mut Vec<Entry>, fields: impl Iterator<Item = (&'a str, Cow<'a, str>)>) {
+    let addresses = Vec::from_iter(found.iter().filter(|it| it.kind == Kind::Address));
+    let by_form = || {
+        let [first, last] = addresses[..] else { return None };
+        let range = format!("{}-{}", first.value, last.value);
+        is_block(&Addresses::parse(&range)?).then_some(range)
+    };
+    if addresses.is_empty() {
+        return;
+    }
+    let Some(range) = by_labels(fields).or_else(by_form) else { return };
+    let Ok(usual) = ListKind::Addresses.usual(&range) else { return };
+    let is_end =
+        |it: &Entry| it.kind == Kind::Address && range.split(['-', '/']).any(|end| end == it.value);
+    if let Some(at) = found.iter().position(is_end) {
+        found.retain(|it| !is_end(it));
+        found.insert(at, Entry::new(Kind::Address, &usual));
+    }
+}
+
+fn by_labels<'a>(fields: impl Iterator<Item = (&'a str, Cow<'a, str>)>) -> Option<String> {
+    let (mut first, mut last, mut other, mut length) = (None, None, None, None);
+    for (label, value) in fields {
+        let (label, value) = (words_of(label), value.trim());
+        let bits = || value.trim_start_matches('/').parse().ok().or_else(|| length_of(value));
+        if let Some(bits) = LENGTH_LABEL.is_match(&label).then(bits).flatten() {
+            length = Some(bits).filter(|it| *it > 0);
+        } else if let Some(address) = Addresses::parse(value).filter(|it| span(it) == 0) {
+            let end = match END_LABEL.captures(&label).filter(|_| !label.contains("seen")) {
+                Some(word) if word.get(1).is_some() => &mut first,
+                Some(_) => &mut last,
+                None => &mut other,
+            };
+            end.get_or_insert(address.first);
+        }
+    }
+    match (first, last) {
+        (Some(first), Some(last)) => Some(format!("{first}-{last}")),
+        _ => Some(format!("{}/{}", first.or(other)?, length?)),
+    }
+}
+
+/// One less than the number of addresses.
+pub fn span(range: &Addresses) -> u128 {
+    number(range.last).saturating_sub(number(range.first))
+}
+
+/// Whether it is a prefix, or runs from the start of one /24 to the end of another nearby.
+fn is_block(range: &Addresses) -> bool {
+    let (first, span) = (number(range.first), span(range));
+    let is_prefix = span & span.wrapping_add(1) == 0 && first & span == 0;
+    let is_round =
+        first % 256 == 0 && span % 256 == 255 && (span < 1 << 24 || range.first.is_ipv6());
+    first != 0 && span >= LEAST_BLOCK - 1 && (is_prefix || is_round)
+}
+
+fn number(address: IpAddr) -> u128 {
+    match address {
+        IpAddr::V4(it) => it.to_bits().into(),
+        IpAddr::V6(it) => it.to_bits(),
+    }
+}
