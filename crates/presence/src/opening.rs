@@ -19,6 +19,8 @@ const WEEK: u32 = 7 * DAY;
 const WEEKS: u32 = 4;
 /// How late a store may open: an hour for a change of the clocks, and half an hour for its staff.
 const GRACE_SLOTS: u32 = 6;
+/// A longer closure is a night.
+const LONGEST_BREAK: u32 = DAY / 6;
 /// Older looks make no difference.
 pub const REMEMBERED_SLOTS: u32 = WEEKS * WEEK + DAY;
 
@@ -73,13 +75,27 @@ impl Hours {
         Overdue(stores.filter(|&(store, hosts)| hosts > 0 && self.is_overdue(store, now)).collect())
     }
 
-    /// A store that has opened today may close early: its hosts then say so themselves. One that
-    /// is always open may stay closed for a day.
+    /// A store that has missed its morning gets no more grace after its break.
     fn is_overdue(&self, store: StoreId, now: u32) -> bool {
+        let lately = (now.saturating_sub(LONGEST_BREAK + GRACE_SLOTS)..=now).rev();
+        let mut unseen = lately.take_while(|&slot| !self.was_open(store, slot));
+        let has_missed = |slot| {
+            (slot == now || self.look(store, slot) == Look::Closed) && self.is_late(store, slot)
+        };
+        self.is_usually_open(store, now, now) && unseen.any(has_missed)
+    }
+
+    fn was_open(&self, store: StoreId, slot: u32) -> bool {
+        matches!(self.look(store, slot), Look::Open | Look::Partly)
+    }
+
+    /// A store that has opened may close early: its hosts then say so themselves. One that
+    /// is always open may stay closed for a day.
+    fn is_late(&self, store: StoreId, now: u32) -> bool {
         let today = (now.saturating_sub(DAY)..=now).rev();
         let mut today = today.take_while(|&slot| self.is_usually_open(store, slot, slot));
         self.is_usually_open(store, now.saturating_sub(GRACE_SLOTS), now)
-            && !today.any(|slot| matches!(self.look(store, slot), Look::Open | Look::Partly))
+            && !today.any(|slot| self.was_open(store, slot))
     }
 
     /// Whether it is usually open throughout these slots. It may have been closed then in one week

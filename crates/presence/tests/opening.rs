@@ -185,3 +185,17 @@ fn listed_hours_hold_from_the_first_day_and_lapse_only_the_notices_of_a_store_th
         assert_eq!(lapsed(time), [], "{time}");
     }
 }
+
+#[test]
+fn a_store_that_never_opened_gets_no_new_grace_after_its_lunch_break() {
+    let timetable = Timetable::parse("08:00-12:00 15:00-21:00", "UTC").unwrap();
+    let mut hours = Hours { timetables: [(StoreId(0), timetable)].into(), ..Hours::default() };
+    let monday = slot("2027-06-07T00:00Z");
+    hours.looks.extend((monday..monday + 2 * DAY).map(|it| (it, vec![Look::Closed])));
+    let is_overdue =
+        |hours: &Hours, hour: u32| !hours.overdue(monday + 4 * hour, &[10]).0.is_empty();
+    let overdue = (0..36).filter(|&hour| is_overdue(&hours, hour));
+    assert_eq!(Vec::from_iter(overdue), [10, 11, 15, 16, 17, 18, 19, 20, 34, 35]);
+    hours.looks.insert(monday + 4 * 15 + 1, vec![Look::Open]);
+    assert!(!is_overdue(&hours, 16));
+}
