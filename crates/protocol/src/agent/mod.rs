@@ -201,7 +201,11 @@ impl Agent {
 
     /// Takes a new store config and new keys. The agent's number and seat must be the same.
     pub fn update(&mut self, credentials: Credentials) {
-        if credentials.all_keys().ne(self.credentials.all_keys()) {
+        // Restored queriers may need a key that this agent has retired by itself.
+        let is_news =
+            credentials.store_config.version > self.swept_version || self.lacks_keys().is_some();
+        let lacks_one = credentials.all_keys().any(|it| self.keyring.find(&it.fleet_key).is_none());
+        if credentials.all_keys().ne(self.credentials.all_keys()) || is_news && lacks_one {
             (self.keyring, self.is_rekeyed) = (Keyring::new(&credentials), true);
         }
         (self.keyring.missing_keys, self.credentials) = (None, credentials);

@@ -307,6 +307,28 @@ fn agents_stop_obeying_the_old_key_by_themselves_even_if_their_relays_still_do()
 }
 
 #[test]
+fn agents_take_a_retired_key_back_from_queriers_that_were_restored_to_the_middle_of_its_rotation() {
+    let mut world = staged(0);
+    let mut backup = Arc::clone(&world.registry);
+    take(&mut world, RotationStep::Switch(new_key().public()));
+    for _ in 0..2 {
+        assert_exactly(&world.ask("n < 50"), 50);
+        world.wait(11);
+    }
+    Arc::make_mut(&mut backup).version = world.registry.version + 1;
+    world.registry = backup;
+    world.amend(&[]);
+    world.ask("true");
+    for (id, agent) in (0..).map(AgentId).zip(&mut world.agents) {
+        let newer_keys = Some(world.registry.agent_keys(&new_key(), id));
+        agent.update(Credentials { newer_keys, ..world.registry.credentials(&key(0), id) });
+        assert!(!agent.retire_keys(world.now));
+    }
+    world.warm_up();
+    assert_exactly(&world.ask("n < 50"), 50);
+}
+
+#[test]
 fn relays_pass_on_nothing_under_a_retired_key() {
     let mut world = staged(AGENTS);
     let old = Arc::new(Topology::new(&key(0), world.registry.clone(), None));
