@@ -2,6 +2,7 @@
 //!
 //! A type is here if a caller written in Rust needs it. The routes are in `tallyproof-querier`.
 
+pub mod changes;
 pub mod client;
 pub mod clones;
 pub mod content;

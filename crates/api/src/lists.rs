@@ -26,6 +26,34 @@ pub struct NewList {
     pub owner: Option<String>,
 }
 
+/// The lists of one file, which are published together or not at all.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewFamily {
+    pub lists: Vec<NamedList>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NamedList {
+    /// The family's name, alone or followed by `_` and the list's kind.
+    pub name: String,
+    pub list: NewList,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct PublishedFamily {
+    /// In the order in which they were given.
+    pub lists: Vec<Publication>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Publication {
+    pub list: ShownList,
+    /// False if it had these entries already.
+    pub is_new: bool,
+}
+
 /// A list's newest version.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct PublishedList {
@@ -81,6 +109,21 @@ impl From<PublishedList> for ShownList {
     }
 }
 
+/// The name of one of the lists that a file of several kinds gives.
+pub fn of_kind(family: &str, kind: ListKind) -> String {
+    format!("{family}_{}", kind.name())
+}
+
+pub fn is_in_family(family: &str, name: &str, kind: ListKind) -> bool {
+    name == family || name == of_kind(family, kind)
+}
+
+/// What a list's name shares with that of every family that it could be in.
+pub fn stem(name: &str) -> &str {
+    let without = |kind: &ListKind| name.strip_suffix(kind.name())?.strip_suffix('_');
+    ListKind::ALL.iter().find_map(without).map_or(name, stem)
+}
+
 /// Such as "1,200 addresses".
 pub fn contents(kind: ListKind, size: u64) -> String {
     let nouns = match kind {
@@ -96,4 +139,9 @@ pub fn contents(kind: ListKind, size: u64) -> String {
 pub fn upload_time(method: &str, path: &str) -> Duration {
     let is_upload = method == "PUT" && path.starts_with("/v1/lists/") || path == "/v1/feeds/lists";
     Duration::from_secs(if is_upload { 120 } else { 0 })
+}
+
+/// How much longer than others a change of this size may take to reach three disks, at 2 Mbit/s.
+pub fn saving_time(bytes: usize) -> Duration {
+    Duration::from_micros(4 * bytes as u64)
 }

@@ -53,6 +53,8 @@ pub enum Replay {
     Along,
     /// It may build on what was destroyed, although its change does not say so.
     Never,
+    /// Its change is whole without it.
+    Needless,
     /// It records removals, which these other tables, keys and values make again.
     Instead(Vec<(Table, String, Vec<u8>)>),
 }
@@ -263,7 +265,9 @@ fn next_step(
     if let Some(Changed::Done(revision)) = view.receipt(later.id)? {
         return Ok(Step::Done(Some(revision), Vec::new()));
     }
-    let (id, (judged, lines)) = (format!("{:x}", later.id), judge(view, later, revisions, rules)?);
+    let (id, (mut judged, lines)) =
+        (format!("{:x}", later.id), judge(view, later, revisions, rules)?);
+    judged.retain(|it| it.replay != Replay::Needless);
     let lines = |end: &str| lines.iter().map(|line| format!("{line}{end}\n")).collect();
     if let Some(row) = view.row(REPEATED, &id)? {
         let left = if row.value.is_empty() { Vec::new() } else { lines(" (in part)") };

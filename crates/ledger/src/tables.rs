@@ -98,7 +98,7 @@ impl Change {
         self
     }
 
-    pub(crate) fn size_bytes(&self) -> usize {
+    pub fn size_bytes(&self) -> usize {
         let values = self.writes.iter().filter_map(|write| write.value.as_ref());
         values.map(Bytes::len).chain(self.keys().map(String::len)).sum()
     }

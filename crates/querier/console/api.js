@@ -14,6 +14,7 @@ const PROBE_EVERY_MS = 1000;
 const PROBE_WITHIN_MS = 3000;
 /** A browser lets a page write to the clipboard only for a few seconds after a click. */
 const LINK_PROBE_WITHIN_MS = 1000;
+const MAX_CHANGE_IDS = 5;
 const SESSION_PREFIX = "tps_";
 
 /** An error from the API. `code` is the HTTP status, or 0 if no querier replied. */
@@ -92,8 +93,10 @@ export const mayAsk = () => ["analyst", "admin"].includes(session.user.role);
 
 export const get = (path) => json("GET", path);
 export const post = (path, body) => json("POST", path, { body });
-export const put = (path, body) => json("PUT", path, { body });
-export const remove = (path) => send("DELETE", path);
+/** A POST that changes something. */
+export const submit = (path, body) => makeOnce("POST", path, body);
+export const put = (path, body) => makeOnce("PUT", path, body);
+export const remove = (path) => makeOnce("DELETE", path);
 /** A POST that has no body, and whose reply has none. */
 export const trigger = (path) => send("POST", path);
 export const file = async (path) => new Blob([await send("GET", path)]);
@@ -150,15 +153,36 @@ async function json(method, path, options) {
   return text ? JSON.parse(text) : null;
 }
 
+/**
+ * Sends a change, with one ID for all its attempts.
+ * @param {string} method
+ * @param {string} path
+ * @param {object} [body]
+ */
+async function makeOnce(method, path, body) {
+  for (let tries = 1; ; tries++) {
+    const { id } = await get("/v1/change-id");
+    try {
+      return await json(method, path, { body, headers: { "Tallyproof-Change": id } });
+    } catch (error) {
+      if (!(error instanceof Refusal)) throw error;
+      if (error.code === 0 || error.code >= 500)
+        error.message = `the change may have been made, or may yet be: ${error.message}`;
+      // Another change came first, and nothing will ever be made under that ID.
+      if (error.code !== 412 || tries === MAX_CHANGE_IDS) throw error;
+    }
+  }
+}
+
 /** A reply that may be out of date is the last resort. */
-async function send(method, path, { body } = {}) {
+async function send(method, path, { body, headers } = {}) {
   const origins = session.queriers;
   let refused, old;
   for (const origin of origins) {
     const wait = new AbortController();
     if (origin !== origins.at(-1)) abortIfFrozen(origin, wait);
     setTimeout(() => wait.abort(), REPLY_WITHIN_MS);
-    const reply = await exchange(origin, method, path, { body, signal: wait.signal });
+    const reply = await exchange(origin, method, path, { body, headers, signal: wait.signal });
     wait.abort();
     if (reply?.isOutOfDate && reply.code < 500) old = old?.ok ? old : reply;
     else if (reply?.ok) {

@@ -10,3 +10,7 @@ const LEDGER_WAIT: Duration = Duration::from_millis(2000);
 pub fn ledger_deadline() -> Instant {
     Instant::now() + LEDGER_WAIT
 }
+
+pub fn change_deadline(size_bytes: usize) -> Instant {
+    ledger_deadline() + tallyproof_api::lists::saving_time(size_bytes)
+}

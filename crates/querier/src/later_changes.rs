@@ -16,7 +16,7 @@ use crate::fleet::keys::{self, Salted};
 use crate::fleet::registry::Numbered;
 use crate::tables::{
     self, AMENDMENTS, AUDIT, AfterDamage, AuditEntry, BARS, HARDWARE, KEYS, OPERATOR, PENDING,
-    REPEATED, SESSIONS, SNAPSHOTS, TOKEN_USES, TOKENS,
+    REPEATED, RESULTS, SESSIONS, SNAPSHOTS, SUBJECTS, TOKEN_USES, TOKENS,
 };
 
 const SETTINGS_CHANGE: &str = "settings.change";
@@ -41,6 +41,9 @@ pub fn judge(write: &LaterWrite) -> Replay {
         (AUDIT, row) if !is_of_a_version => {
             read(row).and_then(audited_removal).unwrap_or(Replay::Along)
         }
+        // Later changes in the log expect these rows.
+        (RESULTS | SUBJECTS, _) if write.is_logged => Replay::Along,
+        (RESULTS | SUBJECTS, _) => Replay::Needless,
         _ => as_declared(declared.after_damage, write),
     }
 }

@@ -1,6 +1,5 @@
 //! An admin's commands for who is in the fleet.
 
-use std::cell::Cell;
 use std::net::SocketAddr;
 
 use anyhow::Result;
@@ -143,16 +142,15 @@ impl Host {
             HostAction::Why(why) => why.run(&client)?,
             HostAction::Revoke { hosts } => {
                 // Submit all before waiting for any, so that they share one registry version.
-                let is_repeat: Vec<_> = hosts.iter().map(|_| Cell::new(false)).collect();
-                let revoke = |at: usize| {
-                    let repeat = is_repeat[at].get();
-                    let reply = client.delete(&format!("{}?repeat={repeat}", path(&hosts[at])))?;
-                    is_repeat[at].set(repeat || reply.status == 202);
-                    Ok(reply)
-                };
-                (0..hosts.len()).try_for_each(|at| revoke(at).map(drop))?;
-                for (at, host) in hosts.iter().enumerate() {
-                    report(client.until_done(|_| revoke(at))?, &format!("revoked {host}"))?;
+                let changes = Vec::from_iter(hosts.iter().map(|it| (it, client.for_one_change())));
+                for (host, change) in &changes {
+                    change.delete(&path(host))?;
+                }
+                for (host, change) in &changes {
+                    report(
+                        change.until_done(|it| it.delete(&path(host)))?,
+                        &format!("revoked {host}"),
+                    )?;
                 }
             }
             HostAction::Readmit { hosts, all_expired } => {

@@ -304,7 +304,10 @@ fn post(
     timeout: Duration,
 ) -> impl FnOnce() -> Result<Reply> + use<> {
     let (client, key, body) = (client.clone(), question.key.map(String::from), body.to_string());
-    move || client.send(querier, Method::POST, QUERIES, body.as_bytes(), key.as_deref(), timeout)
+    move || {
+        let key = key.as_deref().map(|key| (super::IDEMPOTENCY_KEY, key));
+        client.send(querier, Method::POST, QUERIES, body.as_bytes(), key, timeout)
+    }
 }
 
 fn probe(client: &Client, querier: usize, events: &Sender<Event>) {

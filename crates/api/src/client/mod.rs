@@ -1,5 +1,6 @@
 //! A blocking client for the queriers' HTTPS API.
 
+mod change;
 mod config;
 mod events;
 mod failover;
@@ -40,6 +41,7 @@ const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(300);
 const DOWNLOADS: [&str; 3] = ["/v1/fleet", "/v1/chart", "/v1/content/"];
 const CHALLENGE: &str = "/v1/challenge";
 const QUERIES: &str = "/v1/queries";
+const IDEMPOTENCY_KEY: &str = "idempotency-key";
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long an urgent request waits for one querier, before it goes to the next as well.
 const NEXT_QUERIER_AFTER: Duration = Duration::from_millis(500);
@@ -57,6 +59,8 @@ pub struct Client {
     preferred: Arc<AtomicUsize>,
     /// Set by [`Client::for_one_question`].
     deadline: Option<Instant>,
+    /// Set by [`Client::for_one_change`].
+    change: Option<change::HeldId>,
     warn: fn(),
     watcher: Option<events::Watcher>,
 }
@@ -100,6 +104,7 @@ impl Client {
             node_key: None,
             preferred: Arc::default(),
             deadline: None,
+            change: None,
             warn: || {},
             watcher: None,
         })
@@ -131,6 +136,11 @@ impl Client {
         Self { deadline: Some(Instant::now() + GIVE_UP_AFTER), ..self.clone() }
     }
 
+    /// A client whose requests are all attempts of one change, so that it is made at most once.
+    pub fn for_one_change(&self) -> Self {
+        Self { change: Some(self.change.clone().unwrap_or_default()), ..self.clone() }
+    }
+
     /// Asks at whichever querier can answer, under one idempotency key, and ends within 5 s.
     /// If none can save an answer, it settles for a count that is not saved.
     pub fn ask(&self, expression: &str) -> Result<Reply> {
@@ -155,6 +165,7 @@ impl Client {
         key: Option<&str>,
     ) -> Result<Reply> {
         let body = question_json(expression, options).to_string();
+        let key = key.map(|key| (IDEMPOTENCY_KEY, key));
         self.send(querier, Method::POST, QUERIES, body.as_bytes(), key, REPLY_TIMEOUT)
     }
 
@@ -221,10 +232,10 @@ impl Client {
 
     /// Repeats a request to change the registry until the change has taken effect.
     pub fn until_done(&self, request: impl Fn(&Self) -> Result<Reply>) -> Result<Reply> {
-        let deadline = Instant::now() + CHANGE_TIMEOUT;
+        let (client, deadline) = (self.for_one_change(), Instant::now() + CHANGE_TIMEOUT);
         let (mut accepted, mut pause) = (false, Duration::from_millis(300));
         loop {
-            let outcome = request(self);
+            let outcome = request(&client);
             match &outcome {
                 Ok(reply) if reply.status == 202 => accepted = true,
                 Ok(reply) if matches!(reply.status, 429 | 503) => {}
@@ -275,9 +286,12 @@ impl Client {
     }
 
     fn send_to_any(&self, method: Method, path: &str, body: &[u8]) -> Result<Reply> {
+        if crate::changes::changing(method.as_str(), path).is_some() {
+            return change::send(self, method, path, body);
+        }
         let outcome = match self.deadline {
             Some(deadline) => look_up::race(self, (method, path, body), deadline),
-            None => self.send_in_turn(method, path, body),
+            None => self.send_in_turn(method, path, body, None),
         };
         if outcome.as_ref().is_ok_and(|reply| reply.is_out_of_date && reply.status != 503) {
             (self.warn)();
@@ -285,10 +299,17 @@ impl Client {
         outcome
     }
 
-    fn send_in_turn(&self, method: Method, path: &str, body: &[u8]) -> Result<Reply> {
+    fn send_in_turn(
+        &self,
+        method: Method,
+        path: &str,
+        body: &[u8],
+        header: Option<(&str, &str)>,
+    ) -> Result<Reply> {
         let mut outcome = Err(anyhow!("no querier was tried"));
         for querier in self.in_order() {
-            match self.send(querier, method.clone(), path, body, None, REPLY_TIMEOUT) {
+            let timeout = REPLY_TIMEOUT + crate::lists::saving_time(body.len());
+            match self.send(querier, method.clone(), path, body, header, timeout) {
                 Ok(reply) if reply.is_final() => {
                     self.prefer(querier);
                     return Ok(reply);
@@ -306,11 +327,10 @@ impl Client {
         method: Method,
         path: &str,
         body: &[u8],
-        key: Option<&str>,
+        header: Option<(&str, &str)>,
         timeout: Duration,
     ) -> Result<Reply> {
         let Some(node_key) = &self.node_key else {
-            let header = key.map(|key| ("idempotency-key", key));
             return self.exchange(querier, method, path, body, header, timeout);
         };
         let head = RequestHead { method: method.as_str(), path, token: &self.token };
@@ -396,7 +416,7 @@ impl Client {
 impl Reply {
     /// Whether no other querier could do better.
     fn is_final(&self) -> bool {
-        self.status != 503 && !self.is_out_of_date
+        !matches!(self.status, 502..=504) && !self.is_out_of_date
     }
 
     pub fn json<T: DeserializeOwned>(&self) -> Result<T> {

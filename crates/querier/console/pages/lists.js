@@ -68,10 +68,12 @@ function publishing(onPublished) {
       const lists = withNames(name.trim(), feed.lists, await inForce());
       const sizes = lists.map((it) => `${it.name}: ${number(it.entries.length)}`).join("\n");
       if (confirm(["Hand these lists to every host?", sizes, ...feed.remarks].join("\n\n"))) {
-        for (const { name, ...list } of lists) {
-          await put(path(name), { ...list, description: description || null });
-          await onPublished();
-        }
+        const named = lists.map(({ name, ...list }) => ({
+          name,
+          list: { ...list, description: description || null },
+        }));
+        await put(`${path(name.trim())}/family`, { lists: named });
+        await onPublished();
         fields.reset();
         element.open = false;
       }

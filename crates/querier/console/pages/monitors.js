@@ -1,6 +1,6 @@
 // Questions that the queriers keep asking, whether or not anybody is looking.
 
-import { get, mayAsk, post, remove, session, trigger } from "../api.js";
+import { get, mayAsk, remove, session, submit, trigger } from "../api.js";
 import { button, fill, h, link, sleep, table, withCode } from "../dom.js";
 import { clock, moment, number, plural, sentence } from "../format.js";
 import { statusBadge } from "../parts/answer.js";
@@ -115,7 +115,7 @@ function actionsFor(name) {
   const excuse = async (hosts) => {
     const which = plural(hosts.length, "host");
     if (!confirm(`Let ${name} recover without a no from ${which}? They may still match.`)) return;
-    await post(`${monitorPath(name)}/excuse`, { hosts });
+    await submit(`${monitorPath(name)}/excuse`, { hosts });
   };
   return {
     excuse,

@@ -1,6 +1,6 @@
 // Hosts and stores that are not heard, by what their check-ins say.
 
-import { get, post, session } from "../api.js";
+import { get, session, submit } from "../api.js";
 import { button, fill, h, keepFresh, link, table } from "../dom.js";
 import { clock, moment, number, plural } from "../format.js";
 import { hostLink, nameList } from "../parts/hosts.js";
@@ -83,7 +83,7 @@ function storesView(stores, onConfirmed) {
       const names = some.map(({ store }) => store);
       const which = names.length === 1 ? `${names[0]} is` : `${plural(names.length, "store")} are`;
       if (!confirm(`Do you know by other means that ${which} down?`)) return;
-      await post("/v1/outages", { stores: names });
+      await submit("/v1/outages", { stores: names });
       await onConfirmed();
     });
   const relay = (relay) => [h("a", { href: link("fleet", { relay }) }, relay), " "];

@@ -1,6 +1,6 @@
 // The fleet's keys: which is in force, how far a rotation has come, and a button to begin one.
 
-import { get, post, session } from "../api.js";
+import { get, session, submit } from "../api.js";
 import { button, fill, h, sleep } from "../dom.js";
 import { moment, number, plural, sentence } from "../format.js";
 
@@ -15,7 +15,7 @@ export function keysView(left) {
   async function rotate() {
     if (!confirm("Replace the fleet key and the question secret? Questions go on meanwhile."))
       return;
-    await post("/v1/keys/rotations", {});
+    await submit("/v1/keys/rotations", {});
     pause.abort();
   }
 

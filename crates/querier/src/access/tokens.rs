@@ -4,17 +4,20 @@
 
 use std::time::{Duration, Instant};
 
+use axum::http::StatusCode;
 use jiff::{SignedDuration, Timestamp};
+use serde::Serialize;
 use tallyproof_api::enrolment::{Voucher, Warrant};
 use tallyproof_api::token::{self, FIRST_NAME, Role, Token};
 use tallyproof_ledger::{Change, Ledger, Revision, Table};
 use tokio::sync::Semaphore;
+use utoipa::ToSchema;
 
 use crate::deadlines::ledger_deadline;
 use crate::fleet::bars::{self, Barred};
 use crate::fleet::restore::mark;
 use crate::refusal::Refusal;
-use crate::tables::{self, SESSIONS, TOKEN_NAMES, TOKENS, VOUCHER_KEYS, WARRANTS};
+use crate::tables::{self, SESSIONS, TOKEN_NAMES, TOKENS, VOUCHER_KEYS, WARRANTS, once};
 
 /// An unknown token may have just been created at another querier, so we sync with the leader and
 /// look again. This limits how many such syncs unauthenticated clients can cause at once.
@@ -26,7 +29,7 @@ const LEAST_OWN_OVERLAP_S: u32 = 300;
 const MAX_WARRANTS: usize = 8;
 /// How long the relays that keep a keepsake take to learn that a secret has ended. The admin is told
 /// only after that, so that a restore cannot undo what was reported as done.
-pub(super) const PASSED_ON: Duration = Duration::from_millis(300);
+pub const PASSED_ON: Duration = Duration::from_millis(300);
 const RACED: &str = "this token has just been changed by someone else: try again";
 
 pub struct TokenStore {
@@ -35,9 +38,20 @@ pub struct TokenStore {
     first_hash: String,
 }
 
-pub struct Rotated {
-    pub secret: String,
-    pub token: Token,
+#[derive(Serialize, ToSchema)]
+pub struct CreatedToken {
+    /// The secret. Only its hash is kept, so it cannot be looked up later.
+    pub token: String,
+    #[serde(flatten)]
+    pub details: Token,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct RotatedToken {
+    #[serde(flatten)]
+    pub new: CreatedToken,
+    /// When the old secret stops working.
+    #[schema(value_type = String, format = DateTime)]
     pub old_expires_at: Timestamp,
 }
 
@@ -213,6 +227,10 @@ impl TokenStore {
         let change =
             tables::audited(by, "token.create", &subject).expect(TOKEN_NAMES, &token.name, None);
         let (change, secret) = self.issue(change, admins, token)?;
+        once::will_reply(
+            StatusCode::CREATED,
+            &CreatedToken { token: secret.clone(), details: token.clone() },
+        );
         tables::commit(&self.ledger, change, &taken).await?;
         Ok(secret)
     }
@@ -224,7 +242,7 @@ impl TokenStore {
         name: &str,
         overlap_s: u32,
         expires_at: Option<Timestamp>,
-    ) -> Result<Rotated, Refusal> {
+    ) -> Result<RotatedToken, Refusal> {
         let secrets = self.secrets(by, name).await?;
         let newest = self.newest_hash(name)?;
         let old = secrets.iter().find(|it| Some(&it.hash) == newest.as_ref());
@@ -257,8 +275,11 @@ impl TokenStore {
             old.expires_at = Some(ends(old));
         });
         let (change, secret) = self.issue(change, admins, &token)?;
+        let rotated =
+            RotatedToken { new: CreatedToken { token: secret, details: token }, old_expires_at };
+        once::will_reply(StatusCode::OK, &rotated);
         self.commit_ending(change).await?;
-        Ok(Rotated { secret, token, old_expires_at })
+        Ok(rotated)
     }
 
     pub async fn revoke(&self, by: &str, name: &str) -> Result<(), Refusal> {

@@ -5,5 +5,5 @@ mod rows;
 mod stock;
 
 pub use self::pace::Downloader;
-pub use self::rows::{read, remove, replace};
+pub use self::rows::{read, replace};
 pub use self::stock::Content;

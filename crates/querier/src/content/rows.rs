@@ -12,39 +12,41 @@ use crate::tables::{self, CONTENT, CONTENT_BYTES, CONTENT_VERSION, INDICATOR_VER
 
 const VERSION_KEY: &str = "version";
 
-/// Adds an item to `change`, unless hosts have no room for it. It also removes `old`, whose room counts
-/// as free.
+/// Adds items to `change`, unless hosts have no room for them. It also removes `old`, whose room
+/// counts as free.
 pub fn replace(
     ledger: &Ledger,
     mut change: Change,
-    old: Option<ContentId>,
-    bytes: &[u8],
+    old: &[ContentId],
+    new: &[&[u8]],
 ) -> Result<Change, Refusal> {
-    if bytes.len() > MAX_ITEM_BYTES {
+    if new.iter().any(|bytes| bytes.len() > MAX_ITEM_BYTES) {
         return Err(Refusal::conflict(format!(
             "hosts take at most {} MiB at once: publish this in parts",
             MAX_ITEM_BYTES >> 20
         )));
     }
-    let (entry, mut others) = (Entry::of(bytes, Purpose::REFERENCE), entries(ledger)?);
-    others.retain(|it| it.id != entry.id && Some(it.id) != old);
-    let total = others.iter().map(|it| it.bytes as usize).sum::<usize>() + bytes.len();
-    if others.len() >= MAX_ITEMS || total > MAX_TOTAL_BYTES {
+    let mut items = entries(ledger)?;
+    items.retain(|it| !old.contains(&it.id));
+    for key in old.iter().map(ToString::to_string) {
+        change = change.delete(CONTENT, &key).delete(CONTENT_BYTES, &key);
+    }
+    for bytes in new {
+        let entry = Entry::of(bytes, Purpose::REFERENCE);
+        let key = entry.id.to_string();
+        change = change.put(CONTENT_BYTES, &key, bytes.to_vec());
+        change = change.put(CONTENT, &key, tables::encode(&entry));
+        items.retain(|it| it.id != entry.id);
+        items.push(entry);
+    }
+    let total: usize = items.iter().map(|it| it.bytes as usize).sum();
+    if !new.is_empty() && (items.len() > MAX_ITEMS || total > MAX_TOTAL_BYTES) {
         return Err(Refusal::conflict(format!(
             "hosts keep at most {MAX_ITEMS} lists, of {} MiB in all: withdraw some",
             MAX_TOTAL_BYTES >> 20
         )));
     }
-    if let Some(old) = old.filter(|&old| old != entry.id) {
-        change = remove(change, old);
-    }
-    let key = entry.id.to_string();
-    let change = change.put(CONTENT_BYTES, &key, bytes.to_vec());
-    Ok(next_version(change.put(CONTENT, &key, tables::encode(&entry))))
-}
-
-pub fn remove(change: Change, id: ContentId) -> Change {
-    next_version(change.delete(CONTENT, &id.to_string()).delete(CONTENT_BYTES, &id.to_string()))
+    Ok(if old.is_empty() && new.is_empty() { change } else { next_version(change) })
 }
 
 pub fn read(ledger: &Ledger, id: ContentId) -> Result<Vec<u8>, Refusal> {

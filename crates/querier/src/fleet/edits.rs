@@ -22,7 +22,7 @@ use crate::blocking::{run_blocking, run_queued};
 use crate::deadlines::ledger_deadline;
 use crate::overlay::Overlay;
 use crate::refusal::Refusal;
-use crate::tables::{self, PENDING};
+use crate::tables::{self, PENDING, once};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// The time between versions, for each relay that must fetch them.
@@ -205,7 +205,7 @@ impl Edits {
             let reason = "many hosts are waiting to enrol: try again in a few seconds";
             return Err(Refusal::new(StatusCode::TOO_MANY_REQUESTS, reason));
         }
-        self.ledger.change(known.put(&row), ledger_deadline()).await?;
+        once::commit(&self.ledger, known.put(&row)).await?;
         Ok(())
     }
 

@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::http::StatusCode;
 use tallyproof_ledger::{Change, Ledger};
 use tallyproof_protocol::Collected;
 use tallyproof_question::{Prospect, Question};
@@ -20,7 +21,7 @@ use super::turned_away::{self, Applicant};
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::refusal::Refusal;
-use crate::tables::{self, PENDING};
+use crate::tables::{self, PENDING, once};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const NAMED_IN_A_WARNING: usize = 5;
@@ -143,6 +144,7 @@ impl Outsiders {
             hosts.push(host);
         }
         if !hosts.is_empty() {
+            once::will_reply(StatusCode::OK, &serde_json::json!({ "hosts": hosts }));
             tables::commit(&self.ledger, change, "try again").await?;
         }
         Ok(hosts)

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::http::StatusCode;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tallyproof_ledger::{Change, Ledger};
@@ -16,7 +17,7 @@ use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::overlay::Overlay;
 use crate::refusal::Refusal;
-use crate::tables::{self, QUARANTINE};
+use crate::tables::{self, QUARANTINE, once};
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
@@ -97,6 +98,7 @@ pub async fn lift(ledger: &Ledger, by: &str, only: Option<&str>) -> Result<Vec<S
         let change = lifted.iter().fold(Change::new(), |change, relay| {
             tables::also_audited(change, by, "quarantine.lift", relay).delete(QUARANTINE, relay)
         });
+        once::will_reply(StatusCode::OK, &serde_json::json!({ "lifted": lifted }));
         tables::commit(ledger, change, "try again").await?;
     }
     Ok(lifted)

@@ -7,9 +7,11 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use axum::http::StatusCode;
 use jiff::Timestamp;
 use tallyproof_api::enrolment::key_spread;
 use tallyproof_api::keys::Progress;
+use tallyproof_api::keys::RotationBegun;
 use tallyproof_ledger::{Change, Ledger};
 use tallyproof_protocol::Prompt;
 use tallyproof_registry::{AgentId, Bytes, Edit, PublicKey, Registry, Rotation, RotationStep};
@@ -22,7 +24,7 @@ use crate::blocking::run_blocking;
 use crate::deadlines::{REPLY_WITHIN, ledger_deadline};
 use crate::overlay::{Asker, Overlay};
 use crate::refusal::Refusal;
-use crate::tables::{self, KEYS};
+use crate::tables::{self, KEYS, once};
 
 /// All rotation steps share this edit subject, so only one can be pending at a time. It sorts first,
 /// so that no backlog holds a step up.
@@ -88,6 +90,7 @@ impl Rotator {
             &row_key(&key),
             tables::encode(&Salted { salt, force }),
         );
+        once::will_reply(StatusCode::ACCEPTED, &RotationBegun { staged_key: key });
         tables::commit(&self.ledger, change, busy).await?;
         Ok(key)
     }

@@ -10,6 +10,7 @@ use axum::routing::get;
 use bytes::Bytes;
 use include_dir::{Dir, include_dir};
 use serde_json::json;
+use tallyproof_api::changes::CHANGE_HEADER;
 use tallyproof_api::{OUT_OF_DATE_HEADER, explain};
 use tower_http::cors::CorsLayer;
 
@@ -51,11 +52,11 @@ fn worker(files: &BTreeMap<&str, Bytes>, policy: &HeaderValue) -> Bytes {
 /// Lets a console whose own querier has died carry on through this one.
 pub fn allow_other_queriers(peers: &[Peer]) -> CorsLayer {
     let origins: Vec<_> = origins(peers).flat_map(HeaderValue::from_str).collect();
-    let key = HeaderName::from_static("idempotency-key");
+    let [key, change] = ["idempotency-key", CHANGE_HEADER].map(HeaderName::from_static);
     CorsLayer::new()
         .allow_origin(origins)
         .allow_methods([Method::GET, Method::POST, Method::PUT, Method::DELETE])
-        .allow_headers([header::AUTHORIZATION, header::CONTENT_TYPE, key])
+        .allow_headers([header::AUTHORIZATION, header::CONTENT_TYPE, key, change])
         .expose_headers([HeaderName::from_static(OUT_OF_DATE_HEADER)])
         .max_age(Duration::from_secs(3600))
 }

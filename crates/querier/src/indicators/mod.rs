@@ -7,6 +7,7 @@ mod questions;
 
 use std::time::Duration;
 
+use axum::http::StatusCode;
 use tallyproof_api::indicators::{Act, Published};
 use tallyproof_indicators::{Definition, Indicator, MAX_INDICATORS, MAX_LIST_BYTES, scanner};
 use tallyproof_ledger::{Change, Ledger};
@@ -16,7 +17,7 @@ pub use self::questions::{check, scanned, warning};
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::refusal::Refusal;
-use crate::tables::{self, INDICATOR_DEFINITIONS, INDICATOR_VERSION, INDICATORS};
+use crate::tables::{self, INDICATOR_DEFINITIONS, INDICATOR_VERSION, INDICATORS, once};
 
 /// The time allowed for compiling rules. The scanner is killed 2 s later, which leaves time to save
 /// and to reply within 5 s.
@@ -91,6 +92,7 @@ pub async fn publish(
     };
     let change = change.put(INDICATOR_DEFINITIONS, &row.name, tables::encode(&definition));
     let change = change.put(INDICATORS, &row.name, tables::encode(&row));
+    once::will_reply(StatusCode::CREATED, &row);
     tables::commit(ledger, change, RACED).await?;
     Ok((row, true))
 }

@@ -3,9 +3,10 @@
 //! A row has a list's newest version, and outlasts its withdrawal so that no number is used twice.
 //! The audit log has every version. A restore can still repeat a number, so hosts go by the digest.
 
+use axum::http::StatusCode;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use tallyproof_api::lists::{NewList, PublishedList, contents};
+use tallyproof_api::lists::{NamedList, NewList, Publication, PublishedList, contents};
 use tallyproof_ledger::{Change, Changed, Ledger, Table};
 use tallyproof_protocol::content::{ContentId, id_of};
 use tallyproof_question::list::{self, Encoded, List, ListKind};
@@ -14,7 +15,7 @@ use tokio::sync::Mutex;
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::refusal::Refusal;
-use crate::tables::LISTS;
+use crate::tables::{LISTS, once};
 use crate::{callers, content, tables};
 
 /// One row, which every change to a list expects and replaces, since lists share the room on hosts,
@@ -32,41 +33,102 @@ struct Row {
     withdrawn: Option<(String, Timestamp)>,
 }
 
-/// Returns the list, and whether it has a new version. The same entries again make none.
+/// A list to publish, with its entries as hosts hold them.
+struct Prepared {
+    name: String,
+    new: NewList,
+    encoded: Encoded,
+    digest: ContentId,
+    other_hashes: u64,
+}
+
+/// Publishes all of these lists or none. The same entries again make no new version.
 ///
-/// `may_change` is asked about any list that has, or had, this name.
-pub async fn publish(
+/// `may_change` is asked about any list that has, or had, one of the names. `reply` makes the
+/// request's reply, which is saved with the change.
+pub async fn publish<T: Serialize>(
+    ledger: &Ledger,
+    by: &str,
+    lists: Vec<NamedList>,
+    may_change: impl Fn(&PublishedList) -> Result<(), Refusal>,
+    reply: impl Fn(Vec<Publication>) -> T,
+) -> Result<(StatusCode, T), Refusal> {
+    let prepare_all = || lists.into_iter().map(prepare).collect::<Result<Vec<_>, _>>();
+    let lists = run_blocking(prepare_all).await?;
+    change(ledger, || {
+        let (mut change, mut published, mut added) = (None, Vec::new(), Vec::new());
+        for prepared in &lists {
+            let old: Option<Row> = tables::get(ledger, LISTS, &prepared.name)?;
+            old.iter().try_for_each(|it| may_change(&it.list))?;
+            let list = prepared.after(old.as_ref(), by)?;
+            let is_new = old.as_ref().is_none_or(|it| it.list.version != list.version);
+            if old.is_none_or(|it| it.list != list) {
+                change = Some(with_version(change.unwrap_or_default(), by, &list));
+            }
+            added.extend(is_new.then_some(&prepared.encoded.bytes[..]));
+            published.push(Publication { list: list.into(), is_new });
+        }
+        let is_replaced = |it: &PublishedList| lists.iter().any(|new| new.name == it.name);
+        let mut freed = own_content(ledger, is_replaced)?;
+        freed.retain(|digest| lists.iter().all(|new| new.digest != *digest));
+        let change = change.map(|it| content::replace(ledger, it, &freed, &added)).transpose()?;
+        let status = if added.is_empty() { StatusCode::OK } else { StatusCode::CREATED };
+        let body = reply(published);
+        once::will_reply(status, &body);
+        Ok((change, (status, body)))
+    })
+    .await
+}
+
+/// Withdraws every list in force that `is_meant`, or none. If there is none, `name` must have been one.
+pub async fn withdraw(
     ledger: &Ledger,
     by: &str,
     name: &str,
-    NewList { kind, entries, description, owner }: NewList,
+    is_meant: impl Fn(&PublishedList) -> bool,
     may_change: impl Fn(&PublishedList) -> Result<(), Refusal>,
-) -> Result<(PublishedList, bool), Refusal> {
-    if description.as_ref().is_some_and(|it| it.len() > MAX_DESCRIPTION_BYTES) {
-        return Err(Refusal::bad_request(format!(
-            "a description may have {MAX_DESCRIPTION_BYTES} bytes"
-        )));
-    }
-    let (Encoded { bytes, size }, digest, other_hashes) =
-        run_blocking(move || encode(kind, &entries)).await?;
-    change(ledger, name, |old| {
-        old.map_or(Ok(()), |it| may_change(&it.list))?;
+) -> Result<(), Refusal> {
+    change(ledger, || {
+        let (lists, mut change) =
+            (Vec::from_iter(all(ledger)?.into_iter().filter(&is_meant)), Change::new());
+        if lists.is_empty() {
+            return ledger
+                .get(LISTS, name)?
+                .map(|_| (None, ()))
+                .ok_or_else(|| unknown(ledger, name));
+        }
+        for list in lists {
+            may_change(&list)?;
+            let row = Row { list, withdrawn: Some((by.into(), tables::now())) };
+            change = tables::also_audited(change, by, "list.withdraw", &row.list.name);
+            change = change.put(LISTS, &row.list.name, tables::encode(&row));
+        }
+        let freed = own_content(ledger, &is_meant)?;
+        Ok((Some(content::replace(ledger, change, &freed, &[])?), ()))
+    })
+    .await
+}
+
+impl Prepared {
+    /// The list as it is once this is published.
+    fn after(&self, old: Option<&Row>, by: &str) -> Result<PublishedList, Refusal> {
+        let Self { name, new: NewList { kind, description, owner, .. }, encoded, .. } = self;
         let in_force = old.filter(|it| it.withdrawn.is_none()).map(|it| &it.list);
-        if let Some(other) = in_force.map(|it| it.kind).filter(|&it| it != kind) {
+        if let Some(other) = in_force.map(|it| it.kind).filter(|it| it != kind) {
             return Err(Refusal::conflict(format!(
                 "{name} is a list of {}, and questions rely on that: choose another name, or withdraw it first",
                 other.name()
             )));
         }
-        let same = in_force.filter(|it| it.digest == digest);
+        let same = in_force.filter(|it| it.digest == self.digest);
         let mut list = same.cloned().unwrap_or_else(|| PublishedList {
             name: name.into(),
-            kind,
-            size: size as u64,
+            kind: *kind,
+            size: encoded.size as u64,
             version: old.map_or(1, |it| it.list.version + 1),
-            digest,
-            bytes: bytes.len() as u64,
-            other_hashes,
+            digest: self.digest,
+            bytes: encoded.bytes.len() as u64,
+            other_hashes: self.other_hashes,
             publisher: by.into(),
             published_at: tables::now(),
             owner: in_force.map_or(by, |it| &it.owner).into(),
@@ -74,38 +136,16 @@ pub async fn publish(
         });
         list.owner = owner.clone().unwrap_or(list.owner);
         list.description = description.clone().unwrap_or(list.description);
-        if same == Some(&list) {
-            return Ok((None, (list, false)));
-        }
-        let subject = format!("{name} (version {}, {}, {digest}, owner {})", list.version, contents(kind, list.size), list.owner);
-        let row = tables::encode(&Row { list: list.clone(), withdrawn: None });
-        let mut change = tables::audited(by, "list.publish", &subject).put(LISTS, name, row);
-        if same.is_none() {
-            let freed = in_force.map(|it| own_content(ledger, it)).transpose()?.flatten();
-            change = content::replace(ledger, change, freed, &bytes)?;
-        }
-        Ok((Some(change), (list, same.is_none())))
-    })
-    .await
+        Ok(list)
+    }
 }
 
-pub async fn withdraw(
-    ledger: &Ledger,
-    by: &str,
-    name: &str,
-    may_change: impl Fn(&PublishedList) -> Result<(), Refusal>,
-) -> Result<(), Refusal> {
-    change(ledger, name, |old| {
-        let Row { list, withdrawn: None } = old.ok_or_else(|| unknown(ledger, name))? else {
-            return Ok((None, ()));
-        };
-        may_change(list)?;
-        let row = Row { list: list.clone(), withdrawn: Some((by.into(), tables::now())) };
-        let change =
-            tables::audited(by, "list.withdraw", name).put(LISTS, name, tables::encode(&row));
-        Ok((Some(own_content(ledger, list)?.into_iter().fold(change, content::remove)), ()))
-    })
-    .await
+fn with_version(change: Change, by: &str, list: &PublishedList) -> Change {
+    let PublishedList { name, version, digest, owner, .. } = list;
+    let contents = contents(list.kind, list.size);
+    let subject = format!("{name} (version {version}, {contents}, {digest}, owner {owner})");
+    let row = tables::encode(&Row { list: list.clone(), withdrawn: None });
+    tables::also_audited(change, by, "list.publish", &subject).put(LISTS, name, row)
 }
 
 /// The lists in force, in order of name. Like [`named`], it reads the local copy.
@@ -139,26 +179,31 @@ pub async fn entries(
     .await
 }
 
-/// Also gives the digest, and how many hashes are not a SHA-256.
-fn encode(kind: ListKind, entries: &[String]) -> Result<(Encoded, ContentId, u64), Refusal> {
+fn prepare(NamedList { name, list: mut new }: NamedList) -> Result<Prepared, Refusal> {
+    if new.description.as_ref().is_some_and(|it| it.len() > MAX_DESCRIPTION_BYTES) {
+        return Err(Refusal::bad_request(format!(
+            "a description may have {MAX_DESCRIPTION_BYTES} bytes"
+        )));
+    }
+    let (kind, entries) = (new.kind, std::mem::take(&mut new.entries));
     if entries.is_empty() {
         // A feed that comes back empty is more often broken than cured.
         return Err(Refusal::bad_request(
             "a list needs an entry, or every host would say no: to end one, withdraw it",
         ));
     }
-    let encoded = list::encode(kind, entries).map_err(|it| Refusal::bad_request(it.to_string()))?;
+    let encoded =
+        list::encode(kind, &entries).map_err(|it| Refusal::bad_request(it.to_string()))?;
     let hashes = List::open(&encoded.bytes).filter(|_| kind == ListKind::Hashes);
     let others = hashes.into_iter().flat_map(List::entries).filter(|it| it.len() != SHA256_DIGITS);
-    let (digest, others) = (id_of(&encoded.bytes), others.count() as u64);
-    Ok((encoded, digest, others))
+    let (digest, other_hashes) = (id_of(&encoded.bytes), others.count() as u64);
+    Ok(Prepared { name, new, encoded, digest, other_hashes })
 }
 
-/// Makes any change that `decide` works out from the list's row, as that is when it is made.
+/// Makes any change that `decide` works out from the lists, as they are when it is made.
 async fn change<T>(
     ledger: &Ledger,
-    name: &str,
-    decide: impl Fn(Option<&Row>) -> Result<(Option<Change>, T), Refusal>,
+    decide: impl Fn() -> Result<(Option<Change>, T), Refusal>,
 ) -> Result<T, Refusal> {
     static TURN: Mutex<()> = Mutex::const_new(());
     let busy = || Refusal::unavailable("too many lists are changing at once: try again");
@@ -168,21 +213,25 @@ async fn change<T>(
     for _ in 0..ATTEMPTS {
         ledger.sync(ledger_deadline()).await?;
         let last = ledger.get(table, key)?.map(|row| row.revision);
-        let (change, outcome) = decide(tables::get(ledger, LISTS, name)?.as_ref())?;
+        let (change, outcome) = decide()?;
         let Some(change) = change else { return Ok(outcome) };
         callers::count_change()?;
         let change = change.expect(table, key, last).put(table, key, Vec::new());
-        if ledger.change(change, ledger_deadline()).await? != Changed::Conflict {
+        if once::commit(ledger, change).await? != Changed::Conflict {
             return Ok(outcome);
         }
     }
     Err(busy())
 }
 
-/// Its entries, unless another list has the same.
-fn own_content(ledger: &Ledger, list: &PublishedList) -> Result<Option<ContentId>, Refusal> {
-    let is_shared = all(ledger)?.iter().any(|it| it.digest == list.digest && it.name != list.name);
-    Ok((!is_shared).then_some(list.digest))
+/// The entries of the lists that are `going`, unless another list has the same.
+fn own_content(
+    ledger: &Ledger,
+    going: impl Fn(&PublishedList) -> bool,
+) -> Result<Vec<ContentId>, Refusal> {
+    let (going, staying): (Vec<_>, Vec<_>) = all(ledger)?.into_iter().partition(going);
+    let digests = going.iter().map(|it| it.digest);
+    Ok(digests.filter(|digest| staying.iter().all(|it| it.digest != *digest)).collect())
 }
 
 fn unknown(ledger: &Ledger, name: &str) -> Refusal {

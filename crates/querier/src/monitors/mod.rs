@@ -45,6 +45,7 @@ use crate::blocking::run_queued;
 use crate::deadlines::ledger_deadline;
 use crate::fleet::registry::Fleet;
 use crate::refusal::Refusal;
+use crate::tables::once;
 use crate::{indicators, lists, tables};
 
 const MAX_EVERY_S: u32 = 7 * 24 * 3600;
@@ -174,6 +175,9 @@ async fn change(
     name: &str,
     make: impl Fn(Option<&Stored>) -> Result<Change, Refusal>,
 ) -> Result<(), Refusal> {
+    if once::is_saved() {
+        return Ok(());
+    }
     let last_try = ledger_deadline();
     loop {
         ledger.sync(ledger_deadline()).await?;

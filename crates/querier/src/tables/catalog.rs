@@ -62,6 +62,11 @@ tables! {
     HARDWARE = "hardware", Lost, OwnRule;
     /// Each agent's version and platform, as text, by its ID.
     BUILDS = "agent-builds", Relearned, Dropped;
+    /// What became of each recent change that had an ID, by when that was issued. See [`super::once`].
+    RESULTS = "change-results", Relearned, OwnRule;
+    /// Empty rows, whose revision is that of the last change to a subject. They go by two bytes of its
+    /// hash, which bounds their number. Sharing one can cost a caller another attempt, and no more.
+    SUBJECTS = "change-subjects", Relearned, OwnRule;
     /// By the hash of the session's secret.
     SESSIONS = "sessions", Emptied, Grant;
     /// By the relay's name.

@@ -2,6 +2,7 @@
 
 mod catalog;
 mod fate;
+pub mod once;
 
 use jiff::Timestamp;
 use miniz_oxide::deflate::compress_to_vec_zlib;
@@ -14,7 +15,6 @@ use utoipa::ToSchema;
 pub use self::catalog::*;
 pub use self::fate::{AfterDamage, InRestore};
 use crate::callers;
-use crate::deadlines::ledger_deadline;
 use crate::refusal::Refusal;
 
 /// How the keys of the pending edits from a damaged store begin.
@@ -49,7 +49,7 @@ pub fn also_audited(change: Change, by: &str, action: &str, subject: &str) -> Ch
 /// Makes the change, or refuses with `conflict` if something that it expects does not hold.
 pub async fn commit(ledger: &Ledger, change: Change, conflict: &str) -> Result<(), Refusal> {
     callers::count_change()?;
-    match ledger.change(change, ledger_deadline()).await? {
+    match once::commit(ledger, change).await? {
         Changed::Done(_) => Ok(()),
         Changed::Conflict => Err(Refusal::conflict(conflict)),
     }
@@ -102,6 +102,7 @@ pub mod tests {
     use tallyproof_ledger::{Config, PeerTls};
 
     use super::*;
+    use crate::deadlines::ledger_deadline;
 
     /// A ledger with no peers, once it has made this change.
     pub async fn lone_ledger(directory: &std::path::Path, first: Change) -> Ledger {

@@ -13,7 +13,10 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, Subcommand};
 use tallyproof_api::client::{Client, Reply};
 use tallyproof_api::figures::plural;
-use tallyproof_api::lists::{AllLists, NewList, PublishedList, ShownList, contents};
+use tallyproof_api::lists::{
+    AllLists, NamedList, NewFamily, NewList, Publication, PublishedFamily, PublishedList,
+    ShownList, contents, is_in_family, of_kind,
+};
 use tallyproof_daemon::cli::Connection;
 use tallyproof_indicators::feed::{FeedList, FeedLists, MAX_FILE_BYTES, Wanted};
 use tallyproof_question::list::{ListKind, MAX_ENTRIES, written_name};
@@ -134,10 +137,9 @@ impl List {
             }
             Action::Withdraw { name } => {
                 let client = client()?;
-                for ShownList { list, .. } in named(&client, &name)? {
-                    client.delete(&route(&list.name))?.success()?;
-                    print([format!("withdrew {}", list.name)])?;
-                }
+                let lists = named(&client, &name)?;
+                client.delete(&family_route(&name))?.success()?;
+                print(lists.iter().map(|it| format!("withdrew {}", it.list.name)))?;
             }
         }
         Ok(ExitCode::SUCCESS)
@@ -183,7 +185,7 @@ impl Publish {
             self.refuse_a_message(client, &earlier, &lists)?;
         }
         let is_alone = lists.len() == 1 && earlier.is_empty();
-        for FeedList { kind, entries } in lists {
+        let with_name = |FeedList { kind, entries }| {
             let kept =
                 earlier.iter().position(|it| it.list.kind == kind).map(|at| earlier.remove(at));
             let name = match kept {
@@ -191,21 +193,26 @@ impl Publish {
                 None if is_alone => self.name.clone(),
                 None => of_kind(&self.name, kind),
             };
-            let new = NewList {
+            let list = NewList {
                 kind,
                 entries,
                 description: self.description.clone(),
                 owner: self.owner.clone(),
             };
-            let reply = with_progress("Publishing", || client.put(&route(&name), &new)?.success())?;
-            let ShownList { list, .. } = reply.json()?;
-            let (contents, version) = (contents(kind, list.size), list.version);
-            let unchanged = if reply.status == 201 { "" } else { ", as before" };
+            NamedList { name, list }
+        };
+        let new = NewFamily { lists: lists.into_iter().map(with_name).collect() };
+        let publish = || client.put(&family_route(&self.name), &new)?.success()?.json();
+        let PublishedFamily { lists } = with_progress("Publishing", publish)?;
+        for Publication { list: shown, is_new } in lists {
+            let PublishedList { name, kind, size, version, .. } = &shown.list;
+            let contents = contents(*kind, *size);
+            let unchanged = if is_new { "" } else { ", as before" };
             match self.json {
-                true => print_json(&reply.body)?,
+                true => print_json(&serde_json::to_vec(&shown)?)?,
                 false => print([format!(
                     "published {}: version {version}, {contents}{unchanged}",
-                    written_name(&name)
+                    written_name(name)
                 )])?,
             }
         }
@@ -303,9 +310,7 @@ impl Check {
 /// The lists that files have given under this name.
 fn family(client: &Client, name: &str) -> Result<Vec<ShownList>> {
     let AllLists { mut lists } = client.get(LISTS)?.success()?.json()?;
-    lists.retain(|ShownList { list, .. }| {
-        list.name == name || list.name == of_kind(name, list.kind)
-    });
+    lists.retain(|it| is_in_family(name, &it.list.name, it.list.kind));
     Ok(lists)
 }
 
@@ -317,8 +322,8 @@ fn named(client: &Client, name: &str) -> Result<Vec<ShownList>> {
     }
 }
 
-fn of_kind(name: &str, kind: ListKind) -> String {
-    format!("{name}_{}", kind.name())
+fn family_route(name: &str) -> String {
+    route(name) + "/family"
 }
 
 fn route(name: &str) -> String {

@@ -14,7 +14,7 @@ use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::freshness;
 use crate::refusal::Refusal;
-use crate::tables::{self, AMENDMENTS, DORMANT, SILENCES};
+use crate::tables::{self, AMENDMENTS, DORMANT, SILENCES, once};
 
 const ROW: &str = "hosts";
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -159,7 +159,7 @@ impl Presence {
                 return is_current.then_some(0).ok_or_else(too_soon);
             }
             let change = replace(audit(hosts), revision, &new);
-            if let Changed::Done(_) = self.ledger.change(change, ledger_deadline()).await? {
+            if let Changed::Done(_) = once::commit(&self.ledger, change).await? {
                 return Ok(hosts);
             }
         }

@@ -7,6 +7,7 @@ mod sheet;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
+use axum::http::StatusCode;
 use tallyproof_api::rollout::{Imported, StoreImport};
 use tallyproof_ledger::{Ledger, Revision};
 
@@ -16,7 +17,7 @@ use super::registry::Fleet;
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::refusal::Refusal;
-use crate::tables::{self, STORE_LIST};
+use crate::tables::{self, STORE_LIST, once};
 
 const ROW: &str = "list";
 const HOURS_ROW: &str = "hours";
@@ -74,6 +75,7 @@ impl StoreLists {
             let hours = new.stores.iter().filter_map(|(name, it)| Some((name, it.hours.as_ref()?)));
             let change =
                 change.put(STORE_LIST, HOURS_ROW, tables::encode(&BTreeMap::from_iter(hours)));
+            once::will_reply(StatusCode::OK, &imported);
             tables::commit(&self.ledger, change, "try again").await?;
         }
         Ok(imported)

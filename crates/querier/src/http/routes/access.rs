@@ -12,7 +12,7 @@ use tallyproof_ledger::{Ledger, Scan};
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{Admin, Body, Path, Query, Reader, bearer, check_name};
-use crate::access::tokens::{self, TokenStore};
+use crate::access::tokens::{CreatedToken, RotatedToken, TokenStore};
 use crate::deadlines::ledger_deadline;
 use crate::fleet::store_list::StoreLists;
 use crate::fleet::token_uses;
@@ -34,14 +34,6 @@ pub struct NewToken {
     expires_in_s: Option<u32>,
 }
 
-#[derive(Serialize, ToSchema)]
-pub struct CreatedToken {
-    /// The secret. It is not kept, so it cannot be shown again.
-    pub token: String,
-    #[serde(flatten)]
-    pub details: Token,
-}
-
 #[derive(Deserialize, ToSchema)]
 pub struct TokenRotation {
     /// How long the old secret still works. A token that rotates itself gets 300 s at least.
@@ -51,15 +43,6 @@ pub struct TokenRotation {
     /// Seconds from now until the token expires. Without it, the expiry is unchanged.
     #[schema(maximum = 4294967295u32)]
     expires_in_s: Option<u32>,
-}
-
-#[derive(Serialize, ToSchema)]
-pub struct RotatedToken {
-    #[serde(flatten)]
-    new: CreatedToken,
-    /// When the old secret stops working.
-    #[schema(value_type = String, format = DateTime)]
-    old_expires_at: Timestamp,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -163,9 +146,7 @@ pub async fn rotate_token(
     check_name("a token's name", &name)?;
     let expires_at = rotation.expires_in_s.map(from_now);
     let by = (&*admin.name, bearer(&headers)?);
-    let tokens::Rotated { secret, token, old_expires_at } =
-        tokens.rotate(by, &name, rotation.overlap_s, expires_at).await?;
-    Ok(Json(RotatedToken { new: CreatedToken { token: secret, details: token }, old_expires_at }))
+    tokens.rotate(by, &name, rotation.overlap_s, expires_at).await.map(Json)
 }
 
 /// Revoke a token

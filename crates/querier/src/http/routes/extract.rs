@@ -23,6 +23,7 @@ use crate::http::shares::is_question;
 use crate::http::state::AppState;
 pub use crate::names::check_name;
 use crate::refusal::Refusal;
+use crate::tables::once;
 
 /// Every other read with a token first catches up with the ledger. A saved answer never changes, a
 /// stream is refused unless it is current, and the rest describe this querier itself.
@@ -105,7 +106,8 @@ pub async fn confirm_caller(
     confirmed.map(|()| response).into_response()
 }
 
-async fn authorize(parts: &Parts, app: &AppState, needed: Role) -> Result<Token, Refusal> {
+/// Lets in a token of any role, within its share.
+pub async fn admit(parts: &Parts, app: &AppState) -> Result<Token, Refusal> {
     let secret = bearer(&parts.headers)?;
     app.fleet.caught_up().await?;
     let token = app.tokens.authenticate(secret).await?;
@@ -126,6 +128,11 @@ async fn authorize(parts: &Parts, app: &AppState, needed: Role) -> Result<Token,
         let cut_off = || Refusal::not_ready(Some("it is out of touch with the others".into()));
         return Err(if freshness::is_current() { refusal } else { cut_off() });
     }
+    Ok(token)
+}
+
+async fn authorize(parts: &Parts, app: &AppState, needed: Role) -> Result<Token, Refusal> {
+    let token = admit(parts, app).await?;
     if token.role.may_act_as(needed) {
         let path = parts.uri.path();
         if is_read(&parts.method, path) && !NEVER_BEHIND.iter().any(|it| path.starts_with(it)) {
@@ -154,12 +161,17 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
 
     async fn from_request(request: Request, state: &S) -> Result<Self, Refusal> {
         let signature = request.extensions().get::<RequestSignature>().copied();
-        let bytes = (Bytes::from_request(request, state).await)
-            .map_err(|error| Refusal::new(error.status(), error.body_text()))?;
+        let bytes =
+            Bytes::from_request(request, state).await.map_err(|error| match error.status() {
+                // It broke off on the way, so another attempt may succeed.
+                StatusCode::BAD_REQUEST => Refusal::unavailable(error.body_text()),
+                status => Refusal::new(status, error.body_text()),
+            })?;
         callers::resume().await?;
         if signature.is_some_and(|signature| !signature.covers(&bytes)) {
             return Err(Refusal::unauthorized("this is not the body that was signed"));
         }
+        once::check_body(&bytes)?;
         // serde would also fill a struct from a list.
         if !bytes.trim_ascii_start().starts_with(b"{") {
             return Err(Refusal::bad_request("the body must be a JSON object: see /openapi.json"));

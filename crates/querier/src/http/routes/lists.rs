@@ -1,10 +1,15 @@
 //! Publishing, reading and withdrawing lists.
 
+use std::collections::HashSet;
+
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use serde::Deserialize;
-use tallyproof_api::lists::{AllLists, NewList, PublishedList, ShownList};
+use serde::{Deserialize, Serialize};
+use tallyproof_api::lists::{
+    AllLists, NamedList, NewFamily, NewList, Publication, PublishedFamily, PublishedList,
+    ShownList, is_in_family,
+};
 use tallyproof_api::token::{Role, Token};
 use tallyproof_ledger::Ledger;
 use tallyproof_question::Question;
@@ -19,6 +24,8 @@ use crate::{lists, tables};
 
 /// Holds 200,000 of the longest hashes.
 pub const MAX_BODY_BYTES: usize = 32 << 20;
+/// A file gives up to three lists.
+pub const MAX_FAMILY_BYTES: usize = 3 * MAX_BODY_BYTES;
 const NAME: &str = "a list's name";
 
 #[derive(Deserialize, IntoParams)]
@@ -71,8 +78,40 @@ pub async fn publish(
     Path(name): Path,
     Body(new): Body<NewList>,
 ) -> Result<(StatusCode, Json<ShownList>), Refusal> {
-    check_name(NAME, &name)?;
-    if let Some(owner) = &new.owner {
+    let only = |mut all: Vec<Publication>| all.remove(0).list;
+    publish_all(&ledger, &by, vec![NamedList { name, list: new }], only).await
+}
+
+/// Publish the lists of one file
+///
+/// Either all are published, or none. Each is as if it were published by itself.
+#[utoipa::path(put, path = "/v1/lists/{name}/family", tag = "lists",
+    params(("name" = String, Path)), request_body = NewFamily,
+    responses((status = 201, description = "At least one has a new version.", body = PublishedFamily),
+        (status = 200, description = "They had these entries already.", body = PublishedFamily)))]
+pub async fn publish_family(
+    State(ledger): State<Ledger>,
+    Analyst(by): Analyst,
+    Path(name): Path,
+    Body(NewFamily { lists }): Body<NewFamily>,
+) -> Result<(StatusCode, Json<PublishedFamily>), Refusal> {
+    let members = lists.iter().filter(|it| is_in_family(&name, &it.name, it.list.kind));
+    if lists.is_empty() || HashSet::<_>::from_iter(members.map(|it| &it.name)).len() < lists.len() {
+        return Err(Refusal::bad_request(
+            "give one list or more, each once, named as the family is or with `_` and its kind added",
+        ));
+    }
+    publish_all(&ledger, &by, lists, |lists| PublishedFamily { lists }).await
+}
+
+async fn publish_all<T: Serialize>(
+    ledger: &Ledger,
+    by: &Token,
+    lists: Vec<NamedList>,
+    reply: impl Fn(Vec<Publication>) -> T,
+) -> Result<(StatusCode, Json<T>), Refusal> {
+    lists.iter().try_for_each(|it| check_name(NAME, &it.name))?;
+    for owner in lists.iter().filter_map(|it| it.list.owner.as_ref()) {
         if by.role != Role::Admin {
             return Err(Refusal::forbidden("only an admin can name a list's owner"));
         }
@@ -82,9 +121,9 @@ pub async fn publish(
             ));
         }
     }
-    let may_change = |list: &PublishedList| check_change(&ledger, &by, list);
-    let (list, is_new) = lists::publish(&ledger, &by.name, &name, new, may_change).await?;
-    Ok((if is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(list.into())))
+    let may_change = |list: &PublishedList| check_change(ledger, by, list);
+    let (status, body) = lists::publish(ledger, &by.name, lists, may_change, reply).await?;
+    Ok((status, Json(body)))
 }
 
 /// Withdraw a list
@@ -98,8 +137,30 @@ pub async fn withdraw(
     Analyst(by): Analyst,
     Path(name): Path,
 ) -> Result<StatusCode, Refusal> {
-    check_name(NAME, &name)?;
-    lists::withdraw(&ledger, &by.name, &name, |list| check_change(&ledger, &by, list)).await?;
+    withdraw_all(&ledger, &by, &name, |it| it.name == name).await
+}
+
+/// Withdraw the lists of one file
+///
+/// Either all are withdrawn, or none: the list with this name, and those that add `_` and their kind.
+#[utoipa::path(delete, path = "/v1/lists/{name}/family", tag = "lists",
+    params(("name" = String, Path)), responses((status = 204, description = "Withdrawn.")))]
+pub async fn withdraw_family(
+    State(ledger): State<Ledger>,
+    Analyst(by): Analyst,
+    Path(name): Path,
+) -> Result<StatusCode, Refusal> {
+    withdraw_all(&ledger, &by, &name, |it| is_in_family(&name, &it.name, it.kind)).await
+}
+
+async fn withdraw_all(
+    ledger: &Ledger,
+    by: &Token,
+    name: &str,
+    is_meant: impl Fn(&PublishedList) -> bool,
+) -> Result<StatusCode, Refusal> {
+    check_name(NAME, name)?;
+    lists::withdraw(ledger, &by.name, name, is_meant, |it| check_change(ledger, by, it)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

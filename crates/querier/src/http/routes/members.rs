@@ -5,17 +5,18 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tallyproof_api::hosts::HostPresence;
 use tallyproof_ledger::{Change, Ledger};
 use tallyproof_protocol::PathState;
-use tallyproof_registry::{Edit, PublicKey, QuerierId, Registry};
+use tallyproof_registry::{AgentId, Edit, PublicKey, QuerierId, Registry};
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{Admin, Body, Path, Query, Reader, check_name};
-use super::replies::{done_once, pending};
+use super::replies::{done_once, pending, submit};
 use crate::asking::sweeper::Sweeper;
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
@@ -30,6 +31,7 @@ use crate::fleet::presence::hosts::Snapshot;
 use crate::fleet::registry::Fleet;
 use crate::refusal::Refusal;
 use crate::tables;
+use crate::tables::once;
 
 const MAX_EXPIRED_AT_ONCE: usize = 10_000;
 
@@ -162,66 +164,85 @@ pub async fn revoke_host(
     Path(host): Path,
     Query(Revocation { repeat }): Query<Revocation>,
 ) -> Result<Response, Refusal> {
-    if edits.look_up(HOST_REMOVAL, &host).await?.pending.is_some() {
-        return Ok(pending());
-    }
-    let known = edits.look_up("host", &host).await?;
-    let (registry, named) = (&known.registry, known.agents.last().copied());
-    let key = named.map(|id| registry.agents[id.index()].key).or(host.parse().ok().map(PublicKey));
-    let latest = key.and_then(|key| fleet.latest_with_key(registry, &key));
-    let latest = latest.map(|id| (id, &registry.agents[id.index()]));
-    if let Some((id, agent)) = latest.filter(|(_, agent)| agent.until.is_none()) {
-        if named.is_some_and(|named| named != id) {
-            return Err(Refusal::conflict(format!(
-                "{host} was renamed: revoke {} instead, or its key, {}",
-                agent.host, agent.key.0
-            )));
-        }
-        edits.revoke(id, agent, admin.name).await?;
-        return Ok(pending());
-    }
-    if known.pending.is_some() && !(repeat && latest.is_some()) {
-        return Err(still_enrolling(&host));
-    }
-    let barred = key.filter(|_| named.is_none()).map_or(Barred::Host(&host), Barred::Key);
-    let Some((id, agent)) = latest else {
-        return bar(&ledger, &edits, barred, &admin.name, ("host", &host)).await;
-    };
-    outsiders.refresh().await?;
-    if outsiders.expired.contains(id) {
-        Barred::Key(agent.key).impose(&ledger, &admin.name, 0).await?;
-        outsiders.refresh().await?;
-    }
-    if !repeat && bars::last_restore(&ledger)?.is_some() {
-        let is_new = barred.impose(&ledger, &admin.name, edits.present_version()).await?;
-        if is_new {
+    let (host, repeat) = once::meant().map_or((host, repeat), |key| (key, true));
+    // After a new bar it looks again, for a host that got back in just before that.
+    loop {
+        let removal = edits.look_up(HOST_REMOVAL, &host).await?;
+        if let Some(Edit::RemoveAgent(id)) = removal.pending {
+            removal.registry.agents.get(id.index()).inspect(|agent| once::mean(agent.key.0));
             return Ok(pending());
         }
+        let known = edits.look_up("host", &host).await?;
+        let registry = &known.registry;
+        let latest_with = |key| {
+            fleet.latest_with_key(registry, &key).map(|id| (id, &registry.agents[id.index()]))
+        };
+        let key_of = |id: AgentId| registry.agents[id.index()].key;
+        let has_left =
+            |id: &&AgentId| latest_with(key_of(**id)).is_some_and(|it| it.1.until.is_some());
+        // A repeat is about the host that has left, and not one that has taken its name since.
+        let left = known.agents.iter().rfind(has_left).filter(|_| repeat);
+        let named = left.or(known.agents.last()).copied();
+        let key = named.map(key_of).or(host.parse().ok().map(PublicKey));
+        let latest = key.and_then(latest_with);
+        if let Some((id, agent)) = latest.filter(|(_, agent)| agent.until.is_none()) {
+            if named.is_some_and(|named| named != id) {
+                return Err(Refusal::conflict(format!(
+                    "{host} was renamed: revoke {} instead, or its key, {}",
+                    agent.host, agent.key.0
+                )));
+            }
+            once::check_older(agent.since)?;
+            once::mean(agent.key.0);
+            edits.revoke(id, agent, admin.name).await?;
+            return Ok(pending());
+        }
+        if known.pending.is_some() && !(repeat && latest.is_some()) {
+            return Err(still_enrolling(&host));
+        }
+        let barred = key.filter(|_| named.is_none()).map_or(Barred::Host(&host), Barred::Key);
+        let Some((id, agent)) = latest else {
+            match bar(&ledger, &edits, barred, &admin.name, ("host", &host)).await? {
+                Some(forgotten) => return Ok(forgotten),
+                None => continue,
+            }
+        };
+        outsiders.refresh().await?;
+        if outsiders.expired.contains(id) {
+            Barred::Key(agent.key).impose(&ledger, &admin.name, 0).await?;
+            outsiders.refresh().await?;
+        }
+        if (!repeat && bars::last_restore(&ledger)?.is_some())
+            && barred.impose(&ledger, &admin.name, edits.present_version()).await?
+        {
+            continue;
+        }
+        once::mean(agent.key.0);
+        return Ok(done_once(&sweeper, |it| Some(it.version) >= agent.until).await);
     }
-    Ok(done_once(&sweeper, |it| Some(it.version) >= agent.until).await)
 }
 
-/// The reply about a node that the registry lacks. The repeated request finds any that got back in
-/// just before the bar.
+/// The reply about a node that the registry lacks. It is `None` if the bar is new, and the caller
+/// must then look for a node that got back in just before it.
 async fn bar(
     ledger: &Ledger,
     edits: &Edits,
     barred: Barred<'_>,
     by: &str,
     (kind, name): (&str, &str),
-) -> Result<Response, Refusal> {
+) -> Result<Option<Response>, Refusal> {
     bars::last_restore(ledger)?.ok_or_else(|| unknown(kind, name))?;
     check_name("a name", name).or_else(|refusal| match barred {
         Barred::Key(_) => Ok(()),
         _ => Err(refusal),
     })?;
     if barred.impose(ledger, by, edits.present_version()).await? {
-        return Ok(pending());
+        return Ok(None);
     }
     let note = format!(
         "there is no {kind} {name}, so check the spelling. If a restore forgot it, it cannot come back now"
     );
-    Ok(Json(Forgotten { note }).into_response())
+    Ok(Some(Json(Forgotten { note }).into_response()))
 }
 
 /// Expire the hosts that have stopped checking in
@@ -260,11 +281,13 @@ pub async fn expire_hosts(
         change = Dormancy::begin(change, agent.key, Some(missed_s));
         hosts.push(agent.host.clone());
     }
-    if !expiry.dry_run && !hosts.is_empty() {
+    let expired = Expired { hosts, more: members.count() };
+    if !expiry.dry_run && !expired.hosts.is_empty() {
+        once::will_reply(StatusCode::OK, &expired);
         tables::commit(&ledger, change, "try again").await?;
         presence.refresh().await?;
     }
-    Ok(Json(Expired { hosts, more: members.count() }))
+    Ok(Json(expired))
 }
 
 /// Let hosts back in with the keys that they have
@@ -310,7 +333,8 @@ pub async fn remove_relay(
         if joining.pending.is_some() || joining.registry.relay_named(&name).is_some() {
             return Err(still_enrolling(&name));
         }
-        return bar(&ledger, &edits, Barred::Relay(&name), &admin.name, ("relay", &name)).await;
+        let barred = bar(&ledger, &edits, Barred::Relay(&name), &admin.name, ("relay", &name));
+        return Ok(barred.await?.unwrap_or_else(pending));
     };
     let (edit, action) = (Edit::RemoveRelay(id), "relay.remove".into());
     edits.submit(&known, Pending { edit, by: admin.name, action, subject: name }).await?;
@@ -340,8 +364,7 @@ pub async fn move_querier(
     }
     let (edit, subject) = (Edit::MoveQuerier(id, address), format!("{name} to {address}"));
     let action = "querier.move".into();
-    edits.submit(&known, Pending { edit, by: admin.name, action, subject }).await?;
-    Ok(pending())
+    submit(&edits, &known, Pending { edit, by: admin.name, action, subject }).await
 }
 
 fn still_enrolling(name: &str) -> Refusal {

@@ -2,6 +2,7 @@
 
 mod access;
 mod answer_hosts;
+mod changes;
 mod check_in;
 mod clones;
 mod content;
@@ -76,7 +77,8 @@ pub fn openapi() -> OpenApi {
 pub fn router(state: AppState) -> Router {
     let document = Bytes::from(openapi().to_json().expect("the document always encodes"));
     Router::from(documented())
-        // Innermost, since it must be on the handler's own task. See `TokenStore::authenticate`.
+        .layer(from_fn_with_state(state.clone(), changes::make_once))
+        // It must be on the handler's own task. See `TokenStore::authenticate`.
         .layer(from_fn(async |request: Request, next: Next| {
             with_conditions(next.run(request)).await
         }))
@@ -128,6 +130,10 @@ fn documented() -> OpenApiRouter<AppState> {
             routes!(lists::show, lists::publish, lists::withdraw)
                 .layer(DefaultBodyLimit::max(lists::MAX_BODY_BYTES)),
         )
+        .routes(
+            routes!(lists::publish_family, lists::withdraw_family)
+                .layer(DefaultBodyLimit::max(lists::MAX_FAMILY_BYTES)),
+        )
         .routes(routes!(feeds::lists).layer(DefaultBodyLimit::max(feeds::MAX_BODY_BYTES)))
         .routes(routes!(monitors::history))
         .routes(routes!(monitors::test))
@@ -175,6 +181,7 @@ fn documented() -> OpenApiRouter<AppState> {
         .routes(routes!(keys::rotate))
         .routes(routes!(fleet::quarantined, fleet::lift_all))
         .routes(routes!(fleet::proof, fleet::lift))
+        .routes(routes!(changes::new_id))
         .routes(routes!(access::whoami))
         .routes(routes!(access::tokens, access::create_token))
         .routes(routes!(access::revoke_token))

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
+use axum::http::StatusCode;
 use serde::Deserialize;
 use tallyproof_api::outages::{Confirmed, Outages};
 use tallyproof_presence::State as Silent;
@@ -17,6 +18,7 @@ use crate::fleet::presence::Presence;
 use crate::fleet::registry::Fleet;
 use crate::refusal::Refusal;
 use crate::tables;
+use crate::tables::once;
 
 #[derive(Deserialize, ToSchema)]
 pub struct Confirmation {
@@ -67,6 +69,7 @@ pub async fn confirm(
     let stores = names.iter().map(|name| stores::find(&registry, name));
     let stores = stores.collect::<Result<Vec<_>, _>>()?;
     let audit = |hosts| {
+        once::will_reply(StatusCode::OK, &Confirmed { hosts });
         let subject = format!("{} with {hosts} unheard", names.join(" "));
         tables::audited(&admin.name, "store.outage", &subject)
     };

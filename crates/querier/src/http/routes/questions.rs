@@ -15,7 +15,7 @@ use crate::deadlines::ledger_deadline;
 use crate::indicators;
 use crate::lists;
 use crate::refusal::Refusal;
-use crate::tables::{self, QUESTIONS};
+use crate::tables::{self, QUESTIONS, once};
 
 const MAX_QUESTIONS: usize = 1000;
 
@@ -82,6 +82,7 @@ pub async fn name(
         named_at: tables::now(),
     };
     let change = change.put(QUESTIONS, &question.name, tables::encode(&question));
+    once::will_reply(StatusCode::OK, &question);
     tables::commit(&ledger, change, "try again").await?;
     Ok(Json(question))
 }

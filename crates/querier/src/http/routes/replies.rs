@@ -12,7 +12,10 @@ use tallyproof_ledger::Ledger;
 use tallyproof_registry::Registry;
 
 use crate::asking::sweeper::Sweeper;
+use crate::fleet::edits::{Edits, Pending, Subject};
 use crate::freshness;
+use crate::refusal::Refusal;
+use crate::tables::once;
 
 /// How long a listing waits to hear of recent changes before it settles for this querier's copy.
 const LISTING_WAIT: Duration = Duration::from_millis(300);
@@ -27,6 +30,15 @@ pub fn pending() -> Response {
     let headers = [(header::RETRY_AFTER, "1")];
     (StatusCode::ACCEPTED, headers, axum::Json(serde_json::json!({ "status": "pending" })))
         .into_response()
+}
+
+/// Submits an edit that the newest registry lacks. If an earlier attempt saved it, and it waits no
+/// longer, then a later change has replaced it, and stands.
+pub async fn submit(edits: &Edits, known: &Subject, edit: Pending) -> Result<Response, Refusal> {
+    if once::is_saved() && known.pending.is_none() {
+        return Ok(StatusCode::NO_CONTENT.into_response());
+    }
+    edits.submit(known, edit).await.map(|()| pending())
 }
 
 /// The reply to a change that the newest registry has. During a rollout the newest is never the one

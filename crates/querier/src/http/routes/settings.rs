@@ -10,7 +10,7 @@ use tallyproof_registry::{Edit, Settings};
 use utoipa::ToSchema;
 
 use super::extract::{Admin, Body, Reader};
-use super::replies::{done_once, pending};
+use super::replies::{done_once, submit};
 use crate::asking::sweeper::Sweeper;
 use crate::fleet::edits::{Edits, Pending};
 use crate::fleet::registry::Fleet;
@@ -69,8 +69,7 @@ pub async fn change(
     }
     let (edit, subject) = (Edit::Configure(new), differences(&old, &new));
     let action = "settings.change".into();
-    edits.submit(&known, Pending { edit, by: admin.name, action, subject }).await?;
-    Ok(pending())
+    submit(&edits, &known, Pending { edit, by: admin.name, action, subject }).await
 }
 
 fn differences(old: &Settings, new: &Settings) -> String {

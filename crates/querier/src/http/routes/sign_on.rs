@@ -10,9 +10,9 @@ use tallyproof_api::token::Token;
 use tallyproof_ledger::Ledger;
 use utoipa::ToSchema;
 
-use super::access::CreatedToken;
 use super::extract::{Admin, Body, Path, Reader, bearer};
 use crate::access::sign_on::{SignOn, sessions};
+use crate::access::tokens::CreatedToken;
 use crate::config::QuerierConfig;
 use crate::refusal::Refusal;
 

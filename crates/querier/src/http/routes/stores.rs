@@ -14,7 +14,7 @@ use utoipa::ToSchema;
 
 use super::extract::{Admin, Body, Path, Received};
 use super::fleet::names;
-use super::replies::{done_once, pending};
+use super::replies::{done_once, submit};
 use crate::asking::sweeper::Sweeper;
 use crate::fleet::edits::{Edits, Pending};
 use crate::fleet::quarantine;
@@ -123,8 +123,7 @@ pub async fn move_store(
     let subject =
         format!("{name} from {} to {}", names(registry, present).join(" "), wanted.join(" "));
     let (edit, action) = (Edit::MoveStore(store, relays), "store.move".into());
-    edits.submit(&known, Pending { edit, by: admin.name, action, subject }).await?;
-    Ok(pending())
+    submit(&edits, &known, Pending { edit, by: admin.name, action, subject }).await
 }
 
 /// Turn a store's LAN off or on
@@ -148,8 +147,7 @@ pub async fn use_lan(
     }
     let (edit, action) = (Edit::UseLan(store, lan), "store.lan".into());
     let subject = format!("{name} {}", if lan { "on" } else { "off" });
-    edits.submit(&known, Pending { edit, by: admin.name, action, subject }).await?;
-    Ok(pending())
+    submit(&edits, &known, Pending { edit, by: admin.name, action, subject }).await
 }
 
 pub fn find(registry: &Registry, name: &str) -> Result<StoreId, Refusal> {

@@ -1,0 +1,59 @@
+//! Which requests are changes, whose attempts carry one ID so that each is made at most once.
+
+use percent_encoding::percent_decode_str;
+
+/// Carries the ID, which a GET of [`CHANGE_ID_PATH`] gives.
+pub const CHANGE_HEADER: &str = "tallyproof-change";
+pub const CHANGE_ID_PATH: &str = "/v1/change-id";
+
+#[derive(serde::Serialize, serde::Deserialize, utoipa::ToSchema)]
+pub struct NewChangeId {
+    pub id: String,
+}
+
+/// A request that changes something.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Changing {
+    /// Two changes that could undo each other have the same subject. `None` if none can undo this.
+    pub subject: Option<String>,
+    pub repeat: Repeat,
+}
+
+/// What is done with a repeat of a change that has been saved.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Repeat {
+    /// It gets the reply that was saved with the change.
+    Replayed,
+    /// The reply depends on what follows the change, so the handler runs again to find that out.
+    Resumed,
+}
+
+/// `None` for a read, a question, a request to a host or a webhook, signing on or out, and what
+/// agents and relays sign. Those can be repeated as they are.
+pub fn changing(method: &str, path: &str) -> Option<Changing> {
+    use Repeat::{Replayed, Resumed};
+    let path = path.split('?').next()?.strip_prefix("/v1/")?;
+    let steps =
+        Vec::from_iter(path.split('/').map(|it| percent_decode_str(it).decode_utf8_lossy()));
+    let steps = Vec::from_iter(steps.iter().map(|it| &**it));
+    let (name, repeat) = match (method, &steps[..]) {
+        ("POST", ["tokens"]) => return Some(Changing { subject: None, repeat: Replayed }),
+        ("PUT" | "DELETE", ["lists", name] | ["lists", name, "family"]) => {
+            (crate::lists::stem(name), Replayed)
+        }
+        ("PUT", ["monitors", name] | ["stores", name, _] | ["queriers", name, _])
+        | ("POST", ["monitors", name, "excuse"])
+        | ("DELETE", ["hosts" | "relays", name]) => (*name, Resumed),
+        ("PUT" | "DELETE", ["indicators" | "questions" | "holidays" | "sensitive-facts", name])
+        | ("DELETE", ["monitors" | "tokens" | "clones", name])
+        | ("POST", ["tokens", name, "rotate"]) => (*name, Replayed),
+        ("PUT", ["settings"]) | ("DELETE", ["restore"]) => ("", Resumed),
+        ("PUT", ["store-list"])
+        | ("DELETE", ["quarantine" | "sessions", ..])
+        | ("POST", ["outages" | "expiries" | "readmissions"] | ["keys", "rotations"]) => {
+            ("", Replayed)
+        }
+        _ => return None,
+    };
+    Some(Changing { subject: Some(format!("{}/{name}", steps[0])), repeat })
+}

@@ -1,0 +1,103 @@
+//! The layer that has every route make its change at most once. See [`crate::tables::once`].
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::{Body, to_bytes};
+use axum::extract::{Request, State};
+use axum::http::request::Parts;
+use axum::http::{StatusCode, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use futures_util::TryStreamExt;
+use tallyproof_api::changes::{CHANGE_HEADER, NewChangeId, changing};
+
+use super::extract::{admit, bearer};
+use super::replies::json_bytes;
+use crate::access::tokens::PASSED_ON;
+use crate::deadlines::ledger_deadline;
+use crate::http::state::AppState;
+use crate::refusal::Refusal;
+use crate::tables::once::{Attempt, ChangeId};
+
+/// Get an ID for one change
+///
+/// Send it as `Tallyproof-Change` with every attempt of that change, at any querier, within an hour.
+/// The change is then made at most once, and a repeat gets the first result. A 412 means that another
+/// change to the same thing came first, and that nothing was or will be done under this ID.
+#[utoipa::path(get, path = "/v1/change-id", tag = "access", operation_id = "change_id",
+    responses((status = 200, description = "A new ID.", body = NewChangeId)))]
+pub async fn new_id(
+    State(app): State<AppState>,
+    parts: Parts,
+) -> Result<Json<NewChangeId>, Refusal> {
+    admit(&parts, &app).await?;
+    app.ledger.sync(ledger_deadline()).await?;
+    let id = ChangeId::new(&app.ledger, app.fleet.current().await.version);
+    Ok(Json(NewChangeId { id: id.to_string() }))
+}
+
+pub async fn make_once(
+    State(app): State<AppState>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Refusal> {
+    let Some(changing) = changing(request.method().as_str(), request.uri().path()) else {
+        return Ok(next.run(request).await);
+    };
+    let (parts, body) = request.into_parts();
+    let mut attempt = Attempt::without_id(app.ledger.clone(), changing);
+    if let Some(id) = parts.headers.get(CHANGE_HEADER) {
+        admit(&parts, &app).await?;
+        let (id, url) = (id.to_str().unwrap_or_default().parse()?, &parts.uri);
+        attempt = attempt.with_id(id, bearer(&parts.headers)?, &format!("{} {url}", parts.method));
+    }
+    let attempt = Arc::new(attempt);
+    if let Some(earlier) = attempt.earlier_reply().await.transpose() {
+        // A client that is still sending would not see the reply.
+        attempt.check_body(hash(body).await?)?;
+        return Ok(replay(earlier?).await);
+    }
+    let response = attempt.run(next.run(Request::from_parts(parts, body))).await;
+    let response = finish(&attempt, response).await.into_response();
+    // Another attempt may have got there first, or this one's commit may only have been slow.
+    if response.status() == StatusCode::SERVICE_UNAVAILABLE
+        && let Ok(Some(earlier)) = attempt.earlier_reply().await
+    {
+        return Ok(replay(earlier).await);
+    }
+    Ok(response)
+}
+
+async fn finish(attempt: &Attempt, response: Response) -> Result<Response, Refusal> {
+    // The other refusals are about this attempt or its caller, and not about the change.
+    if !matches!(response.status().as_u16(), 200..300 | 400 | 404 | 409) {
+        return Ok(response);
+    }
+    let (head, body) = response.into_parts();
+    let body = to_bytes(body, usize::MAX).await.map_err(broken)?;
+    let is_last = !head.headers.contains_key(header::RETRY_AFTER);
+    attempt.finish(is_last.then(|| (head.status.as_u16(), body.to_vec()))).await?;
+    Ok(Response::from_parts(head, body.into()))
+}
+
+async fn replay((status, body): (u16, Vec<u8>)) -> Response {
+    tokio::time::sleep(PASSED_ON).await;
+    let status = StatusCode::from_u16(status).unwrap_or(StatusCode::OK);
+    match body.is_empty() {
+        true => status.into_response(),
+        false => (status, json_bytes(body.into())).into_response(),
+    }
+}
+
+async fn hash(body: Body) -> Result<blake3::Hash, Refusal> {
+    let (mut hasher, mut chunks) = (blake3::Hasher::new(), body.into_data_stream());
+    while let Some(chunk) = chunks.try_next().await.map_err(broken)? {
+        hasher.update(&chunk);
+    }
+    Ok(hasher.finalize())
+}
+
+fn broken(error: axum::Error) -> Refusal {
+    Refusal::unavailable(error.to_string())
+}

@@ -1,0 +1,54 @@
+//! The ID that all attempts of one change carry.
+
+use std::fmt;
+use std::str::FromStr;
+
+use tallyproof_api::changes::{CHANGE_HEADER, CHANGE_ID_PATH};
+use tallyproof_ledger::{Ledger, Revision};
+
+use crate::refusal::Refusal;
+
+/// It says what the fleet was like when its caller began, so no clock decides which change is later.
+#[derive(Clone, Copy)]
+pub struct ChangeId {
+    /// By the queriers' agreed time. It decides only when the change's result is forgotten.
+    pub issued_s: u64,
+    pub revision: Revision,
+    pub registry_version: u64,
+    random: u64,
+}
+
+impl ChangeId {
+    /// Sync the ledger first, or the change may be refused for one that came before it.
+    pub fn new(ledger: &Ledger, registry_version: u32) -> Self {
+        Self {
+            issued_s: ledger.agreed_time_ms() / 1000,
+            revision: ledger.status().applied,
+            registry_version: registry_version.into(),
+            random: rand::random(),
+        }
+    }
+}
+
+impl fmt::Display for ChangeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { issued_s, revision, registry_version, random } = self;
+        write!(f, "{issued_s:x}-{revision:x}-{registry_version:x}-{random:x}")
+    }
+}
+
+impl FromStr for ChangeId {
+    type Err = Refusal;
+
+    fn from_str(text: &str) -> Result<Self, Refusal> {
+        let numbers = text.split('-').map(|it| u64::from_str_radix(it, 16));
+        match numbers.collect::<Result<Vec<_>, _>>().as_deref() {
+            Ok(&[issued_s, revision, registry_version, random]) => {
+                Ok(Self { issued_s, revision, registry_version, random })
+            }
+            _ => Err(Refusal::bad_request(format!(
+                "`{CHANGE_HEADER}` must be an `id` from {CHANGE_ID_PATH}"
+            ))),
+        }
+    }
+}

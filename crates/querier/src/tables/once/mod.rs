@@ -1,0 +1,232 @@
+//! A caller's change is made at most once, to the thing that was meant, and never after a later one.
+//!
+//! All attempts of a change carry one [`ChangeId`]. Two rows are committed with the change itself:
+//! its outcome, which a repeat is given, and a row for its subject. An ID from before that row's
+//! revision makes nothing, so a request that was held up somewhere cannot undo what came after it.
+//!
+//! The HTTP layer runs each changing request in an [`Attempt`], and [`commit`] adds those rows.
+
+mod id;
+mod results;
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use axum::http::StatusCode;
+use serde::Serialize;
+use tallyproof_api::changes::{Changing, Repeat};
+use tallyproof_ledger::{Change, Changed, Ledger, Revision};
+
+pub use self::id::ChangeId;
+use self::results::{Outcome, Slot};
+use super::catalog::{RESULTS, SUBJECTS};
+use crate::callers;
+use crate::deadlines::{change_deadline, ledger_deadline};
+use crate::refusal::Refusal;
+
+tokio::task_local! {
+    static ATTEMPT: Arc<Attempt>;
+}
+
+/// One request to make a change.
+pub struct Attempt {
+    ledger: Ledger,
+    subject: Option<String>,
+    /// A request with no ID is a change of its own, and only holds back earlier ones.
+    id: Option<(ChangeId, Slot)>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    rows: Rows,
+    /// What the next commit saves.
+    outcome: Outcome,
+    has_committed: bool,
+}
+
+#[derive(Default, PartialEq)]
+struct Rows {
+    subject: Option<Revision>,
+    saved: Option<(Revision, Outcome)>,
+}
+
+impl Attempt {
+    pub fn without_id(ledger: Ledger, changing: Changing) -> Self {
+        let subject =
+            changing.subject.map(|it| format!("{:.4}", blake3::hash(it.as_bytes()).to_hex()));
+        let reply = (changing.repeat == Repeat::Replayed).then(|| (204, Vec::new()));
+        let state = State { outcome: Outcome { reply, ..Outcome::default() }, ..State::default() };
+        Self { ledger, subject, id: None, state: state.into() }
+    }
+
+    /// `token` is the caller's secret, and `request` the method and the URL.
+    pub fn with_id(self, id: ChangeId, token: &str, request: &str) -> Self {
+        Self { id: Some((id, Slot::new(id, token, request))), ..self }
+    }
+
+    /// Gives the reply of an earlier attempt, or `None` if the handler is to run. It refuses a change
+    /// that can no longer be made.
+    pub async fn earlier_reply(&self) -> Result<Option<(u16, Vec<u8>)>, Refusal> {
+        let Some((id, slot)) = &self.id else { return Ok(None) };
+        let rows = self.read_rows(slot).await?;
+        let mut state = self.state();
+        match &rows.saved {
+            Some((_, outcome)) => state.outcome = outcome.clone(),
+            None if results::may_be_forgotten(&self.ledger, *id) => {
+                let reason = "this ID is over an hour old, so its change may have been made: look";
+                return Err(Refusal::new(StatusCode::GONE, reason));
+            }
+            None if rows.subject > Some(id.revision) => return Err(overtaken()),
+            None => {}
+        }
+        state.rows = rows;
+        Ok(state.rows.saved.as_ref().and_then(|(_, outcome)| outcome.reply.clone()))
+    }
+
+    pub async fn run<F: Future>(self: &Arc<Self>, handler: F) -> F::Output {
+        ATTEMPT.scope(self.clone(), handler).await
+    }
+
+    /// Refuses a body that is not that of the earlier attempts.
+    pub fn check_body(&self, hash: blake3::Hash) -> Result<(), Refusal> {
+        if hash != *self.state().outcome.body.get_or_insert(hash.into()) {
+            let reason = "this ID was used for another change: get a new one";
+            return Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, reason));
+        }
+        Ok(())
+    }
+
+    /// Saves what the caller is about to be told, unless that was saved with the change. So no other
+    /// attempt makes what was refused, and none of an earlier change undoes what was so already.
+    /// `None` is for a reply that only says to ask again.
+    pub async fn finish(&self, reply: Option<(u16, Vec<u8>)>) -> Result<(), Refusal> {
+        let succeeded = reply.as_ref().is_some_and(|(status, _)| *status < 300);
+        let (is_news, is_first) = {
+            let State { rows, outcome, has_committed } = &mut *self.state();
+            let promised = std::mem::replace(&mut outcome.reply, reply).filter(|_| *has_committed);
+            debug_assert!(
+                !succeeded || promised.is_none() || promised == outcome.reply,
+                "see will_reply"
+            );
+            let is_news = match &rows.saved {
+                Some((_, saved)) => saved != outcome,
+                None if self.id.is_some() => outcome.reply.is_some() || outcome.meant.is_some(),
+                None => succeeded && !*has_committed,
+            };
+            (is_news, rows.saved.is_none())
+        };
+        if !is_news {
+            return Ok(());
+        }
+        if is_first && let Err(too_many) = callers::count_change() {
+            // With no ID, nothing is promised that is worth a refusal.
+            return self.id.as_ref().map_or(Ok(()), |_| Err(too_many));
+        }
+        self.commit(Change::new(), succeeded && is_first).await.map(drop)
+    }
+
+    async fn commit(&self, mut change: Change, is_later: bool) -> Result<Changed, Refusal> {
+        let subject = self.subject.as_ref().filter(|_| is_later);
+        if let Some(subject) = subject {
+            change = change.put(SUBJECTS, subject, Vec::new());
+        }
+        if let Some((_, slot)) = &self.id {
+            let State { rows, outcome, .. } = &*self.state();
+            if let (Some(subject), None) = (subject, &rows.saved) {
+                change = change.expect(SUBJECTS, subject, rows.subject);
+            }
+            let saved = rows.saved.as_ref().map(|(revision, _)| *revision);
+            change = slot.write(&self.ledger, change.expect(RESULTS, &slot.key, saved), outcome)?;
+        }
+        let changed = propose(&self.ledger, change).await?;
+        match (changed, &self.id) {
+            (Changed::Done(revision), id) => {
+                let state = &mut *self.state();
+                state.rows.saved = id.as_ref().map(|_| (revision, state.outcome.clone()));
+                state.has_committed = true;
+            }
+            (Changed::Conflict, Some((_, slot))) => {
+                let (now, before) = (self.read_rows(slot).await?, &self.state().rows);
+                if now.saved != before.saved {
+                    return Err(Refusal::unavailable("this change is under way: ask again"));
+                } else if now.saved.is_none() && now.subject != before.subject {
+                    return Err(overtaken());
+                }
+            }
+            (Changed::Conflict, None) => {}
+        }
+        Ok(changed)
+    }
+
+    /// The subject is read first, so that this change's own commit is never taken for another's.
+    async fn read_rows(&self, slot: &Slot) -> Result<Rows, Refusal> {
+        self.ledger.sync(ledger_deadline()).await?;
+        let subject = self.subject.as_ref().map(|it| self.ledger.get(SUBJECTS, it)).transpose()?;
+        let subject = subject.flatten().map(|row| row.revision);
+        Ok(Rows { subject, saved: slot.read(&self.ledger)? })
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no panic under this lock")
+    }
+}
+
+/// Commits the change that the present request asks for, or one that no request does.
+pub async fn commit(ledger: &Ledger, change: Change) -> Result<Changed, Refusal> {
+    match present() {
+        Some(attempt) => attempt.commit(change, true).await,
+        None => propose(ledger, change).await,
+    }
+}
+
+/// Says, before the commit, what the reply will be. Without this a repeat is given a 204.
+pub fn will_reply(status: StatusCode, body: &impl Serialize) {
+    if let Some(attempt) = present() {
+        let body = serde_json::to_vec(body).expect("a reply always encodes");
+        attempt.state().outcome.reply = Some((status.as_u16(), body));
+    }
+}
+
+/// For a [`Repeat::Resumed`] handler: whether an attempt of this change has already been saved.
+pub fn is_saved() -> bool {
+    present().is_some_and(|it| it.state().rows.saved.is_some())
+}
+
+/// Has later attempts go by `thing`, since another may have taken its name by then.
+pub fn mean(thing: impl ToString) {
+    if let Some(attempt) = present() {
+        attempt.state().outcome.meant = Some(thing.to_string());
+    }
+}
+
+/// What an earlier attempt gave to [`mean`].
+pub fn meant() -> Option<String> {
+    present()?.state().outcome.meant.clone()
+}
+
+/// Refuses to begin on something that joined in this registry version, if its caller began before.
+pub fn check_older(since: u32) -> Result<(), Refusal> {
+    match present().and_then(|it| Some(it.id.as_ref()?.0)) {
+        Some(id) if !is_saved() && id.registry_version < since.into() => Err(overtaken()),
+        _ => Ok(()),
+    }
+}
+
+/// See [`Attempt::check_body`].
+pub fn check_body(body: &[u8]) -> Result<(), Refusal> {
+    present().map_or(Ok(()), |it| it.check_body(blake3::hash(body)))
+}
+
+async fn propose(ledger: &Ledger, change: Change) -> Result<Changed, Refusal> {
+    let deadline = change_deadline(change.size_bytes());
+    Ok(ledger.change(change, deadline).await?)
+}
+
+fn present() -> Option<Arc<Attempt>> {
+    ATTEMPT.try_with(Arc::clone).ok()
+}
+
+fn overtaken() -> Refusal {
+    let reason = "this was changed after the ID was issued, so nothing was done: get a new ID";
+    Refusal::new(StatusCode::PRECONDITION_FAILED, reason)
+}

@@ -1,0 +1,242 @@
+//! Every route makes its change at most once, and never after a later one.
+
+use std::collections::BTreeSet;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tallyproof_api::client::{ClientConfig, root_certs};
+
+use crate::rig::{QUESTION, Rig, eventually, free_port};
+
+/// Reads, questions, requests to a host or a webhook, signing on or out, and what nodes sign.
+const SAFE_TO_REPEAT: [&str; 22] = [
+    "POST /v1/check",
+    "POST /v1/places",
+    "POST /v1/trend",
+    "POST /v1/feeds/hashes",
+    "POST /v1/feeds/lists",
+    "POST /v1/queries",
+    "POST /v1/hosts/{host}/findings",
+    "POST /v1/hosts/{host}/scans",
+    "POST /v1/hosts/{host}/why",
+    "POST /v1/monitors/{name}/test",
+    "POST /v1/sign-on",
+    "POST /v1/sign-on/finish",
+    "POST /v1/sign-out",
+    "POST /v1/clones",
+    "POST /v1/findings",
+    "POST /v1/hosts",
+    "POST /v1/keepsakes",
+    "POST /v1/notices",
+    "POST /v1/readmissions/hosts",
+    "POST /v1/readmissions/relays",
+    "POST /v1/relays",
+    "PUT /v1/why/{digest}",
+];
+
+/// The admin, with a client that repeats nothing by itself.
+struct Caller {
+    http: ureq::Agent,
+    config: ClientConfig,
+}
+
+impl Caller {
+    fn of(rig: &Rig) -> Self {
+        let config = ClientConfig::load(&rig.path("fleet/client.toml")).unwrap();
+        let tls = ureq::tls::TlsConfig::builder()
+            .unversioned_rustls_crypto_provider(tallyproof_api::tls::provider())
+            .root_certs(root_certs(config.ca_cert.as_deref()).unwrap());
+        let http = ureq::Agent::config_builder().tls_config(tls.build()).proxy(None);
+        Self {
+            http: http.http_status_as_error(false).max_idle_connections(0).build().into(),
+            config,
+        }
+    }
+
+    /// `request` is the method and the path.
+    fn send(&self, at: usize, request: &str, id: Option<&str>, body: &Value) -> (u16, String) {
+        let (method, path) = request.split_once(' ').unwrap();
+        let mut request = ureq::http::Request::builder()
+            .method(method)
+            .uri(format!("{}{path}", self.config.url[at]))
+            .header("authorization", format!("Bearer {}", self.config.token));
+        if let Some(id) = id {
+            request = request.header("Tallyproof-Change", id);
+        }
+        let body = if body.is_null() { String::new() } else { body.to_string() };
+        let mut reply = self.http.run(request.body(body).unwrap()).unwrap();
+        (reply.status().as_u16(), reply.body_mut().read_to_string().unwrap())
+    }
+
+    fn until_done(
+        &self,
+        at: usize,
+        request: &str,
+        id: Option<&str>,
+        body: &Value,
+    ) -> (u16, String) {
+        let mut reply = Default::default();
+        eventually(request, || {
+            reply = self.send(at, request, id, body);
+            reply.0 != 503 && reply.1 != r#"{"status":"pending"}"#
+        });
+        reply
+    }
+}
+
+fn new_id(rig: &Rig) -> String {
+    let reply = rig.client.until_done(|client| client.get("/v1/change-id")).unwrap();
+    reply.json::<Value>().unwrap()["id"].as_str().unwrap().into()
+}
+
+fn done_by_admin(rig: &Rig) -> Vec<Value> {
+    let entries = rig.get("/v1/audit?limit=1000")["entries"].take();
+    entries.as_array().unwrap().iter().filter(|it| it["by"] == "admin").cloned().collect()
+}
+
+fn addresses(entry: &str) -> Value {
+    json!({ "kind": "addresses", "entries": [entry] })
+}
+
+/// Each route with the name in its path, its body and its status, in an order in which they work.
+fn every_change(rig: &Rig) -> Vec<(&'static str, &'static str, Value, u16)> {
+    let (now, none) = (jiff::Timestamp::now(), || Value::Null);
+    let holiday = json!({ "from": now, "until": now + jiff::SignedDuration::from_hours(1) });
+    let family = json!({ "lists": [{ "name": "b_addresses", "list": addresses("192.0.2.2") }] });
+    let address = json!({ "address": format!("127.0.0.1:{}", free_port()) });
+    vec![
+        ("PUT /v1/monitors/{name}", "m", json!({ "where": QUESTION, "every_s": 1 }), 200),
+        ("POST /v1/monitors/{name}/excuse", "m", json!({ "hosts": ["h0"] }), 200),
+        ("DELETE /v1/monitors/{name}", "m", none(), 204),
+        ("PUT /v1/lists/{name}", "a", addresses("192.0.2.1"), 201),
+        ("DELETE /v1/lists/{name}", "a", none(), 204),
+        ("PUT /v1/lists/{name}/family", "b", family, 201),
+        ("DELETE /v1/lists/{name}/family", "b", none(), 204),
+        ("PUT /v1/indicators/{name}", "i", json!({ "hashes": ["ab".repeat(32)] }), 201),
+        ("DELETE /v1/indicators/{name}", "i", none(), 204),
+        ("PUT /v1/questions/{name}", "q", json!({ "where": "true" }), 200),
+        ("DELETE /v1/questions/{name}", "q", none(), 204),
+        ("PUT /v1/holidays/{name}", "h", holiday, 204),
+        ("DELETE /v1/holidays/{name}", "h", none(), 204),
+        ("PUT /v1/sensitive-facts/{path}", "pin", none(), 204),
+        ("DELETE /v1/sensitive-facts/{path}", "pin", none(), 204),
+        ("POST /v1/tokens", "", json!({ "name": "ann", "role": "reader" }), 201),
+        ("POST /v1/tokens/{name}/rotate", "ann", json!({}), 200),
+        ("DELETE /v1/tokens/{name}", "ann", none(), 204),
+        ("DELETE /v1/sessions/{name}", "ann", none(), 404),
+        ("DELETE /v1/quarantine/{relay}", "r0", none(), 404),
+        ("DELETE /v1/quarantine", "", none(), 200),
+        ("DELETE /v1/clones/{host}", "h0", none(), 204),
+        ("DELETE /v1/restore", "", none(), 204),
+        ("POST /v1/outages", "", json!({ "stores": ["s1"] }), 200),
+        ("POST /v1/expiries", "", json!({ "unseen_for_s": 3600 }), 200),
+        ("POST /v1/readmissions", "", json!({ "all_expired": true }), 200),
+        ("PUT /v1/store-list", "", json!({ "csv": "store,subnets\ns0,10.0.0.0/24\n" }), 200),
+        ("PUT /v1/settings", "", json!({ "check_in_s": 90 }), 204),
+        ("PUT /v1/stores/{store}/lan", "s0", json!({ "lan": false }), 204),
+        ("PUT /v1/stores/{store}/relays", "s0", rig.get("/v1/stores/s0/spare-relays"), 204),
+        ("POST /v1/keys/rotations", "", json!({}), 202),
+        ("DELETE /v1/hosts/{host}", "h1", none(), 204),
+        ("DELETE /v1/relays/{relay}", "r0", none(), 204),
+        ("PUT /v1/queriers/{name}/address", "q3", address, 204),
+    ]
+}
+
+#[test]
+fn at_every_route_a_repeat_gets_the_first_result_and_a_delayed_request_changes_nothing() {
+    let mut rig = Rig::start(3, 6, 2);
+    rig.stop("h1", Signal::KILL);
+    let (caller, changes, mut served) = (Caller::of(&rig), every_change(&rig), BTreeSet::new());
+    for (path, methods) in rig.get("/openapi.json")["paths"].as_object().unwrap() {
+        let methods = methods.as_object().unwrap().keys().filter(|it| *it != "get");
+        served.extend(methods.map(|method| format!("{} {path}", method.to_uppercase())));
+    }
+    let known = changes.iter().map(|it| it.0).chain(SAFE_TO_REPEAT).map(String::from);
+    assert_eq!(served, known.collect(), "each route must be in this test");
+
+    let mut made = Vec::new();
+    for (route, name, body, status) in changes {
+        let steps = route.split('/').map(|step| if step.starts_with('{') { name } else { step });
+        let (request, delayed) = (Vec::from_iter(steps).join("/"), new_id(&rig));
+        eventually(route, || {
+            let id = new_id(&rig);
+            let first = caller.until_done(0, &request, Some(&id), &body);
+            // An alarm and an outage take a moment to begin.
+            assert!([status, 409].contains(&first.0), "{route}: {first:?}");
+            made.push((request.clone(), body.clone(), id, delayed.clone(), first.clone()));
+            first.0 == status
+        });
+    }
+    let undo = json!({ "check_in_s": 120 });
+    assert_eq!(caller.until_done(0, "PUT /v1/settings", None, &undo).0, 204);
+
+    let before = done_by_admin(&rig);
+    for (request, body, id, delayed, first) in made {
+        assert_eq!(caller.until_done(1, &request, Some(&id), &body), first, "{request}");
+        let refusal = match first.0 {
+            404 if request.contains("sessions") => 404,
+            _ if request == "POST /v1/tokens" => 409,
+            _ => 412,
+        };
+        assert_eq!(caller.until_done(2, &request, Some(&delayed), &body).0, refusal, "{request}");
+    }
+    assert_eq!(done_by_admin(&rig), before);
+}
+
+#[test]
+fn an_id_stands_for_one_body_and_one_outcome_and_yields_to_a_later_request_that_had_no_id() {
+    let rig = Rig::start(3, 0, 0);
+    let (caller, list) = (Caller::of(&rig), "PUT /v1/lists/a");
+    let status = |request, id, body: &Value| caller.until_done(0, request, id, body).0;
+    let (refused, published) = (new_id(&rig), new_id(&rig));
+    let question = json!({ "where": "peer in lists.a" });
+    let refusal = status("PUT /v1/questions/q", Some(&refused), &question);
+    assert_eq!(status(list, Some(&published), &addresses("192.0.2.1")), 201);
+    assert_eq!(status(list, Some(&published), &addresses("192.0.2.2")), 422);
+    assert_eq!(status("PUT /v1/questions/q", Some(&refused), &question), refusal);
+    assert_eq!(rig.get("/v1/questions")["questions"], json!([]));
+
+    let abandoned = new_id(&rig);
+    assert_eq!(status(list, None, &addresses("192.0.2.1")), 200);
+    assert_eq!(status(list, Some(&abandoned), &addresses("192.0.2.3")), 412);
+    assert_eq!(status(list, Some("1-1-1-1"), &addresses("192.0.2.3")), 410);
+    assert_eq!(status(list, Some("mine"), &addresses("192.0.2.3")), 400);
+}
+
+#[test]
+fn the_lists_of_one_file_are_all_published_or_none_is() {
+    let rig = Rig::start(3, 0, 0);
+    rig.client.put("/v1/lists/feed_domains", &addresses("192.0.2.1")).unwrap().success().unwrap();
+    std::fs::write(rig.path("feed.txt"), "203.0.113.9\nevil[.]example\n").unwrap();
+    let publish = ["list", "publish", "feed", "--from", "feed.txt"];
+    assert!(rig.refusal(&publish).contains("feed_domains is a list of addresses"));
+    assert_eq!(rig.get("/v1/lists")["lists"].as_array().unwrap().len(), 1);
+    rig.run(&["list", "withdraw", "feed_domains"]);
+    assert_eq!(rig.run(&publish).lines().count(), 2);
+}
+
+#[test]
+fn a_repeated_or_delayed_revocation_spares_the_host_that_has_taken_the_name() {
+    let mut rig = Rig::start(3, 1, 1);
+    let (caller, request, none) = (Caller::of(&rig), "DELETE /v1/hosts/h0", &Value::Null);
+    // The second caller finds the revocation already under way.
+    let ids = [(); 2].map(|()| {
+        let id = new_id(&rig);
+        eventually(request, || caller.send(0, request, Some(&id), none).0 < 300);
+        id
+    });
+    assert_eq!(caller.until_done(0, request, None, none).0, 204);
+    let delayed = new_id(&rig);
+    rig.stop("h0", Signal::KILL);
+    std::fs::remove_dir_all(rig.path("h0")).unwrap();
+    rig.add(&["h0".into()]);
+
+    let before = done_by_admin(&rig);
+    for id in ids {
+        assert_eq!(caller.until_done(1, request, Some(&id), none).0, 204);
+    }
+    assert_eq!(caller.until_done(1, &format!("{request}?repeat=true"), None, none).0, 204);
+    assert_eq!(caller.until_done(1, request, Some(&delayed), none).0, 412);
+    assert_eq!(done_by_admin(&rig), before);
+    rig.await_hosts(0, 1);
+}
