@@ -105,7 +105,8 @@ pub fn raft_config(kept_log_entries: u64) -> Arc<openraft::Config> {
         // The leader writes to its own disk while the followers write to theirs.
         broadcast_submitted_on_append: Some(true),
         snapshot_policy: SnapshotPolicy::LogsSinceLast((kept_log_entries / 2).max(1)),
-        max_in_snapshot_log_to_keep: kept_log_entries,
+        // `trimming.rs` purges the log.
+        max_in_snapshot_log_to_keep: u64::MAX,
         install_snapshot_timeout: 24 * 3_600_000,
         api_channel_size: Some(1024),
         backoff: Some("50ms 50ms 100ms ...200ms".into()),

@@ -4,9 +4,9 @@
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use openraft::ReadPolicy;
 use openraft::impls::ProgressResponder;
 use openraft::rt::{Instant as _, WatchReceiver};
+use openraft::{LogIdOptionExt, ReadPolicy};
 use serde::{Deserialize, Serialize};
 use tokio::time::{timeout, timeout_at};
 
@@ -14,7 +14,7 @@ use crate::consensus::{Command, LEASE, LeaderId, Outcome};
 use crate::node::{Node, Raft};
 use crate::peers::{ADDRESSES, Replacement, Reply, Request, timeout_for};
 use crate::store::{Found, Lookup, Serial};
-use crate::{NodeId, Table, Unavailable};
+use crate::{Change, NodeId, Table, Unavailable};
 
 /// An answer counts as saved once it is on this many disks.
 pub const COPIES: usize = 3;
@@ -27,6 +27,8 @@ const FIRST_ATTEMPT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// How long a peer's task is worked on. No caller waits longer for one attempt.
 const LONGEST_ATTEMPT: Duration = Duration::from_secs(30);
+const LONGEST_LAG: Duration = Duration::from_secs(5);
+const LARGE_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Task {
@@ -188,8 +190,7 @@ impl Node {
                     // The first mark must come before the first answer that it is to hide.
                     self.mark_saved(&raft, 0).await?;
                 }
-                let outcome =
-                    propose(&raft, term, command).await.ok_or_else(|| self.no_leader())?;
+                let outcome = self.commit(&raft, term, command).await?;
                 if is_save && !self.commit_is_saved() {
                     self.mark_saved(&raft, self.peek(|view| Ok(view.head.serials.end))?).await?;
                 }
@@ -222,6 +223,34 @@ impl Node {
         }
     }
 
+    /// Large changes go one at a time, and one that can no longer be made goes without its writes.
+    /// Otherwise each retry of a change that is only slow would keep a slow link as busy again.
+    async fn commit(
+        &self,
+        raft: &Raft,
+        term: LeaderId,
+        command: Command,
+    ) -> Result<Outcome, Unavailable> {
+        let (receipt, mut change) = match command {
+            Command::Change { receipt, change } if change.size_bytes() > LARGE_BYTES => {
+                (receipt, change)
+            }
+            small => return propose(raft, term, small).await.ok_or_else(|| self.no_leader()),
+        };
+        let (turn, whole) = (self.large_change.clone().lock_owned().await, change.clone());
+        self.barrier(raft).await?;
+        if self.peek(move |view| Ok(view.receipt(receipt)?.is_some() || !view.meets(&whole)?))? {
+            // No row has this revision. A retry gets the first result, by its receipt.
+            change = Change::new().expect(REPLACEMENTS, "", Some(0)).into();
+        }
+        let (raft, command) = (raft.clone(), Command::Change { receipt, change });
+        let commit = tokio::spawn(async move {
+            let _turn = turn;
+            propose_while_leading(&raft, term, command).await
+        });
+        commit.await.ok().flatten().ok_or_else(|| self.no_leader())
+    }
+
     /// Returns this querier's term as the leader, once that term's mark is committed.
     async fn open_term(&self, raft: &Raft) -> Result<LeaderId, Unavailable> {
         let term = *raft.as_leader().map_err(|_| self.no_leader())?.leader_id();
@@ -239,11 +268,7 @@ impl Node {
         // It outlives a caller that gives up, so that no term gets two marks.
         let raft = raft.clone();
         let commit = tokio::spawn(async move {
-            let wait = raft.wait(None);
-            tokio::select! {
-                outcome = propose(&raft, term, mark) => outcome.map(|_| *marked.insert(term)),
-                _ = wait.metrics(|now| now.vote.leader_id > term, "a later term") => None,
-            }
+            propose_while_leading(&raft, term, mark).await.map(|_| *marked.insert(term))
         });
         commit.await.ok().flatten().ok_or_else(|| self.no_leader())
     }
@@ -268,15 +293,21 @@ impl Node {
         }
         let metrics = raft.metrics().borrow_watched().clone();
         let in_touch = |id: &NodeId| {
-            let heard = metrics.heartbeat.as_ref().and_then(|all| *all.get(id)?);
             // A querier that is receiving a copy answers heartbeats, but has no matched log entry
             // yet.
             let matched = metrics.replication.as_ref().and_then(|all| *all.get(id)?);
-            matched.is_some() && heard.is_some_and(|at| at.elapsed() < LEASE)
+            matched.is_some() && self.hears(*id)
         };
         (self.config.others().filter(in_touch).count() + 1 >= COPIES)
             .then_some(())
             .ok_or_else(too_few_disks)
+    }
+
+    /// Whether this querier leads, and that one answers its heartbeats.
+    pub fn hears(&self, follower: NodeId) -> bool {
+        let heard =
+            |raft: Raft| *raft.metrics().borrow_watched().heartbeat.as_ref()?.get(&follower)?;
+        self.raft().ok().and_then(heard).is_some_and(|at| at.elapsed() < LEASE)
     }
 
     pub fn leads(&self) -> bool {
@@ -284,7 +315,20 @@ impl Node {
     }
 
     pub fn leads_without_copies(&self) -> bool {
-        self.leads() && self.raft().is_ok_and(|raft| self.check_copies_are_possible(&raft).is_err())
+        let lacks_copies =
+            |raft: Raft| self.check_copies_are_possible(&raft).is_err() || self.copies_lag(&raft);
+        self.leads() && self.raft().is_ok_and(lacks_copies)
+    }
+
+    /// Whether an entry has waited for its last copy for longer than any asker would.
+    fn copies_lag(&self, raft: &Raft) -> bool {
+        let replication = raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
+        let Ok(store) = self.store() else { return false };
+        // A new leader has yet to learn how far the others have got.
+        let last = store.position().1.index().unwrap_or(0);
+        let awaited = replication.values().map(|matched| matched.map_or(last, |it| it.index + 1));
+        let lagging = awaited.filter(|index| store.log_age_from(*index) > LONGEST_LAG).count();
+        self.config.peers.len() < COPIES + lagging
     }
 
     /// Marks the answers that reached their third disk after their askers had given up.
@@ -355,8 +399,18 @@ async fn propose(raft: &Raft, term: LeaderId, command: Command) -> Option<Outcom
     Some(written.await.ok()?.ok()?.data)
 }
 
+async fn propose_while_leading(raft: &Raft, term: LeaderId, command: Command) -> Option<Outcome> {
+    let wait = raft.wait(None);
+    tokio::select! {
+        outcome = propose(raft, term, command) => outcome,
+        _ = wait.metrics(|now| now.vote.leader_id > term, "a later term") => None,
+    }
+}
+
 pub fn too_few_disks() -> Unavailable {
-    Unavailable::new(format!("saving an answer needs {COPIES} queriers, and fewer are in reach"))
+    Unavailable::new(format!(
+        "saving an answer needs {COPIES} queriers, and fewer are in reach and keeping up"
+    ))
 }
 
 fn wrong_result() -> Unavailable {

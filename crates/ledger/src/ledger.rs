@@ -98,11 +98,10 @@ impl Ledger {
     /// of three can change the tables, and cannot save.
     pub fn saving_status(&self) -> Status {
         let (node, status) = (&self.node, self.status());
-        let lacks_copies = !node.commit_is_saved()
-            && match node.leads() {
-                true => node.leads_without_copies(),
-                false => node.leader_lacks_copies.load(Ordering::Relaxed),
-            };
+        let lacks_copies = match node.leads() {
+            true => node.leads_without_copies(),
+            false => node.leader_lacks_copies.load(Ordering::Relaxed),
+        };
         if status.ready && lacks_copies {
             return Status { ready: false, reason: Some(too_few_disks().reason), ..status };
         }

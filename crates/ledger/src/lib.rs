@@ -39,6 +39,7 @@ mod supervisor;
 mod tables;
 #[cfg(feature = "test-hooks")]
 pub mod test_hooks;
+mod trimming;
 mod whole_file;
 pub mod wire;
 

@@ -14,6 +14,11 @@ pub trait LinkFilter: Send + Sync + 'static {
     fn delay(&self, _peer: NodeId) -> Duration {
         Duration::ZERO
     }
+
+    /// How many bytes a second each connection to this querier carries.
+    fn rate(&self, _to: NodeId) -> Option<u32> {
+        None
+    }
 }
 
 /// Waits as long as this many one-way trips take.
@@ -45,6 +50,12 @@ impl FilteredConnection {
 
     pub async fn travel(&self) {
         travel(Some(&self.link_filter), self.there, 1).await;
+    }
+
+    pub async fn carry(&self, bytes: usize) {
+        if let Some(rate) = self.link_filter.rate(self.there) {
+            tokio::time::sleep(Duration::from_secs(bytes as u64) / rate).await;
+        }
     }
 
     pub fn drops_outgoing(&mut self) -> bool {

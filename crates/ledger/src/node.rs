@@ -21,6 +21,7 @@ use crate::peers::{Peers, Reply, Request};
 use crate::retention::retention_ms;
 use crate::store::{Fault, Line, Machine, Place, Remains, Serial, Store, View};
 use crate::tables::Watches;
+use crate::trimming::Holds;
 use crate::{Config, NodeId, Status, Unavailable, later_changes};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -51,6 +52,7 @@ pub struct Node {
     pub calls_heard: watch::Sender<BTreeMap<NodeId, Instant>>,
     pub clocks: Clocks,
     pub kinship: Kinship,
+    pub holds: Holds,
     #[cfg(feature = "test-hooks")]
     pub hung: Arc<std::sync::RwLock<()>>,
     /// Bounds the threads that a disk which hangs can hold.
@@ -65,6 +67,8 @@ pub struct Node {
     pub leader_lacks_copies: AtomicBool,
     /// Held while the leader marks answers as saved.
     pub marking: tokio::sync::Mutex<()>,
+    /// Held while a large change is on its way to the followers.
+    pub large_change: Arc<tokio::sync::Mutex<()>>,
     /// The last term in which this querier has committed its mark. See `store/line.rs`.
     pub marked_term: Arc<tokio::sync::Mutex<Option<LeaderId>>>,
 }
@@ -118,6 +122,7 @@ impl Node {
             calls_heard: watch::Sender::default(),
             clocks: Clocks::default(),
             kinship: Kinship::default(),
+            holds: Holds::default(),
             #[cfg(feature = "test-hooks")]
             hung: Default::default(),
             reads: Arc::new(Semaphore::new(MAX_READS)),
@@ -126,6 +131,7 @@ impl Node {
             has_served: AtomicBool::new(false),
             leader_lacks_copies: AtomicBool::new(false),
             marking: Default::default(),
+            large_change: Arc::default(),
             marked_term: Arc::default(),
         }
     }

@@ -25,15 +25,15 @@ use crate::peer_status::PeerStatus;
 use crate::peers::{self, Network, Reply, Request};
 use crate::recovery::{Watermarks, survey};
 use crate::salvage::salvage;
-use crate::store::{Fault, Lineage, Log, Machine, Remains, Store};
-use crate::{NodeId, Unavailable, damaged, fast_election, later_changes, maintenance};
+use crate::store::{Fault, Lineage, Log, Machine, Remains, Store, unreadable_file};
+use crate::{NodeId, Unavailable, damaged, fast_election, later_changes, maintenance, trimming};
 
 const POLL: Duration = Duration::from_millis(50);
 const DISK_RETRY: Duration = Duration::from_secs(1);
 /// The longest pause between attempts to salvage, each of which reads a whole journal.
 const SALVAGE_REST: Duration = Duration::from_secs(5);
 /// The free space required before reopening, so that the store can flush its memtables. It doubles
-/// with each *strike*, which is a background write that fails within a minute of opening.
+/// with each *strike*, which is a background write or an I/O error within a minute of opening.
 const PROBE_MIB: u32 = 16;
 /// After more strikes than this, on a disk with 512 MiB free, the store is treated as damaged.
 const MAX_STRIKES: u32 = 5;
@@ -89,7 +89,7 @@ async fn run_with_reopening(node: &Arc<Node>, mut opened: Result<Arc<Store>, Fau
     let dir = &node.config.data_dir;
     let (mut strikes, mut memory, mut may_have_entries) = (0u32, Memory::default(), true);
     loop {
-        let began = Instant::now();
+        let (began, has_opened) = (Instant::now(), opened.is_ok());
         let fault = match opened {
             Ok(store) => tokio::select! {
                 fault = run_until_fault(node, store, memory) => fault,
@@ -124,11 +124,14 @@ async fn run_with_reopening(node: &Arc<Node>, mut opened: Result<Arc<Store>, Fau
             node.lifecycle.send_modify(|lifecycle| lifecycle.last_peer_status = last_peer_status);
         }
 
-        let soon_again =
-            matches!(fault, Fault::Background) && began.elapsed() < Duration::from_secs(60);
+        let soon_again = matches!(fault, Fault::Background | Fault::Medium(_))
+            && began.elapsed() < Duration::from_secs(60);
         strikes = if soon_again { strikes + 1 } else { 0 };
         await_room(dir, PROBE_MIB << strikes.saturating_sub(1)).await;
-        if matches!(fault, Fault::Damaged(_)) || strikes > MAX_STRIKES {
+        if matches!(fault, Fault::Damaged(_))
+            || strikes > MAX_STRIKES
+            || has_bad_sector(dir, &fault).await
+        {
             strikes = 0;
             if !dir.join(DAMAGED).exists() {
                 memory.leader_with_everything = damaged::leader_with_everything(node).await;
@@ -137,9 +140,21 @@ async fn run_with_reopening(node: &Arc<Node>, mut opened: Result<Arc<Store>, Fau
                 Ok(()) => may_have_entries = false,
                 Err(error) => tracing::error!(%error, "cannot set the damaged store aside"),
             }
+        } else if !has_opened {
+            sleep(DISK_RETRY).await;
         }
         opened = reopen(node).await;
     }
+}
+
+/// Call it once the disk has been seen to work.
+async fn has_bad_sector(dir: &Path, fault: &Fault) -> bool {
+    let Fault::Medium(_) = fault else { return false };
+    let store = dir.join(STORE);
+    let found = tokio::task::spawn_blocking(move || unreadable_file(&store)).await;
+    let Ok(Some(file)) = found else { return false };
+    tracing::error!("{} cannot be read, so the store is being rebuilt", file.display());
+    true
 }
 
 async fn reopen(node: &Node) -> Result<Arc<Store>, Fault> {
@@ -193,6 +208,7 @@ async fn take_part(
     tokio::select! {
         fault = track_leader(node, &raft) => Err(fault),
         never = later_changes::follow(node) => match never {},
+        never = trimming::run(node, store, &raft) => match never {},
         fault = async {
             reach_watermark(node, store, started).await;
             raft.runtime_config().elect(true);

@@ -60,6 +60,8 @@ use crate::tables::{AMENDMENTS, KEYS, SNAPSHOTS, TOKENS};
 /// The work here is light, and more threads would only wake each other.
 const API_THREADS: usize = 3;
 const LEDGER_THREADS: usize = 2;
+/// All that was confirmed is on the disk already, so a store that hangs need not be waited for.
+const CLOSE_WITHIN: Duration = Duration::from_secs(15);
 
 /// Serves until SIGTERM or SIGINT, and then finishes the questions in flight.
 pub fn run<L: Link>(
@@ -211,7 +213,8 @@ async fn serve<L: Link>(
         }
     };
     let outcome = server.serve(router, &connections, stop).await;
-    ledger.shutdown().await;
+    let closed = tokio::time::timeout(CLOSE_WITHIN, ledger.shutdown()).await;
+    closed.context("the ledger's disk is not finishing its writes")?;
     outcome
 }
 

@@ -11,12 +11,14 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
 use super::message::{Hello, Machine};
-use super::{PeerTls, tls};
+use super::{PeerTls, patience, tls};
 #[cfg(feature = "test-hooks")]
 use crate::link_filter::FilteredConnection;
 use crate::wire;
 
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
+/// A longer message moves in parts of this size, so that a slow link can be told from a dead one.
+const PART_BYTES: usize = 32 << 10;
 
 pub struct Connection {
     /// Boxed, as is its handshake, or every future that may call a peer would hold several of them.
@@ -30,14 +32,14 @@ pub struct Connection {
 impl Connection {
     pub async fn dial(address: &str, tls: &PeerTls) -> io::Result<Connection> {
         let socket = TcpStream::connect(address).await?;
-        socket.set_nodelay(true)?;
+        tune(&socket)?;
         let name = tls::NAME.try_into().expect("the name is a constant");
         let handshake = Box::pin(tls.connector.connect(name, socket));
         Connection::over(handshake.await.map_err(explain)?.into())
     }
 
     pub async fn accept(socket: TcpStream, tls: &PeerTls) -> io::Result<Connection> {
-        socket.set_nodelay(true)?;
+        tune(&socket)?;
         Connection::over(tls.acceptor.accept(socket).await?.into())
     }
 
@@ -73,8 +75,16 @@ impl Connection {
         let mut frame = wire::encode(message, vec![0; 4]);
         let length = check_length(frame.len() - 4)? as u32;
         frame[..4].copy_from_slice(&length.to_be_bytes());
-        self.stream.write_all(&frame).await?;
-        self.stream.flush().await
+        for part in frame.chunks(PART_BYTES) {
+            #[cfg(feature = "test-hooks")]
+            if let Some(filtered) = &self.filtered {
+                filtered.carry(part.len()).await;
+            }
+            self.stream.write_all(part).await?;
+            self.stream.flush().await?;
+            note_progress(part);
+        }
+        Ok(())
     }
 
     /// Waits for the start of a message or the end of the connection. It consumes nothing.
@@ -99,7 +109,10 @@ impl Connection {
 
     async fn read_frame(&mut self) -> io::Result<Vec<u8>> {
         let mut frame = vec![0; check_length(self.stream.read_u32().await? as usize)?];
-        self.stream.read_exact(&mut frame).await?;
+        for part in frame.chunks_mut(PART_BYTES) {
+            self.stream.read_exact(part).await?;
+            note_progress(part);
+        }
         Ok(frame)
     }
 
@@ -123,6 +136,18 @@ pub enum OtherFormat {
     Earlier,
     #[error("its release cannot share a ledger with this one; run the later of the two on both")]
     Unknown,
+}
+
+/// The kernel would take megabytes at once, and then nothing would show whether they move.
+fn tune(socket: &TcpStream) -> io::Result<()> {
+    _ = socket2::SockRef::from(socket).set_tcp_notsent_lowat(PART_BYTES as u32);
+    socket.set_nodelay(true)
+}
+
+fn note_progress(part: &[u8]) {
+    if part.len() == PART_BYTES {
+        patience::moved();
+    }
 }
 
 fn explain(error: io::Error) -> io::Error {

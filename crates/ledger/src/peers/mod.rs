@@ -4,6 +4,7 @@ mod address_book;
 mod connection;
 mod identity;
 mod message;
+mod patience;
 mod raft;
 mod roster;
 mod runs;
@@ -21,6 +22,7 @@ use futures_util::FutureExt;
 pub use address_book::{ADDRESSES, AddressBook};
 pub use connection::Connection;
 pub use message::{Hello, Reply, Request};
+pub use patience::{timeout_for, within};
 pub use raft::{Network, VOTE_WINDOW};
 pub use roster::{Replacement, Roster};
 pub use server::{listen, serve};
@@ -155,16 +157,4 @@ impl Peers {
     fn idle(&self) -> MutexGuard<'_, Idle> {
         self.idle.lock().expect("no panic under this lock")
     }
-}
-
-pub async fn within<T>(
-    timeout: Duration,
-    work: impl Future<Output = io::Result<T>>,
-) -> io::Result<T> {
-    tokio::time::timeout(timeout, work).await?
-}
-
-/// `base`, and time to move and write this many bytes at a slow 4 MB/s.
-pub fn timeout_for(base: Duration, size_bytes: usize) -> Duration {
-    base + Duration::from_micros(size_bytes as u64 / 4)
 }

@@ -17,11 +17,14 @@ use super::{Reply, Request, timeout_for, transfer};
 use crate::consensus::{LEASE, Types, Vote, size_bytes};
 use crate::node::Node;
 use crate::store::SnapshotData;
+use crate::trimming::FURTHEST_BEHIND_BYTES;
 use crate::{NodeId, kinship};
 
 /// A vote counts only this long after its election began. Recovery relies on it: once this time has
 /// passed, no vote that a querier gave and then forgot can still decide an election.
 pub const VOTE_WINDOW: Duration = Duration::from_millis(1000);
+
+const MAX_DOUBLINGS: u32 = 6;
 
 #[derive(Clone)]
 pub struct Network {
@@ -33,6 +36,8 @@ pub struct Network {
 pub struct Client {
     network: Network,
     target: NodeId,
+    /// How many appends in a row have timed out although the target was in reach.
+    too_slow: u32,
 }
 
 impl Network {
@@ -53,7 +58,7 @@ impl RaftNetworkFactory<Types> for Network {
     type Network = Client;
 
     async fn new_client(&mut self, target: NodeId, _: &EmptyNode) -> Client {
-        Client { network: self.clone(), target }
+        Client { network: self.clone(), target, too_slow: 0 }
     }
 }
 
@@ -69,6 +74,28 @@ impl Client {
         let reply = node.peers.call(self.target, &request, timeout).await.map_err(unreachable)?;
         node.kinship.hear(self.target);
         Ok(reply)
+    }
+
+    /// A slow disk, or a proxy that holds much, shows no progress. So each timeout doubles the next.
+    async fn append(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+    ) -> Result<Reply, Unreachable<Types>> {
+        let Some(first) = request.entries.first().map(|entry| entry.log_id.index) else {
+            return self.call(Request::Append(request), LEASE).await;
+        };
+        let node = self.network.node.clone();
+        if node.store().is_ok_and(|store| store.log_bytes_from(first) > FURTHEST_BEHIND_BYTES) {
+            return Err(Unreachable::from_string("it is so far behind that it needs a copy"));
+        }
+        let bytes = request.entries.iter().map(size_bytes).sum();
+        let (timeout, began) =
+            (timeout_for(2 * LEASE, bytes) * (1 << self.too_slow), Instant::now());
+        let reply = self.call(Request::Append(request), timeout).await;
+        let was_too_slow =
+            (reply.is_err() && began.elapsed() >= timeout) && node.hears(self.target);
+        self.too_slow = if was_too_slow { MAX_DOUBLINGS.min(self.too_slow + 1) } else { 0 };
+        reply
     }
 
     async fn check_kinship(&self) -> Result<(), Unreachable<Types>> {
@@ -95,11 +122,7 @@ impl RaftNetworkV2<Types> for Client {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let timeout = match &request.entries[..] {
-            [] => LEASE,
-            entries => timeout_for(2 * LEASE, entries.iter().map(size_bytes).sum()),
-        };
-        match self.call(Request::Append(request), timeout).await? {
+        match self.append(request).await? {
             Reply::Append(result) => Ok(result.map_err(Into::into)),
             other => Err(unreachable(other.unwanted()).into()),
         }

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use openraft::raft::SnapshotResponse;
 use openraft::storage::Snapshot;
@@ -16,6 +16,7 @@ use crate::{NodeId, Unavailable};
 /// A copy that makes no progress for this long is abandoned. The next copy resumes where it
 /// stopped.
 pub const PIECE_TIMEOUT: Duration = Duration::from_secs(10);
+const LONGEST_INSTALL: Duration = Duration::from_secs(600);
 
 pub async fn send_copy(
     node: &Node,
@@ -31,8 +32,13 @@ pub async fn send_copy(
         Reply::CopyFrom(serial) => serial,
         other => return Err(other.unwanted()),
     };
+    node.holds.keep_after(view.head.applied.map_or(0, |it| it.index), to);
+    let began = Instant::now();
     send_pieces(node, &mut connection, view, from).await?;
-    match within(PIECE_TIMEOUT, connection.receive()).await? {
+    // The receiver now deletes its old rows, which may be as many as it was sent.
+    match within(PIECE_TIMEOUT + (4 * began.elapsed()).min(LONGEST_INSTALL), connection.receive())
+        .await?
+    {
         Reply::Installed(response) => Ok(response),
         other => Err(other.unwanted()),
     }
@@ -116,7 +122,7 @@ async fn receive_pieces(
 
 /// Sends everything that was saved before the request.
 pub async fn send_backup(node: &Node, connection: &mut Connection) -> Result<(), Unavailable> {
-    node.sync(std::time::Instant::now() + PIECE_TIMEOUT / 2).await?;
+    node.sync(Instant::now() + PIECE_TIMEOUT / 2).await?;
     let view = Arc::new(node.store()?.run(|store| store.view()).await?);
     connection.send(&Reply::Head(view.head.clone())).await.map_err(Unavailable::new)?;
     send_pieces(node, connection, view, 0).await.map_err(Unavailable::new)

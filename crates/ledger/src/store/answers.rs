@@ -163,7 +163,9 @@ impl View {
         match self.get(&keys::numbered(kind, serial)) {
             Ok(Some(part)) => Ok(part),
             Ok(None) => Err(damaged(serial, "it is missing")),
-            Err(Fault::Damaged(detail) | Fault::Disk(detail)) => Err(damaged(serial, detail)),
+            Err(Fault::Damaged(detail) | Fault::Disk(detail) | Fault::Medium(detail)) => {
+                Err(damaged(serial, detail))
+            }
             Err(other) => Err(other),
         }
     }
@@ -183,7 +185,7 @@ impl Store {
     pub fn repair(&self, serial: Serial, packed: &Packed) -> Result<(), Fault> {
         let mut batch = self.database.batch();
         self.put_answer(&mut batch, serial, packed);
-        batch.commit()?;
+        self.commit(batch)?;
         self.sync()
     }
 

@@ -104,7 +104,7 @@ impl CopyReceiver {
         // Looking for each answer that was copied before could take longer than the sender waits.
         let before = view.get::<Range<Serial>>(keys::COPIED)?.filter(|it| it.contains(&start));
         let copied = start..view.first_missing(before.map_or(start, |it| it.end)..Serial::MAX)?;
-        store.state.insert(keys::COPIED, encode(&copied))?;
+        store.put(&store.state, keys::COPIED, &encode(&copied))?;
         Ok(Some(CopyReceiver { head, copied, pieces: 0, _only_one: only_one }))
     }
 
@@ -135,7 +135,7 @@ impl CopyReceiver {
             }
             Piece::End => {}
         }
-        batch.commit()?;
+        store.commit(batch)?;
         self.pieces += 1;
         if self.pieces.is_multiple_of(PIECES_PER_SYNC) { store.sync() } else { Ok(()) }
     }
@@ -143,8 +143,10 @@ impl CopyReceiver {
     pub fn finish(self, store: &Store) -> Result<(), Fault> {
         assert!(self.has_every_answer(), "a head must not name answers that are not there");
         store.keep_overtaken(&self.head)?;
-        store.state.insert(keys::HEAD, encode(&self.head))?;
-        store.state.remove(keys::COPIED)?;
+        let mut batch = store.database.batch();
+        batch.insert(&store.state, keys::HEAD, encode(&self.head));
+        batch.remove(&store.state, keys::COPIED);
+        store.commit(batch)?;
         store.sync_and_mark()?;
         store.wake_watches()?;
         store.delete_rows(0..self.head.generation)
@@ -158,9 +160,9 @@ impl Store {
         for row in self.state.range(rows) {
             batch.remove(&self.state, row.key()?);
             if batch.len() == 1000 {
-                std::mem::replace(&mut batch, self.database.batch()).commit()?;
+                self.commit(std::mem::replace(&mut batch, self.database.batch()))?;
             }
         }
-        Ok(batch.commit()?)
+        self.commit(batch)
     }
 }

@@ -22,6 +22,10 @@ pub struct Held {
 }
 
 impl View {
+    pub(super) fn dropped_bytes(&self) -> Result<u64, Fault> {
+        self.snapshot.prefix(&self.log, [DROPPED]).map(|it| Ok(u64::from(it.size()?))).sum()
+    }
+
     pub fn search(&self, id: &str) -> Result<Option<Held>, Fault> {
         let serials = &self.head.serials;
         let index = keys::index(BY_ID, id, serials.start)..keys::index(BY_ID, id, serials.end);
@@ -51,12 +55,12 @@ impl Store {
         for serial in by.serials.end.max(view.head.serials.start)..view.head.serials.end {
             view.packed(serial).iter().for_each(|packed| self.keep_one(&mut batch, packed));
         }
-        Ok(batch.commit()?)
+        self.commit(batch)
     }
 
     /// Forgets those that the ledger has after all, and those that were asked before `oldest_ms`.
     pub fn tidy_dropped(&self, oldest_ms: u64) -> Result<(), Fault> {
-        let view = self.view()?;
+        let (view, mut batch) = (self.view()?, self.database.batch());
         for entry in view.snapshot.prefix(&self.log, [DROPPED]) {
             let key = entry.key()?;
             let indexed = |serial: Serial| {
@@ -65,10 +69,10 @@ impl Store {
             let index = indexed(view.head.serials.start)..indexed(view.head.serials.end);
             let is_saved = view.snapshot.range(&self.state, index).next().is_some();
             if is_saved || keys::number(&key)? < oldest_ms {
-                self.log.remove(key)?;
+                batch.remove(&self.log, key);
             }
         }
-        Ok(())
+        self.commit(batch)
     }
 
     fn keep_one(&self, batch: &mut OwnedWriteBatch, packed: &Packed) {

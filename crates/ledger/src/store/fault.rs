@@ -17,6 +17,9 @@ pub enum Fault {
     /// Cured by an operator, or by time: the disk is full, or refuses to write.
     #[error("the disk failed ({0})")]
     Disk(String),
+    /// The cause is `Disk`, or else a bad sector, which is as good as `Damaged`.
+    #[error("the disk failed ({0})")]
+    Medium(String),
     /// `fjall` does not say why a flush or compaction failed, so the cause is either `Damaged` or
     /// `Disk`.
     #[error("a background write failed")]
@@ -34,6 +37,7 @@ impl From<fjall::Error> for Fault {
         match (&error, causes.find_map(|cause| cause.downcast_ref::<io::Error>())) {
             (fjall::Error::Locked, _) => Fault::Locked,
             (fjall::Error::Poisoned, _) => Fault::Background,
+            (_, Some(cause)) if is_from_the_medium(cause) => Fault::Medium(cause.to_string()),
             (_, Some(cause)) if is_disk_failure(cause) => Fault::Disk(cause.to_string()),
             _ => Fault::Damaged(format!("{error:?}")),
         }
@@ -46,6 +50,11 @@ fn is_disk_failure(error: &io::Error) -> bool {
     use io::ErrorKind::{AlreadyExists, InvalidInput, NotFound};
     error.raw_os_error().is_some()
         && !matches!(error.kind(), NotFound | InvalidInput | AlreadyExists)
+}
+
+/// Linux's `EIO`, or the `EBADMSG` or `EUCLEAN` of a file system whose own checksum has failed.
+pub(super) fn is_from_the_medium(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(5 | 74 | 117))
 }
 
 impl From<Fault> for io::Error {

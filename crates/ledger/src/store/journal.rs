@@ -52,7 +52,7 @@ impl Store {
         let newest = [&self.log, &self.state].map(|it| it.tree.get_highest_memtable_seqno());
         let first_unsynced = newest[0].max(newest[1]).map_or(0, |number| number + 1);
         self.sync()?;
-        Ok(self.log.insert(keys::SYNCED, first_unsynced.to_le_bytes())?)
+        self.put(&self.log, keys::SYNCED, &first_unsynced.to_le_bytes())
     }
 }
 

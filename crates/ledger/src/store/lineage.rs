@@ -62,7 +62,7 @@ impl Store {
             }
             batch.insert(&self.state, keys::HEAD, encode(&head));
         }
-        batch.commit()?;
+        self.commit(batch)?;
         self.sync()
     }
 }

@@ -11,6 +11,7 @@ use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use tokio::sync::{mpsc, oneshot};
 
+use super::extents::Extents;
 use super::keys::{self, ENTRY};
 use super::{Fault, OldLog, STALL, Store, decode, encode};
 use crate::consensus::{Entry, LogId, Types, Vote, size_bytes};
@@ -36,6 +37,7 @@ pub(super) struct Tail {
     synced: Option<LogId>,
     /// Entries that are on their way to the disk.
     queued: BTreeMap<u64, Entry>,
+    pub(super) extents: Extents,
     writing_since: Option<Instant>,
     pub(super) applying_since: Option<Instant>,
 }
@@ -225,9 +227,10 @@ impl Store {
         let purged: Option<LogId> =
             self.log.get(keys::PURGED)?.map(|bytes| decode(&bytes)).transpose()?;
         let kept = keys::numbered(ENTRY, purged.next_index())..keys::numbered(ENTRY, u64::MAX);
-        let mut last = purged;
+        let (mut last, mut extents) = (purged, Extents::default());
         for entry in self.log.range(kept) {
-            let log_id = decode::<Entry>(&entry.value()?)?.log_id;
+            let entry @ Entry { log_id, .. } = decode(&entry.value()?)?;
+            extents.push(&entry);
             if last.is_some_and(|last| last.index + 1 != log_id.index) {
                 return Err(Fault::Damaged(format!(
                     "the log has a hole before entry {}",
@@ -236,7 +239,8 @@ impl Store {
             }
             last = Some(log_id);
         }
-        *self.tail() = Tail { vote, purged, last, written: last, synced: last, ..Tail::default() };
+        *self.tail() =
+            Tail { vote, purged, last, written: last, synced: last, extents, ..Tail::default() };
         // A copy or a restore leaves the state ahead of the log.
         match self.view()?.head.applied {
             Some(applied) if Some(applied.index) > last.index() => self.purge(applied),
@@ -273,13 +277,14 @@ impl Store {
 
     fn put_vote(&self, vote: Vote) -> Result<(), Fault> {
         self.tail().vote = Some(vote);
-        Ok(self.log.insert(keys::VOTE, encode(&vote))?)
+        self.put(&self.log, keys::VOTE, &encode(&vote))
     }
 
     pub(super) fn enqueue(&self, entries: &[Entry]) {
         let mut tail = self.tail();
         for entry in entries {
             tail.last = Some(entry.log_id);
+            tail.extents.push(entry);
             tail.queued.insert(entry.log_id.index, entry.clone());
         }
     }
@@ -289,7 +294,7 @@ impl Store {
         for entry in entries {
             batch.insert(&self.log, keys::numbered(ENTRY, entry.log_id.index), encode(entry));
         }
-        batch.commit()?;
+        self.commit(batch)?;
         let mut tail = self.tail();
         for entry in entries {
             tail.queued.remove(&entry.log_id.index);
@@ -303,8 +308,9 @@ impl Store {
         if last.next_index() < end {
             let mut batch = self.delete_entries(last.next_index()..end);
             self.keep_dropped(&mut batch, &self.entries(last.next_index()..end, usize::MAX)?);
-            batch.commit()?;
+            self.commit(batch)?;
             let mut tail = self.tail();
+            tail.extents.truncate(last.next_index());
             tail.last = last.max(tail.purged);
             (tail.written, tail.synced) = (tail.last, tail.synced.min(tail.last));
         }
@@ -315,6 +321,7 @@ impl Store {
         let mut tail = self.tail();
         let doomed = tail.purged.next_index()..tail.last.next_index().min(through.index + 1);
         tail.purged = Some(through);
+        tail.extents.purge(through.index);
         if tail.last.index() <= Some(through.index) {
             // The state that replaces these entries has been synced.
             (tail.last, tail.written, tail.synced) = (Some(through), Some(through), Some(through));
@@ -322,7 +329,7 @@ impl Store {
         drop(tail);
         let mut batch = self.delete_entries(doomed);
         batch.insert(&self.log, keys::PURGED, encode(&through));
-        Ok(batch.commit()?)
+        self.commit(batch)
     }
 
     fn delete_entries(&self, indexes: Range<u64>) -> fjall::OwnedWriteBatch {

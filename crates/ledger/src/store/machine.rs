@@ -147,7 +147,7 @@ impl Store {
             head.last_command.0 = head.applied;
         }
         batch.insert(&self.state, keys::HEAD, encode(&head));
-        batch.commit()?;
+        self.commit(batch)?;
         if let Outcome::Changed(Changed::Done(_)) = outcome {
             self.wake_watches()?;
         }

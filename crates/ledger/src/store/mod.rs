@@ -5,6 +5,7 @@
 mod answers;
 mod copy;
 mod dropped;
+mod extents;
 mod fault;
 mod journal;
 mod keys;
@@ -22,6 +23,8 @@ mod scraps;
 mod sweeper;
 #[cfg(test)]
 mod tests;
+mod unreadable;
+mod writes;
 
 use std::ops::Bound;
 use std::path::Path;
@@ -50,6 +53,7 @@ pub use log::Log;
 pub use machine::{Machine, SnapshotData};
 pub use ruins::{Ruins, strays};
 pub use sweeper::Sweeper;
+pub use unreadable::unreadable_file;
 
 use crate::appended::Appended;
 use crate::consensus::{LogId, Membership};
@@ -70,6 +74,7 @@ pub struct Store {
     log: Keyspace,
     /// All in one keyspace, so that no crash or torn journal can leave an index behind its data.
     state: Keyspace,
+    writes: writes::Writes,
     tail: Mutex<log::Tail>,
     readers: Mutex<readers::Readers>,
     copy_receiver: Arc<tokio::sync::Mutex<()>>,
@@ -139,6 +144,7 @@ impl Store {
             log: database.keyspace("log", options)?,
             state: database.keyspace("state", || options().with_kv_separation(Some(blobs)))?,
             database,
+            writes: Default::default(),
             tail: Mutex::default(),
             readers: Mutex::default(),
             copy_receiver: Arc::default(),
@@ -158,7 +164,7 @@ impl Store {
     }
 
     pub fn view(&self) -> Result<View, Fault> {
-        let snapshot = self.database.snapshot();
+        let snapshot = self.whole_snapshot();
         let head =
             snapshot.get(&self.state, keys::HEAD)?.map(|bytes| decode(&bytes)).transpose()?;
         Ok(View {
@@ -199,25 +205,6 @@ impl Store {
         self.log.disk_space() + self.state.disk_space() + self.database.write_buffer_size()
     }
 
-    /// Writes everything that is only in the journal to new files. After a failed fsync, the kernel
-    /// may mark pages clean that never reached the disk, so syncing the journal again proves
-    /// nothing.
-    pub fn rewrite_journal(&self) -> Result<(), Fault> {
-        self.start_flush()?;
-        while self.log.sealed_memtable_count() + self.state.sealed_memtable_count() > 0 {
-            std::thread::sleep(POLL);
-            // This returns an error if a flush has failed, which ends the loop.
-            self.sync()?;
-        }
-        Ok(())
-    }
-
-    /// Flushes the memtables that keep an old journal file in use. Damage to an old journal would
-    /// leave a hole in the data, whereas damage to the newest only rolls the disk back.
-    pub fn retire_journals(&self) -> Result<(), Fault> {
-        if self.database.journal_count() > 1 { self.start_flush() } else { Ok(()) }
-    }
-
     /// Returns once nothing in this process uses the store's files any more.
     pub fn close(mut store: Arc<Store>) {
         // Requests that were under way still hold it, or a view of it.
@@ -233,12 +220,6 @@ impl Store {
             }
             std::thread::sleep(POLL);
         }
-    }
-
-    fn start_flush(&self) -> Result<(), Fault> {
-        self.log.rotate_memtable()?;
-        self.state.rotate_memtable()?;
-        Ok(())
     }
 
     fn sync(&self) -> Result<(), Fault> {

@@ -123,8 +123,10 @@ impl Store {
     /// Deletes a row without going through Raft, so it is only for a store that is being restored.
     pub fn forget_row(&self, table: &str, key: &str) -> Result<(), Fault> {
         let head = Head { rows_sum: Default::default(), ..self.view()?.head };
-        self.state.insert(keys::HEAD, encode(&head))?;
-        self.state.remove(keys::row(head.generation, table, key))?;
+        let mut batch = self.database.batch();
+        batch.insert(&self.state, keys::HEAD, encode(&head));
+        batch.remove(&self.state, keys::row(head.generation, table, key));
+        self.commit(batch)?;
         self.sync()
     }
 

@@ -1,6 +1,6 @@
-//! Taking expired answers off the disk. Each querier does it for itself, at its own pace.
+//! Taking expired answers and purged log entries off the disk. Each querier does it at its own pace.
 
-use fjall::Readable;
+use fjall::{Keyspace, Readable};
 
 use super::answers::index_keys;
 use super::keys::{self, ANSWER, EVIDENCE, LABEL};
@@ -9,12 +9,15 @@ use super::{Fault, Serial, Store, decode};
 const ANSWERS_PER_STEP: usize = 2000;
 /// Compact once the deleted answers exceed a twentieth of the remaining ones.
 const WASTE_RATIO: u64 = 20;
+const MAX_PURGED_BYTES: u64 = 96 << 20;
 
 #[derive(Clone, Copy, Default)]
 pub struct Sweeper {
     next: Serial,
     /// Deleted since the last compaction.
     deleted: u64,
+    /// What the log's files held at their last compaction, other than entries.
+    lasting_bytes: u64,
 }
 
 impl Sweeper {
@@ -23,8 +26,13 @@ impl Sweeper {
         let (deleted, left) = self.delete_some(store)?;
         self.deleted += deleted;
         if deleted < ANSWERS_PER_STEP as u64 && self.deleted > left / WASTE_RATIO {
-            reclaim(store)?;
+            reclaim(store, &store.state)?;
             self.deleted = 0;
+        }
+        let beside_entries = || store.log.disk_space().saturating_sub(store.log_bytes_from(0));
+        if beside_entries() > self.lasting_bytes + MAX_PURGED_BYTES {
+            reclaim(store, &store.log)?;
+            self.lasting_bytes = store.view()?.dropped_bytes()?;
         }
         Ok(self)
     }
@@ -45,23 +53,23 @@ impl Sweeper {
             }
             (self.next, deleted) = (serial + 1, deleted + 1);
         }
-        batch.commit()?;
+        store.commit(batch)?;
         Ok((deleted, live.end - live.start))
     }
 }
 
 /// Forces compaction. A blob of evidence is freed only when a compaction reaches its small index
 /// entry, which could otherwise take months.
-fn reclaim(store: &Store) -> Result<(), Fault> {
+fn reclaim(store: &Store, keyspace: &Keyspace) -> Result<(), Fault> {
     // `fjall` releases old versions only at a flush, and only those older than its latest write.
     let let_go = || {
-        store.log.insert(keys::DUMMY_WRITE, [])?;
+        store.put(&store.log, keys::DUMMY_WRITE, &[])?;
         store.rewrite_journal()
     };
-    // The first compaction finds out which files are stale, and the second drops or rewrites them.
-    for _ in 0..2 {
+    // The first compaction finds out which blob files are stale, and the second drops or rewrites them.
+    for _ in 0..=usize::from(keyspace.is_kv_separated()) {
         let_go()?;
-        store.state.major_compact()?;
+        keyspace.major_compact()?;
     }
     let_go()
 }

@@ -9,4 +9,5 @@ mod operating;
 mod resumed;
 mod rig;
 mod saving;
+mod slow_links;
 mod tables;

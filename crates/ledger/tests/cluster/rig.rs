@@ -35,7 +35,11 @@ pub struct Cluster {
 }
 
 #[derive(Default)]
-pub struct Cuts(Mutex<HashSet<(NodeId, NodeId)>>, Mutex<Duration>);
+pub struct Cuts(
+    Mutex<HashSet<(NodeId, NodeId)>>,
+    Mutex<Duration>,
+    Mutex<BTreeMap<NodeId, Option<u32>>>,
+);
 
 impl test_hooks::LinkFilter for Cuts {
     fn passes(&self, from: NodeId, to: NodeId) -> bool {
@@ -44,6 +48,10 @@ impl test_hooks::LinkFilter for Cuts {
 
     fn delay(&self, _: NodeId) -> Duration {
         *self.1.lock().unwrap()
+    }
+
+    fn rate(&self, to: NodeId) -> Option<u32> {
+        *self.2.lock().unwrap().get(&to)?
     }
 }
 
@@ -62,6 +70,10 @@ impl Cuts {
 
     pub fn set_delay(&self, one_way: Duration) {
         *self.1.lock().unwrap() = one_way;
+    }
+
+    pub fn limit(&self, to: &[NodeId], bytes_per_s: Option<u32>) {
+        self.2.lock().unwrap().extend(to.iter().map(|id| (*id, bytes_per_s)));
     }
 
     pub fn heal(&self) {
