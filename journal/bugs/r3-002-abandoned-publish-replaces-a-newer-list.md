@@ -1,0 +1,20 @@
+# An abandoned publish replaces a newer list
+
+**State:** fixed.
+
+**Found by** a model testing the clients.
+
+**How it showed.** `list publish` gave up on a frozen querier, and succeeded at the next. A second version was published. The first querier woke, and published the old entries as a third.
+
+**Cause.** Nothing told a repeat, or a delayed request, from a new command. That held for every route. A file's lists were also published one by one, so a failure left some of them old.
+
+**Fix.** A client first gets an ID, which holds the ledger's revision. Each change also writes a row for its subject, such as the list, and one under an ID commits only if that row is no newer than the ID. A request that changes nothing writes the row too, since its caller was told that things stand so.
+A caller that is refused and still waits gets a new ID. One layer does this for all routes (`crates/querier/src/tables/once/`). A file's lists go in one change.
+
+A deadline in the request would trust the client's clock, and would not order two commands within it. Expecting the rows that a change writes would miss deletions, which leave no row.
+
+**Test.** `an_upload_that_was_given_up_does_not_replace_a_later_version_when_it_arrives` in `crates/tallyproof/tests/fleet/lost_requests.rs`. In `changes.rs`, one test repeats and delays a request at every route, and fails for a route that it does not know.
+
+**Cost.** A change takes one more round trip to a querier, and two more syncs with the leader. One that changes nothing, or is refused, now makes a commit. Callers who change one subject at once take turns. There are two new tables, which earlier releases ignore.
+
+**What is left.** A request with no ID can still land late. `list publish` and `list withdraw` need upgraded queriers.
