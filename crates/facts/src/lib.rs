@@ -6,6 +6,7 @@
 
 mod age;
 mod config;
+pub mod hasher;
 mod merge;
 mod platform;
 mod program_hashes;

@@ -46,6 +46,7 @@ struct State {
     limits: Limits,
     has_changed: bool,
     has_thread: bool,
+    is_tidying: bool,
 }
 
 struct Entry {
@@ -88,8 +89,6 @@ impl Scans {
 
     /// Replaces the list of indicators. Results are kept for the indicators that have not changed.
     pub fn set(&self, list: &[Indicator]) -> Result<()> {
-        // Without the directory, every scan reads every file.
-        fs::create_dir_all(&self.0.directory).ok();
         let mut state = self.0.state();
         state.set(list);
         if !state.has_thread && !state.entries.is_empty() {
@@ -100,14 +99,11 @@ impl Scans {
             state.has_thread = true;
         }
         self.0.wake.notify_one();
-        drop(state);
-
-        let digests = list.iter().map(|it| it.definition.digest());
-        let wanted = Vec::from_iter(digests.chain([HASH_INDEX.into()]));
-        for file in fs::read_dir(&self.0.directory).into_iter().flatten().flatten() {
-            if wanted.iter().all(|digest| file.file_name() != **digest) {
-                fs::remove_file(file.path()).ok();
-            }
+        // The caller answers questions, so it must not wait for the disk.
+        if !state.is_tidying {
+            let shared = self.0.clone();
+            thread::Builder::new().name("indicators".into()).spawn(move || shared.tidy())?;
+            state.is_tidying = true;
         }
         Ok(())
     }
@@ -145,6 +141,27 @@ impl Drop for Scans {
 impl Shared {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect(UNPOISONED)
+    }
+
+    /// Deletes the files of withdrawn indicators, until it has caught up with the list.
+    fn tidy(&self) {
+        let mut done = None;
+        loop {
+            let files =
+                Vec::from_iter(fs::read_dir(&self.directory).into_iter().flatten().flatten());
+            let mut state = self.state();
+            let list = Vec::from_iter(state.entries.iter().map(|it| it.indicator.clone()));
+            if done.as_ref() == Some(&list) {
+                return state.is_tidying = false;
+            }
+            drop(state);
+            let digests = done.insert(list).iter().map(|it| it.definition.digest());
+            let wanted = Vec::from_iter(digests.chain([HASH_INDEX.into()]));
+            for file in files.iter().filter(|file| wanted.iter().all(|it| file.file_name() != **it))
+            {
+                fs::remove_file(file.path()).ok();
+            }
+        }
     }
 
     fn keep_scanning(&self) {

@@ -10,10 +10,14 @@ mod limits;
 mod paths;
 mod platform;
 pub mod scanner;
+#[cfg(target_os = "linux")]
+pub mod stamps;
 
 pub use findings::{Finding, Match};
 pub use indicator::{Definition, Indicator, MAX_DEFINITION_BYTES, MAX_INDICATORS, MAX_LIST_BYTES};
 pub use limits::{HashScope, Limits};
+#[cfg(target_os = "linux")]
+pub use platform::resolve;
 
 fn regex(pattern: &str) -> regex::Regex {
     regex::Regex::new(pattern).expect("the pattern is a constant")

@@ -47,14 +47,27 @@ static USER: LazyLock<Regex> = LazyLock::new(|| {
         r"<{word}>|\$?\{{{word}\}}|%{word}%|\[{word}\]|\$(?i:env:)?{word}\b|\$\(whoami\)"
     ))
 });
-/// Whatever stands for anything else. A GUID in braces is a real name.
+/// Whatever stands for anything else, as reports, shells and regular expressions write it.
 static PLACEHOLDER: LazyLock<Regex> = LazyLock::new(|| {
-    regex(
-        r"<[\w][^<>/\\]*>|\$\{\w+\}|\$\([\w -]+\)|%[A-Za-z_]{3}\w*%|\{[A-Za-z_ ]+\}|\{[\w.-]*(,[\w.-]*)+\}|(?i:\[(random|redacted)[^\]]*\])",
-    )
+    let word = r"(?i:random|redacted|\b(?:rand|digits?|letters?|chars?|characters?|numbers?|hex|(?:file|host)?name|[gu]uid|pid)\b)";
+    let forms = [
+        r"<[^<>/\\]+>|«[^»]+»",
+        r"\$?\{[^{}/\\]*\}|\$\([^()]+\)|\$(?i:env):\w+",
+        r"%[A-Za-z_]{3}\w*%|%[0-9]*l?[sdux]\b",
+        &format!(r"\[[^\]/]*{word}[^\]/]*\]|\([^)/]*{word}[^)/]*\)"),
+        r"\[[^\]/]+\]\+|\\[dw]\+|\([\w.-]*(?:\|[\w.-]*)+\)|X{6,}|…",
+    ];
+    regex(&forms.join("|"))
 });
-/// On Windows these are real names, such as `$RECYCLE.BIN`.
-static SHELL_VARIABLE: LazyLock<Regex> = LazyLock::new(|| regex(r"(?:^|[/._-])(\$[A-Z][A-Z_]+)\b"));
+/// It is a real name.
+static GUID: LazyLock<Regex> =
+    LazyLock::new(|| regex(r"^\{[[:xdigit:]]{4,}(?:-[[:xdigit:]]{4,})+\}$"));
+/// A capital after a small letter starts a Java class's name.
+static SHELL_VARIABLE: LazyLock<Regex> =
+    LazyLock::new(|| regex(r"\B\$[\w$]+|\$(?:[a-z_$]\w*|[A-Z_]{2,}\b)"));
+/// Most are real names there, such as `$RECYCLE.BIN`.
+static POWERSHELL_VARIABLE: LazyLock<Regex> = LazyLock::new(|| regex(r"\$[a-z_]+\b"));
+const REAL_ON_WINDOWS: [&str; 2] = ["$recycle", "$windows"];
 
 static STARS: LazyLock<Regex> = LazyLock::new(|| regex(r"\*+"));
 
@@ -95,8 +108,15 @@ pub fn meanings(written: &str, accounts: &[Account]) -> Result<Vec<Sought>> {
     let mut paths = with_start_filled_in(tidy, accounts);
     paths.iter_mut().for_each(|path| *path = USER.replace_all(path, "*").into());
     for path in &paths {
-        let variable = SHELL_VARIABLE.captures(path).filter(|_| !has_drive(path));
-        if let Some(found) = PLACEHOLDER.find(path).or_else(|| variable?.get(1)) {
+        let variable = match has_drive(path) {
+            true => POWERSHELL_VARIABLE.find_iter(path).find(|it| {
+                !REAL_ON_WINDOWS.contains(&it.as_str()) && !path[..it.start()].ends_with('~')
+            }),
+            false => SHELL_VARIABLE.find(path),
+        };
+        if let Some(found) =
+            PLACEHOLDER.find_iter(path).find(|it| !GUID.is_match(it.as_str())).or(variable)
+        {
             let found = start_of(found.as_str());
             bail!(
                 "{shown:?} has the placeholder {found}, and a host cannot know what it stands for: \
@@ -259,6 +279,16 @@ mod tests {
             ("/opt/$APP_NAME/x", "placeholder $APP_NAME"),
             ("/tmp/x.{sh,py}", "placeholder {sh,py}"),
             (r"%ONEDRIVE%\x", "placeholder %ONEDRIVE%"),
+            ("/usr/bin/[a-z]{10}", "placeholder {10}"),
+            ("/usr/bin/[a-z]+", "placeholder [a-z]+"),
+            ("/etc/init.d/{random-name}", "placeholder {random-name}"),
+            ("/tmp/[8 random letters].so", "placeholder [8 random letters]"),
+            ("/tmp/.$name/run", "placeholder $name"),
+            ("/tmp/sh$$", "placeholder $$"),
+            ("/tmp/%s.lock", "placeholder %s"),
+            ("/tmp/a.(sh|py)", "placeholder (sh|py)"),
+            ("/tmp/k.XXXXXX", "placeholder XXXXXX"),
+            (r"C:\Users\Public\$name.exe", "placeholder $name"),
             ("/tmp/a\n/tmp/b", "line end"),
             (r"C:\", "full path"),
             ("C:x", "full path"),

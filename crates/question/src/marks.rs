@@ -10,6 +10,23 @@ use crate::version::{Product, Rules, Scheme};
 
 /// What Linux keeps of a process's name.
 pub const KEPT_NAME_BYTES: usize = 15;
+/// A fact or a member holds domains if its name has one of these words.
+const DOMAIN_WORDS: [&str; 11] = [
+    "domain",
+    "domains",
+    "fqdn",
+    "fqdns",
+    "host",
+    "hosts",
+    "hostname",
+    "hostnames",
+    "dns",
+    "sni",
+    "rrname",
+];
+/// The agent's long facts, which have none.
+const WITHOUT_DOMAINS: [&str; 6] =
+    ["processes", "sockets", "connections", "packages", "newer_packages", "other_packages"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mark {
@@ -48,6 +65,7 @@ pub fn mark(packed: &mut [u8]) {
     let product = Product::of_kernel(text(facts, "kernel_upstream").unwrap_or_default());
     edits.mark(member(facts, "kernel"), Mark::Version(Rules { scheme: Scheme::Kernel, product }));
     edits.mark(member(facts, "kernel_upstream"), Mark::Version(Rules::of(Scheme::Plain)));
+    mark_domains(facts, false, &mut edits);
     mark_packages(facts, is_windows, &mut edits);
     mark_processes(member(facts, "processes"), is_windows, &mut edits);
     mark_processes(member(facts, "sockets"), is_windows, &mut edits);
@@ -78,6 +96,28 @@ pub fn mark_seen(packed: &mut [u8]) {
         edits.mark(member(domain, "name"), Mark::AnyCase);
     }
     edits.apply(packed);
+}
+
+/// `Bad.zip` could be a file's name, so only the name of its fact shows that case does not matter.
+fn mark_domains(value: Value<'_>, is_named: bool, edits: &mut Edits) {
+    let Value::Map(Map::Packed(map)) = value else {
+        edits.mark(is_named.then_some(value), Mark::AnyCase);
+        return items(Some(value)).for_each(|it| mark_domains(it, is_named, edits));
+    };
+    for (key, value) in (0..map.len()).map(|index| map.entry(index)) {
+        // A host's own label is compared as it was enrolled.
+        let is_label = key == b"host" && map.get(b"store").is_some();
+        if !is_label && !WITHOUT_DOMAINS.iter().any(|it| it.as_bytes() == key) {
+            let mut words = key.chunk_by(|a, b| {
+                a.is_ascii_alphabetic() && b.is_ascii_lowercase()
+                    || a.is_ascii_uppercase() && b.is_ascii_uppercase()
+            });
+            let names_one = words
+                .any(|word| DOMAIN_WORDS.iter().any(|it| word.eq_ignore_ascii_case(it.as_bytes())));
+            let is_plain = [&b"name"[..], b"names", b"query", b"queries"].contains(&key);
+            mark_domains(value, names_one || is_named && is_plain, edits);
+        }
+    }
 }
 
 fn mark_processes(list: Option<Value<'_>>, is_windows: bool, edits: &mut Edits) {

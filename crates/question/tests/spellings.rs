@@ -307,3 +307,24 @@ fn what_is_no_address_is_not_looked_for_among_addresses() {
         Question::compile("listeners.all(l, l.address != '') && shop.address == 'Main St'").is_ok()
     );
 }
+
+#[test]
+fn a_domain_that_ends_like_a_file_has_no_case_in_a_fact_of_domains() {
+    let name = "bad-update.zip";
+    let host = host(json!({
+        "domains": [name], "files": [name], "dns": [{"query": name, "program": name}],
+        "proxy": {"remoteHost": name}, "peer": "bad-update.dev",
+    }));
+    check(
+        &host,
+        &[
+            ("'Bad-Update.zip' in domains", true),
+            ("domains.exists(d, d in ['a', 'Bad-Update.ZIP'] && d.endsWith('.Zip'))", true),
+            ("dns.exists(d, d.query == 'Bad-Update.zip')", true),
+            ("proxy.remoteHost == 'Bad-Update.zip'", true),
+            ("peer == 'Bad-Update.dev'", true),
+            ("'Bad-Update.zip' in files", false),
+            ("dns.exists(d, d.program == 'Bad-Update.zip')", false),
+        ],
+    );
+}

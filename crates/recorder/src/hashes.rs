@@ -2,79 +2,161 @@
 //!
 //! A file is hashed once, on a thread of its own, since it may be large or on a disk that hangs.
 //! Meanwhile its runs are in the log without a hash, so a question about hashes fails for that long.
+//! If the file may have changed between a run and the reading, the run is in the log both with and
+//! without the hash. It then matches that hash, and fails a question about any other.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read};
-use std::os::fd::AsRawFd;
+use std::io;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
-use std::sync::mpsc::{self, Receiver, Sender};
-use std::thread;
+use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use nix::libc::O_PATH;
-use sha2::{Digest, Sha256};
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use tallyproof_facts::hasher::{Hasher, Reader};
 use tallyproof_history::{Log, Tally};
+use tallyproof_indicators::stamps::{Stamp, Writes};
 
 use crate::program::{FileVersion, Program, Run};
 
-const MAX_FILE_BYTES: u64 = 2 << 30;
 const MAX_KNOWN: usize = 14_000;
 /// Each holds a file open.
 const MAX_WAITING_FILES: usize = 512;
 const MAX_WAITING_BYTES: usize = 4 << 20;
 
 pub struct Hashes {
-    known: HashMap<FileVersion, [u8; 32]>,
-    waiting: HashMap<FileVersion, HashMap<Program, Tally>>,
+    known: HashMap<FileVersion, Reading>,
+    waiting: HashMap<FileVersion, Waiting>,
     waiting_bytes: usize,
-    jobs: Sender<Job>,
-    results: Receiver<(FileVersion, Option<[u8; 32]>)>,
+    hasher: Hasher<FileVersion, Hashed>,
+    mounts: Mounts,
+}
+
+#[derive(Clone, Copy)]
+struct Reading {
+    sha256: [u8; 32],
+    holds: Holds,
+}
+
+/// For how long a reading is true of a file with its version.
+#[derive(Clone, Copy)]
+enum Holds {
+    Always,
+    /// The file is an image's. `mounts` is their count of changes, if the recorder's own have the image.
+    WhileMounted {
+        mounting: u64,
+        mounts: Option<u32>,
+    },
+    /// Writes to the file may not show, and none is possible while it runs.
+    UntilNextStart,
+}
+
+struct Hashed {
+    reading: Reading,
+    stamp: Stamp,
+    /// Whether it is certainly what the job's own process ran.
+    is_certain: bool,
+}
+
+struct Waiting {
+    /// Of the process that the job was made for.
+    exe: PathBuf,
+    has_started_again: bool,
+    runs: HashMap<Program, Tally>,
 }
 
 struct Job {
     version: FileVersion,
+    exe: PathBuf,
     /// The process's own program, unless it had already ended.
     held: Option<File>,
-    path: Option<String>,
+    path: Option<PathBuf>,
+    earlier: Option<Reading>,
+    mounts: u32,
+}
+
+/// The recorder's own table of mounts.
+struct Mounts {
+    table: File,
+    changes: u32,
 }
 
 impl Hashes {
     pub fn start() -> io::Result<Self> {
-        let ((jobs, to_do), (done, results)) = (mpsc::channel::<Job>(), mpsc::channel());
-        let work = move || to_do.iter().try_for_each(|job| done.send((job.version, job.hash())));
-        thread::Builder::new().name("hashes".into()).spawn(work)?;
-        Ok(Self { known: HashMap::new(), waiting: HashMap::new(), waiting_bytes: 0, jobs, results })
+        Ok(Self {
+            known: HashMap::new(),
+            waiting: HashMap::new(),
+            waiting_bytes: 0,
+            hasher: Hasher::new(MAX_WAITING_FILES, 1),
+            mounts: Mounts { table: File::open("/proc/self/mountinfo")?, changes: 0 },
+        })
     }
 
-    pub fn record(&mut self, Run { program, pid, file, seen }: Run, log: &mut Log) {
-        let known = file.and_then(|it| self.known.get(&it)).copied();
+    pub fn record(&mut self, run: Run, log: &mut Log) {
+        let earlier = run.file.and_then(|it| self.known.get(&it)).copied();
+        let known = earlier.filter(|it| self.holds_for(it.holds, &run)).map(|it| it.sha256);
+        let Run { program, pid, file, seen } = run;
         log.add(&program.sighting(known), seen);
-        let has_room =
-            self.waiting.len() < MAX_WAITING_FILES && self.waiting_bytes < MAX_WAITING_BYTES;
-        let Some(version) = file.filter(|_| known.is_none() && has_room) else { return };
-        let runs = self.waiting.entry(version).or_insert_with(|| {
-            let held = hold(&format!("/proc/{pid}/exe"));
-            _ = self.jobs.send(Job { version, held, path: program.path.clone() });
-            HashMap::new()
-        });
-        runs.entry(program).and_modify(|it| it.add(seen)).or_insert_with_key(|program| {
+        let Some(version) = file.filter(|_| known.is_none()) else { return };
+        self.known.remove(&version);
+        if self.waiting.len() >= MAX_WAITING_FILES || self.waiting_bytes >= MAX_WAITING_BYTES {
+            return;
+        }
+        let waiting = match self.waiting.entry(version) {
+            Entry::Occupied(mut waiting) => {
+                waiting.get_mut().has_started_again |= seen.starts > 0;
+                waiting.into_mut()
+            }
+            Entry::Vacant(room) => {
+                let (exe, path) = (exe_of(pid), program.path.as_ref().map(Into::into));
+                let (held, mounts) = (hold(&exe), self.mounts.changes());
+                let job = Job { version, exe: exe.clone(), held, path, earlier, mounts };
+                self.hasher.add(version, version.device, move |reader| job.hash(reader));
+                room.insert(Waiting { exe, has_started_again: false, runs: HashMap::new() })
+            }
+        };
+        waiting.runs.entry(program).and_modify(|it| it.add(seen)).or_insert_with_key(|program| {
             self.waiting_bytes += weight(program);
             seen
         });
     }
 
+    fn holds_for(&mut self, holds: Holds, run: &Run) -> bool {
+        match holds {
+            Holds::Always => true,
+            Holds::WhileMounted { mounting, mounts } => {
+                mounts == Some(self.mounts.changes())
+                    || Stamp::at(&exe_of(run.pid)).is_ok_and(|it| it.mounting == Some(mounting))
+            }
+            Holds::UntilNextStart => run.seen.starts == 0,
+        }
+    }
+
     /// Puts the hashes that are ready in the log.
     pub fn collect(&mut self, log: &mut Log) {
-        for (version, sha256) in self.results.try_iter() {
-            let runs = self.waiting.remove(&version).unwrap_or_default();
+        while let Some((version, hashed)) = self.hasher.next(Instant::now()) {
+            let Some(Waiting { exe, has_started_again, runs }) = self.waiting.remove(&version)
+            else {
+                continue;
+            };
             self.waiting_bytes -= runs.keys().map(weight).sum::<usize>();
-            let Some(sha256) = sha256 else { continue };
+            let Some(Hashed { reading, stamp, is_certain }) = hashed else { continue };
+            let may_have_changed =
+                has_started_again && matches!(reading.holds, Holds::UntilNextStart);
+            let is_certain = is_certain && (!may_have_changed || stamp.is_run_by(&exe));
             if self.known.len() == MAX_KNOWN {
                 self.known.clear();
             }
-            self.known.insert(version, sha256);
+            self.known.extend(is_certain.then_some((version, reading)));
             for (program, seen) in runs {
-                log.refine(&program.sighting(None), &program.sighting(Some(sha256)), seen);
+                let with_hash = program.sighting(Some(reading.sha256));
+                match is_certain {
+                    true => log.refine(&program.sighting(None), &with_hash, seen),
+                    false => log.add(&with_hash, seen),
+                }
             }
         }
     }
@@ -84,40 +166,68 @@ impl Hashes {
     }
 }
 
+impl Mounts {
+    /// A count that rises whenever anything has been mounted or unmounted.
+    fn changes(&mut self) -> u32 {
+        let table = PollFd::new(self.table.as_fd(), PollFlags::POLLPRI);
+        let has_changed = poll(&mut [table], PollTimeout::ZERO) != Ok(0);
+        self.changes = self.changes.wrapping_add(has_changed.into());
+        self.changes
+    }
+}
+
 impl Job {
-    /// `None` unless what was read is certain to be what ran.
-    fn hash(&self) -> Option<[u8; 32]> {
-        let by_path = || self.hash_if_same(&hold(self.path.as_ref()?)?);
-        self.held.as_ref().and_then(|it| self.hash_if_same(it)).or_else(by_path)
+    fn hash(&self, reader: &Reader) -> Option<Hashed> {
+        let by_path = || self.hash_if_same(&hold(self.path.as_ref()?)?, reader);
+        self.held.as_ref().and_then(|it| self.hash_if_same(it, reader)).or_else(by_path)
     }
 
-    fn hash_if_same(&self, held: &File) -> Option<[u8; 32]> {
-        (self.version.size <= MAX_FILE_BYTES && self.is_same(held)).then_some(())?;
+    fn hash_if_same(&self, held: &File, reader: &Reader) -> Option<Hashed> {
+        let mounting = self.stamp_if_alike(held)?.mounting;
         let file = File::open(format!("/proc/self/fd/{}", held.as_raw_fd())).ok()?;
-        let mut reader = BufReader::with_capacity(64 << 10, file.take(self.version.size));
-        let mut hasher = Sha256::new();
-        while let chunk @ [_, ..] = reader.fill_buf().ok()? {
-            hasher.update(chunk);
-            let length = chunk.len();
-            reader.consume(length);
-        }
-        self.is_same(held).then(|| hasher.finalize().into())
+        let sha256 = match self.earlier {
+            Some(Reading { sha256, holds: Holds::WhileMounted { mounting: same, .. } })
+                if mounting == Some(same) =>
+            {
+                sha256
+            }
+            _ => reader.sha256(&file).ok()?,
+        };
+        let stamp = self.stamp_if_alike(held)?;
+        let (is_running, may_hide) =
+            (stamp.is_run_by(&self.exe), Writes::to(&file) == Writes::MayHide);
+        let holds = match mounting {
+            _ if may_hide => Holds::UntilNextStart,
+            Some(mounting) => {
+                let at_path = self.path.as_ref().and_then(|it| Stamp::at(it).ok());
+                let is_ours = at_path.is_some_and(|it| it.device == stamp.device);
+                Holds::WhileMounted { mounting, mounts: is_ours.then_some(self.mounts) }
+            }
+            None => Holds::Always,
+        };
+        let is_certain = is_running || !may_hide && stamp.changed == self.version.changed;
+        Some(Hashed { reading: Reading { sha256, holds }, stamp, is_certain })
     }
 
-    fn is_same(&self, held: &File) -> bool {
-        let Ok(file) = held.metadata() else { return false };
+    /// `None` if it is another file, or has plainly been written.
+    fn stamp_if_alike(&self, held: &File) -> Option<Stamp> {
+        let (file, stamp) = (held.metadata().ok()?, Stamp::of(held).ok()?);
         // Btrfs and overlays tell programs of another device than the one that the kernel has.
-        let mut found = FileVersion { device: self.version.device, ..(&file).into() };
+        let mut found = FileVersion { device: self.version.device, ..stamp.into() };
         // Deleting a file counts as a change, and many a dropper deletes itself.
         if file.nlink() == 0 && (file.mtime(), file.mtime_nsec()) <= self.version.changed {
             found.changed = self.version.changed;
         }
-        file.is_file() && found == self.version
+        (file.is_file() && found == self.version).then_some(stamp)
     }
 }
 
+fn exe_of(pid: u32) -> PathBuf {
+    format!("/proc/{pid}/exe").into()
+}
+
 /// Refers to a file without opening it, which could block, or set off a device.
-fn hold(path: &str) -> Option<File> {
+fn hold(path: &Path) -> Option<File> {
     File::options().read(true).custom_flags(O_PATH).open(path).ok()
 }
 

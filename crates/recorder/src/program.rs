@@ -1,9 +1,7 @@
 //! One run of a program, as an event or `/proc` tells of it.
 
-use std::fs::Metadata;
-use std::os::unix::fs::MetadataExt;
-
 use tallyproof_history::{Process, Sighting, Tally};
+use tallyproof_indicators::stamps::Stamp;
 
 /// As in `probes.c`. A longer command is left out, since a part of it would look like the whole.
 pub const MAX_COMMAND_BYTES: usize = 16 << 10;
@@ -25,7 +23,7 @@ pub struct Program {
     pub command: Option<String>,
 }
 
-/// Differs whenever a file's contents do.
+/// As much of a file's [`Stamp`] as the kernel's events give.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct FileVersion {
     pub device: u64,
@@ -53,9 +51,8 @@ pub fn command(arguments: &[u8]) -> String {
     String::from_utf8_lossy(arguments).trim_end_matches('\0').replace('\0', " ")
 }
 
-impl From<&Metadata> for FileVersion {
-    fn from(file: &Metadata) -> Self {
-        let changed = (file.ctime(), file.ctime_nsec());
-        Self { device: file.dev(), inode: file.ino(), size: file.size(), changed }
+impl From<Stamp> for FileVersion {
+    fn from(Stamp { device, inode, size, changed, .. }: Stamp) -> Self {
+        Self { device, inode, size, changed }
     }
 }

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use nix::libc::ESRCH;
 use tallyproof_facts::ProcessName;
 use tallyproof_history::{Moment, Tally};
+use tallyproof_indicators::stamps::Stamp;
 
 use crate::cgroup::Cgroup;
 use crate::program::{self, MAX_COMMAND_BYTES, Program, Run};
@@ -66,7 +67,7 @@ fn read(pid: u32, since_boot_ms: i64) -> io::Result<Option<Run>> {
         task = thread;
     }
     let link = fs::read_link(task.join("exe")).ok();
-    let file = fs::metadata(task.join("exe")).ok().map(|it| (&it).into());
+    let file = Stamp::at(&task.join("exe")).ok().map(Into::into);
     let mut arguments = Vec::new();
     let limit = MAX_COMMAND_BYTES as u64 + 1;
     File::open(task.join("cmdline"))?.take(limit).read_to_end(&mut arguments)?;

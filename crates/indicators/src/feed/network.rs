@@ -8,11 +8,11 @@ use std::sync::LazyLock;
 
 use regex::Regex;
 use tallyproof_question::list::{ListKind, host_in};
-use tallyproof_question::spelling::{Addresses, refang};
+use tallyproof_question::spelling::{Addresses, has_real_ending, refang};
 use url::Url;
 
 use super::labels::Place;
-use super::signs::{has_real_ending, signs_in, tidy};
+use super::signs::{signs_in, tidy};
 use super::{Entry, Kind, ranges, regex, sites};
 
 /// With no label, `198.51.100.9/8` is likelier to be a link than a prefix wider than this.

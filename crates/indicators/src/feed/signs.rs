@@ -6,15 +6,13 @@ use std::sync::LazyLock;
 
 use regex::Regex;
 use tallyproof_question::list::ListKind;
-use tallyproof_question::spelling::{Addresses, refang};
+use tallyproof_question::spelling::{Addresses, has_real_ending, refang};
 
 use super::regex;
 use super::text::without_invisibles;
 
 /// A dot in a text that is [`tidy`].
 pub const DOT: &str = r"(?:\[\.\]|\.)";
-/// Endings that are in use, though the root zone lacks them.
-const OTHER_ENDINGS: &str = "onion i2p bit test example invalid local internal lan corp";
 /// Real endings that files have too.
 const FILE_ENDINGS: &str = "app cab md mov pl ps py rs sh so zip";
 
@@ -106,13 +104,6 @@ pub fn signs_in(text: &str) -> Vec<Sign<'_>> {
     }
     signs.sort_by_key(|it| it.before.len());
     signs
-}
-
-/// `domain` must be in its usual spelling.
-pub fn has_real_ending(domain: &str) -> bool {
-    domain.rsplit_once('.').is_some_and(|(_, ending)| {
-        tld::exist(ending) || OTHER_ENDINGS.split(' ').any(|it| it == ending)
-    })
 }
 
 fn is_domain(written: &str) -> bool {

@@ -17,10 +17,11 @@ use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::scanner::mounts::Mount;
+use crate::scanner::mounts::{Kind, Mount};
 use crate::scanner::moves::{Change, Place};
 use crate::scanner::times::{FileSystem, Stamp};
 use crate::scanner::walk::{FileId, Listed};
+use crate::stamps::{self, DISK_FILE_SYSTEMS, READ_ONLY_FILE_SYSTEMS, Writes};
 
 pub const NAMES_HAVE_CASE: bool = true;
 pub const EVERY_LOCAL_DISK: &str = "on every local disk";
@@ -31,17 +32,11 @@ const LOWEST_PRIORITY: i32 = 19;
 const MAX_LINKS: u32 = 40;
 /// proc, sysfs and both versions of cgroup, as statfs(2) numbers them.
 const KERNEL_FILE_SYSTEMS: [u32; 4] = [0x9fa0, 0x6265_6572, 0x0027_e0eb, 0x6367_7270];
-/// ext4, XFS, Btrfs and F2FS. Once a page is on the disk, the next write to it changes the ctime,
-/// even through a memory map. Nobody can set a ctime back.
-const DISK_FILE_SYSTEMS: [u32; 4] = [0xef53, 0x5846_5342, 0x9123_683e, 0xf2f5_2010];
-/// SquashFS and EROFS.
-const READ_ONLY_FILE_SYSTEMS: [u32; 2] = [0x7371_7368, 0xe0f5_e1e2];
-/// ZFS and bcachefs, which show writes as those do, and list directories in their own ways.
-const OTHER_DISK_FILE_SYSTEMS: [u32; 2] = [0x2fc1_2fc1, 0xca45_1a4e];
-/// Those that hold a host's own files, though they need no block device. An overlay is not among
-/// them, since its layers are directories on those that do.
+/// Those that hold a host's own files, though they need no block device.
 const LOCAL_WITHOUT_DEVICE: [&str; 8] =
     ["tmpfs", "devtmpfs", "ramfs", "rootfs", "zfs", "ubifs", "jffs2", "ecryptfs"];
+/// Those that the kernel makes up. Any other that is not local may be a share.
+const MADE_UP: &str = "proc sysfs cgroup cgroup2 devpts mqueue bpf debugfs tracefs securityfs nsfs";
 const TMPFS: u32 = 0x0102_1994;
 /// overlayfs, ZFS, bcachefs, ramfs, FAT, exFAT and NTFS. Any other may be shared with other hosts.
 const OTHER_LOCAL_FILE_SYSTEMS: [u32; 7] =
@@ -301,6 +296,11 @@ pub fn is_mount_point(path: &Path) -> bool {
 
 /// Oldest first.
 pub fn mounts() -> io::Result<Vec<Mount>> {
+    mounts_of("/proc/self".as_ref())
+}
+
+/// As the process with this directory sees them.
+pub fn mounts_of(process: &Path) -> io::Result<Vec<Mount>> {
     // The kernel lists those that need a block device with an empty first column.
     let kinds = fs::read_to_string("/proc/filesystems")?;
     let local = kinds.lines().filter_map(|it| it.strip_prefix('\t')).chain(LOCAL_WITHOUT_DEVICE);
@@ -310,10 +310,25 @@ pub fn mounts() -> io::Result<Vec<Mount>> {
         let (major, minor) = str::from_utf8(fields.nth(2)?).ok()?.split_once(':')?;
         let device = rustix::fs::makedev(major.parse().ok()?, minor.parse().ok()?);
         let (top, path) = (unescaped(fields.next()?)?, unescaped(fields.next()?)?);
-        let kind = fields.skip_while(|it| *it != b"-").nth(1)?;
-        Some(Mount { path, is_local: local.contains(&kind), source: Some((device, top)) })
+        let mut fields = fields.skip_while(|it| *it != b"-");
+        let kind = match fields.nth(1)? {
+            name if local.contains(&name) => Kind::Local,
+            b"overlay" => Kind::Overlay(layers_in(fields.nth(1)?)),
+            name if MADE_UP.split(' ').any(|it| it.as_bytes() == name) => Kind::MadeUp,
+            _ => Kind::Share,
+        };
+        Some(Mount { path, kind, source: Some((device, top)) })
     };
-    Ok(fs::read("/proc/self/mountinfo")?.split(|it| *it == b'\n').filter_map(mount).collect())
+    Ok(fs::read(process.join("mountinfo"))?.split(|it| *it == b'\n').filter_map(mount).collect())
+}
+
+fn layers_in(options: &[u8]) -> Vec<PathBuf> {
+    let names = ["lowerdir=", "lowerdir+=", "datadir+=", "upperdir="];
+    let options = options.split(|it| *it == b',');
+    let lists =
+        options.filter_map(|it| names.iter().find_map(|name| it.strip_prefix(name.as_bytes())));
+    let layers = lists.flat_map(|it| it.split(|it| *it == b':'));
+    layers.filter(|it| !it.is_empty()).filter_map(unescaped).collect()
 }
 
 /// A path in `mountinfo`, which has octal numbers for spaces and the like.
@@ -361,17 +376,34 @@ pub fn is_masked(path: &Path, directory: &Metadata) -> bool {
 
 /// Call it before reading the file. If true, every later write changes its [`version`].
 pub fn watch_for_writes(file: &File, metadata: &Metadata, now_s: i64) -> bool {
-    let kind = file_system(file);
-    let is_on_disk = || metadata.ctime() < now_s - WRITTEN_BACK_S || file.sync_data().is_ok();
-    let is_disk = DISK_FILE_SYSTEMS.contains(&kind) || OTHER_DISK_FILE_SYSTEMS.contains(&kind);
-    READ_ONLY_FILE_SYSTEMS.contains(&kind) || (is_disk && is_on_disk())
+    match Writes::to(file) {
+        Writes::Impossible => true,
+        Writes::Show => metadata.ctime() < now_s - WRITTEN_BACK_S || file.sync_data().is_ok(),
+        Writes::ShowOnceClosed | Writes::MayHide => false,
+    }
 }
 
 pub fn changed_at_s(file: &Metadata) -> i64 {
     file.ctime()
 }
 
-/// Differs between files, and after any ordinary write.
-pub fn version(_path: &Path, file: &Metadata) -> [u64; 5] {
-    [file.dev(), file.ino(), file.len(), file.ctime() as u64, file.ctime_nsec() as u64]
+/// A file's [`stamps::Stamp`], as numbers.
+pub fn version(path: &Path, file: &Metadata) -> [u64; 5] {
+    // The mounting takes the place of nanoseconds, so other files' saved stamps stay good.
+    let last = match file.ctime_nsec() {
+        0 if file.is_file() => stamps::Stamp::at(path).ok().and_then(|it| it.mounting).unwrap_or(0),
+        nanoseconds => nanoseconds as u64,
+    };
+    [file.dev(), file.ino(), file.len(), file.ctime() as u64, last]
+}
+
+/// It does not wait for the file's own file system.
+pub fn device_at(path: &Path) -> Option<u64> {
+    stamps::Stamp::at(path).ok().map(|it| it.device)
+}
+
+/// Returns once the file system that has `path` has answered, whatever is cached of it.
+pub fn touch(path: &Path) {
+    statfs(path).ok();
+    statx(CWD, path, AtFlags::STATX_FORCE_SYNC, StatxFlags::BASIC_STATS).ok();
 }

@@ -16,7 +16,7 @@ use notify::{Event, EventKind, RecommendedWatcher, RecursiveMode, Watcher};
 use winsafe::{HPROCESS, co};
 
 use super::cover::Cover;
-use crate::scanner::mounts::Mount;
+use crate::scanner::mounts::{Kind, Mount};
 use crate::scanner::moves::{Change, Place};
 use crate::scanner::times::{FileSystem, Stamp, TICK};
 use crate::scanner::walk::{FileId, Listed};
@@ -95,16 +95,12 @@ pub fn on_host(_root: &Path, located: &Path) -> PathBuf {
     located.into()
 }
 
-pub fn resolve(_root: &Path, located: &Path) -> io::Result<PathBuf> {
-    canonical(located)
-}
-
 pub fn resolve_until(
-    root: &Path,
+    _root: &Path,
     located: &Path,
-    _: impl Fn(&Path) -> bool,
+    _is_left_alone: impl Fn(&Path) -> bool,
 ) -> io::Result<PathBuf> {
-    resolve(root, located)
+    canonical(located)
 }
 
 /// Metadata names no owner here, and any user can make a junction.
@@ -260,10 +256,25 @@ pub fn mounts() -> io::Result<Vec<Mount>> {
         co::DRIVE::REMOVABLE | co::DRIVE::CDROM => fs::metadata(drive).is_ok(),
         _ => false,
     };
-    Ok(drives
-        .iter()
-        .map(|it| Mount { path: it.into(), is_local: is_local(it), ..Mount::default() })
-        .collect())
+    let mount = |drive: &String| {
+        let kind = if is_local(drive) { Kind::Local } else { Kind::Share };
+        Mount { path: drive.into(), kind, source: None }
+    };
+    Ok(drives.iter().map(mount).collect())
+}
+
+/// Every process has the same.
+pub fn mounts_of(_process: &Path) -> io::Result<Vec<Mount>> {
+    mounts()
+}
+
+/// Windows gives up on a dead server by itself, so no device is probed.
+pub fn device_at(_path: &Path) -> Option<u64> {
+    None
+}
+
+pub fn touch(path: &Path) {
+    fs::metadata(path).ok();
 }
 
 /// The paths of the alternate data streams of a file or a directory.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 
 use super::cleared::{Cleared, is_settled};
-use super::programs::{self, Wanted};
+use super::programs::{self, Reach, Wanted};
 use super::rules::{Matches, Rules};
 use super::search::{Progress, Search};
 use super::walk::{Entry, Visitor, walk};
@@ -34,7 +34,7 @@ pub fn search(scan: &Scan, mut progress: Progress) -> Result<Scanned> {
     let absent = walk(&paths, limits.max_file_bytes, &mut search);
     search.progress.note_absent(&paths, &absent);
     if limits.running_programs {
-        programs::visit(scope, Wanted::ForRules(&paths), &mut search);
+        programs::visit(scope, Wanted::ForRules(&paths), Reach::Everywhere, &mut search);
     }
     let age_s = search.read_aged_files();
     search.cleared.save(scan.cleared(), !search.progress.has_stopped);
@@ -44,6 +44,10 @@ pub fn search(scan: &Scan, mut progress: Progress) -> Result<Scanned> {
 impl Visitor for RuleSearch<'_> {
     fn excludes(&self, path: &Path) -> bool {
         self.progress.scope.excludes(path)
+    }
+
+    fn hangs(&self, path: &Path) -> bool {
+        self.progress.scope.hangs(path)
     }
 
     fn visit(&mut self, file: &Entry) -> io::Result<()> {

@@ -19,16 +19,18 @@ pub struct Exclusions(Vec<Pattern>);
 /// gives a directory another name.
 struct Tracer<'a> {
     root: &'a Path,
-    mounts: Mounts,
+    mounts: &'a Mounts,
     patterns: BTreeSet<PathBuf>,
 }
 
 impl Exclusions {
-    pub fn new(root: &Path, written: &[String], accounts: &[Account]) -> Result<Self> {
-        if written.is_empty() {
-            return Ok(Self(Vec::new()));
-        }
-        let mut tracer = Tracer { root, mounts: Mounts::under(root)?, patterns: BTreeSet::new() };
+    pub fn new(
+        root: &Path,
+        mounts: &Mounts,
+        written: &[String],
+        accounts: &[Account],
+    ) -> Result<Self> {
+        let mut tracer = Tracer { root, mounts, patterns: BTreeSet::new() };
         for pattern in written.iter().flat_map(|it| with_start_filled_in(it, accounts)) {
             let pattern = tidy(&pattern);
             match pattern.ancestors().last().filter(|it| it.has_root()) {
@@ -86,7 +88,7 @@ impl Tracer<'_> {
             self.add(&other, rest);
         }
         // A share may be excluded because it hangs.
-        if name == ANY_DEPTH || self.mounts.is_foreign(place) {
+        if name == ANY_DEPTH || self.mounts.is_shared(place) {
             return;
         }
         let (rest, is_plain) = (names.as_path(), Pattern::escape(name) == name);
@@ -97,7 +99,7 @@ impl Tracer<'_> {
             false => matching(place, name),
         };
         for path in paths {
-            match (!self.mounts.is_foreign(&path)).then(|| path.symlink_metadata()) {
+            match (!self.mounts.is_shared(&path)).then(|| path.symlink_metadata()) {
                 Some(Ok(link)) if link.is_symlink() => {
                     // Or any user could blind the scanner with a link to `/`.
                     if platform::is_admins(&link)

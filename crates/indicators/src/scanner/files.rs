@@ -2,14 +2,15 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 
 use super::exclusions::Exclusions;
-use super::mounts::Mounts;
+use super::hangs::Probes;
+use super::mounts::{Kind, Mounts};
 use crate::paths::Account;
 use crate::{Limits, platform};
 
@@ -25,34 +26,63 @@ pub enum Contents {
 pub struct Scope {
     root: PathBuf,
     pub accounts: Vec<Account>,
+    pub mounts: Mounts,
+    pub probes: Probes,
     exclusions: Exclusions,
     /// The real place of each start of a walk that the config gives another name.
     real_starts: RefCell<BTreeMap<PathBuf, PathBuf>>,
 }
 
 impl Scope {
-    pub fn new(root: &Path, limits: &Limits) -> Result<Self> {
+    pub fn new(root: &Path, limits: &Limits, probes: Probes) -> Result<Self> {
         let root = platform::canonical(root).with_context(|| format!("cannot read {root:?}"))?;
-        let accounts = accounts(&root);
-        let exclusions = Exclusions::new(&root, &limits.exclude, &accounts)?;
-        Ok(Self { root, accounts, exclusions, real_starts: RefCell::default() })
+        let (accounts, mounts) = (accounts(&root), Mounts::under(&root)?);
+        let exclusions = Exclusions::new(&root, &mounts, &limits.exclude, &accounts)?;
+        Ok(Self { root, accounts, mounts, probes, exclusions, real_starts: RefCell::default() })
     }
 
-    pub fn mounts(&self) -> Result<Mounts> {
-        Mounts::under(&self.root)
+    /// Has the exclusions apply under `start` as they do under `real`.
+    pub fn judge_as(&self, start: &Path, real: &Path) {
+        self.real_starts.borrow_mut().insert(start.into(), real.into());
+    }
+
+    /// Whether it is on a share that does not answer. Links in it are not followed.
+    pub fn hangs(&self, located: &Path) -> bool {
+        let share = self.mounts.holding(located).filter(|it| it.kind == Kind::Share);
+        share.is_some_and(|it| {
+            it.device().is_some_and(|device| !self.probes.answers(device, &it.path))
+        })
+    }
+
+    /// The same, wherever its links lead.
+    pub fn leads_to_hang(&self, located: &Path) -> bool {
+        self.resolve(located).is_err_and(|it| it.kind() == ErrorKind::TimedOut)
+    }
+
+    /// Of a link itself, if it is one.
+    pub fn metadata(&self, located: &Path) -> io::Result<Metadata> {
+        if self.hangs(located) {
+            Err(ErrorKind::TimedOut.into())
+        } else {
+            located.symlink_metadata()
+        }
     }
 
     /// Where to start walking, for these paths of the host's config. Then those that cannot be walked,
-    /// since the kernel would follow them out of the host's files.
+    /// since the kernel would follow them out of the host's files, or into a share that hangs.
     pub fn starts(&self, paths: &[PathBuf]) -> (Vec<PathBuf>, Vec<PathBuf>) {
-        paths.iter().flat_map(|path| expand(&self.locate(path))).partition(|path| {
+        let expand = |it: PathBuf| match self.leads_to_hang(&it) {
+            true => vec![it],
+            false => expand(&it),
+        };
+        paths.iter().flat_map(|path| expand(self.locate(path))).partition(|path| {
             if self.excludes(path) {
                 return true;
             }
             let real = self.resolve(path).ok();
             let other = real.clone().filter(|it| it.as_os_str() != path.as_os_str());
-            self.real_starts.borrow_mut().extend(other.map(|it| (path.clone(), it)));
-            real == platform::canonical(path).ok()
+            other.inspect(|it| self.judge_as(path, it));
+            !self.leads_to_hang(path) && real == platform::canonical(path).ok()
         })
     }
 
@@ -63,7 +93,8 @@ impl Scope {
 
     /// Follows links as the host would.
     pub fn resolve(&self, located: &Path) -> io::Result<PathBuf> {
-        platform::resolve(&self.root, located)
+        let real = platform::resolve_until(&self.root, located, |it| self.hangs(it))?;
+        if self.hangs(&real) { Err(ErrorKind::TimedOut.into()) } else { Ok(real) }
     }
 
     /// Whether it lies in what is excluded, by this name or by its real one.

@@ -13,7 +13,7 @@ use sha2::Digest as _;
 use super::cleared::{is_settled, now_s};
 use super::disks::Disks;
 use super::hash_index::{HashIndex, Holds, Prefixes, Record, WholeWalk, stamp};
-use super::programs::{self, Wanted};
+use super::programs::{self, Reach, Wanted};
 use super::search::{Progress, Search};
 use super::walk::{Entry, Visitor, walk};
 use super::{Outcome, Scan, Scanned};
@@ -63,7 +63,12 @@ pub fn search(scan: &Scan, mut progress: Progress) -> Result<Scanned> {
     let (named, disks, programs) = match limits.hash_scope() {
         HashScope::Under(paths) => (progress.locate(paths), Disks::default(), None),
         HashScope::EveryLocalDisk => {
-            (scope.starts(&limits.paths).0, Disks::of(scope)?, Some(Wanted::All))
+            let (named, astray) = scope.starts(&limits.paths);
+            astray
+                .iter()
+                .filter(|it| scope.leads_to_hang(it))
+                .for_each(|it| progress.cannot_read(it));
+            (named, Disks::of(scope, limits.running_programs)?, Some(Wanted::All))
         }
     };
     // The likeliest places come first.
@@ -83,13 +88,16 @@ pub fn search(scan: &Scan, mut progress: Progress) -> Result<Scanned> {
     let programs = programs.unwrap_or(Wanted::ForHashes(&named));
     // Programs come before the walk, which may take all the time, and after it, for any that has
     // deleted its file meanwhile.
-    let visit_programs = |search: &mut HashSearch| {
-        limits.running_programs.then(|| programs::visit(scope, programs, search));
+    let visit_programs = |search: &mut HashSearch, reach| {
+        limits.running_programs.then(|| programs::visit(scope, programs, reach, search));
     };
-    visit_programs(&mut search);
+    visit_programs(&mut search, Reach::OwnDisks);
     let absent = walk(&paths, limits.max_file_bytes, &mut search);
     search.progress.note_absent(&paths, &absent);
-    visit_programs(&mut search);
+    if let Some(lost) = disks.lost_sight_of(scope)? {
+        search.progress.cannot_read(&lost);
+    }
+    visit_programs(&mut search, Reach::Everywhere);
     let age_s = search.read_aged_files();
     let HashSearch { progress: Progress { outcome, has_stopped, .. }, index, .. } = search;
     if !has_stopped {
@@ -122,6 +130,10 @@ impl Visitor for HashSearch<'_> {
         self.progress.scope.excludes(path)
             || self.own_file == Some(path)
             || (self.disks.leaves_out(path) && !self.is_named(path))
+    }
+
+    fn hangs(&self, path: &Path) -> bool {
+        self.progress.scope.hangs(path)
     }
 
     fn visit(&mut self, file: &Entry) -> io::Result<()> {

@@ -15,6 +15,7 @@ mod contents;
 mod disks;
 mod exclusions;
 mod files;
+mod hangs;
 mod hash_index;
 mod hashes;
 mod headers;
@@ -34,7 +35,7 @@ mod unsteady;
 pub(crate) mod walk;
 
 use std::collections::BTreeSet;
-use std::io::{self, Read, Write};
+use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::process::{self, Child, Stdio};
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -47,6 +48,8 @@ use serde::{Deserialize, Serialize};
 
 use self::budget::Budget;
 use self::collector::Collector;
+use self::files::Scope;
+use self::hangs::{Avoided, Probes};
 pub use self::rule_text::decode_rules;
 use self::search::Progress;
 use crate::platform::{self, limit_memory};
@@ -159,8 +162,9 @@ pub struct JobError(pub String);
 /// Call this first in `main`. In a scanner's process it does the job and never returns.
 pub fn run_if_called() {
     if platform::is_called(NAME) {
-        let result = work().map_err(|error| JobError(format!("{error:#}")));
-        let printed = writeln!(io::stdout(), "{}", serde_json::json!(result));
+        let mut stuck_on = Avoided::default();
+        let result = work(&mut stuck_on).map_err(|error| JobError(format!("{error:#}")));
+        let printed = writeln!(io::stdout(), "{}", serde_json::json!((result, stuck_on)));
         process::exit(printed.is_err().into());
     }
 }
@@ -200,39 +204,42 @@ fn run<T: DeserializeOwned>(
     within: Duration,
     is_wanted: &dyn Fn() -> bool,
 ) -> Result<Option<Result<T, JobError>>> {
+    let job = serde_json::to_string(&(job, Avoided::now()?))?;
     let mut command = platform::own_program(NAME).context("cannot find the scanner")?;
     command.stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut child = command.stderr(Stdio::null()).spawn().context("cannot start the scanner")?;
-    let output = exchange(&mut child, job, Instant::now() + within, is_wanted);
-    if !matches!(output, Ok(Some(_))) {
+    let output = exchange(&mut child, &job, Instant::now() + within, is_wanted);
+    let Ok(Some(output)) = output else {
         child.kill().ok();
-        // Reap the child on another thread. It may be stuck in the kernel on a dead file system,
-        // and other jobs must not wait for that.
-        thread::Builder::new().spawn(move || child.wait()).ok();
+        Avoided::everything().until_end_of(child);
         return output.map(|_| None);
-    }
-    let status = child.wait()?;
-    if !status.success() {
-        let complaint = format!("the scanner died ({status}), perhaps at its limit of memory");
+    };
+    let Ok((result, stuck_on)) = serde_json::from_slice::<(_, Avoided)>(&output) else {
+        let complaint =
+            format!("the scanner died ({}), perhaps at its limit of memory", child.wait()?);
         return Ok(Some(Err(JobError(complaint))));
+    };
+    match stuck_on.is_nothing() {
+        true => _ = child.wait()?,
+        false => stuck_on.until_end_of(child),
     }
-    Ok(output?.map(|json| serde_json::from_slice(&json)).transpose()?)
+    Ok(Some(result))
 }
 
 fn exchange(
     child: &mut Child,
-    job: &Job,
+    job: &str,
     deadline: Instant,
     is_wanted: &dyn Fn() -> bool,
 ) -> Result<Option<Vec<u8>>> {
-    let (Some(mut input), Some(mut output)) = (child.stdin.take(), child.stdout.take()) else {
+    let (Some(mut input), Some(output)) = (child.stdin.take(), child.stdout.take()) else {
         bail!("the scanner has no pipes");
     };
-    input.write_all(format!("{}\n", serde_json::to_string(job)?).as_bytes())?;
+    input.write_all(format!("{job}\n").as_bytes())?;
     let (sender, printed) = mpsc::channel();
     thread::Builder::new().name("scanner".into()).spawn(move || {
         let mut bytes = Vec::new();
-        sender.send(output.read_to_end(&mut bytes).map(|_| bytes)).ok();
+        sender.send(BufReader::new(output).read_until(b'\n', &mut bytes).map(|_| bytes)).ok();
     })?;
     while Instant::now() < deadline && is_wanted() {
         match printed.recv_timeout(CHECK_WANTED_EVERY) {
@@ -244,24 +251,33 @@ fn exchange(
     Ok(printed.recv_timeout(GRACE).ok().transpose()?)
 }
 
-fn work() -> Result<serde_json::Value> {
+fn work(stuck_on: &mut Avoided) -> Result<serde_json::Value> {
     let mut line = String::new();
     io::stdin().read_line(&mut line)?;
-    let job = serde_json::from_str(&line)?;
+    let (job, avoided) = serde_json::from_str(&line)?;
     // Scans run at the lowest priority, and go ahead even if that cannot be set. Compiling keeps
     // its priority, because a client is waiting for it.
     if !matches!(job, Job::Compile(_)) {
         platform::lower_priority();
     }
+    let look_for = |mut scan: Scan, collector: &Collector| {
+        limit_memory(scan.limits.max_memory_bytes)?;
+        let budget = Budget::new(scan.limits.cpu_percent)?;
+        let scope = Scope::new(&scan.root, &scan.limits, Probes::avoiding(avoided))?;
+        scan.memory.take_if(|it| it.hash_index.parent().is_some_and(|it| !scope.probes.makes(it)));
+        let scanned = look_for(&scan, &scope, &budget, collector);
+        *stuck_on = scope.probes.unanswered();
+        scanned
+    };
     Ok(match job {
         Job::Compile(source) => {
             limit_memory(COMPILE_MEMORY_BYTES)?;
             rules::Rules::published(&source)?.names().collect()
         }
-        Job::Scan(scan) => serde_json::to_value(look_for(&scan, &Collector::of(1))?)?,
+        Job::Scan(scan) => serde_json::to_value(look_for(scan, &Collector::of(1))?)?,
         Job::List(scan) => {
             let collector = Collector::of(MAX_MATCHES);
-            let Scanned { outcome, age_s } = look_for(&scan, &collector)?;
+            let Scanned { outcome, age_s } = look_for(scan, &collector)?;
             let is_whole = outcome == Outcome::Clean && age_s == 0;
             serde_json::to_value(Listing { matches: collector.into_matches(), is_whole })?
         }
@@ -271,11 +287,8 @@ fn work() -> Result<serde_json::Value> {
 
 /// Searches by name, by rules and by hashes. The outcome is any match, or else the first gap in the
 /// search, or else `Clean`.
-fn look_for(scan: &Scan, collector: &Collector) -> Result<Scanned> {
-    limit_memory(scan.limits.max_memory_bytes)?;
-    let budget = &Budget::new(scan.limits.cpu_percent)?;
-    let scope = files::Scope::new(&scan.root, &scan.limits)?;
-    let mut outcome = names::search(scan, &scope, budget, collector)?;
+fn look_for(scan: &Scan, scope: &Scope, budget: &Budget, collector: &Collector) -> Result<Scanned> {
+    let mut outcome = names::search(scan, scope, budget, collector)?;
     let mut age_s = 0;
     type Search = fn(&Scan, Progress) -> Result<Scanned>;
     let searches: [(bool, Search); 2] = [
@@ -284,7 +297,7 @@ fn look_for(scan: &Scan, collector: &Collector) -> Result<Scanned> {
     ];
     for (is_needed, search) in searches {
         if is_needed && !matches!(outcome, Outcome::Found(_)) {
-            let next = search(scan, Progress::new(&scope, budget, collector))?;
+            let next = search(scan, Progress::new(scope, budget, collector))?;
             (outcome, age_s) = (outcome.then(next.outcome), next.age_s.max(age_s));
         }
     }

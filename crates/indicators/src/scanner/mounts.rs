@@ -1,4 +1,4 @@
-//! The file systems that are mounted on a host. Nothing here touches one that is not its own.
+//! The file systems that are mounted on a host. Nothing here touches a share.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -8,19 +8,37 @@ use anyhow::{Context, Result};
 
 use crate::platform;
 
-#[derive(Clone, Default)]
 pub struct Mount {
     pub path: PathBuf,
-    /// Whether it is on this host's disks or in its memory.
-    pub is_local: bool,
+    pub kind: Kind,
     /// The file system's device, and the directory in it that is mounted. Windows gives none.
     pub source: Option<(u64, PathBuf)>,
+}
+
+#[derive(PartialEq)]
+pub enum Kind {
+    /// On this host's disks or in its memory.
+    Local,
+    /// With its layers, as whoever mounted it named them.
+    #[cfg_attr(windows, allow(dead_code))]
+    Overlay(Vec<PathBuf>),
+    /// By the kernel.
+    #[cfg_attr(windows, allow(dead_code))]
+    MadeUp,
+    /// A server or a user's program provides it, and may never answer.
+    Share,
 }
 
 pub struct Mounts {
     root: PathBuf,
     /// The newest at each path.
     by_path: BTreeMap<PathBuf, Mount>,
+}
+
+impl Mount {
+    pub fn device(&self) -> Option<u64> {
+        self.source.as_ref().map(|it| it.0)
+    }
 }
 
 impl Mounts {
@@ -34,7 +52,7 @@ impl Mounts {
     pub fn among(root: &Path, mounts: Vec<Mount>) -> Self {
         let by_path = mounts.into_iter().map(|it| (it.path.clone(), it)).collect();
         let mut all = Self { root: root.into(), by_path };
-        let top = Mount { path: root.into(), is_local: true, source: all.source_of(root) };
+        let top = Mount { path: root.into(), kind: Kind::Local, source: all.source_of(root) };
         // On Windows, each drive is a root.
         all.by_path
             .retain(|it, _| it.starts_with(root) || (cfg!(windows) && it.parent().is_none()));
@@ -50,13 +68,13 @@ impl Mounts {
         path.ancestors().find_map(|it| self.by_path.get(it))
     }
 
-    pub fn is_foreign(&self, path: &Path) -> bool {
-        self.holding(path).is_some_and(|it| !it.is_local)
+    pub fn is_shared(&self, path: &Path) -> bool {
+        self.holding(path).is_some_and(|it| it.kind == Kind::Share)
     }
 
-    /// Follows links until the path leaves the host's own file systems.
+    /// Follows links until the path enters a share.
     pub fn resolve_locally(&self, path: &Path) -> io::Result<PathBuf> {
-        platform::resolve_until(&self.root, path, |it| self.is_foreign(it))
+        platform::resolve_until(&self.root, path, |it| self.is_shared(it))
     }
 
     /// The other places at which this very directory is mounted.

@@ -244,7 +244,7 @@ impl Search<'_> {
                 return true;
             }
             let path = directory.join(&entry.name);
-            let before = path.symlink_metadata();
+            let before = self.scope.metadata(&path);
             let next = match rest {
                 [] if self.allows(&path) => self.found(&path),
                 _ => self.at(&path, rest),
@@ -263,7 +263,7 @@ impl Search<'_> {
             let is_there = |it: io::Result<_>| {
                 it.map_or_else(|it| !is_gone(&it), |it| is_listed(entry.id, &path, &it))
             };
-            rest.is_empty() || (is_there(before) && is_there(path.symlink_metadata()))
+            rest.is_empty() || (is_there(before) && is_there(self.scope.metadata(&path)))
         });
         let stop = if has_stopped { Outcome::OutOfTime } else { Outcome::Clean };
         outcome.then(listed.map_or_else(|error| self.failed(directory, &error), |()| stop))
@@ -281,7 +281,7 @@ impl Search<'_> {
                 Err(error) => self.failed(path, &error),
             };
         }
-        match self.allows(path).then(|| path.symlink_metadata()) {
+        match self.allows(path).then(|| self.scope.metadata(path)) {
             None => outside(),
             Some(Ok(_)) => self.found(path),
             Some(Err(error)) => self.failed(path, &error),
@@ -327,7 +327,7 @@ mod tests {
         let definition = Definition { paths: vec!["/share/skim*".into()], ..<_>::default() };
         let scan =
             Scan { definition, limits: Limits::default(), root: root.path().into(), memory: None };
-        let scope = Scope::new(&scan.root, &scan.limits).unwrap();
+        let scope = Scope::new(&scan.root, &scan.limits, <_>::default()).unwrap();
         let outcome = search_with(new_times, &scan, &scope, &Budget::endless(), &Collector::of(1));
         let found = Match { path: "/share/skimmer".into(), rule: "/share/skim*".into() };
         assert_eq!(outcome.unwrap(), Outcome::Found(found));

@@ -10,6 +10,8 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use super::files::{Scope, is_gone};
+use super::mounts::Kind;
+use super::times::FileSystem;
 use super::walk::{Entry, FileId, Visitor};
 use crate::platform;
 
@@ -33,7 +35,15 @@ pub enum Wanted<'a> {
     ForRules(&'a [PathBuf]),
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reach {
+    /// A share may stop answering at any time, so its programs are left until all else has been read.
+    OwnDisks,
+    Everywhere,
+}
+
 struct Programs<'a, V> {
+    reach: Reach,
     scope: &'a Scope,
     wanted: Wanted<'a>,
     /// The wanted paths as the kernel would print them.
@@ -42,7 +52,7 @@ struct Programs<'a, V> {
     visited: HashSet<Option<FileId>>,
 }
 
-pub fn visit(scope: &Scope, wanted: Wanted, visitor: &mut impl Visitor) {
+pub fn visit(scope: &Scope, wanted: Wanted, reach: Reach, visitor: &mut impl Visitor) {
     let proc = scope.locate("/proc".as_ref());
     if !platform::is_kernel_state(&proc) {
         return;
@@ -53,7 +63,7 @@ pub fn visit(scope: &Scope, wanted: Wanted, visitor: &mut impl Visitor) {
             paths.iter().map(|it| scope.resolve(it).unwrap_or_else(|_| it.clone())).collect()
         }
     };
-    let mut programs = Programs { scope, wanted, places, visitor, visited: HashSet::new() };
+    let mut programs = Programs { reach, scope, wanted, places, visitor, visited: HashSet::new() };
     // With `hidepid`, the processes of other users are not even listed.
     let first = proc.join("1");
     match fs::metadata(&first).and_then(|_| numbers_in(&proc)) {
@@ -76,7 +86,7 @@ pub fn visit(scope: &Scope, wanted: Wanted, visitor: &mut impl Visitor) {
     }
 }
 
-fn numbers_in(directory: &Path) -> io::Result<Vec<String>> {
+pub fn numbers_in(directory: &Path) -> io::Result<Vec<String>> {
     let names =
         platform::list(directory, None)?.into_iter().filter_map(|it| it.name.into_string().ok());
     Ok(names.filter(|it| it.parse::<u32>().is_ok()).collect())
@@ -103,7 +113,7 @@ impl<V: Visitor> Programs<'_, V> {
         let link = thread.join("exe");
         let program = fs::read_link(&link)?;
         let program = program.to_string_lossy();
-        if self.wants(&program) {
+        if self.wants(&program) && self.reaches(&link) {
             self.file(link, &program)?;
         }
         let maps = fs::read(thread.join("maps"))?;
@@ -112,17 +122,37 @@ impl<V: Visitor> Programs<'_, V> {
                 continue;
             }
             let link = thread.join("map_files").join(range);
-            self.file_if(is_program(&link), link, path);
+            if self.reaches(&link) {
+                self.file_if(is_program(&link), link, path);
+            }
         }
         for link in numbers_in(&thread.join("fd"))?.iter().map(|it| thread.join("fd").join(it)) {
             // It may have been closed.
             let Ok(path) = fs::read_link(&link) else { continue };
             let path = path.to_string_lossy();
-            if path.ends_with(DELETED) && self.wants(&path) {
+            if path.ends_with(DELETED) && self.wants(&path) && self.reaches(&link) {
                 self.file_if(may_be_script(&link), link, &path);
             }
         }
         Ok(())
+    }
+
+    /// A file whose file system does not answer is a gap. That may have been unmounted since.
+    fn reaches(&mut self, link: &Path) -> bool {
+        let is_local = |device| {
+            self.scope.mounts.all().any(|it| it.kind == Kind::Local && it.device() == Some(device))
+        };
+        let Some(device) = platform::device_at(link).filter(|it| !is_local(*it)) else {
+            return true;
+        };
+        let answers = self.scope.probes.answers(device, link);
+        if self.reach == Reach::OwnDisks {
+            return answers && platform::file_system_at(link) != FileSystem::Shared;
+        }
+        if !answers {
+            self.visitor.cannot_read(link, io::ErrorKind::TimedOut.into());
+        }
+        answers
     }
 
     fn file_if(&mut self, is_wanted: io::Result<bool>, link: PathBuf, path: &str) {

@@ -75,7 +75,11 @@ impl<'a> Progress<'a> {
     /// Where to start walking, for these paths of the host's config.
     pub fn locate(&mut self, paths: &[PathBuf]) -> Vec<PathBuf> {
         let (paths, astray) = self.scope.starts(paths);
-        astray.first().inspect(|it| self.note(Outcome::OutsideLimits(self.scope.shown(it))));
+        match astray.first() {
+            Some(path) if self.scope.leads_to_hang(path) => self.cannot_read(path),
+            Some(path) => self.note(Outcome::OutsideLimits(self.scope.shown(path))),
+            None => {}
+        }
         paths
     }
 

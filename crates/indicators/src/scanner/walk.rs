@@ -52,6 +52,10 @@ pub struct Entry {
 
 pub trait Visitor {
     fn excludes(&self, path: &Path) -> bool;
+    /// Whether touching it would hold up the walk.
+    fn hangs(&self, _path: &Path) -> bool {
+        false
+    }
     fn visit(&mut self, file: &Entry) -> io::Result<()>;
     fn cannot_read(&mut self, path: &Path, error: io::Error);
     /// Called between files.
@@ -181,6 +185,9 @@ impl<V: Visitor> Walk<'_, V> {
         }
         if !self.visitor.may_go_on() {
             return true;
+        }
+        if self.visitor.hangs(path) {
+            return self.failed(path, ErrorKind::TimedOut.into());
         }
         self.moves.iter_mut().for_each(Moves::hear);
         let metadata = match if is_named { fs::metadata(path) } else { fs::symlink_metadata(path) }

@@ -6,12 +6,11 @@ use idna::AsciiDenyList;
 
 use super::{MAX_BYTES, refang};
 
-/// A dotted name is a domain if it ends in one of these, in another alphabet, or in two letters
-/// that are not among the next. Any other may be a file's name, in which case matters.
-const GENERIC_DOMAINS: &str = "com net org edu gov mil int info biz xyz top site online club shop \
-    store cloud tech live icu pro space website link click onion local internal lan example test";
+/// Endings that are in use, though the root zone lacks them.
+const OTHER_ENDINGS: &str = "onion i2p bit test example invalid local internal lan corp";
+/// A name with one of these may be a file's, in which case matters.
 const FILE_ENDINGS: &str = "am bz cc cs db el go gz hs in js ko la md mk ml mo pl pm po ps py rb \
-    rc rs sh so ts xz";
+    rc rs sh so ts xz app cab data java map mov new run save target zip";
 /// What starts a label that stands for one in another alphabet.
 const ENCODED: &str = "xn--";
 
@@ -32,15 +31,21 @@ pub(crate) fn may_be_a_foreign_domain(text: &str) -> bool {
     text.len() <= MAX_BYTES && !text.is_ascii() && !text.trim().contains([' ', '/', '\\'])
 }
 
+/// `domain` must be in its usual spelling.
+pub fn has_real_ending(domain: &str) -> bool {
+    domain.rsplit_once('.').is_some_and(|(_, ending)| {
+        tld::exist(ending) || OTHER_ENDINGS.split(' ').any(|it| it == ending)
+    })
+}
+
 pub(super) fn domain(text: &str) -> Option<String> {
     let plain = refang(text);
     let name = domain_in_ascii(&plain).to_ascii_lowercase();
     let is_letter = |it: u8| it.is_ascii_alphanumeric() || matches!(it, b'-' | b'_');
     let is_name = name.split('.').all(|label| !label.is_empty() && label.bytes().all(is_letter));
     let last = name.rsplit_once('.')?.1;
-    let is_in = |list: &str| list.split_whitespace().any(|it| it == last);
-    let is_certain =
-        plain != text || is_in(GENERIC_DOMAINS) || last.len() == 2 && !is_in(FILE_ENDINGS);
+    let is_a_files = FILE_ENDINGS.split_whitespace().any(|it| it == last);
+    let is_certain = plain != text || !is_a_files && (last.len() == 2 || has_real_ending(&name));
     let has_ending = is_certain && last.bytes().all(|it| it.is_ascii_alphabetic());
     (is_name && (has_ending || last.starts_with(ENCODED))).then_some(name)
 }

@@ -12,7 +12,7 @@ pub use self::address::Addresses;
 pub(crate) use self::cve::cve;
 pub use self::cve::{cves_in, cves_in_field};
 use self::domain::domain;
-pub use self::domain::domain_in_ascii;
+pub use self::domain::{domain_in_ascii, has_real_ending};
 pub(crate) use self::domain::{domain_in_own_alphabet, may_be_a_foreign_domain};
 
 /// No hash, CVE or domain is longer.

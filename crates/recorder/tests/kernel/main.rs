@@ -1,5 +1,6 @@
 //! The recorder against this kernel.
 
+mod hashes;
 mod rig;
 
 use std::fs;

@@ -3,6 +3,7 @@
 mod as_published;
 mod disks;
 mod exclusions;
+mod mounts;
 
 use std::fs;
 use std::os::unix::fs::{FileExt, symlink};

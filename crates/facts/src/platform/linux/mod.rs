@@ -25,6 +25,7 @@ pub use self::local_users::local_users;
 pub use self::packages::{PACKAGES_EVERY_S, Packages};
 pub use self::process_name::Name as ProcessName;
 pub use self::processes::Processes;
+pub use self::program::may_hide_writes;
 pub use self::socket_owners::SocketOwners;
 pub use self::sockets::Sockets;
 pub use self::system::describe_system;

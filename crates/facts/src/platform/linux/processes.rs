@@ -17,9 +17,9 @@ use tallyproof_question::Fact;
 
 use super::pids::{Census, CpuTime, HIDDEN, Pids, has_exited};
 use super::process_name::Name;
-use super::program::{Program, Version};
+use super::program::{Hashes, Program};
 use crate::Facts;
-use crate::program_hashes::{ONLY_WAIT, ProgramHashes, USUAL_WAIT};
+use crate::program_hashes::{ONLY_WAIT, USUAL_WAIT};
 use crate::sources::processes::{MAX_BYTES_OF_ALL_COMMANDS, MAX_COMMAND_BYTES, MAX_PROCESSES};
 use crate::sources::{Reader, cannot_read};
 
@@ -35,7 +35,7 @@ pub struct Processes {
     command_bytes: usize,
     /// `known` as a fact, cached until `known` changes.
     list: Option<Fact>,
-    hashes: ProgramHashes<Version>,
+    hashes: Hashes,
 }
 
 struct Process {
@@ -60,7 +60,7 @@ impl Processes {
             known: BTreeMap::new(),
             command_bytes: 0,
             list: None,
-            hashes: ProgramHashes::new(),
+            hashes: Hashes::new(),
         }
     }
 
@@ -165,8 +165,7 @@ impl Processes {
         self.hashes.collect(wait);
         for process in self.known.values_mut().filter(|it| !it.has_hash) {
             let Some(file) = process.program.file() else { continue };
-            self.hashes.want(&file.version, || file.hold());
-            if self.hashes.get(&file.version).is_some() {
+            if self.hashes.of(file).is_some() {
                 let description = process.description.as_ref().map(Fact::to_json);
                 process.description = description.map(|it| process.with_hash(it, &mut self.hashes));
                 self.list = None;
@@ -198,12 +197,9 @@ impl Reader for Processes {
 
 impl Process {
     /// Adds its program's hash if that is known, and otherwise asks for it.
-    fn with_hash(&mut self, mut description: Value, hashes: &mut ProgramHashes<Version>) -> Fact {
-        if let Some(file) = self.program.file() {
-            hashes.want(&file.version, || file.hold());
-            if let Some(hash) = hashes.get(&file.version) {
-                (description["sha256"], self.has_hash) = (hash.into(), true);
-            }
+    fn with_hash(&mut self, mut description: Value, hashes: &mut Hashes) -> Fact {
+        if let Some(hash) = self.program.file().and_then(|it| hashes.of(it)) {
+            (description["sha256"], self.has_hash) = (hash.into(), true);
         }
         description.into()
     }

@@ -1,14 +1,18 @@
 //! The file that a process runs. Nothing here waits for its file system, which may be a user's own.
 
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
+use rustix::fs::{Mode, OFlags};
 use serde_json::Value;
+use tallyproof_indicators::stamps::{Stamp, Writes};
 
 use super::pids::has_exited;
+use crate::program_hashes::ProgramHashes;
 
 /// What the kernel adds to the path of a file that has gone.
 const DELETED: &str = " (deleted)";
@@ -22,23 +26,26 @@ pub enum Program {
 }
 
 pub struct ProgramFile {
-    pub version: Version,
+    pub version: Stamp,
     /// The process's `exe`, and where that leads.
     link: PathBuf,
     target: PathBuf,
     /// The same for processes that run one file under one name.
-    pub place: (Version, blake3::Hash),
+    pub place: (Stamp, blake3::Hash),
 }
 
-/// A file's device, inode, length and time of last change, which its owner cannot set.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct Version((u32, u32), u64, u64, (i64, u32));
+pub struct Hashes {
+    all: ProgramHashes<Stamp>,
+    /// For each file, the `exe` of a process that ran it before it was read. While that goes on, nobody
+    /// can write to the file.
+    runners: HashMap<Stamp, PathBuf>,
+}
 
 impl Program {
     /// `task` is the directory of a process, or of one of its threads.
     pub fn of(task: &Path) -> Self {
         let link = task.join("exe");
-        let found = fs::read_link(&link).and_then(|it| Ok((it, Version::of(CWD, &link)?)));
+        let found = fs::read_link(&link).and_then(|it| Ok((it, Stamp::at(&link)?)));
         match found {
             Ok((target, version)) => {
                 let place = (version, blake3::hash(target.as_os_str().as_encoded_bytes()));
@@ -76,19 +83,42 @@ impl ProgramFile {
     }
 
     /// Holds on to the file, so that it can be opened after its process has ended.
-    pub fn hold(&self) -> Option<impl FnOnce() -> io::Result<File> + use<>> {
+    fn hold(&self) -> Option<impl FnOnce() -> io::Result<File> + use<>> {
         let held =
             rustix::fs::open(&self.link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
-        let is_same = Version::of(&held, "".as_ref()).ok()? == self.version;
+        let is_same = Stamp::of(&held).ok()? == self.version;
         is_same.then_some(move || File::open(format!("/proc/self/fd/{}", held.as_raw_fd())))
     }
 }
 
-impl Version {
-    fn of(start: impl AsFd, path: &Path) -> io::Result<Self> {
-        let flags = AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH;
-        let it = rustix::fs::statx(start, path, flags, StatxFlags::BASIC_STATS)?;
-        let changed = (it.stx_ctime.tv_sec, it.stx_ctime.tv_nsec);
-        Ok(Self((it.stx_dev_major, it.stx_dev_minor), it.stx_ino, it.stx_size, changed))
+impl Hashes {
+    pub fn new() -> Self {
+        Self { all: ProgramHashes::new(), runners: HashMap::new() }
     }
+
+    /// Asks for it if it is not known.
+    pub fn of(&mut self, file: &ProgramFile) -> Option<&str> {
+        let version = file.version;
+        let runs_on = |it: &PathBuf| *it == file.link || version.is_run_by(it);
+        if !self.runners.get(&version).is_some_and(runs_on) && self.all.doubt(&version) {
+            self.runners.insert(version, file.link.clone());
+        }
+        self.all.want(&version, version.device, || file.hold());
+        self.all.get(&version)
+    }
+
+    pub fn collect(&mut self, wait: Duration) {
+        self.all.collect(wait);
+    }
+
+    pub fn tidy<'a>(&mut self, running: impl Iterator<Item = &'a Stamp> + Clone) {
+        if self.runners.len() > running.size_hint().1.unwrap_or(0) {
+            self.runners = running.clone().filter_map(|it| self.runners.remove_entry(it)).collect();
+        }
+        self.all.tidy(running);
+    }
+}
+
+pub fn may_hide_writes(file: &File) -> bool {
+    Writes::to(file) == Writes::MayHide
 }

@@ -42,3 +42,8 @@ pub fn file_version(path: &Path) -> io::Result<FileVersion> {
 pub fn since_boot() -> Duration {
     Duration::from_millis(winsafe::GetTickCount64())
 }
+
+/// Whoever may write a file may set its times.
+pub fn may_hide_writes(_file: &std::fs::File) -> bool {
+    true
+}

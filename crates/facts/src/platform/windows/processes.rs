@@ -45,7 +45,8 @@ impl Processes {
             let program = before.remove(&id(process)).unwrap_or_else(|| version(process));
             if let Some(version) = &program {
                 let path = version.0.clone();
-                self.hashes.want(version, || Some(|| File::open(path)));
+                let drive = path.to_string_lossy().bytes().next().map_or(0, u64::from);
+                self.hashes.want(version, drive, || Some(|| File::open(path)));
             }
             self.programs.insert(id(process), program);
         }

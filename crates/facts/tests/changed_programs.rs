@@ -1,0 +1,44 @@
+//! A process's hash is that of what it runs, even where a write leaves a file's times as they were.
+
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use sha2::{Digest, Sha256};
+use tallyproof_facts::{Config, watch};
+
+#[test]
+fn a_program_that_was_changed_through_a_memory_map_gets_its_new_hash() {
+    const RUN: &str = "import mmap, os, shutil, sys
+path = sys.argv[1]
+if not os.path.exists(path):
+    with open(shutil.copy('/bin/sh', path), 'ab') as file: file.write(b'0')
+with open(path, 'r+b') as file, mmap.mmap(file.fileno(), 0) as view: view[-1] += 1
+os.execv(path, ['sh', '-c', 'echo; read line'])";
+    let dir = tempfile::tempdir_in("/dev/shm").unwrap();
+    let program = dir.path().join("program");
+    let watcher = watch(&Config::default(), None).unwrap();
+    let hash_of = |pid: u32| {
+        let all = watcher.changed()?.get("processes")?.to_json();
+        let mut all = all.as_array()?.iter();
+        let process = all.find(|it| it["pid"] == pid && it["path"].as_str() == program.to_str())?;
+        process["sha256"].as_str().map(String::from)
+    };
+    for _ in 0..2 {
+        let mut command = Command::new("python3");
+        command.args(["-c", RUN]).arg(&program).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut child = command.spawn().unwrap();
+        if BufReader::new(child.stdout.take().unwrap()).lines().next().is_none() {
+            child.wait().unwrap();
+            return eprintln!("skipped: no program may run from /dev/shm");
+        }
+        let (began, mut hash) = (Instant::now(), None);
+        while hash.is_none() && began.elapsed() < Duration::from_secs(300) {
+            thread::sleep(Duration::from_millis(50));
+            hash = hash_of(child.id());
+        }
+        child.wait().unwrap();
+        assert_eq!(hash, Some(hex::encode(Sha256::digest(fs::read(&program).unwrap()))));
+    }
+}

@@ -1,0 +1,105 @@
+//! When what was read of a file is still true of it. The scanner, `processes` and the recorder all go
+//! by this.
+//!
+//! A reading holds while the file's [`Stamp`] stays the same, as far as [`Writes`] show in that.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::AsFd;
+use std::path::Path;
+use std::sync::LazyLock;
+
+use rustix::fs::{AtFlags, CWD, Statx, StatxFlags, fstatfs, makedev, statx};
+
+/// ext4, XFS, Btrfs and F2FS, as statfs(2) numbers them.
+pub(crate) const DISK_FILE_SYSTEMS: [u32; 4] = [0xef53, 0x5846_5342, 0x9123_683e, 0xf2f5_2010];
+/// SquashFS and EROFS.
+pub(crate) const READ_ONLY_FILE_SYSTEMS: [u32; 2] = [0x7371_7368, 0xe0f5_e1e2];
+/// ZFS and bcachefs, which show writes as those do, and list directories in their own ways.
+const OTHER_DISK_FILE_SYSTEMS: [u32; 2] = [0x2fc1_2fc1, 0xca45_1a4e];
+/// tmpfs, ramfs and hugetlbfs note no write through a memory map. On FUSE, FAT and exFAT, a user can
+/// set every time.
+const FORGETFUL_FILE_SYSTEMS: [u32; 6] =
+    [0x0102_1994, 0x8584_58f6, 0x9584_58f6, 0x6573_5546, 0x4d44, 0x2011_bab0];
+/// Since Linux 6.8. Before that, a mount's ID is used again.
+const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
+
+static BOOT: LazyLock<Vec<u8>> =
+    LazyLock::new(|| fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default());
+
+/// Differs between files, and after any ordinary write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Stamp {
+    pub device: u64,
+    pub inode: u64,
+    pub size: u64,
+    /// Its ctime, which its owner cannot set, in seconds and nanoseconds.
+    pub changed: (i64, i64),
+    /// A ctime in whole seconds came with an image, and the next image may give another file the very
+    /// same. So such a file's stamp also has a number for this one mounting.
+    pub mounting: Option<u64>,
+}
+
+/// Which writes to a file change its stamp.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Writes {
+    Impossible,
+    /// Once a page is on the disk, the next write to it does, even through a memory map.
+    Show,
+    /// That is enough for a program, which cannot start while it is open for writing.
+    ShowOnceClosed,
+    /// A reading of a program then holds only while it runs, since nobody can write to it meanwhile.
+    MayHide,
+}
+
+impl Stamp {
+    /// Follows links. It does not wait for the file's own file system.
+    pub fn at(path: &Path) -> io::Result<Self> {
+        Self::under(CWD, path)
+    }
+
+    pub fn of(file: impl AsFd) -> io::Result<Self> {
+        Self::under(file, "".as_ref())
+    }
+
+    fn under(start: impl AsFd, path: &Path) -> io::Result<Self> {
+        let wanted = StatxFlags::BASIC_STATS | StatxFlags::MNT_ID | UNIQUE_MOUNT_ID;
+        let it = statx(start, path, AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH, wanted)?;
+        Ok(Self {
+            device: makedev(it.stx_dev_major, it.stx_dev_minor),
+            inode: it.stx_ino,
+            size: it.stx_size,
+            changed: (it.stx_ctime.tv_sec, it.stx_ctime.tv_nsec.into()),
+            mounting: (it.stx_ctime.tv_nsec == 0).then(|| mounting(&it)),
+        })
+    }
+
+    /// Whether the process whose `exe` this is still runs the file, which may have been renamed or
+    /// deleted.
+    pub fn is_run_by(&self, exe: &Path) -> bool {
+        Self::at(exe).is_ok_and(|it| (it.device, it.inode) == (self.device, self.inode))
+    }
+}
+
+fn mounting(file: &Statx) -> u64 {
+    let mut all = blake3::Hasher::new();
+    all.update(&BOOT).update(&file.stx_mnt_id.to_le_bytes());
+    if file.stx_mask & UNIQUE_MOUNT_ID.bits() == 0 {
+        let disk = format!("/sys/dev/block/{}:{}", file.stx_dev_major, file.stx_dev_minor);
+        let read = |name| fs::read_to_string(format!("{disk}/{name}")).unwrap_or_default();
+        all.update(read("diskseq").as_bytes()).update(read("loop/backing_file").as_bytes());
+    }
+    u64::from_le_bytes(*all.finalize().as_bytes().first_chunk().expect("a digest has 32 bytes"))
+}
+
+impl Writes {
+    pub fn to(file: &File) -> Self {
+        match fstatfs(file).map(|it| it.f_type as u32) {
+            Ok(kind) if READ_ONLY_FILE_SYSTEMS.contains(&kind) => Self::Impossible,
+            Ok(kind) if DISK_FILE_SYSTEMS.contains(&kind) => Self::Show,
+            Ok(kind) if OTHER_DISK_FILE_SYSTEMS.contains(&kind) => Self::Show,
+            Ok(kind) if !FORGETFUL_FILE_SYSTEMS.contains(&kind) => Self::ShowOnceClosed,
+            _ => Self::MayHide,
+        }
+    }
+}

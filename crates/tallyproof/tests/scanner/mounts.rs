@@ -1,0 +1,87 @@
+//! Overlays, containers' own file systems, images that are replaced, and shares that hang.
+
+use std::process::Command;
+
+use serde_json::json;
+
+use super::{HASH, Host, RULE};
+
+#[test]
+fn an_overlay_is_hashed_unless_its_layers_are_reached_elsewhere() {
+    for (set_up, verdict) in [
+        ("mount -t overlay x -o lowerdir=$PWD/opt:$PWD/usr usr", "found /usr/bin/x"),
+        (
+            "mkdir -p merged; mount -t overlay x -o lowerdir=$PWD/opt:$PWD/usr merged; mount -t tmpfs x usr",
+            "found /merged/bin/x",
+        ),
+        (
+            "mkdir -p merged; mount -t overlay x -o lowerdir=$PWD/opt:$PWD/keys merged; mount -t tmpfs x usr",
+            "clean",
+        ),
+    ] {
+        let host = Host::new("exclude = ['/keys']");
+        ["usr/bin/x", "keys/x"].iter().for_each(|it| host.plant(it, "abc"));
+        let Some(host) = host.after(set_up) else { continue };
+        assert_eq!(host.scan(&["--hash", HASH]), verdict, "{set_up}");
+    }
+}
+
+#[test]
+fn a_file_system_that_only_a_container_has_is_hashed() {
+    let set_up = "mkdir -p proc shm; mount --rbind /proc proc; rm -f ready; mkfifo ready; \
+        unshare -m sh -ec 'mount -t tmpfs x shm; mkdir shm/in; mount -t tmpfs x shm/in; \
+        printf abc >shm/in/x.pem; echo >ready; exec sleep 600' & read _ <ready";
+    for (limits, end) in [("", "/shm/in/x.pem"), ("exclude = ['*.pem']", "clean")] {
+        let Some(host) = Host::new(limits).after(set_up) else { return };
+        let said = host.scan(&["--hash", HASH]);
+        assert!(said.ends_with(end) && !said.contains("not scanned"), "{said}");
+    }
+}
+
+#[test]
+fn a_share_that_hangs_is_a_gap_and_hides_no_other_file() {
+    let set_up = "mkdir -p proc tmp far; mount --rbind /proc proc; cp /bin/sleep far/$$; mv far/$$ far/x; \
+        bindfs -f --no-allow-other -o attr_timeout=0 far tmp & server=$!; \
+        until [ -e tmp/x ]; do kill -0 $server; sleep 0.01; done; tmp/x 600 & \
+        until grep -q libc /proc/$!/maps && grep -q 'x) S' /proc/$!/stat; do sleep 0.01; done; \
+        kill -STOP $server";
+    let Some(host) = Host::new("time_limit_s = 60").after(set_up) else { return };
+    let scans = || {
+        let by_path = ["--path", "/tmp/none", "--path", "/*/skimmer"];
+        [host.scan(&["--hash", HASH]), host.scan_with(RULE), host.scan(&by_path)]
+    };
+    assert_eq!(scans().map(|it| it.contains("cannot read /tmp")), [true; 3]);
+    host.plant("opt/abc", "abc");
+    host.plant("opt/skimmer", "track2=");
+    assert_eq!(scans(), ["found /opt/abc", "found /opt/skimmer", "found /opt/skimmer"]);
+}
+
+#[test]
+fn a_new_image_with_the_old_ones_times_is_read_again() {
+    let host = Host::new("");
+    let definitions = [json!({"hashes": [HASH]}), json!({"yara": RULE.replace("track2=", "abc")})];
+    for (name, definition) in ["hash", "rule"].iter().zip(definitions) {
+        let memory = json!({"cleared": "kept/a", "hash_index": "kept/b", "takes_walk_within_s": 0});
+        let limits = json!({"paths": ["/opt"]});
+        let scan =
+            json!({"definition": definition, "limits": limits, "root": ".", "memory": memory});
+        host.plant(name, json!([{"Scan": scan}, {"devices": [], "everything": false}]).to_string());
+    }
+    // A scanner stops when its input closes.
+    let script = r#"truncate -s 1M image; disk=$(losetup --find --show image); trap "losetup -d $disk" EXIT
+        mkdir tree; mkfifo input; exec 3<>input
+        for text in xyz abc; do
+            printf $text >tree/x; mksquashfs tree $disk -noappend -all-time 0 >&2; mount -r $disk opt
+            for job in hash rule; do echo "$(<$job)" >&3; (exec -a tallyproof-scanner "$0" <&3); done
+            umount opt
+        done"#;
+    let mut command = Command::new("unshare");
+    command.args(["--mount", "bash", "-ec", script, env!("CARGO_BIN_EXE_tallyproof")]);
+    let said = String::from_utf8(command.current_dir(&host.dir).output().unwrap().stdout).unwrap();
+    if said.is_empty() {
+        return eprintln!("skipped: it takes root, a loop device and mksquashfs");
+    }
+    let verdicts =
+        said.lines().map(|line| ["Clean", "Found"].into_iter().find(|it| line.contains(it)));
+    assert_eq!(Vec::from_iter(verdicts.flatten()), ["Clean", "Clean", "Found", "Found"], "{said}");
+}

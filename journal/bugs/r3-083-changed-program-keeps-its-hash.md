@@ -1,0 +1,15 @@
+# A program that was changed through a memory map kept its old hash
+
+**State:** fixed
+
+**Found by** a model testing published advisories.
+
+**How it showed.** A program on tmpfs was changed after its first run, and its next run was recorded with the first hash.
+
+**Cause.** The recorder and `processes` trusted the ctime everywhere.
+
+**Fix.** `indicators/src/stamps.rs` has the one rule for them and the scanner. Where a write may not show, a hash holds only while the program runs, since nobody can write to it meanwhile.
+
+**Test.** `a_program_that_was_changed_through_a_memory_map_gets_its_new_hash` in `crates/recorder/tests/kernel/hashes.rs`. Its namesake in `crates/facts/tests/changed_programs.rs`.
+
+**Cost.** Such a program is read at each start. If it ends before that, it also keeps an entry with no hash, so the host fails questions about other hashes in that period.
