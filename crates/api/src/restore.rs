@@ -7,11 +7,14 @@ use utoipa::ToSchema;
 
 pub const KEEPSAKES: &str = "/v1/keepsakes";
 
-/// The fleet's tokens, its marks on sensitive facts and its latest changes of members, signed and
+/// The fleet's tokens, what else people have set, and its latest changes of members, signed and
 /// encrypted for the queriers alone.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Keepsake {
     pub label: Label,
+    /// Proves to any querier of the fleet which change the keepsake ends with.
+    #[serde(default)]
+    pub stamp: String,
     #[serde(with = "hex")]
     #[schema(value_type = String)]
     pub sealed: Vec<u8>,
@@ -22,7 +25,7 @@ pub struct Keepsake {
 pub struct Label {
     /// The registry's version.
     pub version: u32,
-    /// The ledger's revision of the last change to a token or a mark.
+    /// The ledger's revision of the last change that it has.
     pub revision: u64,
     /// Differs with the key that sealed it.
     pub sealer: u32,
@@ -32,6 +35,8 @@ pub struct Label {
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(tag = "call", rename_all = "snake_case")]
 pub enum KeeperCall {
+    /// Asks whether there is anything newer.
+    Watching { label: Option<Label> },
     /// Asks for anything newer.
     Holding { label: Option<Label> },
     /// Follows [`KeeperReply::Wanted`].
@@ -50,10 +55,12 @@ pub enum KeeperReply {
     Current,
     /// This querier has none to give.
     Unchanged,
+    /// The relay's is out of date, or cannot be opened.
+    Newer,
     Keep {
         keepsake: Keepsake,
     },
-    /// The ledger was restored.
+    /// The ledger was restored, or has forgotten what the stamp shows.
     Wanted,
 }
 
@@ -83,6 +90,9 @@ pub struct Unfinished {
     pub tokens_known: bool,
     /// Whether all that returned one may have been out of touch before the ledger was lost.
     pub may_be_stale: bool,
+    /// What is known to be lost, and cannot come back by itself.
+    #[serde(default)]
+    pub lost: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -94,6 +104,6 @@ pub enum Stage {
     Removing,
     /// Enrolling and moving again those that it lists as new.
     Adding,
-    /// The keepsakes were too few, may be stale, or did not reach back to the backup. An admin must confirm.
+    /// The keepsakes were too few, may be stale, or show that something is lost. An admin must confirm.
     Unconfirmed,
 }

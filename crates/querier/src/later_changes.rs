@@ -120,7 +120,7 @@ fn version(write: &LaterWrite, amendment: Amendment) -> Replay {
     for relay in amendment.removed_relays() {
         let edit = Edit::RemoveRelay(RelayId(!0));
         queue(&relay.key.0.to_string(), edit, "relay.remove", &relay.name, None);
-        bars.extend([Barred::Key(relay.key), Barred::Relay(&relay.name)].map(bar));
+        bars.extend([Barred::RelayKey(relay.key), Barred::Relay(&relay.name)].map(bar));
     }
     if let Some(settings) = amendment.settings() {
         queue("settings", Edit::Configure(settings), SETTINGS_CHANGE, "from a damaged store", None);

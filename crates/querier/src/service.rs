@@ -7,12 +7,13 @@ use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::Mode;
 use tallyproof_files as files;
-use tallyproof_ledger::{Ledger, PeerTls};
+use tallyproof_ledger::{Ledger, PeerTls, TERMS};
 use tallyproof_net::{Link, QuerierLink};
 use tallyproof_protocol::Topology;
 use tallyproof_registry::{MAX_TOLERATED_OFFLINE, QuerierId, Registry, SecretKey};
@@ -40,7 +41,9 @@ use crate::fleet::opening::Opening;
 use crate::fleet::outsiders::Outsiders;
 use crate::fleet::presence::Presence;
 use crate::fleet::registry::Fleet;
-use crate::fleet::restore::{keepsake::Keepsakes, recovery::Recovery, renewal::Renewal};
+use crate::fleet::restore::{
+    handing_out::Keepsakes, recovery::Recovery, renewal::Renewal, roll_call::RollCall,
+};
 use crate::fleet::rollout::Rollout;
 use crate::fleet::rotation::Rotator;
 use crate::fleet::store_list::StoreLists;
@@ -115,7 +118,9 @@ async fn serve<L: Link>(
     let sign_on = SignOn::new(&config, &outbound)?;
 
     let settings = adjust_ledger(ledger_config(&config)?);
+    settings.holds_answers.store(true, Ordering::SeqCst);
     let ledger = ledger_runtime.spawn(Ledger::open(settings)).await??;
+    let terms_on_disk = *ledger.watch(TERMS).borrow();
     let topology = Arc::new(Topology::new(&keys.first_fleet_key, registry.clone(), None));
     let (overlay, findings) =
         Overlay::start((id, config.sweep_threads()), topology.clone(), link, wrap_link)?;
@@ -125,8 +130,9 @@ async fn serve<L: Link>(
     let core = Core { config, ledger, fleet, overlay, metrics: Arc::new(Metrics::new()) };
 
     let recovery = Arc::new(Recovery { ledger: core.ledger(), fleet: core.fleet() });
-    tokio::spawn(recovery.clone().run());
+    let roll_call = RollCall::start(core.ledger(), core.fleet(), terms_on_disk);
     let (edits, rotator) = core.start_registry();
+    tokio::spawn(recovery.clone().run(rotator.clone()));
     let rollout = Arc::new(Rollout::new(core.ledger(), core.fleet(), core.overlay()));
     let opening = core.start_presence(rollout.clone(), topology, findings);
     let (leases, presence) = (opening.leases.clone(), opening.presence.clone());
@@ -180,9 +186,10 @@ async fn serve<L: Link>(
         connections: connections.clone(),
         tokens: TokenStore::new(ledger.clone(), config.first_token_hash.clone()).into(),
         renewal: Renewal::new(fleet.clone(), edits.clone()).into(),
-        keepsakes: Keepsakes::start(ledger.clone(), fleet.clone()),
+        keepsakes: Keepsakes::start(ledger.clone(), fleet.clone(), presence.expired.clone()),
         trust,
         recovery,
+        roll_call,
         opening,
         outsiders,
         challenges: Arc::default(),

@@ -1,7 +1,9 @@
-//! Holding the queriers' keepsake, which they ask for after their ledger has been restored.
+//! Holding the queriers' keepsake, which they ask for once their ledger has forgotten something.
+//!
+//! Each querier is watched by a thread of its own, so that one which is frozen delays no news.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -11,83 +13,159 @@ use tallyproof_api::restore::{KEEPSAKES, KeeperCall, KeeperReply, Keepsake, Labe
 use tallyproof_daemon::background_fetch::Caller;
 use tallyproof_files as files;
 
-const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// Queriers that have all restarted wait for this relay's call before they serve.
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// How long one thread has a download to itself, unless it is done sooner.
+const FETCH_ALONE_FOR: Duration = Duration::from_secs(2);
 
 pub struct Keeper {
-    path: PathBuf,
-    /// As whom the thread calls. It ends once this is dropped.
+    shelf: Arc<Shelf>,
+    /// As whom the threads call. They end once this is dropped.
     duty: Option<Arc<Caller>>,
 }
 
+struct Shelf {
+    path: PathBuf,
+    held: Mutex<Held>,
+    replaced: Condvar,
+}
+
+#[derive(Clone, Default)]
+struct Held {
+    label: Option<Label>,
+    stamp: String,
+    current_at: Option<Instant>,
+    fetching_since: Option<Instant>,
+    /// Whether the last querier to reply saw the stamp, and said that this relay is no keeper.
+    is_dismissed: bool,
+}
+
 impl Keeper {
-    pub fn new(data_dir: &Path) -> Self {
-        Self { path: data_dir.join("keepsake.json"), duty: None }
+    /// A relay that has a keepsake shows it at once, since the ledger may not know it for a keeper.
+    pub fn new(data_dir: &Path, caller: &Caller) -> Self {
+        let path = data_dir.join("keepsake.json");
+        let held = Mutex::new(read(&path).as_ref().map(Held::of).unwrap_or_default());
+        let shelf = Arc::new(Shelf { path, held, replaced: Condvar::new() });
+        let mut keeper = Self { shelf, duty: None };
+        if keeper.shelf.held().label.is_some() {
+            keeper.keep(caller);
+        }
+        keeper
     }
 
-    /// Keeps the keepsake current, on a thread of its own.
+    /// Keeps the keepsake current, on threads of its own.
     pub fn keep(&mut self, caller: &Caller) {
         if self.duty.as_ref().is_some_and(|it| it.member == caller.member) {
             return;
         }
         let duty = Arc::new(caller.clone());
-        let (shared, path) = (Arc::downgrade(&duty), self.path.clone());
-        let thread = thread::Builder::new().name("keepsake".into());
-        self.duty = thread.spawn(move || run(&shared, &path)).ok().map(|_| duty);
+        let start = |querier: &String| {
+            let caller = Caller { queriers: vec![querier.clone()], ..caller.clone() };
+            let (duty, shelf) = (Arc::downgrade(&duty), self.shelf.clone());
+            let thread = thread::Builder::new().name("keepsake".into());
+            thread.spawn(move || shelf.watch(&duty, &caller)).is_ok()
+        };
+        self.duty = caller.queriers.iter().all(start).then_some(duty);
     }
 
-    pub fn pause(&mut self) {
-        self.duty = None;
+    /// Stops calling, unless the ledger may yet need the keepsake. Returns whether it has stopped.
+    pub fn pause(&mut self) -> bool {
+        let held = self.shelf.held();
+        self.duty.take_if(|_| held.is_dismissed || held.label.is_none());
+        self.duty.is_none()
     }
 
     /// For a relay that was removed. A restore could make it a keeper again, of something long stale.
     pub fn discard(&mut self) {
-        self.pause();
-        fs::remove_file(&self.path).ok();
-    }
-}
-
-fn run(duty: &Weak<Caller>, path: &Path) {
-    let (mut label, mut current_at, mut client) = (read(path).map(|it| it.label), None, None);
-    // Each querier in turn, since one that is cut off has nothing new to give.
-    for querier in 0.. {
-        let Some(caller) = duty.upgrade().map(|it| Caller::clone(&it)) else { return };
-        client = client.or_else(|| caller.client().ok());
-        let outcome = client.as_ref().map(|client| {
-            client.prefer(querier);
-            call(client, path, &mut label, &mut current_at)
-        });
-        if !matches!(outcome, Some(Ok(()))) {
-            tracing::debug!(?outcome, "cannot keep the keepsake current");
-            thread::sleep(RETRY_AFTER);
+        if self.pause() {
+            *self.shelf.held() = Held::default();
+            fs::remove_file(&self.shelf.path).ok();
         }
     }
 }
 
-fn call(
-    client: &Client,
-    path: &Path,
-    label: &mut Option<Label>,
-    current_at: &mut Option<Instant>,
-) -> Result<()> {
-    // A relay that is frozen reads its reply long after that was true.
-    let asked_at = Some(Instant::now());
-    match client.post(KEEPSAKES, &KeeperCall::Holding { label: *label })?.success()?.json()? {
-        KeeperReply::Current => *current_at = asked_at,
-        KeeperReply::Unchanged => {}
-        KeeperReply::Keep { keepsake } => {
-            files::write_synced(path, &serde_json::to_vec(&keepsake)?)?;
-            (*label, *current_at) = (Some(keepsake.label), asked_at);
-        }
-        KeeperReply::Wanted => {
-            let keepsake = read(path);
-            *label = keepsake.as_ref().map(|it| it.label);
-            let current_ago_s = current_at.map(|it| it.elapsed().as_secs() as u32);
-            client
-                .post(KEEPSAKES, &KeeperCall::Returning { keepsake, current_ago_s })?
-                .success()?;
+impl Held {
+    fn of(keepsake: &Keepsake) -> Self {
+        Self { label: Some(keepsake.label), stamp: keepsake.stamp.clone(), ..Self::default() }
+    }
+}
+
+impl Shelf {
+    fn watch(&self, duty: &Weak<Caller>, caller: &Caller) {
+        let mut client = None;
+        while duty.strong_count() > 0 {
+            client = client.or_else(|| caller.client().ok());
+            let outcome = client.as_ref().map(|client| self.call(client));
+            if !matches!(outcome, Some(Ok(()))) {
+                tracing::debug!(?outcome, "cannot keep the keepsake current");
+                thread::sleep(RETRY_AFTER);
+            }
         }
     }
-    Ok(())
+
+    fn call(&self, client: &Client) -> Result<()> {
+        let Held { label, stamp, .. } = self.held().clone();
+        let post = |call: KeeperCall| {
+            let reply = client.post(&format!("{KEEPSAKES}?stamp={stamp}"), &call)?;
+            self.held().is_dismissed = matches!(reply.status, 401 | 403);
+            reply.success()?.json::<KeeperReply>()
+        };
+        // A relay that is frozen reads its reply long after that was true.
+        let asked_at = Some(Instant::now());
+        let reply = match post(KeeperCall::Watching { label })? {
+            KeeperReply::Newer if self.takes_turn_to_replace(label) => {
+                post(KeeperCall::Holding { label })?
+            }
+            reply => reply,
+        };
+        let mut held = self.held();
+        if (held.label, &held.stamp) != (label, &stamp) {
+            return Ok(());
+        }
+        match reply {
+            KeeperReply::Current => held.current_at = held.current_at.max(asked_at),
+            KeeperReply::Unchanged | KeeperReply::Newer => {}
+            KeeperReply::Keep { keepsake } => {
+                files::write_synced(&self.path, &serde_json::to_vec(&keepsake)?)?;
+                *held = Held { current_at: asked_at, ..Held::of(&keepsake) };
+                self.replaced.notify_all();
+            }
+            KeeperReply::Wanted => {
+                let keepsake = read(&self.path);
+                if keepsake.as_ref().map(|it| it.label) != label {
+                    *held = keepsake.as_ref().map(Held::of).unwrap_or_default();
+                }
+                let current_ago_s = held.current_at.map(|it| it.elapsed().as_secs() as u32);
+                drop(held);
+                // The stamp of one that is damaged would keep it from ever being replaced.
+                if let KeeperReply::Newer = post(KeeperCall::Returning { keepsake, current_ago_s })?
+                {
+                    self.held().stamp.clear();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits for another thread's download, if there is one.
+    fn takes_turn_to_replace(&self, label: Option<Label>) -> bool {
+        let is_being_fetched = |held: &mut Held| {
+            held.label == label
+                && held.fetching_since.is_some_and(|it| it.elapsed() < FETCH_ALONE_FOR)
+        };
+        let waited =
+            self.replaced.wait_timeout_while(self.held(), FETCH_ALONE_FOR, is_being_fetched);
+        let Ok((mut held, wait)) = waited else { return false };
+        let is_its_turn = held.label == label && !wait.timed_out();
+        if is_its_turn {
+            held.fetching_since = Some(Instant::now());
+        }
+        is_its_turn
+    }
+
+    fn held(&self) -> MutexGuard<'_, Held> {
+        self.held.lock().expect("nothing panics while holding the keepsake")
+    }
 }
 
 fn read(path: &Path) -> Option<Keepsake> {

@@ -75,9 +75,9 @@ impl RelayViewUpdater {
         };
         let readmission = files::read(&config.chart_file.with_file_name(CERTIFICATE_FILE));
         Self {
+            keeper: Keeper::new(&config.data_dir, &caller),
             fetcher: BackgroundFetch::new(caller, waker, SPREAD),
             readmission: readmission.ok().and_then(|json| serde_json::from_slice(&json).ok()),
-            keeper: Keeper::new(&config.data_dir),
             in_touch_at: None,
             path: path(config),
             saver,
@@ -158,7 +158,7 @@ impl RelayViewUpdater {
                     postcard::from_bytes(&reply.body)?;
                 match is_keeper {
                     true => self.keeper.keep(&self.fetcher.caller),
-                    false => self.keeper.pause(),
+                    false => _ = self.keeper.pause(),
                 }
                 let view = signed_delta.map(|delta| relay.view().updated(&delta)).transpose()?;
                 (view, Duration::from_secs(again_in_s.into()))

@@ -44,25 +44,32 @@ impl Restore {
 }
 
 fn describe(
-    Unfinished { since, stage, keepers, returned, tokens_known, may_be_stale }: Unfinished,
+    Unfinished { since, stage, keepers, returned, tokens_known, may_be_stale, lost }: Unfinished,
 ) -> String {
-    let lacking = match tokens_known {
-        true => "The tokens are as they were, but too many hosts have changed since the backup.",
-        false if may_be_stale => {
+    let lacking = match may_be_stale {
+        true => {
             "They have all restarted, or lost touch before the ledger was lost, so they may lack its \
              last changes. Only the first admin token works."
         }
         false => "That is too few, so only the first admin token works.",
     };
-    let next = match stage {
+    let mut next = match stage {
+        Stage::Unconfirmed if tokens_known => "The tokens are as they were.".into(),
         Stage::Unconfirmed => format!(
             "{lacking}\nStart any relays that are down. Failing that, revoke again whatever was \
-             revoked since the backup, mark again the facts that were made sensitive, and run \
+             revoked since the backup, mark again the facts that were made sensitive, check `ledger retention`, and run \
              `tallyproof restore confirm`. A host that enrolled \
              since the backup is then outside every answer until it calls."
         ),
         _ => "The queriers are still at work on those. Look again in a minute.".into(),
     };
+    if !lost.is_empty() {
+        let lines = String::from_iter(lost.iter().map(|it| format!("  {}\n", it.escape_debug())));
+        next += &format!(
+            "\nThese cannot come back by themselves:\n{lines}Restore a backup that has them, or make \
+             each change again. To go on without them, run `tallyproof restore confirm`."
+        );
+    }
     format!(
         "The restore of {since} is unfinished, so no answer is verified.\n\
          {returned} of {keepers} relays have returned their record of what the backup lacks. {next}"

@@ -12,6 +12,21 @@ use tokio::sync::watch;
 use crate::rig::*;
 
 #[tokio::test(flavor = "multi_thread")]
+async fn every_copy_of_a_restored_ledger_knows_that_it_was_restored() {
+    let old = Cluster::new(3).await;
+    old.save(1, 0..3).await;
+    let backup = old.dir.path().join("backup");
+    old.operator().backup(&backup).await.unwrap();
+
+    let mut new = Cluster::stopped(3);
+    restore(&backup, &new.data_dir(1), &new.addresses).unwrap();
+    new.start(&new.ids()).await;
+    new.assert_all_hold(0..3).await;
+    let name = new.at(1).restored().unwrap();
+    assert_eq!([2, 3].map(|id| new.at(id).restored()), [Some(name); 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_backup_restores_into_a_new_cluster_of_another_size() {
     let old = Cluster::new(3).await;
     old.save(1, 0..30).await;

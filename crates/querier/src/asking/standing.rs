@@ -25,7 +25,7 @@ use crate::fleet::restore::mark::Mark;
 use crate::fleet::rollout::Rollout;
 use crate::overlay::{Overlay, unix_ms};
 use crate::refusal::Refusal;
-use crate::tables::{self, SETTLING};
+use crate::tables::{self, RESTORES, SETTLING};
 
 const JUST_BACK: &str = "The queriers have just come back from an outage. Hosts may have switched \
     on during it, so those that were off before it count as unheard for up to 80 seconds.";
@@ -112,8 +112,13 @@ impl Standing {
     pub async fn follow(self: Arc<Self>) {
         self.fleet.settled().await;
         let (mut leaders, mut saved) = (self.ledger.watch_leader(), None);
+        let mut restores = self.ledger.watch(RESTORES);
         loop {
             let leader = *leaders.borrow_and_update();
+            // A ledger may find out at any time that it was rolled back.
+            if restores.borrow_and_update().has_changed() && self.ledger.is_leader() {
+                self.allow_for_lost_leave().await.ok();
+            }
             self.prepare(ledger_deadline()).await;
             // After a pause, the leader that this querier knows of may be long gone.
             let is_recent =

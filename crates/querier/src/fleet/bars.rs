@@ -7,7 +7,7 @@ use tallyproof_ledger::{Change, Ledger, Revision, Scan};
 use tallyproof_registry::PublicKey;
 
 use crate::refusal::Refusal;
-use crate::tables::{self, BARS, RESTORES};
+use crate::tables::{self, BARS, REGAINED, RESTORES};
 
 #[derive(Clone, Copy)]
 pub enum Barred<'a> {
@@ -15,6 +15,8 @@ pub enum Barred<'a> {
     Host(&'a str),
     Relay(&'a str),
     Key(PublicKey),
+    /// A relay holds no secret, so this calls for no rotation.
+    RelayKey(PublicKey),
     /// Only to warrants.
     Token(&'a str),
 }
@@ -23,6 +25,12 @@ pub enum Barred<'a> {
 pub fn last_restore(ledger: &Ledger) -> Result<Option<Revision>, Refusal> {
     let restores = ledger.scan(RESTORES, Scan::default())?;
     Ok(restores.iter().map(|row| row.revision).max().or(ledger.restored().map(|_| 0)))
+}
+
+/// Not so if the change only brought back older ones from a keepsake.
+fn was_made_since_restore(ledger: &Ledger, revision: Revision) -> Result<bool, Refusal> {
+    let regained = ledger.scan(REGAINED, Scan::default())?;
+    Ok(Some(revision) > last_restore(ledger)? && regained.iter().all(|it| it.revision != revision))
 }
 
 impl Barred<'_> {
@@ -35,7 +43,7 @@ impl Barred<'_> {
             Self::Host(name) => ("host.bar", name.into()),
             Self::Relay(name) => ("relay.bar", name.into()),
             Self::Token(name) => ("token.bar", name.into()),
-            Self::Key(key) => ("key.bar", key.0.to_string()),
+            Self::Key(key) | Self::RelayKey(key) => ("key.bar", key.0.to_string()),
         };
         let change = tables::audited(by, action, &subject);
         let change = change.put(BARS, &self.row_key(), tables::encode(&version));
@@ -45,9 +53,15 @@ impl Barred<'_> {
     /// Whether it keeps out a certificate of this version. A host's name that was barred before the
     /// last restore may have been enrolled again since.
     pub fn refuses(self, ledger: &Ledger, certified: u32) -> Result<bool, Refusal> {
-        let Some(row) = ledger.get(BARS, &self.row_key())? else { return Ok(false) };
+        let Some(row) = ledger.get(BARS, &self.row_key())? else {
+            return match self {
+                // As earlier releases wrote it.
+                Self::RelayKey(key) => Self::Key(key).refuses(ledger, certified),
+                _ => Ok(false),
+            };
+        };
         Ok(!matches!(self, Self::Host(_))
-            || Some(row.revision) > last_restore(ledger)?
+            || was_made_since_restore(ledger, row.revision)?
             || certified <= tables::decode(&row)?)
     }
 
@@ -73,6 +87,7 @@ impl Barred<'_> {
             Self::Relay(name) => format!("relay/{name}"),
             Self::Token(name) => format!("token/{name}"),
             Self::Key(key) => format!("key/{}", key.0),
+            Self::RelayKey(key) => format!("relay/key/{}", key.0),
         }
     }
 }

@@ -408,7 +408,9 @@ fn bars_against(edit: &Edit, has_token: bool) -> [Option<Barred<'_>>; 2] {
         Edit::AddAgent { host, key, .. } => {
             [Some(Barred::Key(*key)), (!has_token).then_some(Barred::Host(host))]
         }
-        Edit::AddRelay { name, key, .. } => [Some(Barred::Key(*key)), Some(Barred::Relay(name))],
+        Edit::AddRelay { name, key, .. } => {
+            [Some(Barred::RelayKey(*key)), Some(Barred::Relay(name))]
+        }
         _ => [None, None],
     }
 }

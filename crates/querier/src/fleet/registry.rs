@@ -24,6 +24,8 @@ const TOPOLOGY_INDEXES_KEPT: usize = 16;
 const VIEW_CHECKS_PER_S: u32 = 3;
 const LOOK_AT_MOST_EVERY_S: u32 = 30;
 
+const JUST_STARTING: Duration = Duration::from_millis(500);
+
 pub struct Fleet {
     pub(super) ledger: Ledger,
     /// To sign anything, use [`LoadedRegistry::secrets`], which follow rotations.
@@ -32,6 +34,8 @@ pub struct Fleet {
     /// The version that queries name, which lags while relays fetch the newest. It is `None`
     /// until this querier has caught up.
     in_force: watch::Sender<Option<Arc<Registry>>>,
+    /// See [`super::restore::roll_call`].
+    has_called_roll: watch::Sender<bool>,
     hosts: Mutex<HostIndex>,
     /// The last change that was repeated from a damaged store, and a version that has all it asked for.
     repeated: Mutex<(Revision, u32)>,
@@ -88,8 +92,19 @@ impl Fleet {
     ) -> Self {
         let secrets = Secrets::of(&files.first_fleet_key);
         let newest = watch::Sender::new(LoadedRegistry::new(registry, secrets, VecDeque::new()));
-        let (in_force, hosts, repeated, document, kept) = Default::default();
-        Self { ledger, files, newest, in_force, hosts, repeated, document, registry_file, kept }
+        let (in_force, has_called_roll, hosts, repeated, document, kept) = Default::default();
+        Self {
+            ledger,
+            files,
+            newest,
+            in_force,
+            has_called_roll,
+            hosts,
+            repeated,
+            document,
+            registry_file,
+            kept,
+        }
     }
 
     pub fn registry(&self) -> Arc<Registry> {
@@ -134,10 +149,27 @@ impl Fleet {
         self.in_force.subscribe().wait_for(Option::is_some).await.ok();
     }
 
-    /// Waits up to 500 ms for this querier to catch up after starting, and refuses while it
+    /// Waits a moment for this querier to catch up after starting, and refuses while it
     /// catches up after a disk fault. Until then it may still accept a revoked token or host.
     pub async fn caught_up(&self) -> Result<(), Refusal> {
-        match tokio::time::timeout(Duration::from_millis(500), self.settled()).await {
+        self.has_the_ledger().await?;
+        let mut has_called_roll = self.has_called_roll.subscribe();
+        tokio::time::timeout(JUST_STARTING, has_called_roll.wait_for(|it| *it)).await.ok();
+        self.check_roll_call()
+    }
+
+    pub fn check_roll_call(&self) -> Result<(), Refusal> {
+        let reason = || Some("it is asking the relays whether its disk is the latest".into());
+        self.has_called_roll.borrow().then_some(()).ok_or_else(|| Refusal::not_ready(reason()))
+    }
+
+    pub fn end_roll_call(&self) {
+        self.has_called_roll.send_replace(true);
+    }
+
+    /// Like [`Self::caught_up`], but every querier's disk may yet prove to be old.
+    pub async fn has_the_ledger(&self) -> Result<(), Refusal> {
+        match tokio::time::timeout(JUST_STARTING, self.settled()).await {
             Ok(()) if self.ledger.is_caught_up() => self.check_repeated(),
             _ => Err(Refusal::not_ready(self.ledger.status().reason)),
         }

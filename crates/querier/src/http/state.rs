@@ -25,7 +25,9 @@ use crate::fleet::opening::Opening;
 use crate::fleet::outsiders::Outsiders;
 use crate::fleet::presence::Presence;
 use crate::fleet::registry::Fleet;
-use crate::fleet::restore::{keepsake::Keepsakes, recovery::Recovery, renewal::Renewal};
+use crate::fleet::restore::{
+    handing_out::Keepsakes, recovery::Recovery, renewal::Renewal, roll_call::RollCall,
+};
 use crate::fleet::rotation::Rotator;
 use crate::fleet::store_list::StoreLists;
 use crate::metrics::Metrics;
@@ -50,6 +52,7 @@ pub struct AppState {
     pub renewal: Arc<Renewal>,
     pub keepsakes: Arc<Keepsakes>,
     pub recovery: Arc<Recovery>,
+    pub roll_call: Arc<RollCall>,
     pub opening: Arc<Opening>,
     pub outsiders: Arc<Outsiders>,
     pub rotator: Arc<Rotator>,

@@ -39,9 +39,9 @@ tables! {
     /// From the same key to the warrants that hosts which enrol with the token are given.
     WARRANTS = "warrants", Kept, WithItsChange;
     /// By the host's key. See [`crate::fleet::turned_away`].
-    TURNED_AWAY = "turned-away", Lost, Dropped;
+    TURNED_AWAY = "turned-away", Kept, Dropped;
     /// The hosts that an admin has expired, by their key. See [`crate::fleet::presence::dormant`].
-    DORMANT = "dormant", Lost, Dropped;
+    DORMANT = "dormant", Kept, Dropped;
     /// One row, with what the audit log says of earlier expiries. See [`crate::fleet::expired`].
     EXPIRED = "expired", Relearned, Dropped;
     /// By the token's name. See [`crate::fleet::token_uses`].
@@ -53,11 +53,11 @@ tables! {
     /// By path, whether a fact is sensitive. A row is `false` only to override one of the defaults.
     MARKS = "sensitive-facts", Kept, Grant;
     /// The sensitive paths that any analyst's `where` may read.
-    SEARCHABLE = "searchable-facts", Kept, Grant;
+    SEARCHABLE = "searchable-facts", KeptWith(MARKS), Grant;
     /// By the holiday's name.
-    HOLIDAYS = "holidays", Lost, Dropped;
+    HOLIDAYS = "holidays", Kept, Dropped;
     /// One packed row with the imported stores and their subnets, and one with their hours.
-    STORE_LIST = "store-list", Lost, ByItself;
+    STORE_LIST = "store-list", Kept, ByItself;
     /// From a machine's fingerprint to its key, and back. See [`crate::fleet::hardware`].
     HARDWARE = "hardware", Lost, OwnRule;
     /// Each agent's version and platform, as text, by its ID.
@@ -70,9 +70,9 @@ tables! {
     /// By the hash of the session's secret.
     SESSIONS = "sessions", Emptied, Grant;
     /// By the relay's name.
-    QUARANTINE = "quarantine", Lost, ByItself;
+    QUARANTINE = "quarantine", Kept, ByItself;
     /// By the question's name.
-    QUESTIONS = "questions", Lost, ByItself;
+    QUESTIONS = "questions", Kept, ByItself;
     /// The registry's changes since its last snapshot. See [`crate::fleet::history`].
     AMENDMENTS = "amendments", Remade, OwnRule;
     /// The registry's last snapshot, in pieces.
@@ -82,9 +82,9 @@ tables! {
     /// The salt of each fleet key that is accepted, by its public half. See [`crate::fleet::keys`].
     KEYS = "keys", Remade, OwnRule;
     /// The `HOST:PORT` of each relay that is given by name. See [`crate::fleet::relay_addresses`].
-    DNS_NAMES = "relay-dns-names", Relearned, Dropped;
+    DNS_NAMES = "relay-dns-names", Kept, Dropped;
     /// By the relay's name, the registry version above which a certificate is newer than its address.
-    RELAY_MOVES = "relay-moves", Relearned, Dropped;
+    RELAY_MOVES = "relay-moves", Kept, Dropped;
     /// Names and keys that were revoked while the registry lacked them. See [`crate::fleet::bars`].
     BARS = "bars", Kept, OwnRule;
     /// The last two periods' batches of check-ins, in the order of writing. These rows are packed.
@@ -104,11 +104,11 @@ tables! {
     /// One row, with the time until which notices from before the last outage are set aside.
     SETTLING = "settling", Relearned, Dropped;
     /// Clones' reports of themselves, by their key and run. See [`crate::fleet::clones`].
-    CLONES = "clones", Lost, Dropped;
+    CLONES = "clones", Kept, Dropped;
     /// One packed row, with the agents that are silent until it is known whether they are clones.
     NEWCOMERS = "newcomers", Relearned, Dropped;
     /// Indicators and their definitions, both by the indicator's name.
-    INDICATORS = "indicators", Lost, WithItsChange;
+    INDICATORS = "indicators", Named("indicator"), WithItsChange;
     INDICATOR_DEFINITIONS = "indicator-definitions", Lost, WithItsChange;
     /// One row, which every change to an indicator expects and replaces, so that such changes are
     /// serialised.
@@ -118,32 +118,36 @@ tables! {
     CONTENT_BYTES = "content-bytes", Lost, WithItsChange;
     /// One row, which every change to those replaces. Its revision is their version.
     CONTENT_VERSION = "content-version", Lost, Along;
-    /// An empty row for each restore of the whole ledger, by the ID of the history that it began.
+    /// An empty row for each restore or rollback of the whole ledger.
     RESTORES = "restores", Remade, Dropped;
-    /// One row, while a restored ledger may lack hosts and revocations. See [`crate::fleet::restore`].
+    /// A row for each keepsake whose rows were brought back, in the order of that.
+    REGAINED = "regained", Remade, Dropped;
+    /// How long answers are kept. The ledger has its own rule for damage.
+    RETENTION = tallyproof_ledger::SETTINGS.name(), Kept, OwnRule;
+    /// Whether a restored ledger may still lack hosts and revocations. See [`crate::fleet::restore`].
     RESTORE_MARK = "restore-mark", Remade, Dropped;
     /// The sealed keepsakes that relays have returned meanwhile, by the relay's ID.
     KEEPSAKES = "keepsakes", Emptied, Dropped;
     AUDIT = tallyproof_ledger::AUDIT.name(), Lost, ByItself;
     /// By the list's name.
-    LISTS = "lists", Lost, WithItsChange;
+    LISTS = "lists", Named("list"), WithItsChange;
     /// One row, which every change to a list expects and replaces.
     LIST_CHANGES = "list-changes", Lost, WithItsChange;
     /// Each monitor's definition, by its name. See [`crate::monitors::stored`].
-    DEFINITIONS = "monitors", Lost, WithItsChange;
+    DEFINITIONS = "monitors", Kept, WithItsChange;
     /// Each monitor's state, by its name.
-    STATES = "monitor-states", Lost, WithItsChange;
+    STATES = "monitor-states", GoesWith(DEFINITIONS), WithItsChange;
     /// The sets of hosts that a monitor remembers, by its name. A row changes only together with
     /// that monitor's state.
-    MATCHES = "monitor-matches", Lost, OnlyDeletions;
-    EXCUSED = "monitor-excused", Lost, OnlyDeletions;
-    CLEARED = "monitor-cleared", Lost, OnlyDeletions;
-    WAIVED = "monitor-waived", Lost, OnlyDeletions;
+    MATCHES = "monitor-matches", GoesWith(DEFINITIONS), OnlyDeletions;
+    EXCUSED = "monitor-excused", GoesWith(DEFINITIONS), OnlyDeletions;
+    CLEARED = "monitor-cleared", Emptied, OnlyDeletions;
+    WAIVED = "monitor-waived", GoesWith(DEFINITIONS), OnlyDeletions;
     /// A monitor's checks and events, by its name and their number.
-    CHECKS = "monitor-checks", Lost, OnlyDeletions;
-    EVENTS = "monitor-events", Lost, OnlyDeletions;
+    CHECKS = "monitor-checks", GoesWith(DEFINITIONS), OnlyDeletions;
+    EVENTS = "monitor-events", GoesWith(DEFINITIONS), OnlyDeletions;
     /// An empty row under the key of each event that has yet to be delivered.
-    OUTBOX = "monitor-outbox", Lost, OnlyDeletions;
+    OUTBOX = "monitor-outbox", GoesWith(DEFINITIONS), OnlyDeletions;
     /// Every monitor's events, in the order of writing.
     EVENT_LOG = "monitor-event-log", Lost, Dropped;
     /// One row, which every new monitor expects and replaces.

@@ -14,6 +14,13 @@ pub enum InRestore {
     /// They come back, since every keepsake has all its rows. It is for whatever widens an interval,
     /// ends access or was set by a person. Its rows must be few, change seldom, and name no host by ID.
     Kept,
+    /// The same, but a row comes back only with the one that has its key in that table.
+    KeptWith(Table),
+    /// They are too large to come back. Each row is named to the operator, after this noun, and the
+    /// restore is unfinished until the row is written again or an admin does without it.
+    Named(&'static str),
+    /// They are gone, and its rows under a key go when the recovery deletes that key from that table.
+    GoesWith(Table),
     /// All its rows are deleted, since any of them may have been.
     Emptied,
     /// The recovery makes their like again, in its own way.
@@ -22,6 +29,12 @@ pub enum InRestore {
     Relearned,
     /// They are gone, as the answers of that time are.
     Lost,
+}
+
+impl InRestore {
+    pub fn is_in_keepsakes(self) -> bool {
+        matches!(self, Self::Kept | Self::KeptWith(_) | Self::Named(_))
+    }
 }
 
 /// For the changes that follow a destroyed one. See [`crate::later_changes`].

@@ -48,6 +48,22 @@ fn revocations_that_follow_a_destroyed_change_stay_in_force() {
     assert_eq!(rig.ask("true").1["hosts"], json!(["h0", "h2"]));
 }
 
+#[test]
+fn a_destroyed_revocation_and_a_destroyed_monitor_come_back_from_a_keepsake() {
+    let mut rig = Rig::start(3, 1, 0);
+    let revoked = rig.client_for("destroyed", &["--role", "reader"]);
+    rig.client.get_at(2, "/v1/tokens").unwrap();
+    rig.stop("q3", Signal::TERM);
+    rig.run(&["token", "revoke", "destroyed"]);
+    rig.run(&["monitor", "set", "destroyed", "false", "--every", "1h"]);
+    crate::regaining::pass_all_on(&rig, &["r0"]);
+    destroy_in_the_ledger(&mut rig, &["destroyed"]);
+    crate::recovery::await_whole(&rig);
+    rig.await_ready(0);
+    assert_eq!(revoked.get_at(0, "/v1/relays").unwrap().status, 401);
+    rig.get("/v1/monitors/destroyed");
+}
+
 fn spoil(store: &Path, text: &str) {
     let mut journal = fs::read(store.join("0.jnl")).unwrap();
     let places = journal.windows(text.len()).enumerate().filter(|it| it.1 == text.as_bytes());
@@ -58,6 +74,11 @@ fn spoil(store: &Path, text: &str) {
 /// Once the first two queriers alone have made some changes, this takes all their copies of those
 /// that hold one of `texts`. Returns the kept store as soon as the loss has been accepted.
 fn destroy(rig: &mut Rig, texts: &[&str]) -> PathBuf {
+    std::mem::forget(restore::lose_keepsakes(rig));
+    destroy_in_the_ledger(rig, texts)
+}
+
+fn destroy_in_the_ledger(rig: &mut Rig, texts: &[&str]) -> PathBuf {
     // A listing brings its querier up to date.
     rig.client.get_at(0, "/v1/tokens").unwrap();
     ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::TERM));

@@ -11,7 +11,7 @@ use tallyproof_querier::config::QuerierConfig;
 use crate::restore::{ledger, lose_keepsakes, restart_from_backup};
 use crate::rig::{QUESTION, Rig, eventually};
 
-fn status(rig: &Rig, token: &str) -> u16 {
+pub fn status(rig: &Rig, token: &str) -> u16 {
     rig.client_with(token).get("/v1/whoami").unwrap().status
 }
 

@@ -55,17 +55,45 @@ fn a_backup_of_23f36eb5_opens_whole() {
     assert_opens_whole("23f36eb5", Source::Backup);
 }
 
-fn assert_opens_whole(release: &str, source: Source) {
+#[test]
+fn the_disks_of_9816bd34_open_whole() {
+    assert_opens_whole("9816bd34", Source::Disks);
+}
+
+#[test]
+fn a_backup_of_9816bd34_opens_whole() {
+    assert_opens_whole("9816bd34", Source::Backup);
+}
+
+#[test]
+fn a_keepsake_of_9816bd34_gives_back_what_an_earlier_backup_lacks() {
+    let (_turn, mut rig) = open("9816bd34", Some("early-backup"));
+    rig.launch("r0");
+    let state = |host| {
+        let reply =
+            rig.client.get(&format!("/v1/hosts/{host}")).and_then(|it| it.success()?.json());
+        reply.is_ok_and(|it: Value| it["until"].is_null())
+    };
+    eventually("the hosts are back", || ["h0", "h1", "off", "expired"].map(state) == [true; 4]);
+    crate::rollbacks::await_unconfirmed(&rig);
+    rig.run(&["restore", "confirm"]);
+    assert_eq!(restore::ask_back_in(&rig, "revoked", |_| {}).status, 409);
+    let marks: Value = serde_json::from_str(&read(&rig, "replies/sensitive-facts")).unwrap();
+    assert!(holds(&rig.get("/v1/sensitive-facts"), &marks));
+}
+
+/// Starts the queriers on their disks, or from this backup.
+fn open(release: &str, backup: Option<&str>) -> (UdpSocket, Rig) {
     let dir = tempfile::tempdir().unwrap();
     let archive = format!("{}/tests/releases/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let tar = Command::new("tar").args(["-xzof", &archive]).current_dir(&dir).status();
     assert!(tar.unwrap().success());
     let address = fs::read_to_string(dir.path().join("address")).unwrap();
-    let _turn = await_turn(address.trim());
+    let turn = await_turn(address.trim());
     let mut rig = Rig::stopped(dir);
-    if let Source::Backup = source {
+    if let Some(backup) = backup {
         fs::remove_dir_all(rig.path("data")).unwrap();
-        restore::ledger(&rig, "restore");
+        rig.run(&["ledger", "restore", backup, "--config", "fleet/q1/querier.toml"]);
     }
     for querier in QUERIERS {
         // The one in the archive expires one day.
@@ -73,12 +101,19 @@ fn assert_opens_whole(release: &str, source: Source) {
         rig.launch(querier);
     }
     (0..QUERIERS.len()).for_each(|querier| rig.await_ready(querier));
+    (turn, rig)
+}
+
+fn assert_opens_whole(release: &str, source: Source) {
+    let (_turn, mut rig) = open(release, matches!(source, Source::Backup).then_some("backup"));
+    // These kept no late records, and their expiries ended a host's key.
+    let is_early = ["5bb9bfa", "23f36eb5"].contains(&release);
     if let Source::Backup = source {
-        // The relays of these releases kept nothing for the queriers.
+        // The relay is not running yet.
         rig.run(&["restore", "confirm"]);
     }
 
-    assert_answers_are_the_same(&rig);
+    assert_answers_are_the_same(&rig, is_early);
     assert_lists_hold_all_that_they_held(&rig);
     // The monitor is overdue, so it may already have found its matches silent. It keeps them anyway.
     for host in ["h0", "h1"] {
@@ -88,7 +123,7 @@ fn assert_opens_whole(release: &str, source: Source) {
     assert_tokens_have_the_same_rights(&rig);
     let state = |host| rig.get(&format!("/v1/hosts/{host}"))["state"].take();
     assert_eq!(state("revoked"), "revoked");
-    assert!(!rig.get("/v1/hosts/expired")["until"].is_null());
+    assert_ne!(rig.get("/v1/hosts/expired")["until"].is_null(), is_early);
     eventually("the notice is in force", || state("off") == "switched_off");
 
     ["r0", "h0", "h1"].iter().for_each(|node| rig.launch(node));
@@ -102,7 +137,10 @@ fn assert_opens_whole(release: &str, source: Source) {
     let mut enrol =
         rig.command(&["enrol", "agent", "--host", "h2", "--store", "s0", "--dir", "h2"]);
     assert!(enrol.env("TALLYPROOF_TOKEN", enrolling.trim()).output().unwrap().status.success());
-    assert_the_expired_host_is_inside_the_interval(&rig, source);
+    match is_early {
+        true => assert_the_expired_host_is_inside_the_interval(&rig, source),
+        false => assert_eq!(rig.ask("host == 'expired'").1["interval"], json!([0, 1])),
+    }
 }
 
 /// It may have been stolen, so only an admin can let it back in.
@@ -135,7 +173,7 @@ fn await_turn(address: &str) -> UdpSocket {
     }
 }
 
-fn assert_answers_are_the_same(rig: &Rig) {
+fn assert_answers_are_the_same(rig: &Rig, is_early: bool) {
     for name in ["before-the-rotation", "grouped", "keyed", "sensitive", "last"] {
         let id = id_of(rig, name);
         for querier in 0..QUERIERS.len() {
@@ -147,7 +185,8 @@ fn assert_answers_are_the_same(rig: &Rig) {
         }
         let late = rig.get(&format!("/v1/queries/{id}/late"));
         let said = ["closed", "complete", "heard"].map(|it| &late[it]);
-        assert!(json!(said) == json!([true, false, 0]) && late["reason"].is_string(), "{late}");
+        let is_none_kept = json!(said) == json!([true, false, 0]) && late["reason"].is_string();
+        assert!(if is_early { is_none_kept } else { late["closed"] == true }, "{late}");
         rig.run(&["answer", "evidence", &id, "-o", "evidence.json", "--fleet", "today.json"]);
         for registry in ["registry.json", "today.json"] {
             rig.run(&["verify", "evidence.json", "--fleet", registry]);

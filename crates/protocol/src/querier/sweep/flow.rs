@@ -88,6 +88,8 @@ pub struct Flow {
     absent_due_at: Time,
     /// A route for each aggregate that had a wrong tag.
     spoiled: Vec<Route>,
+    /// The absent hosts in those, and until when they are asked for the names of their runs.
+    unnamed: (Seats, Time),
     pub receipt_orders: Rounds,
 
     /// By seat, a bit for each query in which the host has yet to testify.
@@ -207,6 +209,7 @@ impl Flow {
             bulk_due_at: asked_at + round_trip,
             absent_due_at: asked_at + round_trip,
             spoiled,
+            unnamed: Default::default(),
             receipt_orders: Rounds { has_new: true, ..Rounds::default() },
             witnesses,
             testified,
@@ -510,6 +513,7 @@ impl Flow {
             true => for_expected,
             false => for_expected
                 .max(until(self.absent_due_at, patience))
+                .max(self.unnamed_until(last_moment))
                 .max(self.resting_until(last_moment)),
         }
     }
@@ -523,6 +527,7 @@ impl Flow {
     /// ones.
     pub fn lacks_receipts(&self, now: Time, last_moment: Time) -> bool {
         match self.expected.is_empty() {
+            _ if now < self.unnamed_until(last_moment) => true,
             false => {
                 now < self.allows(TUNING.longest_outage, last_moment)
                     || (self.heard == 0 && now < self.slow_until().min(last_moment))
@@ -625,6 +630,24 @@ impl Flow {
         if self.may_fold(route) {
             self.spoiled.push(route.clone());
         }
+    }
+
+    /// These hosts were in an aggregate with a wrong tag. One that is taken to be off may be in a run that
+    /// the querier has forgotten, and only a repeated order asks for the name of that.
+    pub fn ask_again(&mut self, now: Time, seats: Seats) {
+        let (unnamed, until) = &mut self.unnamed;
+        if unnamed.is_empty() {
+            *until = now + 3 * self.round_trip + TUNING.slow_host;
+        }
+        *unnamed |= (seats & self.absent) - self.resting;
+    }
+
+    pub fn unnamed(&self) -> Seats {
+        self.unnamed.0 & self.absent
+    }
+
+    fn unnamed_until(&self, last_moment: Time) -> Time {
+        if self.unnamed().is_empty() { Time::default() } else { self.unnamed.1.min(last_moment) }
     }
 
     /// Whether a route to this relay has brought a wrong tag.

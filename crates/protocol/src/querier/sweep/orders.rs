@@ -88,7 +88,8 @@ impl OpenSweep {
         // Hosts come back to an open store at any time, and any one relay may be the honest one.
         let is_open = round == 0 && !flow.expected.is_empty();
         for (at, routes) in relays.iter().enumerate() {
-            let probes = if is_audit || is_open { flow.absent } else { flow.probes };
+            let probes =
+                if is_audit || is_open { flow.absent } else { flow.probes | flow.unnamed() };
             let (mut expected, mut absent, mut turn) = (flow.expected, probes, Turn::ALONE);
             let (routes, copies) = if is_late {
                 if sole_bringer.as_ref() != routes[0].last() {

@@ -178,6 +178,7 @@ fn open(
         let aggregate = Aggregate::try_from(arrival.aggregate.clone()).ok()?;
         let Some(new) = Opened::new(receipts, sweep, (part, heard), &aggregate) else {
             flow.spoil(route);
+            flow.ask_again(arrival.at, seats);
             return None;
         };
         (heard, brought) = (heard | seats, brought | seats);

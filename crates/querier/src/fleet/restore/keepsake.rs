@@ -3,39 +3,46 @@
 //! A relay can neither read nor alter a keepsake. It can only withhold it, or return an old one.
 
 use std::collections::HashSet;
-use std::sync::Arc;
-use std::time::Duration;
+use std::net::SocketAddr;
 
 use miniz_oxide::deflate::compress_to_vec_zlib;
 use miniz_oxide::inflate::decompress_to_vec_zlib;
 use serde::{Deserialize, Serialize};
 use tallyproof_api::restore::{Keepsake, Label};
-use tallyproof_ledger::{Ledger, Revision, Scan};
-use tallyproof_registry::{AgentEntry, Bytes, PublicKey, Registry, RelayId, SecretKey};
-use tokio::sync::watch;
+use tallyproof_ledger::{Ledger, Revision, Row, Snapshot, TERMS, Table, Term};
+use tallyproof_registry::{
+    AgentEntry, Bytes, PublicKey, Registry, RelayId, SecretKey, Settings, StoreId,
+};
 
-use super::mark::Mark;
-use crate::blocking::run_blocking;
-use crate::fleet::registry::Fleet;
+use super::knowledge::{Knowledge, MadeAt, Moment, learned_from};
 use crate::refusal::Refusal;
-use crate::tables::{self, AMENDMENTS, BARS, InRestore, MARKS, TOKENS};
+use crate::tables::{self, AMENDMENTS, DECLARED, InRestore, REGAINED};
 
 /// How many relays hold one. Each fetches it whole at every change.
 pub(super) const KEEPERS: usize = 16;
 /// The most enrolments, moves and revocations of hosts in one.
 const MAX_CHANGES: usize = 16_384;
-const LOOK_AT_LEAST_EVERY: Duration = Duration::from_millis(500);
 
-#[derive(Serialize, Deserialize)]
+/// One that an earlier release made has only the first five fields.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Contents {
-    /// The registry's version, and the latest revision in `rows`. A newer keepsake has a greater pair.
-    pub made_at: (u32, Revision),
+    pub made_at: MadeAt,
     /// `hosts` has every change that came after this version.
     pub whole_after: u32,
     /// Oldest first, and each key once.
     pub hosts: Vec<KeptHost>,
     pub removed_relays: Vec<(String, PublicKey)>,
     pub rows: Vec<KeptRow>,
+    /// The tables of which `rows` has every row.
+    pub tables: Vec<String>,
+    /// The history that it is of, up to `made_at`.
+    pub terms: Vec<Term>,
+    /// What that history had got back of others.
+    pub learned: Vec<Moment>,
+    pub layout: Option<Layout>,
+    /// The keys that ended without being revoked. See [`crate::fleet::expired`].
+    pub expired: HashSet<PublicKey>,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -53,9 +60,36 @@ pub struct KeptHost {
 pub struct KeptRow {
     pub table: String,
     pub key: String,
-    /// JSON.
-    pub value: String,
+    pub value: Value,
     pub revision: Revision,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Value {
+    Text(String),
+    Packed {
+        #[serde(with = "hex")]
+        hex: Vec<u8>,
+    },
+}
+
+/// What people have chosen in the registry, beside its hosts. It goes by names, since IDs are given again.
+#[derive(Serialize, Deserialize)]
+pub struct Layout {
+    pub settings: Settings,
+    pub relays: Vec<(String, PublicKey, SocketAddr)>,
+    pub without_lan: Vec<String>,
+    pub moved_stores: Vec<MovedStore>,
+    /// The version that staged the newest fleet key.
+    pub rotated_in: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct MovedStore {
+    pub store: String,
+    pub relays: Vec<String>,
+    pub shunned: Vec<String>,
 }
 
 /// The oldest relays, so that one which is a keeper in a backup stays one until it is removed.
@@ -63,29 +97,50 @@ pub fn keepers(registry: &Registry) -> impl Iterator<Item = RelayId> {
     registry.serving().map(|(id, _)| id).take(KEEPERS)
 }
 
+pub fn tables_in_it() -> impl Iterator<Item = Table> {
+    DECLARED.iter().filter(|it| it.in_restore.is_in_keepsakes()).map(|it| it.table)
+}
+
+/// A change to one of these makes a new keepsake too. So a rollback shows even if it loses only a term,
+/// whose sweeps would outrank the present ones.
+pub const DATED_BY: [Table; 3] = [AMENDMENTS, TERMS, REGAINED];
+
 impl Contents {
-    fn gather(ledger: &Ledger, registry: &Registry) -> Result<Self, Refusal> {
-        let mut rows = Vec::new();
-        for table in tables::with_fate(InRestore::Kept) {
-            rows.extend(ledger.scan(table, Scan::default())?.into_iter().map(|row| KeptRow {
-                table: table.name().into(),
-                value: String::from_utf8_lossy(&row.value).into(),
-                key: row.key,
-                revision: row.revision,
-            }));
-        }
+    pub(super) fn gather(ledger: &Ledger, registry: &Registry) -> Result<Self, Refusal> {
+        let whole = tables_in_it().chain([REGAINED]).collect();
+        let Snapshot { tables, revision, mut terms } = ledger.snapshot(whole, DATED_BY.into())?;
+        terms.iter_mut().for_each(|term| term.last = term.last.min(revision));
         let (hosts, whole_after) = latest_changes(registry, MAX_CHANGES);
         let removed = registry.relays.iter().filter(|it| it.removed);
-        Ok(Self {
-            made_at: (registry.version, rows.iter().map(|it| it.revision).max().unwrap_or(0)),
+        let mut contents = Self {
+            made_at: (registry.version, revision),
             whole_after,
             hosts,
             removed_relays: removed.map(|it| (it.name.clone(), it.key)).collect(),
-            rows,
-        })
+            terms,
+            layout: Some(Layout::of(registry)),
+            ..Self::default()
+        };
+        for (table, rows) in tables {
+            if table == REGAINED {
+                contents.learned = learned_from(&rows)?;
+            } else {
+                contents.tables.push(table.name().into());
+                contents.rows.extend(rows.into_iter().map(|row| KeptRow::new(table, row)));
+            }
+        }
+        Ok(contents)
     }
 
-    fn seal(&self, querier_key: &SecretKey) -> Keepsake {
+    pub(super) fn knowledge(&self) -> Knowledge {
+        Knowledge::new(&self.terms, &self.learned)
+    }
+
+    pub(super) fn moment(&self) -> Option<Moment> {
+        self.terms.last().map(Moment::end_of)
+    }
+
+    pub(super) fn seal(&self, querier_key: &SecretKey) -> Keepsake {
         let (key, (version, revision)) = (sealing_key(querier_key), self.made_at);
         let json = serde_json::to_vec(self).expect("a keepsake always encodes");
         let packed = compress_to_vec_zlib(&json, 1);
@@ -94,6 +149,7 @@ impl Contents {
         let sealer = u32::from_le_bytes(Bytes::truncated(&sealer).0);
         Keepsake {
             label: Label { version, revision, sealer },
+            stamp: self.moment().map_or(String::new(), |it| stamp(it, querier_key)),
             sealed: sealed.expect("a derived key is sound"),
         }
     }
@@ -107,6 +163,67 @@ impl Contents {
             serde_json::from_slice(&decompress_to_vec_zlib(packed).ok()?).ok()
         })
     }
+}
+
+impl KeptRow {
+    fn new(table: Table, Row { key, value, revision }: Row) -> Self {
+        let value = match tables::declared(table.name()).map(|it| it.in_restore) {
+            Some(InRestore::Named(_)) => Value::Text(String::new()),
+            _ => String::from_utf8(value.into())
+                .map_or_else(|it| Value::Packed { hex: it.into_bytes() }, Value::Text),
+        };
+        Self { table: table.name().into(), key, value, revision }
+    }
+}
+
+impl Value {
+    pub fn bytes(&self) -> &[u8] {
+        match self {
+            Self::Text(text) => text.as_bytes(),
+            Self::Packed { hex } => hex,
+        }
+    }
+}
+
+impl Layout {
+    fn of(registry: &Registry) -> Self {
+        let relay = |id: &RelayId| registry.relays[id.index()].name.clone();
+        let store = |id: &StoreId| &registry.stores[id.index()];
+        let moved = |pairs: &[&(StoreId, RelayId)]| MovedStore {
+            store: store(&pairs[0].0).name.clone(),
+            relays: store(&pairs[0].0).relays.iter().map(relay).collect(),
+            shunned: pairs.iter().map(|it| relay(&it.1)).collect(),
+        };
+        let shunned = Vec::from_iter(&registry.shunned);
+        Self {
+            settings: registry.settings,
+            relays: registry
+                .serving()
+                .map(|(_, it)| (it.name.clone(), it.key, it.address))
+                .collect(),
+            without_lan: registry.without_lan.iter().map(|id| store(id).name.clone()).collect(),
+            moved_stores: shunned.chunk_by(|a, b| a.0 == b.0).map(moved).collect(),
+            rotated_in: registry.keys().newest().staged,
+        }
+    }
+}
+
+fn stamp(moment: Moment, querier_key: &SecretKey) -> String {
+    let text = format!("{}-{}", moment.term, moment.revision);
+    format!("{text}-{}", stamp_tag(&text, querier_key))
+}
+
+/// The moment of the keepsake with this stamp, if one of these keys stamped it.
+pub(super) fn read_stamp(stamp: &str, querier_keys: &[SecretKey]) -> Option<Moment> {
+    let (text, tag) = stamp.rsplit_once('-')?;
+    let tag = blake3::Hash::from_hex(tag).ok()?;
+    querier_keys.iter().find(|key| stamp_tag(text, key) == tag)?;
+    let (term, revision) = text.split_once('-')?;
+    Some(Moment { term: term.parse().ok()?, revision: revision.parse().ok()? })
+}
+
+fn stamp_tag(text: &str, querier_key: &SecretKey) -> blake3::Hash {
+    blake3::keyed_hash(&querier_key.derive("tallyproof keepsake stamp v1").0, text.as_bytes())
 }
 
 fn sealing_key(querier_key: &SecretKey) -> SecretKey {
@@ -136,67 +253,14 @@ fn latest_changes(registry: &Registry, most: usize) -> (Vec<KeptHost>, u32) {
     (hosts, whole_after)
 }
 
-/// The keepsake that this querier hands out. There is none while the ledger bears a mark, since it
-/// would replace those that the ledger needs.
-pub struct Keepsakes(watch::Sender<Option<Arc<Keepsake>>>);
-
-impl Keepsakes {
-    pub fn start(ledger: Ledger, fleet: Arc<Fleet>) -> Arc<Self> {
-        let keepsakes = Arc::new(Self(watch::Sender::new(None)));
-        tokio::spawn(keepsakes.clone().follow(ledger, fleet));
-        keepsakes
-    }
-
-    pub fn has_one(&self) -> bool {
-        self.0.borrow().is_some()
-    }
-
-    /// Waits until there is one that should replace the one with this label.
-    pub async fn newer_than(&self, held: Option<Label>) -> Option<Arc<Keepsake>> {
-        let replaces = |own: Label| {
-            let order = |it: Label| (it.version, it.revision);
-            held.is_none_or(|held| own != held && order(own) >= order(held))
-        };
-        let mut own = self.0.subscribe();
-        own.wait_for(|it| it.as_ref().is_some_and(|it| replaces(it.label))).await.ok()?.clone()
-    }
-
-    async fn follow(self: Arc<Self>, ledger: Ledger, fleet: Arc<Fleet>) {
-        fleet.settled().await;
-        let [mut tokens, mut bars, mut marks, mut versions] =
-            [TOKENS, BARS, MARKS, AMENDMENTS].map(|table| ledger.watch(table));
-        let mut made_from = None;
-        loop {
-            let revisions = Vec::from_iter(
-                tables::with_fate(InRestore::Kept).map(|table| *ledger.watch(table).borrow()),
-            );
-            let registry = fleet.current().await;
-            let sources = Some((registry.version, revisions));
-            if !matches!(Mark::read(&ledger), Ok(None)) {
-                (made_from, _) = (None, self.0.send_replace(None));
-            } else if made_from != sources {
-                let (ledger, key) = (ledger.clone(), fleet.files.querier_keys[0].clone());
-                let make = move || Contents::gather(&ledger, &registry).map(|it| it.seal(&key));
-                if let Ok(keepsake) = run_blocking(make).await {
-                    (made_from, _) = (sources, self.0.send_replace(Some(keepsake.into())));
-                }
-            }
-            tokio::select! {
-                Ok(()) = tokens.changed() => {}
-                Ok(()) = bars.changed() => {}
-                Ok(()) = marks.changed() => {}
-                Ok(()) = versions.changed() => {}
-                () = tokio::time::sleep(LOOK_AT_LEAST_EVERY) => {}
-            }
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use tallyproof_ledger::Change;
     use tallyproof_registry::{AgentId, Edit, Settings};
 
     use super::*;
+    use crate::deadlines::ledger_deadline;
+    use crate::tables::{TOKEN_NAMES, TOKENS};
 
     fn key(number: u8) -> PublicKey {
         PublicKey(Bytes([number; 32]))
@@ -228,10 +292,34 @@ mod tests {
         assert_eq!(kept(2), ("h2 a Some(5)".into(), 4));
     }
 
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_keepsake_has_all_of_a_change_or_none_of_it() {
+        let rotation = |number: u32| {
+            let filler =
+                (0..200).fold(Change::new(), |all, it| all.put(TOKENS, &it.to_string(), ""));
+            filler.put(TOKEN_NAMES, "ann", number.to_string())
+        };
+        let directory = tempfile::tempdir().unwrap();
+        let ledger = tables::tests::lone_ledger(directory.path(), rotation(0)).await;
+        let shared = ledger.clone();
+        let rotating = tokio::spawn(async move {
+            for number in 1..100 {
+                shared.change(rotation(number), ledger_deadline()).await.ok();
+            }
+        });
+        while !rotating.is_finished() {
+            let Ok(kept) = Contents::gather(&ledger, &Registry::new(key(0), Settings::default()))
+            else {
+                continue;
+            };
+            assert!(kept.rows.iter().all(|row| row.revision == kept.rows[0].revision));
+        }
+        ledger.shutdown().await;
+    }
+
     #[test]
     fn only_the_queriers_can_read_or_make_a_keepsake() {
-        let (hosts, removed_relays, rows) = Default::default();
-        let contents = Contents { made_at: (7, 9), whole_after: 0, hosts, removed_relays, rows };
+        let contents = Contents { made_at: (7, 9), ..Contents::default() };
         let [old, new] = [(); 2].map(|()| SecretKey::generate());
         let mut sealed = contents.seal(&old).sealed;
         assert!(Contents::open(&sealed, std::slice::from_ref(&new)).is_none());

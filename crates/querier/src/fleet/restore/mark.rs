@@ -3,31 +3,68 @@
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tallyproof_api::restore::Stage;
-use tallyproof_ledger::{Change, Ledger, Revision};
+use tallyproof_ledger::{Change, Ledger, Revision, Scan};
+use tallyproof_registry::Registry;
 
+use super::knowledge::MadeAt;
+use super::rows::Loss;
 use crate::refusal::Refusal;
 use crate::tables::{self, RESTORE_MARK, RESTORES};
 
 const ROW: &str = "mark";
+const ACCOUNTED_FOR: &str = "accounted-for";
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Mark {
     pub since: Timestamp,
-    /// The registry's version in the backup.
+    /// The registry's version in the backup, or on the disks that were rolled back.
     pub backup_version: u32,
+    /// Its version when the loss was found.
+    #[serde(default)]
+    pub found_version: u32,
     pub stage: Stage,
-    /// How many keepsakes had come back when the newest of them was chosen.
+    /// How many rows of keepsakes there were when it last became unconfirmed.
     pub returned: usize,
-    /// Whether those were from most of the keepers, and current.
+    /// Whether most of the keepers have returned one, and were current.
     pub tokens_known: bool,
     #[serde(default)]
     pub may_be_stale: bool,
+    /// The keepsake whose changes are being made again, and how many versions that has taken.
+    pub at_work_on: Option<MadeAt>,
+    #[serde(default)]
+    pub rounds: u8,
+    /// The newest keepsake that has been dealt with.
+    pub made_again: Option<MadeAt>,
+    #[serde(default)]
+    pub lost: Vec<Loss>,
+    /// The version that staged the newest fleet key that a keepsake knows of.
+    #[serde(default)]
+    pub rotated_in: u32,
+    /// The latest version of a keepsake that had news, and of a forgotten node's certificate.
+    #[serde(default)]
+    pub regained_version: u32,
+    #[serde(default)]
+    pub certified: u32,
 }
 
 impl Mark {
     pub fn new(backup_version: u32) -> Self {
-        let (since, stage) = (tables::now(), Stage::Listening);
-        Self { since, backup_version, stage, returned: 0, tokens_known: false, may_be_stale: false }
+        Self {
+            since: tables::now(),
+            backup_version,
+            found_version: backup_version,
+            stage: Stage::Listening,
+            returned: 0,
+            tokens_known: false,
+            may_be_stale: false,
+            at_work_on: None,
+            rounds: 0,
+            made_again: None,
+            lost: Vec::new(),
+            rotated_in: 0,
+            regained_version: 0,
+            certified: 0,
+        }
     }
 
     /// The mark, if it stands. It has no revision in the moment before it is first saved.
@@ -53,12 +90,45 @@ impl Mark {
         Change::new().expect(RESTORE_MARK, ROW, Some(revision))
     }
 
-    pub fn end(change: Change) -> Change {
-        change.delete(RESTORE_MARK, ROW)
+    /// A change that holds only if there is no mark.
+    pub fn absent() -> Change {
+        Change::new().expect(RESTORE_MARK, ROW, None)
+    }
+
+    pub fn lacks_rotation(&self, registry: &Registry) -> bool {
+        registry.keys().newest().staged < self.rotated_in
+    }
+
+    pub fn whole_until(&self) -> u32 {
+        self.backup_version.max(self.regained_version)
+    }
+
+    pub fn lacks_the_latest(&self) -> bool {
+        self.certified > self.regained_version
+    }
+
+    pub fn end(change: Change, accounted_for: u32) -> Change {
+        change.delete(RESTORE_MARK, ROW).put(
+            RESTORE_MARK,
+            ACCOUNTED_FOR,
+            tables::encode(&accounted_for),
+        )
     }
 }
 
-/// The name of this history, if it began with a restore on this querier that has no mark yet.
+/// The version up to which every lost enrolment has come back, or an admin has done without it. An
+/// earlier release's restore noted none, and ended before the present version.
+pub fn accounted_for(ledger: &Ledger, present: u32) -> Result<u32, Refusal> {
+    let has_finished_one =
+        !ledger.scan(RESTORES, Scan::default())?.is_empty() && Mark::read(ledger)?.is_none();
+    Ok(tables::get(ledger, RESTORE_MARK, ACCOUNTED_FOR)?.unwrap_or(if has_finished_one {
+        present
+    } else {
+        0
+    }))
+}
+
+/// The name of this history, if it began with a restore that has no mark yet.
 pub fn unrecorded_restore(ledger: &Ledger) -> Result<Option<String>, Refusal> {
     let Some(name) = ledger.restored().map(|it| format!("{it:032x}")) else { return Ok(None) };
     Ok(ledger.get(RESTORES, &name)?.is_none().then_some(name))
@@ -74,6 +144,7 @@ pub fn admit(
         None | Some((Mark { tokens_known: true, .. }, _)) => return Ok(()),
         Some((Mark { stage: Stage::Listening, .. }, _)) => "try again in a few seconds",
         Some(_) if is_first_admin()? => return Ok(()),
+        Some((Mark { stage: Stage::Removing | Stage::Adding, .. }, _)) => "try again in a minute",
         Some(_) => "with the fleet's first admin token, run `tallyproof restore status`",
     };
     Err(Refusal::unavailable(format!(

@@ -1,11 +1,17 @@
-//! After a restore, the ledger lacks whatever was done since the backup.
+//! After a restore, or on disks that are empty or rolled back, the ledger lacks its latest changes.
 //!
-//! So a restored ledger bears a [`mark`], under which no answer is `verified` and nobody gets in who
-//! may have been revoked. A few relays hold a [`keepsake`] of the tokens and the latest changes of
-//! members, from which [`recovery`] makes those changes again and ends the mark.
+//! A few relays hold a [`keepsake`] of those, and show its stamp whenever they call. A ledger that does
+//! not [know](knowledge) a stamp, or that came from a backup, bears a [`mark`]. Under that no answer is
+//! `verified` or deleted, and nobody gets in who may have been revoked. [`recovery`] brings back the
+//! [`rows`] and the [`members`], and ends the mark.
 
+pub mod handing_out;
 pub mod keepsake;
+mod knowledge;
 mod last_touch;
 pub mod mark;
+mod members;
 pub mod recovery;
 pub mod renewal;
+pub mod roll_call;
+mod rows;

@@ -1,87 +1,180 @@
-//! Makes again what the relays' keepsakes show was done since the backup, and ends the mark.
+//! Makes again what the relays' keepsakes show that the ledger lacks, and ends the mark.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tallyproof_api::restore::{Keepsake, Stage, Unfinished};
-use tallyproof_api::token::Token;
 use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan, Table};
 use tallyproof_registry::{Edit, Registry, RelayId};
 
-use super::keepsake::{Contents, KeptHost, KeptRow, keepers};
-use super::mark::{Mark, unrecorded_restore};
+use super::keepsake::{Contents, keepers, read_stamp};
+use super::knowledge::{Knowledge, Moment, Regained};
+use super::mark::{self, Mark, unrecorded_restore};
+use super::members::Members;
+use super::rows::{Loss, Merge};
 use super::{last_touch, renewal};
 use crate::blocking::{run_blocking, run_queued};
 use crate::deadlines::ledger_deadline;
-use crate::fleet::bars::{Barred, last_restore};
-use crate::fleet::edits::{HOST_REMOVAL, Pending, Queued, RELAY_REMOVAL, pending_key};
-use crate::fleet::registry::Fleet;
+use crate::fleet::bars::last_restore;
+use crate::fleet::edits::{HOST_REMOVAL, Pending, RELAY_REMOVAL, pending_key};
+use crate::fleet::registry::{Fleet, Numbered};
+use crate::fleet::rotation::{self, Rotator};
 use crate::fleet::turned_away::Applicant;
 use crate::refusal::Refusal;
 use crate::tables::{
-    self, BARS, KEEPSAKES, LAST_TOUCHES, MARKS, OPERATOR, PENDING, RESTORES, SEARCHABLE, TOKENS,
+    self, AMENDMENTS, InRestore, KEEPSAKES, LAST_TOUCHES, OPERATOR, PENDING, REGAINED, RESTORES,
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
-/// How long the keepers that are silent are waited for. A running one calls every two seconds.
+/// How long the keepers that are silent are waited for. A running one calls every second.
 const LISTEN_FOR: Duration = Duration::from_secs(15);
-/// The kind of subject of the enrolments that are made again.
-const REGAINED: &str = "regained";
+/// The kind of subject of the edits that are made again.
+const AGAIN: &str = "regained";
+/// How many versions may be spent on one keepsake's edits. A ring of renames needs two, and its stores
+/// a third.
+const MAX_ROUNDS: u8 = 4;
 const FINISH: &str = "restore.finish";
+const EVERY_ANSWER: &str = "every saved answer, since the queriers started on empty disks";
+const THE_LATEST: &str =
+    "the latest changes, which no keepsake has, and which may have been revocations";
+const A_ROTATION: &str = "a rotation of the fleet key";
 
 pub struct Recovery {
     pub ledger: Ledger,
     pub fleet: Arc<Fleet>,
 }
 
-/// What the keepers have said. One that had no sound keepsake has an empty row.
+/// What the relays have said. A keeper that had no sound keepsake has an empty row.
 struct Returns {
     keepers: usize,
     rows: Vec<Row>,
 }
 
 impl Returns {
-    fn sound(&self) -> impl Iterator<Item = &Row> {
-        self.rows.iter().filter(|row| !row.value.is_empty())
+    /// Any other relay's row is by its keepsake's moment.
+    fn of_keepers(&self) -> impl Iterator<Item = &Row> {
+        self.rows.iter().filter(|row| row.key.parse::<u32>().is_ok())
+    }
+
+    fn sound(&self) -> usize {
+        self.of_keepers().filter(|row| !row.value.is_empty()).count()
     }
 }
 
+enum Step {
+    Commit(Change),
+    Rotate,
+}
+
 impl Recovery {
-    /// Marks the ledger if a backup was restored on this querier, and then recovers whenever it leads.
-    pub async fn run(self: Arc<Self>) {
+    /// Marks the ledger if it came from a backup, and then recovers whenever this querier leads.
+    pub async fn run(self: Arc<Self>, rotator: Arc<Rotator>) {
         while self.record().await.is_err() {
             tokio::time::sleep(LOOK_EVERY).await;
         }
         self.fleet.settled().await;
-        let started = Instant::now();
+        let mut unmarked_at = Instant::now();
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
-            if self.ledger.is_leader()
-                && let Ok(Some((mark, Some(revision)))) = Mark::read(&self.ledger)
-                && let Err(refusal) = self.advance(mark, revision, started).await
-            {
-                tracing::warn!(refusal.reason, "cannot finish the restore yet");
+            match Mark::saved(&self.ledger) {
+                Ok(None) => unmarked_at = Instant::now(),
+                Ok(Some(mark)) if self.ledger.is_leader() => {
+                    if let Err(refusal) = self.advance(mark, unmarked_at, &rotator).await {
+                        tracing::warn!(refusal.reason, "cannot finish the restore yet");
+                    }
+                }
+                _ => {}
             }
         }
     }
 
-    /// Every session ends, since any may have been ended, and a person can simply sign on again.
     async fn record(&self) -> Result<(), Refusal> {
         self.ledger.ready().await;
         let Some(history) = unrecorded_restore(&self.ledger)? else { return Ok(()) };
-        let mut change = tables::audited(OPERATOR, "ledger.restore", "from a backup")
-            .expect(RESTORES, &history, None)
-            .put(RESTORES, &history, "");
-        for table in tables::with_fate(tables::InRestore::Emptied) {
-            change = self.emptying(change, table)?;
-        }
         let mut mark = Mark::new(self.fleet.current().await.version);
         // A backup of a ledger that was still unfinished lacks what the earlier backup did.
-        if let Some(earlier) = Mark::saved(&self.ledger)? {
-            mark.backup_version = earlier.0.backup_version;
+        if let Some((earlier, _)) = Mark::saved(&self.ledger)? {
+            (mark.backup_version, mark.lost) = (earlier.backup_version, earlier.lost);
         }
+        self.begin(Change::new(), mark, &history, "from a backup").await
+    }
+
+    /// For a node that the registry has never had, whose certificate of this version is sound.
+    pub async fn note_stranger(&self, certified: u32) -> Result<(), Refusal> {
+        // No lost history reaches into the future, and an operator has accepted what damage destroyed.
+        if u64::from(certified) > self.ledger.agreed_time_ms() / 1000
+            || certified <= mark::accounted_for(&self.ledger, self.fleet.registry().version)?
+            || self.ledger.last_repeated() > 0
+        {
+            return Ok(());
+        }
+        self.notice_loss("a node holds the certificate of a later enrolment", None).await?;
+        match Mark::saved(&self.ledger)? {
+            Some((mark, _)) if mark.certified >= certified => Ok(()),
+            Some((mark, revision)) => {
+                let change = Mark { certified, ..mark }.write(Mark::unchanged(revision));
+                Ok(self.ledger.change(change, ledger_deadline()).await.map(drop)?)
+            }
+            None => Err(Refusal::not_ready(None)),
+        }
+    }
+
+    /// Marks a ledger that nobody has restored, once a node has proved that it has forgotten something.
+    async fn notice_loss(&self, proof: &str, kept: Option<&Contents>) -> Result<(), Refusal> {
+        if Mark::read(&self.ledger)?.is_some() {
+            return Ok(());
+        }
+        let registry = self.fleet.current().await;
+        let mut mark = Mark::new(registry.version);
+        if let Some(kept) = kept {
+            mark.backup_version = self.last_shared_version(kept)?.min(registry.version);
+        }
+        if registry.relays.is_empty() && registry.agents.is_empty() {
+            mark.lost.push(Loss::of(EVERY_ANSWER.into()));
+        }
+        tracing::warn!(proof, "the queriers' disks are empty or rolled back");
+        let (name, cause) = (format!("{:032x}", rand::random::<u128>()), format!("since {proof}"));
+        self.begin(Mark::absent(), mark, &name, &cause).await?;
+        Ok(self.ledger.sync(ledger_deadline()).await?)
+    }
+
+    /// The ledger may have made versions of its own before it saw the keepsake.
+    fn last_shared_version(&self, kept: &Contents) -> Result<u32, Refusal> {
+        let shared = kept.knowledge().reach_in(&self.ledger.terms()?);
+        let rows = self.ledger.scan(AMENDMENTS, Scan::default())?;
+        let last = rows.iter().rfind(|row| Some(row.revision) <= shared).map(tables::decode);
+        Ok(last.transpose()?.map_or(kept.made_at.0, |it: Numbered| it.version))
+    }
+
+    async fn begin(
+        &self,
+        change: Change,
+        mark: Mark,
+        name: &str,
+        cause: &str,
+    ) -> Result<(), Refusal> {
+        let change = tables::also_audited(change, OPERATOR, "ledger.restore", cause);
+        let change = change.expect(RESTORES, name, None).put(RESTORES, name, "");
+        let change = self.emptying(change, tables::with_fate(InRestore::Emptied))?;
         self.ledger.change(mark.write(renewal::request(change)), ledger_deadline()).await?;
         Ok(())
+    }
+
+    /// The moment of the keepsake with this stamp, if the ledger has forgotten it.
+    pub async fn forgotten(&self, stamp: &str) -> Result<Option<Moment>, Refusal> {
+        let Some(moment) = read_stamp(stamp, &self.fleet.files.querier_keys) else {
+            return Ok(None);
+        };
+        let is_known = || {
+            let ledger = self.ledger.clone();
+            run_blocking(move || Knowledge::of(&ledger).map(|it| it.has(moment)))
+        };
+        if is_known().await? {
+            return Ok(None);
+        }
+        self.ledger.sync(ledger_deadline()).await?;
+        Ok((!is_known().await?).then_some(moment))
     }
 
     /// Whether the ledger is waiting for this keeper's keepsake.
@@ -91,25 +184,49 @@ impl Recovery {
             && self.ledger.get(KEEPSAKES, &relay.0.to_string())?.is_none())
     }
 
+    /// Takes a keeper's word, or any relay's keepsake of a `forgotten` moment. Returns whether it is sound.
     pub async fn take(
         &self,
-        relay: RelayId,
+        keeper: Option<RelayId>,
+        forgotten: Option<Moment>,
         keepsake: Option<Keepsake>,
         current_ago_s: Option<u32>,
-    ) -> Result<(), Refusal> {
-        let Some((_, Some(revision))) = Mark::read(&self.ledger)? else { return Ok(()) };
-        if self.wants(relay)? {
-            let fleet = self.fleet.clone();
-            let is_sound =
-                move |it: &Vec<u8>| Contents::open(it, &fleet.files.querier_keys).is_some();
-            let sealed = run_queued(|| keepsake.map(|it| it.sealed).filter(is_sound)).await;
-            let (change, key) = (Mark::unchanged(revision), relay.0.to_string());
-            let ago_s = current_ago_s.filter(|_| sealed.is_some());
-            let change = last_touch::note(&self.ledger, change, relay, ago_s);
-            let change = change.put(KEEPSAKES, &key, sealed.unwrap_or_default());
-            self.ledger.change(change, ledger_deadline()).await?;
+    ) -> Result<bool, Refusal> {
+        let fleet = self.fleet.clone();
+        let open = move |it: Keepsake| {
+            Some((Contents::open(&it.sealed, &fleet.files.querier_keys)?, it.sealed))
+        };
+        let (kept, sealed) = run_queued(|| keepsake.and_then(open)).await.unzip();
+        let news = forgotten.filter(|_| kept.as_ref().and_then(Contents::moment) == forgotten);
+        if news.is_some() {
+            self.notice_loss("a relay holds a keepsake of later changes", kept.as_ref()).await?;
         }
-        Ok(())
+        let is_sound = sealed.is_some();
+        let Some((_, Some(revision))) = Mark::read(&self.ledger)? else { return Ok(is_sound) };
+        let mut change = Mark::unchanged(revision);
+        let key = match (keeper, news) {
+            (Some(relay), _) if self.wants(relay)? => {
+                let ago_s = current_ago_s.filter(|_| is_sound);
+                change = last_touch::note(&self.ledger, change, relay, ago_s);
+                relay.0.to_string()
+            }
+            (_, Some(moment)) if !self.has_taken(moment)? => key_of(moment),
+            _ => return Ok(is_sound),
+        };
+        // Even a keeper's has a row by its moment, so that it is asked for only once.
+        if let Some(moment) = news
+            && !self.has_taken(moment)?
+        {
+            change =
+                change.expect(KEEPSAKES, &key_of(moment), None).put(KEEPSAKES, &key_of(moment), "");
+        }
+        let change = change.put(KEEPSAKES, &key, sealed.unwrap_or_default());
+        self.ledger.change(change, ledger_deadline()).await?;
+        Ok(is_sound)
+    }
+
+    pub fn has_taken(&self, moment: Moment) -> Result<bool, Refusal> {
+        Ok(self.ledger.get(KEEPSAKES, &key_of(moment))?.is_some())
     }
 
     /// Takes a relay's first word since a restore on when it last reached a querier, if that is wanted.
@@ -129,14 +246,16 @@ impl Recovery {
     }
 
     pub fn status(&self) -> Result<Option<Unfinished>, Refusal> {
-        let Some((Mark { since, stage, tokens_known, may_be_stale, .. }, _)) =
-            Mark::read(&self.ledger)?
-        else {
-            return Ok(None);
-        };
-        let returns = self.returns(&self.fleet.registry())?;
-        let (keepers, returned) = (returns.keepers, returns.sound().count());
-        Ok(Some(Unfinished { since, stage, keepers, returned, tokens_known, may_be_stale }))
+        let Some((mark, _)) = Mark::read(&self.ledger)? else { return Ok(None) };
+        let registry = self.fleet.registry();
+        let rotation = mark.lacks_rotation(&registry).then(|| A_ROTATION.into());
+        let latest = mark.lacks_the_latest().then(|| THE_LATEST.into());
+        let Mark { since, stage, tokens_known, may_be_stale, lost, .. } = mark;
+        let lost = lost.into_iter().filter(|it| !it.is_made_good(&self.ledger));
+        let lost = lost.map(|it| it.what).chain(rotation).chain(latest).collect();
+        let returns = self.returns(&registry)?;
+        let (keepers, returned) = (returns.keepers, returns.sound());
+        Ok(Some(Unfinished { since, stage, keepers, returned, tokens_known, may_be_stale, lost }))
     }
 
     /// Ends the mark on an admin's word. Returns false while the queriers are still at work on it.
@@ -144,10 +263,12 @@ impl Recovery {
         self.ledger.sync(ledger_deadline()).await?;
         match Mark::read(&self.ledger)? {
             None => Ok(true),
-            Some((Mark { stage: Stage::Unconfirmed, .. }, Some(revision))) => {
+            Some((Mark { stage: Stage::Unconfirmed, certified, .. }, Some(revision))) => {
                 let change = Mark::unchanged(revision);
                 let change = tables::also_audited(change, by, FINISH, "on the admin's word");
-                self.ledger.change(self.finishing(change)?, ledger_deadline()).await?;
+                let now_s = (self.ledger.agreed_time_ms() / 1000) as u32;
+                let change = self.finishing(change, now_s.max(certified))?;
+                self.ledger.change(change, ledger_deadline()).await?;
                 Ok(Mark::read(&self.ledger)?.is_none())
             }
             Some(_) => Ok(false),
@@ -156,9 +277,9 @@ impl Recovery {
 
     async fn advance(
         self: &Arc<Self>,
-        mark: Mark,
-        revision: Revision,
+        (mark, revision): (Mark, Revision),
         started: Instant,
+        rotator: &Rotator,
     ) -> Result<(), Refusal> {
         self.ledger.sync(ledger_deadline()).await?;
         // Read before the registry, so that an edit being applied right now is in one of them.
@@ -168,7 +289,7 @@ impl Recovery {
         let is_due = match mark.stage {
             Stage::Listening => {
                 let bystanders = Vec::from_iter(last_touch::bystanders(&registry));
-                let have_all_called = returns.rows.len() >= returns.keepers
+                let have_all_called = returns.of_keepers().count() >= returns.keepers
                     && bystanders.len() == last_touch::of(&self.ledger, bystanders)?.len();
                 have_all_called || started.elapsed() > LISTEN_FOR
             }
@@ -179,142 +300,143 @@ impl Recovery {
                 true
             }
             Stage::Adding => false,
-            Stage::Unconfirmed => returns.sound().count() > mark.returned,
+            Stage::Unconfirmed => {
+                let is_made_good = mark.lost.iter().any(|it| it.is_made_good(&self.ledger));
+                !is_busy && (returns.rows.len() > mark.returned || is_made_good)
+            }
         };
         if is_due {
             let shared = self.clone();
-            let plan = move || shared.next_stage(mark, revision, &registry, &returns);
-            self.ledger.change(run_blocking(plan).await?, ledger_deadline()).await?;
+            let plan = move || shared.next_step(mark, revision, &registry);
+            match run_blocking(plan).await? {
+                Step::Commit(change) => _ = self.ledger.change(change, ledger_deadline()).await?,
+                Step::Rotate => _ = rotator.stage(OPERATOR.into(), false).await?,
+            }
         }
         Ok(())
     }
 
-    fn next_stage(
+    fn next_step(
         &self,
         mut mark: Mark,
         revision: Revision,
         registry: &Registry,
-        returns: &Returns,
-    ) -> Result<Change, Refusal> {
-        let (mut change, returned) = (Mark::unchanged(revision), returns.sound().count());
+    ) -> Result<Step, Refusal> {
+        let (change, returns) = (Mark::unchanged(revision), self.returns(registry)?);
         let open = |row: &Row| Contents::open(&row.value, &self.fleet.files.querier_keys);
-        let newest = returns.sound().filter_map(open).max_by_key(|it| it.made_at);
+        let mut all = Vec::from_iter(returns.rows.iter().filter_map(open));
+        all.sort_by_key(|it| Reverse(it.made_at));
         // One that is older than the backup cannot say what followed it.
-        let Some(newest) = newest.filter(|it| it.made_at.0 >= mark.backup_version) else {
-            return Ok(Mark { stage: Stage::Unconfirmed, returned, ..mark }.write(change));
-        };
-        // Removals have a version of their own, since a new host may have taken a revoked one's name.
-        if mark.stage == Stage::Listening || returned > mark.returned {
-            change = self.removing(self.with_rows(change, &newest)?, registry, &newest);
-            (mark.stage, mark.returned) = (Stage::Removing, returned);
+        let newest = all.first().filter(|it| it.made_at.0 >= mark.backup_version);
+        if let Some(kept) = all.iter().find(|it| Some(it.made_at) == mark.at_work_on) {
+            let change = self.adding(change, &mut mark, registry, kept)?;
+            return Ok(Step::Commit(mark.write(change)));
+        }
+        if newest.is_some() && !mark.tokens_known {
             mark.may_be_stale = last_touch::may_be_stale(
                 &last_touch::of(&self.ledger, keepers(registry))?,
                 &last_touch::of(&self.ledger, last_touch::bystanders(registry))?,
             );
-            mark.tokens_known = 2 * returned > returns.keepers && !mark.may_be_stale;
-        } else if mark.stage == Stage::Removing {
-            (change, mark.stage) = (self.adding(change, registry, &newest), Stage::Adding);
-        } else {
-            // Its name has gone to another key since the restore.
-            for it in newest.hosts.iter().filter(|it| self.lacks(registry, it)) {
-                let (host, store, region) = (it.host.clone(), it.store.clone(), it.region.clone());
-                change = Applicant::new(host, store, region, it.key).note(change);
-            }
-            if mark.tokens_known && newest.whole_after <= mark.backup_version {
-                let subject = format!("from the keepsakes of {returned} relays");
-                return self.finishing(tables::also_audited(change, OPERATOR, FINISH, &subject));
-            }
-            mark.stage = Stage::Unconfirmed;
+            mark.tokens_known = 2 * returns.sound() > returns.keepers && !mark.may_be_stale;
         }
-        Ok(mark.write(change))
+        // Each restore leaves a history behind, so there may be several that the ledger lacks.
+        let knowledge = Knowledge::of(&self.ledger)?;
+        let unknown = all.iter().find(|it| it.moment().is_some_and(|it| !knowledge.has(it)));
+        if let Some(kept) = newest.filter(|it| Some(it.made_at) > mark.made_again).or(unknown) {
+            let change = self.removing(change, &mut mark, registry, kept)?;
+            return Ok(Step::Commit(mark.write(change)));
+        }
+
+        let has_every_host =
+            mark.tokens_known && newest.is_some_and(|it| it.whole_after <= mark.backup_version);
+        if has_every_host && mark.lacks_rotation(registry) {
+            return Ok(Step::Rotate);
+        }
+        mark.lost.retain(|it| !it.is_made_good(&self.ledger));
+        if has_every_host && mark.lost.is_empty() && !mark.lacks_the_latest() {
+            let subject = format!("from the keepsakes of {} relays", returns.sound());
+            let change = tables::also_audited(change, OPERATOR, FINISH, &subject);
+            return self.finishing(change, mark.whole_until()).map(Step::Commit);
+        }
+        let hosts = Loss::of("the earlier changes to hosts, which were too many to keep".into());
+        if mark.tokens_known && !has_every_host && !mark.lost.contains(&hosts) {
+            mark.lost.push(hosts);
+        }
+        (mark.stage, mark.returned) = (Stage::Unconfirmed, returns.rows.len());
+        Ok(Step::Commit(mark.write(change)))
     }
 
-    /// Brings back the tokens, bars and marks. A row that has changed since the restore stands, except
-    /// that a secret ends as soon as either side says.
-    fn with_rows(&self, mut change: Change, kept: &Contents) -> Result<Change, Refusal> {
-        let restored = last_restore(&self.ledger)?;
-        let (searchable, rows): (Vec<_>, _) =
-            kept.rows.iter().partition(|it| it.table == SEARCHABLE.name());
-        for KeptRow { table, key, value, revision } in rows {
-            let Some(table) = tables::declared(table).map(|it| it.table) else { continue };
-            let held = self.ledger.get(table, key)?;
-            let value = match &held {
-                None => Some(value.clone().into_bytes()),
-                Some(row) if table == TOKENS => {
-                    let (old, new): (Token, _) =
-                        (tables::decode(row)?, serde_json::from_str(value));
-                    new.ok().and_then(|new| ended_sooner(old, &new)).map(|it| tables::encode(&it))
+    /// Brings back the keepsake's rows, and its removals.
+    fn removing(
+        &self,
+        mut change: Change,
+        mark: &mut Mark,
+        registry: &Registry,
+        kept: &Contents,
+    ) -> Result<Change, Refusal> {
+        let earlier = tables::all::<Regained>(&self.ledger, REGAINED)?;
+        if kept.moment().is_some() || earlier.iter().all(|it| it.made_at < kept.made_at) {
+            let knowledge = Knowledge::of(&self.ledger)?;
+            if kept.moment().is_none_or(|it| !knowledge.has(it)) {
+                mark.regained_version = mark.regained_version.max(kept.made_at.0);
+            }
+            let parted_at = last_restore(&self.ledger)?.unwrap_or(0);
+            let (merged, lost) = Merge::new(&self.ledger, kept, parted_at)?.add_to(change)?;
+            mark.lost.retain(|it| !lost.contains(it));
+            mark.lost.extend(lost);
+            change = merged;
+        }
+        mark.rotated_in = mark.rotated_in.max(kept.layout.as_ref().map_or(0, |it| it.rotated_in));
+        (mark.stage, mark.at_work_on, mark.rounds) = (Stage::Removing, Some(kept.made_at), 0);
+        self.members(registry, kept).removing(change)
+    }
+
+    /// Queues the edits that are still needed. Those that several versions have not made are named.
+    fn adding(
+        &self,
+        mut change: Change,
+        mark: &mut Mark,
+        registry: &Registry,
+        kept: &Contents,
+    ) -> Result<Change, Refusal> {
+        let members = self.members(registry, kept);
+        let (mut wanted, mut in_doubt) = (members.wanted()?, Vec::new());
+        // In a registry that went on by itself, any of the choices may be the later one.
+        if kept.made_at.0 > mark.backup_version {
+            let is_later = kept.made_at.0 > mark.found_version;
+            if is_later { &mut wanted } else { &mut in_doubt }.extend(members.choices());
+        }
+        (mark.stage, mark.rounds) = (Stage::Adding, mark.rounds + 1);
+        if !wanted.is_empty() && mark.rounds <= MAX_ROUNDS {
+            for (at, row) in wanted.iter().enumerate() {
+                let subject = pending_key(AGAIN, &format!("{at:08}"));
+                change = change.put(PENDING, &subject, tables::encode(row));
+            }
+            return Ok(change);
+        }
+        for Pending { edit, action, subject, .. } in
+            wanted.into_iter().chain(in_doubt).map(|it| it.pending)
+        {
+            match edit {
+                // Its name has gone to another key since the restore.
+                Edit::AddAgent { host, store, region, key }
+                    if self.fleet.latest_with_key(registry, &key).is_none() =>
+                {
+                    change = Applicant::new(host, store, region, key).note(change);
                 }
-                Some(row) => (row.revision < *revision && Some(row.revision) < restored)
-                    .then(|| value.clone().into_bytes()),
-            };
-            if let Some(value) = value {
-                change =
-                    change.expect(table, key, held.map(|it| it.revision)).put(table, key, value);
-                // Whether a fact is searchable is set together with its mark.
-                change = match searchable.iter().any(|it| it.key == *key) {
-                    _ if table != MARKS => change,
-                    true => change.put(SEARCHABLE, key, ""),
-                    false => change.delete(SEARCHABLE, key),
-                };
+                _ => mark.lost.push(Loss::of(format!("{action} {subject}"))),
             }
         }
+        mark.made_again = mark.made_again.max(mark.at_work_on.take());
         Ok(change)
     }
 
-    fn removing(&self, mut change: Change, registry: &Registry, kept: &Contents) -> Change {
-        let bar = |change: Change, it: Barred| change.put(BARS, &it.row_key(), tables::encode(&0));
-        // A key that an earlier restore forgot, and then barred, may be enrolled in this backup.
-        let bars = kept.rows.iter().filter(|it| it.table == BARS.name());
-        let barred = bars.filter_map(|it| Barred::key_in(&it.key));
-        let revoked = kept.hosts.iter().filter(|it| it.until.is_some()).map(|it| it.key);
-        for key in revoked.chain(barred) {
-            let id = self.fleet.latest_with_key(registry, &key);
-            match id.map(|id| (id, &registry.agents[id.index()])) {
-                None => change = bar(change, Barred::Key(key)),
-                Some((id, agent)) if agent.until.is_none() => {
-                    let row = Queued::removal(id, agent, OPERATOR.into(), "host.revoke");
-                    let subject = pending_key(HOST_REMOVAL, &agent.host);
-                    change = change.put(PENDING, &subject, tables::encode(&row));
-                }
-                Some(_) => {}
-            }
-        }
-        for (name, key) in &kept.removed_relays {
-            change = bar(change, Barred::Key(*key));
-            if let Some((id, _)) = registry.serving().find(|(_, it)| it.key == *key) {
-                let row = pending(Edit::RemoveRelay(id), "relay.remove", name.clone());
-                change = change.put(PENDING, &pending_key(RELAY_REMOVAL, name), row);
-            }
-        }
-        change
-    }
-
-    fn adding(&self, mut change: Change, registry: &Registry, kept: &Contents) -> Change {
-        let is_behind = |host: &KeptHost| {
-            let id = self.fleet.latest_with_key(registry, &host.key);
-            id.is_none_or(|id| registry.agents[id.index()].since < host.since)
-        };
-        let later = kept.hosts.iter().filter(|it| it.until.is_none() && is_behind(it));
-        for (at, it) in later.enumerate() {
-            let (host, store, region) = (it.host.clone(), it.store.clone(), it.region.clone());
-            let subject = format!("{host} in {store}");
-            let row = pending(
-                Edit::AddAgent { host, store, region, key: it.key },
-                "host.readmit",
-                subject,
-            );
-            change = change.put(PENDING, &pending_key(REGAINED, &format!("{at:08}")), row);
-        }
-        change
-    }
-
-    fn lacks(&self, registry: &Registry, host: &KeptHost) -> bool {
-        host.until.is_none() && self.fleet.latest_with_key(registry, &host.key).is_none()
+    fn members<'a>(&'a self, registry: &'a Registry, kept: &'a Contents) -> Members<'a> {
+        Members { ledger: &self.ledger, fleet: &self.fleet, registry, kept }
     }
 
     fn has_pending_edits(&self) -> Result<bool, Refusal> {
-        for kind in [HOST_REMOVAL, RELAY_REMOVAL, REGAINED, renewal::SUBJECT.0] {
+        for kind in [HOST_REMOVAL, RELAY_REMOVAL, AGAIN, renewal::SUBJECT.0, rotation::SUBJECT.0] {
             let scan = Scan { prefix: pending_key(kind, ""), limit: 1, ..Scan::default() };
             if !self.ledger.scan(PENDING, scan)?.is_empty() {
                 return Ok(true);
@@ -324,31 +446,30 @@ impl Recovery {
     }
 
     fn returns(&self, registry: &Registry) -> Result<Returns, Refusal> {
-        let rows = self.ledger.scan(KEEPSAKES, Scan::default())?;
-        Ok(Returns { keepers: keepers(registry).count().max(rows.len()), rows })
+        let mut returns =
+            Returns { keepers: 0, rows: self.ledger.scan(KEEPSAKES, Scan::default())? };
+        returns.keepers = keepers(registry).count().max(returns.of_keepers().count());
+        Ok(returns)
     }
 
-    fn finishing(&self, change: Change) -> Result<Change, Refusal> {
-        self.emptying(self.emptying(Mark::end(change), KEEPSAKES)?, LAST_TOUCHES)
+    fn finishing(&self, change: Change, accounted_for: u32) -> Result<Change, Refusal> {
+        let accounted_for =
+            accounted_for.max(mark::accounted_for(&self.ledger, self.fleet.registry().version)?);
+        self.emptying(Mark::end(change, accounted_for), [KEEPSAKES, LAST_TOUCHES])
     }
 
-    fn emptying(&self, change: Change, table: Table) -> Result<Change, Refusal> {
-        let rows = self.ledger.scan(table, Scan::default())?;
-        Ok(rows.iter().fold(change, |change, row| change.delete(table, &row.key)))
+    fn emptying(
+        &self,
+        change: Change,
+        tables: impl IntoIterator<Item = Table>,
+    ) -> Result<Change, Refusal> {
+        tables.into_iter().try_fold(change, |change, table| {
+            let rows = self.ledger.scan(table, Scan::default())?;
+            Ok(rows.iter().fold(change, |change, row| change.delete(table, &row.key)))
+        })
     }
 }
 
-/// `old`, if `new` revokes it or cuts it short.
-fn ended_sooner(old: Token, new: &Token) -> Option<Token> {
-    let expires_at = old.expires_at.into_iter().chain(new.expires_at).min();
-    let revoked_at = old.revoked_at.or(new.revoked_at);
-    ((expires_at, revoked_at) != (old.expires_at, old.revoked_at)).then_some(Token {
-        expires_at,
-        revoked_at,
-        ..old
-    })
-}
-
-fn pending(edit: Edit, action: &str, subject: String) -> Vec<u8> {
-    tables::encode(&Pending { edit, by: OPERATOR.into(), action: action.into(), subject })
+fn key_of(Moment { term, revision }: Moment) -> String {
+    format!("{term}/{revision}")
 }

@@ -28,6 +28,7 @@ use crate::fleet::enrolment_request::{EnrolmentRequest, REVOKED};
 use crate::fleet::registry::Fleet;
 use crate::fleet::relay_addresses;
 use crate::fleet::restore::mark::Mark;
+use crate::fleet::restore::recovery::Recovery;
 use crate::fleet::turned_away::{self, Applicant};
 use crate::http::connections::Connection;
 use crate::http::downloads::Downloads;
@@ -82,6 +83,7 @@ pub async fn readmit_agent(
     State(ledger): State<Ledger>,
     State(fleet): State<Arc<Fleet>>,
     State(edits): State<Arc<Edits>>,
+    State(recovery): State<Arc<Recovery>>,
     Claimed(certificate): Claimed,
     signed: Signed,
     Body(application): Body<AgentApplication>,
@@ -117,6 +119,13 @@ pub async fn readmit_agent(
         let applicant = Applicant::new(host.clone(), store, region, key);
         turned_away::record(&ledger, &fleet, expired, applicant).await
     };
+    let accepted = signer.and_then(|signer| check_accepted(&fleet, signer));
+    if accepted.is_ok()
+        && fleet.latest_with_key(&newest.registry, &key).is_none()
+        && known.pending.is_none()
+    {
+        recovery.note_stranger(certificate.version).await?;
+    }
     if own.is_none() && Mark::read(&ledger)?.is_some() {
         if was_signed {
             turn_away().await?;
@@ -125,7 +134,7 @@ pub async fn readmit_agent(
             "the ledger was restored, and does not know yet whether this host was revoked",
         ));
     }
-    let id = match (own, signer.and_then(|signer| check_accepted(&fleet, signer))) {
+    let id = match (own, accepted) {
         (Some(id), _) if entry(id).since >= certificate.version => Some(id),
         // The certificate proves nothing, but the registry knows the key.
         (Some(id), Err(_)) => Some(id),
@@ -216,8 +225,7 @@ pub async fn relay(
     responses((status = 200, description = "The same reply as an enrolment gives.", body = Object),
         (status = 202, description = "Saved, and waiting for the next registry version.", body = Object)))]
 pub async fn readmit_relay(
-    State(ledger): State<Ledger>,
-    State(fleet): State<Arc<Fleet>>,
+    State(recovery): State<Arc<Recovery>>,
     State(edits): State<Arc<Edits>>,
     State(downloads): State<Arc<Downloads>>,
     Claimed(certificate): Claimed,
@@ -225,10 +233,15 @@ pub async fn readmit_relay(
     Body(application): Body<RelayApplication>,
 ) -> Result<Response, Refusal> {
     applicant(&signed, application.key).await?;
-    check_accepted(&fleet, signer(&fleet, &certificate, &application.terms()).await?)?;
+    let Recovery { ledger, fleet } = &*recovery;
+    check_accepted(fleet, signer(fleet, &certificate, &application.terms()).await?)?;
+    let known = edits.look_up("relay", &application.name).await?;
+    if known.pending.is_none() && known.registry.relays.iter().all(|it| it.key != application.key) {
+        recovery.note_stranger(certificate.version).await?;
+    }
     admit_relay(
-        &ledger,
-        &fleet,
+        ledger,
+        fleet,
         &edits,
         &downloads,
         application,
@@ -289,7 +302,7 @@ async fn admit_relay(
     // name.
     let is_barred = Barred::Relay(&name).refuses(ledger, 0)?;
     if is_barred && own.is_none() && action == READMIT_RELAY {
-        Barred::Key(key).impose(ledger, &by, 0).await?;
+        Barred::RelayKey(key).impose(ledger, &by, 0).await?;
     }
     let mut others = known.registry.relays.iter().filter(|_| own.is_none());
     if (is_barred && own.is_none()) || others.clone().any(|relay| relay.name == name) {
@@ -297,7 +310,7 @@ async fn admit_relay(
         return Err(Refusal::conflict(reason));
     }
     // A new name is how a stolen key is replaced.
-    if others.any(|relay| relay.key == key) || Barred::Key(key).refuses(ledger, 0)? {
+    if others.any(|relay| relay.key == key) || Barred::RelayKey(key).refuses(ledger, 0)? {
         let reason = "another relay has had this key: delete relay.key, and enrol again";
         return Err(Refusal::conflict(reason));
     }

@@ -91,6 +91,7 @@ pub async fn readyz(
 ) -> Result<&'static str, Refusal> {
     match if saving == Some(false) { ledger.status() } else { ledger.saving_status() } {
         status if status.ready && fleet.in_force().is_some() => {
+            fleet.check_roll_call()?;
             if Mark::read(&ledger)?.is_some_and(|(mark, _)| mark.stage != Stage::Unconfirmed) {
                 return Err(Refusal::not_ready(Some("it is finishing a restore".into())));
             }

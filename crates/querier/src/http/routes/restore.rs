@@ -7,17 +7,20 @@ use axum::Json;
 use axum::extract::{FromRequest, Request, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
+use serde::Deserialize;
 use tallyproof_api::enrolment::Member;
 use tallyproof_api::restore::{KeeperCall, KeeperReply, Keepsake, RestoreStatus, TurnedAway};
+use utoipa::IntoParams;
 
-use super::extract::{Admin, Body, Reader};
+use super::extract::{Admin, Body, Query, Reader};
 use super::replies::pending;
 use super::signed::Enrolled;
 use crate::blocking::run_queued;
 use crate::fleet::outsiders::Outsiders;
-use crate::fleet::registry::Fleet;
-use crate::fleet::restore::keepsake::{Keepsakes, keepers};
+use crate::fleet::restore::handing_out::Keepsakes;
+use crate::fleet::restore::keepsake::keepers;
 use crate::fleet::restore::recovery::Recovery;
+use crate::fleet::restore::roll_call::RollCall;
 use crate::fleet::turned_away::Applicant;
 use crate::refusal::Refusal;
 
@@ -26,35 +29,63 @@ pub const MAX_BODY_BYTES: usize = 16 << 20;
 /// is stopping waits for it.
 const HOLD_FOR: Duration = Duration::from_secs(1);
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Shown {
+    /// That of the keepsake which the relay holds.
+    stamp: Option<String>,
+}
+
 /// Fetch or return a keepsake
 ///
-/// For the relays that keep one, which sign the request.
-#[utoipa::path(post, path = "/v1/keepsakes", tag = "enrolment", request_body = KeeperCall,
+/// For the relays that keep one, which sign the request. The ledger may have forgotten the caller, so
+/// a stamp that it has forgotten too lets any caller return the keepsake.
+#[utoipa::path(post, path = "/v1/keepsakes", tag = "enrolment", request_body = KeeperCall, params(Shown),
     responses((status = 200, description = "What to do next.", body = KeeperReply)))]
 pub async fn keepsake(
-    State(fleet): State<Arc<Fleet>>,
     State(keepsakes): State<Arc<Keepsakes>>,
     State(recovery): State<Arc<Recovery>>,
-    Enrolled(member, _): Enrolled,
+    State(roll_call): State<Arc<RollCall>>,
+    caller: Result<Enrolled, Refusal>,
+    Query(Shown { stamp }): Query<Shown>,
     request: Request,
 ) -> Result<Json<KeeperReply>, Refusal> {
-    let keeper = keepers(&fleet.registry()).find(|&it| member == Member::Relay(it));
-    let relay = keeper.ok_or_else(|| Refusal::forbidden("this node keeps no keepsake"))?;
-    // The body may be large, so it is read only from a keeper.
+    let keeper = caller.and_then(|Enrolled(member, _)| {
+        let keeper = keepers(&recovery.fleet.registry()).find(|&it| member == Member::Relay(it));
+        keeper.ok_or_else(|| Refusal::forbidden("this node keeps no keepsake"))
+    });
+    let forgotten = match (&keeper, &stamp) {
+        (Err(refusal), _) if refusal.is_temporary() => None,
+        (_, stamp) => recovery.forgotten(stamp.as_deref().unwrap_or_default()).await?,
+    };
+    let keeper = if forgotten.is_some() { keeper.ok() } else { Some(keeper?) };
+    // The body may be large, so it is read only now.
     let Body(call) = Body::from_request(request, &()).await?;
-    Ok(Json(match call {
+    let (label, fetches) = match call {
         KeeperCall::Returning { keepsake, current_ago_s } => {
-            recovery.take(relay, keepsake, current_ago_s).await?;
-            KeeperReply::Unchanged
+            let is_sound = recovery.take(keeper, forgotten, keepsake, current_ago_s).await?;
+            return Ok(Json(if is_sound { KeeperReply::Unchanged } else { KeeperReply::Newer }));
         }
-        KeeperCall::Holding { .. } if recovery.wants(relay)? => KeeperReply::Wanted,
-        KeeperCall::Holding { label } => {
-            match tokio::time::timeout(HOLD_FOR, keepsakes.newer_than(label)).await {
-                Ok(Some(newer)) => KeeperReply::Keep { keepsake: Keepsake::clone(&newer) },
-                _ if keepsakes.has_one() && recovery.ledger.status().ready => KeeperReply::Current,
-                _ => KeeperReply::Unchanged,
-            }
-        }
+        KeeperCall::Watching { label } => (label, false),
+        KeeperCall::Holding { label } => (label, true),
+    };
+    if keeper.map_or(Ok(false), |it| recovery.wants(it))?
+        || !forgotten.map_or(Ok(true), |it| recovery.has_taken(it))?
+    {
+        return Ok(Json(KeeperReply::Wanted));
+    }
+    let Some(keeper) = keeper.filter(|_| forgotten.is_none()) else {
+        tokio::time::sleep(HOLD_FOR).await;
+        return Ok(Json(KeeperReply::Unchanged));
+    };
+    roll_call.note(keeper);
+    keepsakes.note(keeper, label);
+    let newer = keepsakes.newer_than(label, stamp.is_some_and(|it| it.is_empty()));
+    Ok(Json(match tokio::time::timeout(HOLD_FOR, newer).await {
+        Ok(Some(newer)) if fetches => KeeperReply::Keep { keepsake: Keepsake::clone(&newer) },
+        Ok(Some(_)) => KeeperReply::Newer,
+        _ if keepsakes.is_current(label) && recovery.ledger.status().ready => KeeperReply::Current,
+        _ => KeeperReply::Unchanged,
     }))
 }
 

@@ -123,7 +123,11 @@ impl FromRequestParts<AppState> for EnrolledOrReplaced {
         let stranger = || Refusal::unauthorized("this route is for enrolled agents and relays");
         let signed = Signed::from_request_parts(parts, app).await?;
         let member = signed.token.parse().map_err(|()| stranger())?;
-        app.fleet.caught_up().await?;
+        match member {
+            Member::Agent(_) => app.fleet.caught_up().await?,
+            // It is given no secret, and may be answering the roll call.
+            Member::Relay(_) => app.fleet.has_the_ledger().await?,
+        }
         let look = |registry: &Registry| match member {
             Member::Agent(id) => {
                 registry.agents.get(id.index()).map(|a| (a.key, a.until.is_some()))

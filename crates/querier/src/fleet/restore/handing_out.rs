@@ -1,0 +1,123 @@
+//! The keepsake that this querier hands out. There is none while the ledger bears a mark, since it would
+//! replace those that the ledger needs.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::future::select_all;
+use tallyproof_api::restore::{Keepsake, Label};
+use tallyproof_ledger::{Ledger, Revision};
+use tallyproof_registry::RelayId;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::keepsake::{Contents, DATED_BY, tables_in_it};
+use super::mark::Mark;
+use crate::blocking::run_blocking;
+use crate::fleet::expired::Expired;
+use crate::fleet::registry::Fleet;
+use crate::tables::{AMENDMENTS, RESTORE_MARK};
+
+const LOOK_AT_LEAST_EVERY: Duration = Duration::from_millis(500);
+/// A keeper calls each querier every second.
+const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(3);
+
+pub struct Keepsakes {
+    own: watch::Sender<Option<Arc<Keepsake>>>,
+    sources: Vec<watch::Receiver<Revision>>,
+    /// The revision that each keeper last said it holds, and when.
+    held: watch::Sender<HashMap<RelayId, (Revision, Instant)>>,
+}
+
+impl Keepsakes {
+    pub fn start(ledger: Ledger, fleet: Arc<Fleet>, expired: Arc<Expired>) -> Arc<Self> {
+        let sources = tables_in_it().chain(DATED_BY).map(|table| ledger.watch(table)).collect();
+        let (own, held) = Default::default();
+        let keepsakes = Arc::new(Self { own, sources, held });
+        tokio::spawn(keepsakes.clone().follow(ledger, fleet, expired));
+        keepsakes
+    }
+
+    /// That of the last change which a keepsake has, or soon will.
+    pub fn revision(&self) -> Revision {
+        self.sources.iter().map(|it| *it.borrow()).max().unwrap_or(0)
+    }
+
+    pub fn is_current(&self, held: Option<Label>) -> bool {
+        self.in_this_history(held) >= Some(self.revision())
+    }
+
+    /// Its revision, unless it is of an earlier version, and so perhaps from before a restore.
+    fn in_this_history(&self, held: Option<Label>) -> Option<Revision> {
+        let version = self.own.borrow().as_ref()?.label.version;
+        held.filter(|it| it.version >= version).map(|it| it.revision)
+    }
+
+    pub fn note(&self, keeper: RelayId, label: Option<Label>) {
+        let revision = self.in_this_history(label).unwrap_or(0);
+        self.held.send_modify(|held| _ = held.insert(keeper, (revision, Instant::now())));
+    }
+
+    /// Waits until most of the keepers that are in touch have this revision on their disks.
+    pub async fn passed_on(&self, revision: Revision) {
+        let is_held = |held: &HashMap<_, (Revision, Instant)>| {
+            let in_touch = held.values().filter(|it| it.1.elapsed() < OUT_OF_TOUCH_AFTER);
+            let lacking = in_touch.clone().filter(|it| it.0 < revision).count();
+            lacking == 0 || 2 * lacking < in_touch.count()
+        };
+        if self.own.borrow().is_some() {
+            self.held.subscribe().wait_for(is_held).await.ok();
+        }
+    }
+
+    /// Waits until there is one that should replace the one with this label.
+    pub async fn newer_than(
+        &self,
+        held: Option<Label>,
+        lacks_stamp: bool,
+    ) -> Option<Arc<Keepsake>> {
+        let replaces = |own: Label| {
+            let order = |it: Label| (it.version, it.revision);
+            held.is_none_or(|held| (own != held || lacks_stamp) && order(own) >= order(held))
+        };
+        let mut own = self.own.subscribe();
+        own.wait_for(|it| it.as_ref().is_some_and(|it| replaces(it.label))).await.ok()?.clone()
+    }
+
+    async fn follow(self: Arc<Self>, ledger: Ledger, fleet: Arc<Fleet>, expired: Arc<Expired>) {
+        fleet.settled().await;
+        let mut watches = [&self.sources[..], &[ledger.watch(RESTORE_MARK)]].concat();
+        loop {
+            watches.iter_mut().for_each(watch::Receiver::mark_unchanged);
+            let made = self.own.borrow().as_ref().map(|it| it.label.revision);
+            if !matches!(Mark::read(&ledger), Ok(None)) {
+                self.own.send_replace(None);
+            } else if made < Some(self.revision()) {
+                let began = Instant::now();
+                fleet.current().await;
+                let (ledger, fleet, expired) = (ledger.clone(), fleet.clone(), expired.clone());
+                if let Some(keepsake) = run_blocking(move || make(&ledger, &fleet, &expired)).await
+                {
+                    self.own.send_replace(Some(keepsake.into()));
+                }
+                // However fast the tables change, this takes at most half a core.
+                sleep(began.elapsed().min(LOOK_AT_LEAST_EVERY)).await;
+            }
+            let changed = select_all(watches.iter_mut().map(|it| Box::pin(it.changed())));
+            timeout(LOOK_AT_LEAST_EVERY, changed).await.ok();
+        }
+    }
+}
+
+/// `None` if the registry has changed meanwhile, and so is older than the rows.
+fn make(ledger: &Ledger, fleet: &Fleet, expired: &Expired) -> Option<Keepsake> {
+    let newest = fleet.newest();
+    expired.refresh(ledger, fleet).ok()?;
+    let mut contents = Contents::gather(ledger, &newest.registry).ok()?;
+    contents
+        .expired
+        .extend(expired.agents().iter().filter_map(|&id| newest.registry.agent_key(id)));
+    let amended_at = ledger.snapshot(Vec::new(), vec![AMENDMENTS]).ok()?.revision;
+    (amended_at <= newest.revision).then(|| contents.seal(&fleet.files.querier_keys[0]))
+}

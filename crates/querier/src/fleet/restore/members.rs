@@ -1,0 +1,189 @@
+//! The edits that make the registry agree with a keepsake.
+
+use std::collections::{HashMap, HashSet};
+
+use tallyproof_ledger::{Change, Ledger};
+use tallyproof_registry::{AgentId, Edit, Registry, RelayId, StoreId};
+
+use super::keepsake::{Contents, KeptHost, Layout, MovedStore};
+use crate::fleet::bars::Barred;
+use crate::fleet::edits::{Grant, HOST_REMOVAL, Pending, Queued, RELAY_REMOVAL, pending_key};
+use crate::fleet::registry::Fleet;
+use crate::fleet::turned_away::Applicant;
+use crate::refusal::Refusal;
+use crate::tables::{self, BARS, OPERATOR, PENDING};
+
+pub struct Members<'a> {
+    pub ledger: &'a Ledger,
+    pub fleet: &'a Fleet,
+    pub registry: &'a Registry,
+    pub kept: &'a Contents,
+}
+
+impl Members<'_> {
+    /// Removals have a version of their own, since a new host may have taken a revoked one's name.
+    pub fn removing(&self, mut change: Change) -> Result<Change, Refusal> {
+        let Self { ledger, fleet, registry, kept, .. } = self;
+        let mut bars = Vec::new();
+        // A key that an earlier restore forgot, and then barred, may be enrolled in this backup.
+        let kept_bars = || kept.rows.iter().filter(|it| it.table == BARS.name());
+        let ended = kept.hosts.iter().filter(|it| it.until.is_some());
+        for it in ended.clone().filter(|it| kept.expired.contains(&it.key)) {
+            if fleet.latest_with_key(registry, &it.key).is_none() {
+                let (host, store, region) = (it.host.clone(), it.store.clone(), it.region.clone());
+                change = Applicant::new(host, store, region, it.key).note(change);
+            }
+        }
+        for key in
+            ended.map(|it| it.key).chain(kept_bars().filter_map(|it| Barred::key_in(&it.key)))
+        {
+            match fleet.latest_with_key(registry, &key).map(|id| (id, &registry.agents[id.index()]))
+            {
+                None if kept.expired.contains(&key) => {}
+                None => bars.push(Barred::Key(key)),
+                Some((id, agent)) if agent.until.is_none() => {
+                    let action =
+                        if kept.expired.contains(&key) { "host.expire" } else { "host.revoke" };
+                    let row = Queued::removal(id, agent, OPERATOR.into(), action);
+                    let subject = pending_key(HOST_REMOVAL, &agent.host);
+                    change = change.put(PENDING, &subject, tables::encode(&row));
+                }
+                Some(_) => {}
+            }
+        }
+        let known: HashSet<_> = registry.relays.iter().map(|it| it.key).collect();
+        let removed = kept.removed_relays.iter().map(|it| it.1);
+        bars.extend(removed.clone().filter(|key| !known.contains(key)).map(Barred::RelayKey));
+        let removed = removed.map(|key| Barred::RelayKey(key).row_key());
+        let removed: HashSet<_> = removed.chain(kept_bars().map(|it| it.key.clone())).collect();
+        for (id, relay) in registry.serving() {
+            if removed.contains(&Barred::RelayKey(relay.key).row_key()) {
+                let row = queued(Edit::RemoveRelay(id), "relay.remove", relay.name.clone());
+                let subject = pending_key(RELAY_REMOVAL, &relay.name);
+                change = change.put(PENDING, &subject, tables::encode(&row));
+            }
+        }
+        for bar in bars {
+            if !bar.refuses(ledger, 0)? {
+                change = change.put(BARS, &bar.row_key(), tables::encode(&0));
+            }
+        }
+        Ok(change)
+    }
+
+    /// The edits that are still needed. Some can be made only after others, so it takes a few versions.
+    pub fn wanted(&self) -> Result<Vec<Queued>, Refusal> {
+        let behind = self.behind()?;
+        let names: HashSet<_> = behind.iter().map(|(kept, _)| &kept.host).collect();
+        let mut edits =
+            Vec::from_iter(behind.iter().map(|&(kept, id)| self.placing(kept, id, &names)));
+        if let Some(layout) = &self.kept.layout {
+            edits.extend(self.relays(layout)?);
+        }
+        Ok(edits)
+    }
+
+    /// The hosts that the registry lacks, or has an earlier entry for.
+    fn behind(&self) -> Result<Vec<(&KeptHost, Option<AgentId>)>, Refusal> {
+        let mut behind = Vec::new();
+        for kept in self.kept.hosts.iter().filter(|it| it.until.is_none()) {
+            let id = self.fleet.latest_with_key(self.registry, &kept.key);
+            let is_behind = id.map(|id| &self.registry.agents[id.index()]).is_none_or(|it| {
+                it.until.unwrap_or(it.since) < kept.since
+                    || (it.until.is_none() && it.host == stopgap_name(kept) && it.host != kept.host)
+            });
+            // A bar of the same second came first, or the keepsake would have the host as revoked.
+            if is_behind
+                && !Barred::Key(kept.key).refuses(self.ledger, 0)?
+                && !Barred::Host(&kept.host).refuses(self.ledger, kept.since + 1)?
+            {
+                behind.push((kept, id));
+            }
+        }
+        Ok(behind)
+    }
+
+    /// A host whose new name is taken, and whose old one is `wanted`, first gives that up. So any chain or
+    /// ring of renames takes two versions.
+    fn placing(&self, kept: &KeptHost, id: Option<AgentId>, wanted: &HashSet<&String>) -> Queued {
+        let entry = |id: AgentId| &self.registry.agents[id.index()];
+        let holder = self.fleet.agents_named(self.registry, &kept.host).pop();
+        let is_taken = holder.is_some_and(|it| Some(it) != id && entry(it).until.is_none());
+        let gives_way = is_taken && id.is_some_and(|id| wanted.contains(&entry(id).host));
+        let host = if gives_way { stopgap_name(kept) } else { kept.host.clone() };
+        let (store, region) = (kept.store.clone(), kept.region.clone());
+        let subject = format!("{host} in {store}");
+        let edit = Edit::AddAgent { host, store, region, key: kept.key };
+        // An admin had let it back in after its entry ended.
+        let ended = id.filter(|&id| entry(id).until.is_some());
+        let grant = ended.map(|_| Grant { max_uses: None, takes_over: ended, hardware: None });
+        Queued { grant, ..queued(edit, "host.readmit", subject) }
+    }
+
+    fn relays(&self, layout: &Layout) -> Result<Vec<Queued>, Refusal> {
+        let known: HashSet<_> = self.registry.relays.iter().map(|it| it.key).collect();
+        let mut edits = Vec::new();
+        for (name, key, address) in
+            layout.relays.iter().filter(|it| !known.contains(&it.1)).cloned()
+        {
+            let subject = format!("{name} at {address}");
+            if !Barred::Relay(&name).refuses(self.ledger, 0)?
+                && !Barred::RelayKey(key).refuses(self.ledger, 0)?
+            {
+                edits.push(queued(Edit::AddRelay { name, key, address }, "relay.readmit", subject));
+            }
+        }
+        Ok(edits)
+    }
+
+    /// The edits for what people had chosen. The registry does not date those.
+    pub fn choices(&self) -> Vec<Queued> {
+        let Some(layout) = &self.kept.layout else { return Vec::new() };
+        let mut edits = Vec::from_iter(layout.moved_stores.iter().filter_map(|it| self.moving(it)));
+        let addresses: HashMap<_, _> = layout.relays.iter().map(|it| (it.1, it.2)).collect();
+        for (id, relay) in self.registry.serving() {
+            if let Some(&address) = addresses.get(&relay.key).filter(|&&it| it != relay.address) {
+                let subject = format!("{} to {address}", relay.name);
+                edits.push(queued(Edit::MoveRelay(id, address), "relay.move", subject));
+            }
+        }
+        if self.registry.settings != layout.settings {
+            let subject = "as before the restore".into();
+            edits.push(queued(Edit::Configure(layout.settings), "settings.change", subject));
+        }
+        let without_lan: HashSet<_> = layout.without_lan.iter().collect();
+        for (id, store) in (0..).map(StoreId).zip(&self.registry.stores) {
+            let lan = !without_lan.contains(&store.name);
+            if self.registry.without_lan.contains(&id) == lan {
+                edits.push(queued(Edit::UseLan(id, lan), "store.lan", store.name.clone()));
+            }
+        }
+        edits
+    }
+
+    /// A relay that enrolled since the backup has no place until it calls, so another stands in.
+    fn moving(&self, MovedStore { store, relays, shunned }: &MovedStore) -> Option<Queued> {
+        let (id, name) = (self.registry.store_named(store)?, |id: &RelayId| {
+            &self.registry.relays[id.index()].name
+        });
+        let present = &self.registry.stores[id.index()].relays;
+        present.iter().find(|it| shunned.contains(name(it)) && !relays.contains(name(it)))?;
+        let mut chosen = self.registry.lowest_relays();
+        chosen.sort_by_key(|id| {
+            let place = relays.iter().position(|it| it == name(id));
+            (place.unwrap_or(usize::MAX), shunned.contains(name(id)))
+        });
+        chosen.truncate(relays.len());
+        let subject = format!("{store} to {}", relays.join(", "));
+        Some(queued(Edit::MoveStore(id, chosen), "store.move", subject))
+    }
+}
+
+fn stopgap_name(host: &KeptHost) -> String {
+    host.key.0.to_string()
+}
+
+fn queued(edit: Edit, action: &str, subject: String) -> Queued {
+    let pending = Pending { edit, by: OPERATOR.into(), action: action.into(), subject };
+    Queued { pending, grant: None, key: None }
+}

@@ -1,0 +1,191 @@
+//! Brings a keepsake's rows back into the ledger.
+//!
+//! A write or a deletion comes back if the ledger does not know of it. A row that the keepsake does not
+//! know of stands, except that a token's secret ends as soon as either side says.
+
+use std::collections::{BTreeMap, HashSet};
+
+use serde::{Deserialize, Serialize};
+use tallyproof_api::token::Token;
+use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan, Table};
+
+use super::keepsake::{Contents, KeptRow};
+use super::knowledge::{Knowledge, Regained};
+use crate::refusal::Refusal;
+use crate::tables::{self, DECLARED, InRestore, REGAINED, TOKENS};
+
+/// A change that cannot come back.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Loss {
+    pub what: String,
+    /// The table, the key and the revision of the row that is out of date, if it is one.
+    row: Option<(String, String, Option<Revision>)>,
+}
+
+impl Loss {
+    pub fn of(what: String) -> Self {
+        Self { what, row: None }
+    }
+
+    pub fn is_made_good(&self, ledger: &Ledger) -> bool {
+        self.row.as_ref().is_some_and(|(table, key, revision)| {
+            let row = tables::declared(table).and_then(|it| ledger.get(it.table, key).ok());
+            row.is_some_and(|row| row.map(|it| it.revision) != *revision)
+        })
+    }
+}
+
+pub struct Merge<'a> {
+    ledger: &'a Ledger,
+    kept: &'a Contents,
+    regained: Regained,
+    /// The ledger knows the keepsake's changes up to this revision of the keepsake's.
+    known_here: Revision,
+    /// The keepsake knows the ledger's changes up to this revision of the ledger's.
+    known_there: Revision,
+    /// The later revisions at which the ledger only got back what the keepsake knows too.
+    also_known_there: HashSet<Revision>,
+}
+
+/// A row as the ledger has it, and as the keepsake does.
+type Sides<'a> = (Option<Row>, Option<&'a KeptRow>);
+
+impl<'a> Merge<'a> {
+    /// `parted_at` stands in for the last revision that both know, if they have no term in common.
+    pub fn new(
+        ledger: &'a Ledger,
+        kept: &'a Contents,
+        parted_at: Revision,
+    ) -> Result<Self, Refusal> {
+        let (here, there) = (Knowledge::of(ledger)?, kept.knowledge());
+        let mut also_known_there = HashSet::new();
+        for row in ledger.scan(REGAINED, Scan::default())? {
+            let Regained { made_at, learned } = tables::decode(&row)?;
+            if made_at < kept.made_at && learned.into_iter().all(|it| there.has(it)) {
+                also_known_there.insert(row.revision);
+            }
+        }
+        Ok(Self {
+            ledger,
+            kept,
+            regained: Regained { made_at: kept.made_at, learned: there.beyond(&here) },
+            known_here: here.reach_in(&kept.terms).unwrap_or(0),
+            known_there: there.reach_in(&ledger.terms()?).unwrap_or(parted_at.min(kept.made_at.1)),
+            also_known_there,
+        })
+    }
+
+    /// Also returns what cannot come back.
+    pub fn add_to(self, mut change: Change) -> Result<(Change, Vec<Loss>), Refusal> {
+        let mut lost = Vec::new();
+        for declared in DECLARED {
+            let table = declared.table;
+            match declared.in_restore {
+                InRestore::Kept if table == TOKENS => change = self.with_tokens(change)?,
+                InRestore::Kept => change = self.with_table(change, table)?,
+                InRestore::Named(noun) => {
+                    let rows =
+                        self.sides(table)?.into_iter().filter(|it| self.is_behind(table, &it.1));
+                    lost.extend(rows.map(|(key, (held, _))| Loss {
+                        what: format!("a change to the {noun} {key}"),
+                        row: Some((table.name().into(), key, held.map(|it| it.revision))),
+                    }));
+                }
+                _ => {}
+            }
+        }
+        Ok((change.append(REGAINED, tables::encode(&self.regained)), lost))
+    }
+
+    fn with_table(&self, mut change: Change, table: Table) -> Result<Change, Refusal> {
+        let companions: Vec<_> = tables::with_fate(InRestore::KeptWith(table))
+            .map(|it| self.sides(it).map(|sides| (it, sides)))
+            .collect::<Result<_, _>>()?;
+        for (key, sides) in self.sides(table)?.iter().filter(|it| self.is_behind(table, it.1)) {
+            change = replace(change, table, key, sides);
+            for (companion, rows) in &companions {
+                change = rows
+                    .get(key)
+                    .into_iter()
+                    .fold(change, |all, it| replace(all, *companion, key, it));
+            }
+            if sides.1.is_none() {
+                change = self.without_parts(change, table, key)?;
+            }
+        }
+        Ok(change)
+    }
+
+    fn with_tokens(&self, mut change: Change) -> Result<Change, Refusal> {
+        for (key, sides) in self.sides(TOKENS)? {
+            match &sides {
+                (None, _) => change = replace(change, TOKENS, &key, &sides),
+                (Some(held), Some(kept)) => {
+                    let (old, new) =
+                        (tables::decode(held)?, serde_json::from_slice(kept.value.bytes()));
+                    if let Some(token) = new.ok().and_then(|new| ended_sooner(old, &new)) {
+                        change = change.expect(TOKENS, &key, Some(held.revision));
+                        change = change.put(TOKENS, &key, tables::encode(&token));
+                    }
+                }
+                (Some(_), None) => {}
+            }
+        }
+        Ok(change)
+    }
+
+    fn without_parts(
+        &self,
+        mut change: Change,
+        whole: Table,
+        key: &str,
+    ) -> Result<Change, Refusal> {
+        for table in tables::with_fate(InRestore::GoesWith(whole)) {
+            let under = Scan { prefix: format!("{key}/"), ..Scan::default() };
+            let rows = self.ledger.scan(table, under)?;
+            change =
+                rows.iter().fold(change.delete(table, key), |all, it| all.delete(table, &it.key));
+        }
+        Ok(change)
+    }
+
+    fn sides(&self, table: Table) -> Result<BTreeMap<String, Sides<'a>>, Refusal> {
+        let held = self.ledger.scan(table, Scan::default())?.into_iter();
+        let mut all = BTreeMap::from_iter(held.map(|row| (row.key.clone(), (Some(row), None))));
+        for row in self.kept.rows.iter().filter(|it| it.table == table.name()) {
+            all.entry(row.key.clone()).or_default().1 = Some(row);
+        }
+        Ok(all)
+    }
+
+    fn is_behind(&self, table: Table, (held, kept): &Sides) -> bool {
+        let is_known_there = |it: &Row| {
+            it.revision <= self.known_there || self.also_known_there.contains(&it.revision)
+        };
+        let is_news = match kept {
+            Some(kept) => kept.revision > self.known_here,
+            None => self.kept.tables.iter().any(|it| it == table.name()),
+        };
+        is_news && held.as_ref().is_none_or(is_known_there)
+    }
+}
+
+/// It writes even an equal value, so that the row's revision shows that it has changed.
+fn replace(change: Change, table: Table, key: &str, (held, kept): &Sides) -> Change {
+    let change = change.expect(table, key, held.as_ref().map(|it| it.revision));
+    match kept {
+        Some(kept) => change.put(table, key, kept.value.bytes().to_vec()),
+        None => change.delete(table, key),
+    }
+}
+
+/// `old`, if `new` revokes it or cuts it short.
+fn ended_sooner(old: Token, new: &Token) -> Option<Token> {
+    let expires_at = old.expires_at.into_iter().chain(new.expires_at).min();
+    let revoked_at = old.revoked_at.or(new.revoked_at);
+    ((expires_at, revoked_at) != (old.expires_at, old.revoked_at)).then_some(Token {
+        expires_at,
+        revoked_at,
+        ..old
+    })
+}

@@ -1,0 +1,196 @@
+//! A ledger whose disks are empty or rolled back finds that out by itself.
+
+use std::fs;
+use std::process::Command;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::recovery::{await_keepsakes, await_whole, status};
+use crate::restore::{QUERIERS, ask_back_in, ledger, restart_from_backup};
+use crate::rig::{QUESTION, Rig, eventually};
+
+pub fn while_all_are_stopped(rig: &mut Rig, act: impl FnOnce(&Rig)) {
+    QUERIERS.iter().for_each(|querier| _ = rig.stop(querier, Signal::TERM));
+    act(rig);
+    QUERIERS.iter().for_each(|querier| rig.launch(querier));
+    let is_up = |at| rig.client.get_at(at, "/healthz").is_ok();
+    eventually("the queriers are up", || (0..QUERIERS.len()).all(is_up));
+}
+
+pub fn snapshot_every_disk(rig: &mut Rig) {
+    while_all_are_stopped(rig, |rig| {
+        let mut copy = Command::new("cp");
+        assert!(
+            copy.arg("-a")
+                .args([rig.path("data"), rig.path("snapshot")])
+                .status()
+                .unwrap()
+                .success()
+        );
+    });
+    (0..QUERIERS.len()).for_each(|querier| rig.await_ready(querier));
+}
+
+pub fn roll_every_disk_back(rig: &mut Rig) {
+    while_all_are_stopped(rig, |rig| {
+        fs::remove_dir_all(rig.path("data")).unwrap();
+        fs::rename(rig.path("snapshot"), rig.path("data")).unwrap();
+    });
+}
+
+/// Waits until the restore needs an admin, and returns what it says is lost.
+pub fn await_unconfirmed(rig: &Rig) -> Value {
+    let mut unfinished = Value::Null;
+    eventually("an admin is needed", || {
+        let status = rig.client.get("/v1/restore").and_then(|it| it.json::<Value>());
+        unfinished = status.unwrap_or_default()["unfinished"].take();
+        unfinished["stage"] == "unconfirmed"
+    });
+    unfinished["lost"].take()
+}
+
+/// `h0` matches, and is switched off.
+fn await_whole_without_ruling_out(rig: &Rig, revoked: &str) {
+    eventually("the later host is inside the interval", || {
+        assert_ne!(status(rig, revoked), 200, "a revoked token works");
+        let answer: Value = rig.client.ask(QUESTION).and_then(|it| it.json()).unwrap_or_default();
+        assert!(answer["status"] != "verified" || answer["interval"][1] != 0, "{answer}");
+        answer["complement"] == 1 && answer["registered"] == 2
+    });
+    await_whole(rig);
+    (0..QUERIERS.len()).for_each(|querier| rig.await_ready(querier));
+    assert_eq!(status(rig, revoked), 401);
+}
+
+fn with_changes_after(copy: impl FnOnce(&mut Rig)) -> (Rig, String) {
+    let mut rig = Rig::start(3, 1, 0);
+    rig.add(&["h2".into()]);
+    let fired = rig.run(&["token", "create", "fired", "--role", "admin"]);
+    copy(&mut rig);
+    rig.run(&["token", "revoke", "fired"]);
+    rig.add(&["h0".into()]);
+    rig.await_hosts(0, 2);
+    rig.stop("h0", Signal::TERM);
+    await_keepsakes(&rig, &["r0"]);
+    (rig, fired)
+}
+
+#[test]
+fn disks_that_are_all_rolled_back_honour_no_revoked_token_and_rule_out_no_later_host() {
+    let (mut rig, fired) = with_changes_after(snapshot_every_disk);
+    roll_every_disk_back(&mut rig);
+    await_whole_without_ruling_out(&rig, &fired);
+}
+
+#[test]
+fn queriers_that_start_on_empty_disks_wait_for_a_restore_and_leave_the_keepsakes_alone() {
+    let (mut rig, fired) = with_changes_after(|rig| ledger(rig, "backup"));
+    while_all_are_stopped(&mut rig, |rig| fs::remove_dir_all(rig.path("data")).unwrap());
+    assert!(await_unconfirmed(&rig).to_string().contains("every saved answer"));
+    assert_eq!(status(&rig, &fired), 401);
+    assert_ne!(rig.ask(QUESTION).1["status"], "verified");
+
+    restart_from_backup(&mut rig);
+    await_whole_without_ruling_out(&rig, &fired);
+}
+
+#[test]
+fn with_no_keepsake_a_hosts_certificate_shows_that_the_disks_were_rolled_back() {
+    let mut rig = Rig::start(3, 0, 0);
+    rig.enrol_all(&["h2".into()]);
+    let fired = rig.run(&["token", "create", "fired", "--role", "admin"]);
+    snapshot_every_disk(&mut rig);
+    rig.run(&["token", "revoke", "fired"]);
+    rig.enrol_all(&["h0".into(), "h1".into()]);
+    roll_every_disk_back(&mut rig);
+    (0..QUERIERS.len()).for_each(|querier| rig.await_ready(querier));
+    assert_eq!(ask_back_in(&rig, "h0", |_| {}).status, 503);
+    await_unconfirmed(&rig);
+    assert_eq!(status(&rig, &fired), 503);
+
+    rig.run(&["restore", "confirm"]);
+    eventually("a host of the same loss is let in", || {
+        ask_back_in(&rig, "h1", |_| {}).status == 200
+    });
+}
+
+/// Relays rank sweeps by version and then by term, and the rolled-back term is lower than the lost one.
+#[test]
+fn a_rollback_that_loses_only_a_term_publishes_a_version() {
+    let mut rig = Rig::start(3, 1, 0);
+    let version = |rig: &Rig| rig.get("/v1/status")["registry_version"].as_u64();
+    await_keepsakes(&rig, &["r0"]);
+    let path = rig.path("r0/data/keepsake.json");
+    let (kept, before) = (fs::read(&path).unwrap(), version(&rig));
+    snapshot_every_disk(&mut rig);
+    rig.ask("true");
+    eventually("the relay knows of the new term", || fs::read(&path).unwrap() != kept);
+    roll_every_disk_back(&mut rig);
+    await_whole(&rig);
+    assert!(version(&rig) > before);
+}
+
+/// The only relay is frozen while `change` is made, and no other shows that. The restore finishes.
+fn restored_from_a_stale_keepsake(change: impl FnOnce(&Rig)) -> (Rig, String) {
+    let mut rig = Rig::start(3, 1, 0);
+    let token = rig.run(&["token", "create", "fired", "--role", "admin"]);
+    ledger(&rig, "backup");
+    crate::regaining::pass_all_on(&rig, &["r0"]);
+    rig.signal("r0", Signal::STOP);
+    change(&rig);
+    restart_from_backup(&mut rig);
+    rig.signal("r0", Signal::CONT);
+    await_whole(&rig);
+    (0..QUERIERS.len()).for_each(|querier| rig.await_ready(querier));
+    (rig, token)
+}
+
+#[test]
+fn a_certificate_that_is_later_than_every_keepsake_makes_a_finished_restore_unfinished() {
+    let (rig, _) = restored_from_a_stale_keepsake(|rig| rig.enrol_all(&["h0".into()]));
+    assert_eq!(ask_back_in(&rig, "h0", |_| {}).status, 503);
+    assert!(await_unconfirmed(&rig).to_string().contains("no keepsake has"));
+}
+
+#[test]
+#[should_panic(expected = "a revoked token works")]
+fn a_revocation_that_no_node_outside_the_ledger_heard_of_outlasts_a_restore() {
+    let (rig, fired) =
+        restored_from_a_stale_keepsake(|rig| _ = rig.run(&["token", "revoke", "fired"]));
+    assert_ne!(status(&rig, &fired), 200, "a revoked token works");
+}
+
+/// `h0` and `h1` match, enrolled since the backup, and never call.
+fn restored_with_no_keepsake() -> Rig {
+    let mut rig = Rig::start(3, 1, 0);
+    rig.add(&["h2".into()]);
+    ledger(&rig, "backup");
+    rig.enrol_all(&["h0".into(), "h1".into()]);
+    let _lost = crate::restore::lose_keepsakes(&rig);
+    restart_from_backup(&mut rig);
+    await_unconfirmed(&rig);
+    rig
+}
+
+fn assert_both_are_inside_the_interval(rig: &Rig) {
+    eventually("the old host says no", || rig.ask(QUESTION).1["complement"] == 1);
+    assert!(
+        rig.ask(QUESTION).1["interval"][1].as_u64() >= Some(2),
+        "a host is outside the interval"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a host is outside the interval")]
+fn an_unfinished_restore_allows_for_hosts_that_nothing_records() {
+    assert_both_are_inside_the_interval(&restored_with_no_keepsake());
+}
+
+#[test]
+#[should_panic(expected = "a host is outside the interval")]
+fn a_confirmed_restore_allows_for_hosts_that_nothing_records() {
+    let rig = restored_with_no_keepsake();
+    rig.run(&["restore", "confirm"]);
+    assert_both_are_inside_the_interval(&rig);
+}
