@@ -8,6 +8,7 @@ mod local_users;
 mod osquery;
 pub mod packages;
 pub mod processes;
+mod saved;
 pub mod sockets;
 mod suricata;
 pub mod system;
@@ -21,7 +22,7 @@ use serde_json::Value;
 use tallyproof_question::{FACT_GAPS, Fact};
 
 use crate::platform::{Autostarts, PACKAGES_EVERY_S, Packages, Processes};
-use crate::{Config, Facts, age};
+use crate::{Config, Facts, age, tail};
 
 /// A time that is further ahead than this was written while the clock was wrong.
 const CLOCK_SLACK_S: i64 = 60;
@@ -62,12 +63,17 @@ pub fn configured(config: &Config) -> Vec<Source> {
         source("dropped files", &[], 2, directory::Directory::new(config.directory.clone())),
     ];
     if let Some(config) = &config.osquery {
-        let osquery = source("osquery", &["osquery"], 5, osquery::Osquery::new(config));
+        let osquery =
+            source("osquery", &["osquery"], tail::EVERY_S, osquery::Osquery::new(config, data_dir));
         sources.push(osquery.lagging(config.max_age_s));
     }
     if let Some(config) = &config.suricata {
-        let suricata =
-            source("Suricata", suricata::NAMES, 5, suricata::Suricata::new(config, data_dir));
+        let suricata = source(
+            "Suricata",
+            suricata::NAMES,
+            tail::EVERY_S,
+            suricata::Suricata::new(config, data_dir),
+        );
         sources.push(suricata.lagging(config.max_silence_s));
     }
     if let Some(config) = &config.yara {

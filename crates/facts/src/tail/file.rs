@@ -1,7 +1,7 @@
 //! One file of a log, which may be compressed, or truncated while it is read.
 
 use std::fs::File;
-use std::io::ErrorKind::{InvalidData, InvalidInput, Other, UnexpectedEof};
+use std::io::ErrorKind::{InvalidData, InvalidInput, Other, UnexpectedEof, Unsupported};
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -22,7 +22,8 @@ pub type FirstLine = u64;
 pub struct LogFile {
     file: File,
     format: Format,
-    pub first_line: FirstLine,
+    first_line: FirstLine,
+    start: Start,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -32,38 +33,76 @@ enum Format {
     ReadBy(&'static str),
 }
 
-impl LogFile {
-    /// `None` if it has no whole line yet.
-    pub fn open(path: &Path, suffix: &str) -> io::Result<Option<Self>> {
-        let format = match DECOMPRESSORS.iter().find(|it| it.0 == suffix) {
-            Some(&(_, program)) => Format::ReadBy(program),
-            None if suffix == "gz" => Format::Gzip,
-            None => Format::Plain,
-        };
-        let file = File::open(path)?;
-        let line = decode(&file, format, |bytes| first_line(bytes))?;
-        if format == Format::Plain
-            && !suffix.is_empty()
-            && line.first().is_some_and(|it| *it != b'{')
-        {
-            return Err(io::Error::other("its format is unknown"));
+#[derive(Clone, Copy, PartialEq)]
+enum Start {
+    Empty,
+    Unfinished,
+    Line,
+    /// A writer that keeps its place after a truncation starts every file so.
+    Zeros,
+}
+
+impl Format {
+    fn of(suffix: &str) -> Self {
+        match DECOMPRESSORS.iter().find(|it| it.0 == suffix) {
+            Some(&(_, program)) => Self::ReadBy(program),
+            None if suffix == "gz" => Self::Gzip,
+            None => Self::Plain,
         }
-        let is_whole = line.ends_with(b"\n") || line.len() as u64 == MAX_LINE_BYTES;
-        Ok(is_whole.then(|| Self { file, format, first_line: hash(&line) }))
+    }
+}
+
+pub fn is_plain(suffix: &str) -> bool {
+    Format::of(suffix) == Format::Plain
+}
+
+impl LogFile {
+    pub fn open(path: &Path, suffix: &str) -> io::Result<Self> {
+        let (file, format) = (File::open(path)?, Format::of(suffix));
+        let line = decode(&file, format, |bytes| first_line(bytes))?;
+        let start = match line.last() {
+            None => Start::Empty,
+            Some(b'\n') => Start::Line,
+            _ if (line.len() as u64) < MAX_LINE_BYTES => Start::Unfinished,
+            Some(0) => Start::Zeros,
+            _ => Start::Line,
+        };
+        // Text may come before the JSON.
+        let mut bytes = line.iter().skip_while(|it| **it == 0).peekable();
+        let is_json =
+            bytes.peek().is_none() || bytes.find(|it| !matches!(it, b' '..=b'z')) == Some(&b'{');
+        if format == Format::Plain && !suffix.is_empty() && !is_json {
+            return Err(io::Error::new(Unsupported, "its format is unknown"));
+        }
+        Ok(Self { file, format, first_line: hash(&line), start })
     }
 
-    pub fn is_plain(&self) -> bool {
-        self.format == Format::Plain
+    /// An unfinished one counts if the file `is_closed`.
+    pub fn has_a_line(&self, is_closed: bool) -> bool {
+        self.start != Start::Empty && (is_closed || self.start != Start::Unfinished)
     }
 
-    pub fn start(&self, previous: Option<FirstLine>) -> Position {
-        Position { file: self.first_line, offset: 0, written: SystemTime::UNIX_EPOCH, previous }
+    pub fn starts_like(&self, other: &Self) -> bool {
+        self.first_line == other.first_line && self.start != Start::Zeros
+    }
+
+    pub fn start(&self) -> Position {
+        let (file, written) = (self.first_line, SystemTime::UNIX_EPOCH);
+        Position { file, offset: 0, written, writer: 0, is_left: false, is_finished: false }
     }
 
     /// Whether this is the position's file, and a line still ends there.
     pub fn holds(&self, position: &Position) -> bool {
         let (mut file, mut last) = (&self.file, *b"\n");
-        let read = |at| file.seek(SeekFrom::Start(at)).and_then(|_| file.read_exact(&mut last));
+        let read = |at| match (self.format, self.start) {
+            (Format::Plain, _) => {
+                file.seek(SeekFrom::Start(at)).and_then(|_| file.read_exact(&mut last))
+            }
+            (format, Start::Zeros) => {
+                decode(file, format, |bytes| skip(bytes, at)?.read_exact(&mut last))
+            }
+            _ => Ok(()),
+        };
         position.file == self.first_line
             && position.offset.checked_sub(1).map_or(Ok(()), read).is_ok()
             && last == *b"\n"
@@ -77,7 +116,7 @@ impl LogFile {
         is_closed: bool,
         each: &mut dyn FnMut(Entry<'_>),
     ) -> io::Result<bool> {
-        if self.is_plain() {
+        if self.format == Format::Plain {
             if !self.holds(position) {
                 return Ok(false);
             }
@@ -87,23 +126,23 @@ impl LogFile {
             if !(bytes.is_intact && self.is_intact()? && self.holds(position)) {
                 return Ok(false);
             }
-            if is_closed && !rest.is_empty() {
-                each(Entry::Line(&rest));
+            if is_closed {
+                finish(&rest, position, each);
             }
             position.written = written;
             return Ok(true);
         }
         let written = self.file.metadata()?.modified()?;
         let read = decode(&self.file, self.format, |bytes| {
-            io::copy(&mut bytes.take(position.offset), &mut io::sink())?;
-            read_lines(bytes, position, each)
+            read_lines(skip(bytes, position.offset)?, position, each)
         });
         match read {
-            Ok(rest) if rest.is_empty() => {}
-            Ok(rest) => each(Entry::Line(&rest)),
+            Ok(rest) => finish(&rest, position, each),
             // It is damaged, so another try would get no further.
             Err(error) if matches!(error.kind(), InvalidData | InvalidInput | UnexpectedEof) => {
-                each(Entry::Lost(Some(written)));
+                if !std::mem::replace(&mut position.is_finished, true) {
+                    each(Entry::Lost(Some(written)));
+                }
             }
             Err(error) => return Err(error),
         }
@@ -164,6 +203,36 @@ fn decode<T>(
     }
 }
 
+fn skip(bytes: &mut dyn Read, count: u64) -> io::Result<&mut dyn Read> {
+    io::copy(&mut bytes.take(count), &mut io::sink())?;
+    Ok(bytes)
+}
+
+/// Passes on the unfinished line at the end of a closed file, once.
+fn finish(rest: &Unfinished, position: &mut Position, each: &mut dyn FnMut(Entry<'_>)) {
+    if !std::mem::replace(&mut position.is_finished, true) {
+        rest.pass_on(each);
+    }
+}
+
+/// A line, as far as it has been read.
+#[derive(Default)]
+struct Unfinished {
+    line: Vec<u8>,
+    follows_a_loss: bool,
+}
+
+impl Unfinished {
+    fn pass_on(&self, each: &mut dyn FnMut(Entry<'_>)) {
+        if self.follows_a_loss {
+            each(Entry::Lost(None));
+        }
+        if !self.line.is_empty() {
+            each(Entry::Line(&self.line));
+        }
+    }
+}
+
 fn first_line(bytes: impl Read) -> io::Result<Vec<u8>> {
     let mut line = Vec::new();
     BufReader::new(bytes.take(MAX_LINE_BYTES)).read_until(b'\n', &mut line)?;
@@ -179,21 +248,28 @@ fn read_lines(
     bytes: impl Read,
     position: &mut Position,
     each: &mut dyn FnMut(Entry<'_>),
-) -> io::Result<Vec<u8>> {
+) -> io::Result<Unfinished> {
     let mut bytes = BufReader::with_capacity(BUFFER_BYTES, bytes);
-    let (mut line, mut part, mut length) = (Vec::new(), Vec::new(), 0);
+    let (mut next, mut part, mut length) = (Unfinished::default(), Vec::new(), 0);
     while (&mut bytes).take(MAX_LINE_BYTES).read_until(b'\n', &mut part)? > 0 {
         length += part.len() as u64;
-        // A power cut leaves zeros, and so does a writer that keeps its place after a truncation.
-        let zeros = part.iter().take_while(|byte| line.is_empty() && **byte == 0).count();
-        line.extend_from_slice(&part[zeros..]);
-        line.truncate(MAX_LINE_BYTES as usize);
+        let mut text = &part[..];
+        // A power cut leaves zeros in place of lines. Those at a file's start are from a writer
+        // that kept its place after a truncation.
+        if text.contains(&0) {
+            next.follows_a_loss |= position.offset > 0 || !next.line.is_empty() || text[0] != 0;
+            next.line.clear();
+            text = text.rsplit(|it| *it == 0).next().unwrap_or(text);
+        }
+        next.line.extend_from_slice(text);
+        next.line.truncate(MAX_LINE_BYTES as usize);
         if part.ends_with(b"\n") {
-            each(Entry::Line(&line));
+            next.pass_on(each);
             position.offset += std::mem::take(&mut length);
-            line.clear();
+            (position.is_finished, next.follows_a_loss) = (false, false);
+            next.line.clear();
         }
         part.clear();
     }
-    Ok(line)
+    Ok(next)
 }

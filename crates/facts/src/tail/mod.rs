@@ -1,8 +1,9 @@
 //! Follows a log as it grows and is rotated.
 //!
 //! Rotation renames, copies, truncates and compresses, but keeps a file's first line. So that line
-//! is what a file is known by. When the log starts with another, the rest of the old file is looked
-//! for among the rotated ones, and reported as lost if it is not there.
+//! is what a file is known by. Every file of the log has a position of its own, and any that has
+//! changed is read on from there. Lines are reported as lost if the file that was being written
+//! went while nobody watched.
 
 mod file;
 mod rotated;
@@ -14,13 +15,16 @@ use std::time::{Duration, Instant, SystemTime};
 use serde::{Deserialize, Serialize};
 
 use self::file::{FirstLine, LogFile};
-use self::rotated::Rotated;
-pub use self::rotated::beside;
+use self::rotated::{Listed, Stamp};
 
+/// The pause between two readings of a log.
+pub const EVERY_S: u32 = 5;
+/// Between readings that are further apart, a whole file may have come and gone.
+const WATCHED: Duration = Duration::from_millis(EVERY_S as u64 * 1500);
 /// A longer line is cut short, so that its reader finds it malformed and knows of the loss.
 const MAX_LINE_BYTES: u64 = 1 << 20;
 /// How long a writer may go on adding to a file after the next one has begun.
-pub const LINGER: Duration = Duration::from_secs(60);
+const LINGER: Duration = Duration::from_secs(60);
 /// A reading starts again if the files move under it.
 const MAX_TRIES: usize = 10;
 
@@ -30,204 +34,252 @@ pub enum Entry<'a> {
     Lost(Option<SystemTime>),
 }
 
-/// The end of the last line that was read.
+/// The end of the last line that was read in one file.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Position {
     file: FirstLine,
     offset: u64,
     /// The file's modification time.
     written: SystemTime,
-    /// The file before it.
-    previous: Option<FirstLine>,
+    /// See [`Listed::writer`].
+    #[serde(default)]
+    writer: u16,
+    /// Whether its writer has gone on to another file.
+    #[serde(default)]
+    is_left: bool,
+    /// Whether all of it has been passed on, even an unfinished line, or been reported as lost.
+    #[serde(default)]
+    is_finished: bool,
 }
 
 pub struct Tail {
     path: PathBuf,
-    position: Option<Position>,
-    /// The file that `position` is in. It can still be read after it is deleted.
-    open: Option<LogFile>,
-    /// The one before it, and when that was left.
-    left: Option<(LogFile, Position, Instant)>,
-    /// The rotated files, if they have been read and the log has had no line since.
-    passed: Option<Vec<Rotated>>,
-    history: History,
-    /// Other logs, whose names would pass for those of rotated files.
-    others: Vec<PathBuf>,
+    files: Vec<Followed>,
+    /// The files that need no reading as they are: old ones, copies, and what is no log.
+    passed: Vec<Stamp>,
+    /// When the last good reading began.
+    read_at: Option<Instant>,
+    reads_old_files: bool,
 }
 
-/// Which rotated files a first reading goes through.
-#[derive(Clone, Copy, PartialEq)]
-enum History {
-    Recent,
-    All,
+struct Followed {
+    at: Position,
+    /// The file as it was before it was last read.
+    stamp: Option<Stamp>,
+    /// It can still be read once it is moved or deleted. With when it was last its writer's newest.
+    open: Option<(LogFile, Instant)>,
 }
 
-impl Position {
-    pub fn is_in_same_file(&self, other: &Self) -> bool {
-        self.file == other.file
-    }
+/// A listed file that is followed, or is about to be.
+struct Found {
+    listed: Listed,
+    /// `None` if it has not changed.
+    file: Option<LogFile>,
+    /// Its place in `files`.
+    known: Option<usize>,
+    is_left: bool,
 }
 
 impl Tail {
-    pub fn new(path: &Path, position: Option<Position>) -> Self {
-        let (history, others) = (History::Recent, Vec::new());
-        Self { path: path.into(), position, open: None, left: None, passed: None, history, others }
+    pub fn new(path: &Path, positions: impl IntoIterator<Item = Position>) -> Self {
+        let files = positions.into_iter().map(Followed::from).collect();
+        Self { path: path.into(), files, passed: Vec::new(), read_at: None, reads_old_files: false }
     }
 
-    /// Starts with the oldest rotated file. One from before `since` that cannot be opened is lost.
+    /// Reads the files from before `since` too.
     pub fn with_all_history(self) -> Self {
-        Self { history: History::All, ..self }
-    }
-
-    /// Takes neither these logs nor their rotated files for its own.
-    pub fn apart_from(self, others: Vec<PathBuf>) -> Self {
-        Self { others, ..self }
+        Self { reads_old_files: true, ..self }
     }
 
     pub fn path(&self) -> &Path {
         &self.path
     }
 
-    pub fn position(&self) -> Option<Position> {
-        self.position
+    pub fn positions(&self) -> Vec<Position> {
+        self.files.iter().map(|it| it.at).collect()
     }
 
-    /// Passes on each whole line written since the last call. The first call starts with the last
-    /// rotated file, or with any that was written after `since`. While one of those cannot be
+    /// Whether files have come, gone or been left. If not, a restart can read on from `earlier`.
+    pub fn was_rotated_since(&self, earlier: &[Position]) -> bool {
+        let role = |at: &Position| (at.file, at.is_left);
+        !self.files.iter().map(|it| role(&it.at)).eq(earlier.iter().map(role))
+    }
+
+    /// When the last line that was read was written, at the latest.
+    pub fn written(&self) -> Option<SystemTime> {
+        self.files.iter().map(|it| it.at.written).max()
+    }
+
+    /// Passes on each whole line written since the last call, the oldest file's first. Files from
+    /// before `since` are passed over, but for the last rotated one. While a later one cannot be
     /// opened, the reading fails.
     pub fn read(&mut self, since: SystemTime, mut each: impl FnMut(Entry<'_>)) -> io::Result<()> {
-        if let Some((file, position, left_at)) = &mut self.left {
-            file.read(position, false, &mut each)?;
-            if left_at.elapsed() > LINGER {
-                self.left = None;
-            }
-        }
         for _ in 0..MAX_TRIES {
-            if self.try_to_read(since, &mut each)? {
+            let began = Instant::now();
+            if let Some(found) = self.find(since, &mut each)?
+                && self.read_on(found, &mut each)?
+            {
+                self.read_at = Some(began);
                 return Ok(());
             }
         }
         Err(io::Error::other("it is being rotated"))
     }
 
-    /// False if a rotation got in the way.
-    fn try_to_read(
+    /// Tells which file is which, newest first. `None` if a rotation got in the way.
+    fn find(
         &mut self,
         since: SystemTime,
         each: &mut dyn FnMut(Entry<'_>),
-    ) -> io::Result<bool> {
-        let log = match LogFile::open(&self.path, "") {
-            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-            log => log,
-        };
-        let current = log.as_ref().ok().and_then(Option::as_ref);
-        let goes_on = current.zip(self.position).is_some_and(|(log, at)| log.holds(&at));
-        if !goes_on && !self.read_rotated(current, since, each)? {
-            return Ok(false);
-        }
-        let Some(log) = log? else { return Ok(true) };
-        self.passed = None;
-        self.go_on_with(log, (goes_on, false), each)
-    }
-
-    fn read_rotated(
-        &mut self,
-        current: Option<&LogFile>,
-        since: SystemTime,
-        each: &mut dyn FnMut(Entry<'_>),
-    ) -> io::Result<bool> {
-        let is_closed = current.is_some();
-        let has_rest = match (&self.open, &mut self.position) {
-            (Some(open), Some(position)) => open.read(position, is_closed, each)?,
-            _ => false,
-        };
-        let listed = rotated::list(&self.path, &self.others)?;
-        if self.passed.as_ref() == Some(&listed) {
-            return Ok(true);
-        }
-        let Some(Unread { rest, later }) = self.unread(&listed, current, has_rest, since)? else {
-            return Ok(false);
-        };
-        if !rotated::list(&self.path, &self.others)?
-            .iter()
-            .map(|it| &it.path)
-            .eq(listed.iter().map(|it| &it.path))
-        {
-            return Ok(false);
-        }
-        match rest {
-            _ if has_rest => {}
-            Some(file) => _ = self.go_on_with(file, (true, is_closed), each)?,
-            None if self.position.is_some() => each(Entry::Lost(None)),
-            None => {}
-        }
-        for file in later.into_iter().rev() {
-            match file {
-                Ok(file) => _ = self.go_on_with(file, (false, is_closed), each)?,
-                Err(written) => each(Entry::Lost(Some(written))),
+    ) -> io::Result<Option<Vec<Found>>> {
+        let list = rotated::list(&self.path)?;
+        let (mut found, mut passed, mut lost) = (Vec::<Found>::new(), Vec::new(), None);
+        for listed in list.iter().cloned() {
+            let newer = || found.iter().filter(|it| it.listed.writer == listed.writer);
+            // Compression may give an old file a new time.
+            let is_left = newer().any(|it| it.listed.is_plain() || !listed.is_plain());
+            let known = self.files.iter().position(|it| it.stamp.as_ref() == Some(&listed.stamp));
+            if known.is_some_and(|it| self.files[it].at.is_left == is_left)
+                && (is_left || !listed.is_plain())
+            {
+                found.push(Found { listed, file: None, known, is_left });
+                continue;
             }
-        }
-        self.passed = Some(listed);
-        Ok(true)
-    }
-
-    /// Goes back through the rotated files as far as `position`. `None` if one has just moved.
-    fn unread(
-        &self,
-        listed: &[Rotated],
-        current: Option<&LogFile>,
-        has_rest: bool,
-        since: SystemTime,
-    ) -> io::Result<Option<Unread>> {
-        // The log itself may have been copied, and not truncated yet.
-        let not_wanted =
-            [current.map(|it| it.first_line), self.position.and_then(|at| at.previous)];
-        let mut later = Vec::new();
-        for (number, Rotated { path, suffix, written, .. }) in listed.iter().enumerate() {
-            let is_earlier = match self.position {
-                Some(at) => *written < at.written,
-                None => self.history == History::Recent && number > 0 && *written < since,
-            };
-            let was_read = has_rest && self.position.is_some_and(|at| at.written == *written);
-            match LogFile::open(path, suffix) {
-                Ok(Some(file)) if self.position.is_some_and(|at| at.file == file.first_line) => {
-                    return Ok(Some(Unread { rest: Some(file), later }));
-                }
+            if self.passed.contains(&listed.stamp) {
+                passed.push(listed.stamp);
+                continue;
+            }
+            let file = match LogFile::open(&listed.path, &listed.suffix) {
+                Ok(file) if file.has_a_line(is_left) => file,
+                Ok(_) => continue,
                 Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-                _ if is_earlier => break,
-                Ok(Some(file)) if not_wanted.contains(&Some(file.first_line)) => {}
-                Ok(file) => later.extend(file.map(Ok)),
-                Err(_) if was_read => break,
-                Err(_) if *written < since => later.push(Err(*written)),
-                Err(error) => return Err(io::Error::other(format!("{}: {error}", path.display()))),
+                Err(error) => {
+                    lost = lost.max(self.lost_with(&listed, error, since)?);
+                    passed.push(listed.stamp);
+                    continue;
+                }
+            };
+            let is_free = |index: &usize| found.iter().all(|it| it.known != Some(*index));
+            let known =
+                (0..self.files.len()).filter(|it| file.holds(&self.files[*it].at)).find(is_free);
+            let is_old = !self.reads_old_files && listed.written < since && newer().count() > 1;
+            // The log itself may have been copied, and not truncated yet.
+            let is_copy = found.iter().flat_map(|it| &it.file).any(|it| it.starts_like(&file));
+            match known {
+                None if is_old => passed.push(listed.stamp),
+                None if is_copy => {}
+                _ => found.push(Found { listed, file: Some(file), known, is_left }),
             }
         }
-        Ok(Some(Unread { rest: None, later }))
+        if !rotated::are_in_place(&list, &rotated::list(&self.path)?) {
+            return Ok(None);
+        }
+        if lost.is_some() {
+            each(Entry::Lost(lost));
+        }
+        self.passed = passed;
+        Ok(Some(found))
     }
 
-    /// Reads from `position` if that is in this file, and otherwise from its start.
-    fn go_on_with(
-        &mut self,
-        file: LogFile,
-        (is_same, is_closed): (bool, bool),
-        each: &mut dyn FnMut(Entry<'_>),
-    ) -> io::Result<bool> {
-        let mut position = file.start(self.position.map(|it| it.file));
-        match self.position {
-            Some(same) if is_same => position = same,
-            old => self.left = self.open.take().zip(old).map(|it| (it.0, it.1, Instant::now())),
+    /// Until when lines are lost with a file that cannot be opened. Fails if they are recent.
+    fn lost_with(
+        &self,
+        listed: &Listed,
+        error: io::Error,
+        since: SystemTime,
+    ) -> io::Result<Option<SystemTime>> {
+        let is_later =
+            |it: &Followed| it.at.writer == listed.writer && it.at.written >= listed.written;
+        if listed.path == self.path {
+            Err(error)
+        } else if error.kind() == ErrorKind::Unsupported && !listed.is_labelled
+            || self.files.iter().any(is_later)
+        {
+            Ok(None)
+        } else if listed.written < since {
+            Ok(Some(listed.written))
+        } else {
+            Err(io::Error::other(format!("{}: {error}", listed.path.display())))
         }
-        let is_intact = file.read(self.position.insert(position), is_closed, each)?;
-        self.open = Some(file).filter(LogFile::is_plain);
-        Ok(is_intact)
+    }
+
+    /// False if a file was truncated meanwhile.
+    fn read_on(&mut self, found: Vec<Found>, each: &mut dyn FnMut(Entry<'_>)) -> io::Result<bool> {
+        let was_watched = self.read_at.is_some_and(|it| it.elapsed() < WATCHED);
+        let (mut is_kept, mut with_losses) = (Vec::new(), Vec::new());
+        for (index, followed) in self.files.iter_mut().enumerate() {
+            let writer = followed.at.writer;
+            let now = found.iter().find(|it| it.known == Some(index));
+            let has_next = found.iter().any(|it| it.known.is_none() && it.listed.writer == writer);
+            let has_rest = now.is_some_and(|it| it.listed.is_plain())
+                || followed.read_what_is_open(has_next, each)?;
+            if now.is_none() {
+                if !(followed.at.is_left || has_rest && was_watched) {
+                    match has_next {
+                        true => with_losses.push(writer),
+                        false => each(Entry::Lost(Some(SystemTime::now()))),
+                    }
+                }
+                followed.at.is_finished |= !has_rest && !has_next;
+            }
+            followed.open.take_if(|it| it.1.elapsed() > LINGER && !found.is_empty());
+            is_kept.push(now.is_some() || found.is_empty());
+        }
+        let is_first_reading = self.files.is_empty();
+        for Found { listed, file, known, is_left } in found.into_iter().rev() {
+            let Some(file) = file else { continue };
+            if known.is_none() {
+                if with_losses.contains(&listed.writer) {
+                    each(Entry::Lost(None));
+                }
+                self.files.push(file.start().into());
+            }
+            let index = known.unwrap_or(self.files.len() - 1);
+            let followed = &mut self.files[index];
+            if !file.read(&mut followed.at, is_left, each)? {
+                return Ok(false);
+            }
+            if let Some(until) = listed.lacks_next_until
+                && !(followed.at.is_left || is_first_reading)
+            {
+                each(Entry::Lost(Some(until)));
+            }
+            (followed.at.writer, followed.at.is_left) = (listed.writer, is_left);
+            if listed.is_plain() && !is_left {
+                followed.open = Some((file, Instant::now()));
+            }
+            followed.stamp = Some(listed.stamp);
+        }
+        let mut is_kept = is_kept.into_iter();
+        self.files.retain_mut(|it| {
+            let is_gone = is_kept.next() == Some(false);
+            it.at.is_left |= is_gone;
+            !is_gone || it.open.is_some()
+        });
+        Ok(true)
     }
 }
 
-struct Unread {
-    /// The file that the position is in.
-    rest: Option<LogFile>,
-    /// Newest first. For one that cannot be opened, when it was written.
-    later: Vec<Result<LogFile, SystemTime>>,
+impl From<Position> for Followed {
+    fn from(at: Position) -> Self {
+        Self { at, stamp: None, open: None }
+    }
+}
+
+impl Followed {
+    /// For a file that is gone or compressed. Returns whether all of it has now been read.
+    fn read_what_is_open(
+        &mut self,
+        is_closed: bool,
+        each: &mut dyn FnMut(Entry<'_>),
+    ) -> io::Result<bool> {
+        if let Some((file, _)) = &self.open
+            && !file.read(&mut self.at, is_closed, each)?
+        {
+            self.open = None;
+        }
+        Ok(self.open.is_some() || self.at.is_finished)
+    }
 }
 
 #[cfg(test)]
@@ -313,6 +365,24 @@ mod tests {
             assert_eq!(lines(&mut tail), new);
             append(&rotated, late);
             assert_eq!(lines(&mut tail), late);
+        }
+    }
+
+    #[test]
+    fn a_file_that_was_moved_away_is_followed_by_a_loss_unless_it_was_watched() {
+        for (pause, expected) in [(Duration::ZERO, "two\nnew\n"), (WATCHED, "two\nLOST\nnew\n")] {
+            let dir = tempfile::tempdir().unwrap();
+            let log = dir.path().join("eve.json");
+            append(&log, "one\n");
+            let mut tail = Tail::new(&log, None);
+            lines(&mut tail);
+            append(&log, "two\n");
+            fs::rename(&log, dir.path().join("elsewhere")).unwrap();
+            append(&log, "new\n");
+            tail.read_at = Instant::now().checked_sub(pause);
+            assert_eq!(lines(&mut tail), expected);
+            tail.read_at = None;
+            assert_eq!(lines(&mut tail), "");
         }
     }
 

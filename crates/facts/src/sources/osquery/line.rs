@@ -1,7 +1,7 @@
 //! One line of an osquery log.
 
 use serde::de::{DeserializeOwned, Error};
-use serde::{Deserialize, Deserializer};
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 
 /// Covers all four formats: snapshot or differential, and one row a line or one run a line.
@@ -33,7 +33,7 @@ pub struct Line {
     pub changes: Changes,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Run {
     pub is_snapshot: bool,
     pub time_s: i64,

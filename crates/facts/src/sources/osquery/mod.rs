@@ -4,6 +4,7 @@
 //! and after that only what changed. If a run is missing, the rows that were added since are given,
 //! and the query is named in `fact_gaps`, so that no other row is denied.
 
+mod gap;
 mod line;
 mod table;
 
@@ -11,55 +12,89 @@ use std::collections::btree_map::Entry::{Occupied, Vacant};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::io::ErrorKind;
-use std::time::SystemTime;
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
 use serde_json::Map;
 
-use self::line::Line;
-use self::table::{Known, LOST_LINE, Table};
+use self::gap::Gap;
+use self::line::{Line, Run};
+use self::table::{Known, Table};
+use super::saved::Saved;
 use super::{CLOCK_SLACK_S, Reader, cannot_read, facts, gaps};
-use crate::tail::{Entry, Tail};
+use crate::tail::{Entry, Position, Tail};
 use crate::{Facts, OsqueryConfig};
 
 const MAX_QUERIES: usize = 256;
-const TOO_MANY: &str = "osquery's logs have over 256 queries";
-const STALE: &str = "the query's last snapshot is too old; is it still scheduled, or denylisted?";
+/// Nothing marks the end of a run that has a line for each row, but that the log stays still.
+const STILL: Duration = Duration::from_secs(1);
+/// How often one reading waits for that.
+const MAX_WAITS: usize = 2;
 
 pub struct Osquery {
     logs: Vec<Tail>,
     max_age_s: i64,
     tables: Tables,
-    /// The last result and the names of the queries in it, cached until another line is read.
-    last: Option<(Vec<String>, Facts)>,
+    /// `tables` is saved at each rotation, since a restart can read the rest again.
+    saved: Saved,
+    /// The last result and its [`Tables::passing_gaps`], cached until another line is read.
+    last: Option<(Vec<Option<Gap>>, Facts)>,
 }
 
 impl Osquery {
-    pub fn new(config: &OsqueryConfig) -> Self {
-        let logs = config.logs.iter().map(|log| Tail::new(log, None).with_all_history()).collect();
-        Self { logs, max_age_s: config.max_age_s.into(), tables: Tables::default(), last: None }
+    pub fn new(config: &OsqueryConfig, data_dir: Option<&Path>) -> Self {
+        let saved = Saved::new(data_dir, "osquery.json");
+        let mut tables: Tables = saved.load().unwrap_or_default();
+        tables.keep_only(&config.logs);
+        let tail = |(log, at): &(PathBuf, Vec<_>)| Tail::new(log, at.clone()).with_all_history();
+        let logs = tables.logs.iter().map(tail).collect();
+        Self { logs, max_age_s: config.max_age_s.into(), tables, saved, last: None }
+    }
+
+    /// Reads one log to its end. Returns the query whose run may have more lines to come.
+    fn catch_up(&mut self, number: usize) -> Result<Option<String>> {
+        let (log, mut waits) = (&mut self.logs[number], 0..MAX_WAITS);
+        loop {
+            let mut mid_run = None;
+            let read = log.read(SystemTime::now(), |entry| {
+                match entry {
+                    Entry::Line(line) if line.trim_ascii().is_empty() => return,
+                    Entry::Line(line) => match Line::parse(line) {
+                        Ok(line) => {
+                            mid_run = line.is_one_row.then(|| line.name.clone());
+                            self.tables.apply(number, line);
+                        }
+                        Err(error) => self.tables.lose_line(number, &error),
+                    },
+                    Entry::Lost(_) => self.tables.lose_line(number, &"it went before it was read"),
+                }
+                self.last = None;
+            });
+            let before = std::mem::replace(&mut self.tables.logs[number].1, log.positions());
+            self.saved.keep(&self.tables, log.was_rotated_since(&before));
+            // osquery creates each log only when it has something to put there.
+            if read.as_ref().err().is_none_or(|error| error.kind() != ErrorKind::NotFound) {
+                read.with_context(cannot_read(log.path()))?;
+            }
+            let still = log.written().and_then(|it| it.elapsed().ok()).unwrap_or_default();
+            mid_run.take_if(|_| still >= STILL);
+            if mid_run.is_none() || waits.next().is_none() {
+                return Ok(mid_run);
+            }
+            thread::sleep(STILL.saturating_sub(still));
+        }
     }
 }
 
 impl Reader for Osquery {
     fn read(&mut self) -> Result<Facts> {
-        for (number, log) in self.logs.iter_mut().enumerate() {
-            let read = log.read(SystemTime::now(), |entry| {
-                match entry {
-                    Entry::Line(line) if line.trim_ascii().is_empty() => return,
-                    Entry::Line(line) => match Line::parse(line) {
-                        Ok(line) => self.tables.apply(number, line),
-                        Err(error) => self.tables.lose_line(number, &error),
-                    },
-                    Entry::Lost(_) => self.tables.lose_line(number, &"it was rotated away unread"),
-                }
-                self.last = None;
-            });
-            // osquery creates each log only when it has something to put there.
-            if read.as_ref().err().is_none_or(|error| error.kind() != ErrorKind::NotFound) {
-                read.with_context(cannot_read(log.path()))?;
-            }
+        let mut mid_run = Vec::new();
+        for number in 0..self.logs.len() {
+            mid_run.extend(self.catch_up(number)?);
         }
         let now_s = Timestamp::now().as_second();
         self.tables.forget_times_after(now_s + CLOCK_SLACK_S);
@@ -69,25 +104,25 @@ impl Reader for Osquery {
             "it has logged no results in {} s",
             self.max_age_s
         );
-        // A differential query logs nothing while nothing changes, so it counts as fresh as long as
-        // osquery has logged any recent line.
-        let fresh = (self.tables.by_name.iter())
-            .filter(|(_, table)| !table.run.is_snapshot || table.run.time_s >= oldest_s);
-        let names: Vec<_> = fresh.map(|(name, _)| name.clone()).collect();
-        let unchanged = self.last.take().filter(|last| last.0 == names);
+        let passing = self.tables.passing_gaps(oldest_s, &mid_run);
+        let unchanged = self.last.take().filter(|last| last.0 == passing);
         let (_, facts) = self.last.insert(unchanged.unwrap_or_else(|| {
-            let facts = self.tables.facts(&names);
-            (names, facts)
+            let facts = self.tables.facts(&passing);
+            (passing, facts)
         }));
         Ok(facts.clone())
     }
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Tables {
+    /// How far each log has been read. Elsewhere a log is known by its place here.
+    logs: Vec<(PathBuf, Vec<Position>)>,
     by_name: BTreeMap<String, Table>,
     /// Why there may be other queries.
-    gap: Option<&'static str>,
+    gap: Option<Gap>,
+    /// The latest differential run, which has osquery's present epoch.
+    latest: Option<Run>,
     /// The time in each log's latest line.
     last_logged_s: BTreeMap<usize, i64>,
     /// The logs whose latest line could not be read.
@@ -95,17 +130,53 @@ struct Tables {
 }
 
 impl Tables {
-    /// A query that is not among the `fresh` ones is still listed, or `has` would deny its rows.
-    fn facts(&self, fresh: &[String]) -> Facts {
+    /// Follows these logs, and keeps what is known from those that were followed before.
+    fn keep_only(&mut self, logs: &[PathBuf]) {
+        let before = std::mem::take(&mut self.logs);
+        let moved =
+            |old: usize| logs.iter().position(|it| Some(it) == before.get(old).map(|it| &it.0));
+        self.by_name.retain(|_, table| moved(table.log).inspect(|it| table.log = *it).is_some());
+        self.last_logged_s = self
+            .last_logged_s
+            .iter()
+            .filter_map(|(log, time_s)| Some((moved(*log)?, *time_s)))
+            .collect();
+        self.after_loss = self.after_loss.iter().copied().filter_map(moved).collect();
+        let mut before = BTreeMap::from_iter(before);
+        self.logs =
+            logs.iter().map(|it| (it.clone(), before.remove(it).unwrap_or_default())).collect();
+    }
+
+    /// For each query, the gap that it has just now, whatever its own lines say.
+    fn passing_gaps(&self, oldest_s: i64, mid_run: &[String]) -> Vec<Option<Gap>> {
+        // A differential query logs nothing while nothing changes, so it counts as fresh as long as
+        // osquery has logged any recent line. Nor does it log an empty first run in a new epoch.
+        let gap = |(name, Table { run, .. }): (&String, &Table)| match run.is_snapshot {
+            true if run.time_s < oldest_s => Some(Gap::Stale),
+            false
+                if self
+                    .latest
+                    .is_some_and(|it| it.epoch != run.epoch && it.time_s != run.time_s) =>
+            {
+                Some(Gap::OldEpoch)
+            }
+            _ => mid_run.contains(name).then_some(Gap::MidRun),
+        };
+        self.by_name.iter().map(gap).collect()
+    }
+
+    /// A query whose rows are outdated is still listed, or `has` would deny its present ones.
+    fn facts(&self, passing_gaps: &[Option<Gap>]) -> Facts {
         let mut tables = Map::new();
-        let mut incomplete = Vec::from_iter(self.gap.map(|why| ("osquery".into(), why)));
-        for (name, table) in &self.by_name {
-            let Known { rows, gap } = match fresh.contains(name) {
-                true => table.known(),
-                false => Known { gap: Some(STALE), ..Known::default() },
+        let mut incomplete = Vec::from_iter(self.gap.map(|why| ("osquery".into(), why.reason())));
+        for ((name, table), &gap) in self.by_name.iter().zip(passing_gaps) {
+            let Known { rows, gap } = match gap {
+                None => table.known(),
+                Some(Gap::MidRun) => Known { gap, ..table.known() },
+                Some(_) => Known { gap, ..Known::default() },
             };
             tables.insert(name.clone(), rows.into_iter().map(|it| it.columns).collect());
-            incomplete.extend(gap.map(|why| (format!("osquery.{name}"), why)));
+            incomplete.extend(gap.map(|why| (format!("osquery.{name}"), why.reason())));
         }
         facts([("osquery", tables.into())]).into_iter().chain(gaps(incomplete)).collect()
     }
@@ -120,21 +191,44 @@ impl Tables {
     /// A line that is malformed or too long may have changed any query in its log, or have been the
     /// only line of another.
     fn lose_line(&mut self, log: usize, error: &dyn Display) {
-        self.gap = Some(LOST_LINE);
+        self.gap = Some(Gap::LostLine);
         if self.after_loss.insert(log) {
-            tracing::warn!("{LOST_LINE}: {error}");
+            tracing::warn!("{}: {error}", Gap::LostLine.reason());
         }
-        self.by_name.values_mut().filter(|it| it.log == log).for_each(|it| it.forget(LOST_LINE));
+        self.by_name
+            .values_mut()
+            .filter(|it| it.log == log)
+            .for_each(|it| it.forget(Gap::LostLine));
     }
 
     fn apply(&mut self, log: usize, Line { name, run, is_one_row, changes }: Line) {
+        let follows_loss = self.after_loss.remove(&log);
         // With one row a line, the lost line may have been the first of this run.
-        let may_lack_rows = self.after_loss.remove(&log) && is_one_row;
-        self.last_logged_s.insert(log, run.time_s);
+        let may_lack_rows = follows_loss && is_one_row;
+        let is_first_line = self.last_logged_s.insert(log, run.time_s).is_none();
+        // In a new epoch every query logs all its rows again, so no earlier line is missed.
+        if !run.is_snapshot && self.latest.replace(run).is_some_and(|it| it.epoch != run.epoch) {
+            self.gap.take_if(|_| !follows_loss);
+        }
+        if let Some(times) = self.by_name.get(&name).and_then(|it| it.counts_on(run)) {
+            self.by_name.values_mut().for_each(|it| it.trust_resets_in(&times));
+        }
         let is_full = self.by_name.len() >= MAX_QUERIES;
         let table = match self.by_name.entry(name) {
-            Vacant(_) if is_full => return self.gap = Some(TOO_MANY),
-            Vacant(entry) => entry.insert(Table::new(log, run)),
+            Vacant(_) if is_full => return self.gap = Some(Gap::TooMany),
+            Vacant(entry) => {
+                let table = entry.insert(Table::new(log, run));
+                // Other queries' only lines may have gone with this one's earlier runs. Further into
+                // a log, counter 1 more likely follows an empty run.
+                if !run.is_snapshot && run.counter > u64::from(!is_first_line) {
+                    self.gap.get_or_insert(Gap::LacksRuns);
+                }
+                // Where lines are missing, counter 0 may be a reset, and not the query's first run.
+                if !run.is_snapshot && self.gap.is_some() {
+                    table.forget(Gap::LacksRuns);
+                }
+                table
+            }
             Occupied(entry) => entry.into_mut(),
         };
         // A query that switched between snapshot and differential still has old lines in the other
@@ -147,7 +241,7 @@ impl Tables {
         }
         table.log = log;
         if may_lack_rows {
-            table.forget(LOST_LINE);
+            table.forget(Gap::LostLine);
         }
         table.change(changes);
     }

@@ -2,20 +2,19 @@
 
 use std::collections::{HashSet, VecDeque};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use super::gap::Gap;
 use super::line::{Changes, Run};
 
 const MAX_ROWS: usize = 5_000;
 /// Before 5.19, osquery deletes a query's counter once it is this old, and keeps its rows.
 const COUNTER_LIFETIME_S: i64 = 592_200;
 
-const LACKS_RUNS: &str = "osquery's log lacks earlier runs; make it a snapshot query";
-const WAS_RESET: &str = "osquery's counter was reset; make it a snapshot query";
-const TOO_LONG: &str = "the osquery query has over 5,000 rows; narrow it";
-pub const LOST_LINE: &str = "a line of osquery's log is lost, malformed or over 1 MiB";
-
+#[derive(Serialize, Deserialize)]
 pub struct Table {
     /// The log that holds its latest line.
     pub log: usize,
@@ -25,17 +24,20 @@ pub struct Table {
     counted_from_s: Option<i64>,
     /// Set while the latest run is one that may hold either all the rows or only the changes.
     restart: Option<Restart>,
+    /// The rows from before such a run, and its time. They stand if osquery kept its database.
+    in_doubt: Option<(Known, i64)>,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Known {
     pub rows: VecDeque<Row>,
     /// Why there may be more.
-    pub gap: Option<&'static str>,
+    pub gap: Option<Gap>,
 }
 
 /// The hash comes first, so that a search among thousands compares little else.
-#[derive(Clone, PartialEq, Eq, Hash)]
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "Value", into = "Value")]
 pub struct Row {
     hash: u64,
     pub columns: Value,
@@ -47,7 +49,14 @@ impl From<Value> for Row {
     }
 }
 
+impl From<Row> for Value {
+    fn from(row: Row) -> Self {
+        row.columns
+    }
+}
+
 /// A run with counter 0, in an epoch that has had others. Its rows are in the table's `known`.
+#[derive(Serialize, Deserialize)]
 struct Restart {
     earlier: Known,
     /// Whether osquery can have deleted the counter by now.
@@ -56,28 +65,62 @@ struct Restart {
 
 impl Table {
     pub fn new(log: usize, run: Run) -> Self {
-        let mut table =
-            Self { log, run, known: Known::default(), counted_from_s: None, restart: None };
+        let mut table = Self {
+            log,
+            run,
+            known: Known::default(),
+            counted_from_s: None,
+            restart: None,
+            in_doubt: None,
+        };
         table.start_afresh();
         table
     }
 
     pub fn known(&self) -> Known {
-        match &self.restart {
-            Some(restart) => restart.outcome(&self.known),
-            None => self.known.clone(),
-        }
+        let is_in_doubt = match &self.restart {
+            Some(restart) => !restart.is_whole(&self.known),
+            None => self.in_doubt.is_some(),
+        };
+        let gap = self.known.gap.or(is_in_doubt.then_some(Gap::WasReset));
+        Known { gap, ..self.known.clone() }
     }
 
     /// What was known may have been removed since.
-    pub fn forget(&mut self, why: &'static str) {
-        (self.known, self.restart) = (Known { rows: VecDeque::new(), gap: Some(why) }, None);
+    pub fn forget(&mut self, why: Gap) {
+        self.known = Known { rows: VecDeque::new(), gap: Some(why) };
+        (self.restart, self.in_doubt) = (None, None);
+    }
+
+    /// The times between which `run` shows that osquery kept its database, by counting on.
+    pub fn counts_on(&self, run: Run) -> Option<Range<i64>> {
+        let is_next =
+            run.epoch == self.run.epoch && run.counter.checked_sub(1) == Some(self.run.counter);
+        // A new database gives counter 1 too, after an empty run.
+        (is_next && run.counter > 1).then_some(self.run.time_s.saturating_add(1)..run.time_s)
+    }
+
+    /// A counter that went back to 0 in these `times` was only deleted, so its run held changes.
+    pub fn trust_resets_in(&mut self, times: &Range<i64>) {
+        if times.contains(&self.run.time_s) {
+            self.end_restart();
+        }
+        if let Some((earlier, _)) = self.in_doubt.take_if(|it| times.contains(&it.1)) {
+            self.known = earlier.followed_by(&self.known);
+        }
+    }
+
+    fn end_restart(&mut self) {
+        if let Some(restart) = self.restart.take().filter(|it| !it.is_whole(&self.known)) {
+            match restart.is_counter_old && restart.repeated_in(&self.known) == 0 {
+                true => self.in_doubt = Some((restart.earlier, self.run.time_s)),
+                false => self.known.gap = Some(Gap::WasReset),
+            }
+        }
     }
 
     pub fn begin(&mut self, run: Run) {
-        if let Some(restart) = self.restart.take() {
-            self.known = restart.outcome(&self.known);
-        }
+        self.end_restart();
         let last = std::mem::replace(&mut self.run, run);
         if run.is_snapshot || last.is_snapshot || run.epoch != last.epoch {
             self.start_afresh();
@@ -85,10 +128,13 @@ impl Table {
             let counted_from_s = self.counted_from_s.replace(run.time_s);
             let is_counter_old =
                 counted_from_s.is_none_or(|it| run.time_s.saturating_sub(it) >= COUNTER_LIFETIME_S);
+            if self.in_doubt.take().is_some() {
+                self.known.gap = Some(Gap::WasReset);
+            }
             self.restart =
                 Some(Restart { earlier: std::mem::take(&mut self.known), is_counter_old });
         } else if run.counter - 1 != last.counter {
-            self.forget(LACKS_RUNS);
+            self.forget(Gap::LacksRuns);
         }
     }
 
@@ -96,7 +142,9 @@ impl Table {
     /// follow one that has been rotated away.
     fn start_afresh(&mut self) {
         let has_all_rows = self.run.is_snapshot || self.run.counter == 0;
-        self.known = Known { rows: VecDeque::new(), gap: (!has_all_rows).then_some(LACKS_RUNS) };
+        self.known =
+            Known { rows: VecDeque::new(), gap: (!has_all_rows).then_some(Gap::LacksRuns) };
+        self.in_doubt = None;
         self.counted_from_s = has_all_rows.then_some(self.run.time_s);
     }
 
@@ -106,9 +154,13 @@ impl Table {
             self.known = restart.earlier.followed_by(&self.known);
         }
         for row in removed.into_iter().map(Row::from) {
+            // Only the database that had a row removes it.
+            if let Some((earlier, _)) = self.in_doubt.take_if(|_| !self.known.rows.contains(&row)) {
+                self.known = earlier.followed_by(&self.known);
+            }
             match self.known.rows.iter().position(|it| *it == row) {
                 Some(at) => _ = self.known.rows.remove(at),
-                None => _ = self.known.gap.get_or_insert(LACKS_RUNS),
+                None => _ = self.known.gap.get_or_insert(Gap::LacksRuns),
             }
         }
         self.known.add(added.into_iter().map(Row::from));
@@ -120,7 +172,7 @@ impl Known {
         self.rows.extend(rows);
         if self.rows.len() > MAX_ROWS {
             self.rows.drain(..self.rows.len() - MAX_ROWS);
-            self.gap = Some(TOO_LONG);
+            self.gap = Some(Gap::TooLong);
         }
     }
 
@@ -133,21 +185,15 @@ impl Known {
 
 impl Restart {
     /// A run of changes seldom repeats a row, and is never empty. So one that repeats most rows is
-    /// whole, and one that repeats none, when the counter was due to be deleted, has only changes.
-    /// Of any other, just its own rows are known.
-    fn outcome(&self, run: &Known) -> Known {
-        let earlier = &self.earlier;
+    /// whole.
+    fn is_whole(&self, run: &Known) -> bool {
+        run.rows.is_empty()
+            || 2 * self.repeated_in(run) > self.earlier.rows.len()
+            || self.earlier.rows.is_empty() && !self.is_counter_old
+    }
+
+    fn repeated_in(&self, run: &Known) -> usize {
         let rows = HashSet::<&Row>::from_iter(&run.rows);
-        let repeated = earlier.rows.iter().filter(|it| rows.contains(it)).count();
-        let is_whole = run.rows.is_empty()
-            || 2 * repeated > earlier.rows.len()
-            || earlier.rows.is_empty() && !self.is_counter_old;
-        if is_whole {
-            run.clone()
-        } else if repeated == 0 && self.is_counter_old {
-            earlier.clone().followed_by(run)
-        } else {
-            Known { gap: Some(WAS_RESET), ..run.clone() }
-        }
+        self.earlier.rows.iter().filter(|it| rows.contains(it)).count()
     }
 }

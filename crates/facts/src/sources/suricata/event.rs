@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use jiff::Timestamp;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use tallyproof_question::spelling::{cves_in, cves_in_field};
 
 #[derive(Deserialize)]
@@ -32,18 +33,34 @@ pub fn alert_in(line: &str) -> Result<Option<Event>, Timestamp> {
         line.find('{').filter(|&at| !line[..at].contains('"')).map_or(line, |at| &line[at..]);
     // Most lines are flows, and a search is far cheaper than a parse.
     let event = line.contains("\"alert\"").then(|| serde_json::from_str(json));
-    match event.transpose() {
-        Err(_) if line.contains(r#""event_type":"alert""#) => {
-            Err(times_in(line).max().unwrap_or_else(Timestamp::now))
-        }
-        other => Ok(other.unwrap_or_default()),
+    match event {
+        Some(Ok(event)) => Ok(Some(event)),
+        _ if may_be_alert(line, json) => Err(times_in(line).max().unwrap_or_else(Timestamp::now)),
+        _ => Ok(None),
     }
+}
+
+/// Whether an event in the line is called an alert, or was cut off before it said what it is.
+fn may_be_alert(line: &str, json: &str) -> bool {
+    let is_word =
+        |kind: &&str| kind.bytes().all(|it| it.is_ascii_alphanumeric() || b"_-".contains(&it));
+    let kinds = Vec::from_iter(texts_of(line, r#""event_type""#).filter(is_word));
+    kinds.contains(&"alert")
+        || kinds.len() < line.matches(r#""timestamp""#).count()
+            && serde_json::from_str::<IgnoredAny>(json).is_err()
 }
 
 /// A line that was cut off by a crash runs into the next, and so has two times.
 pub fn times_in(line: &str) -> impl Iterator<Item = Timestamp> {
-    let fields = line.split(r#""timestamp":"#).skip(1);
-    fields.filter_map(|rest| rest.split('"').nth(1)?.parse().ok())
+    texts_of(line, r#""timestamp""#).filter_map(|it| it.parse().ok())
+}
+
+/// Each whole text that follows `key`, in JSON that may be damaged.
+fn texts_of<'a>(line: &'a str, key: &'a str) -> impl Iterator<Item = &'a str> {
+    line.split(key).skip(1).filter_map(|rest| {
+        let value = rest.trim_start().strip_prefix(':')?.trim_start();
+        Some(value.strip_prefix('"')?.split_once('"')?.0)
+    })
 }
 
 impl Alert {

@@ -1,0 +1,239 @@
+//! Whatever befalls a log, an alert or a row that still stands is a yes or a failure.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use jiff::Timestamp;
+use proptest::prelude::*;
+use serde_json::{Value, json};
+use tallyproof_facts::{Config, OsqueryConfig, SuricataConfig, collect};
+use tallyproof_question::{Host, Question};
+use tempfile::TempDir;
+
+const DAY_S: i64 = 86_400;
+
+struct Logs(TempDir, Timestamp);
+
+fn alert(id: usize) -> Value {
+    let alert = json!({"signature": "An alert", "signature_id": id});
+    json!({"timestamp": Timestamp::now(), "event_type": "alert", "alert": alert})
+}
+
+fn verdict(host: &Host, question: &str) -> Option<bool> {
+    Question::compile(question).unwrap().evaluate(host).ok()
+}
+
+fn has_row(query: &str, value: &str) -> String {
+    format!("has(osquery.{query}) && osquery.{query}.exists(row, row.v == '{value}')")
+}
+
+impl Logs {
+    fn new() -> Self {
+        Self(tempfile::tempdir().unwrap(), Timestamp::now())
+    }
+
+    fn append(&self, name: &str, text: &str) {
+        let file = File::options().create(true).append(true).open(self.0.path().join(name));
+        file.unwrap().write_all(text.as_bytes()).unwrap();
+    }
+
+    fn row(&self, query: &str, age_s: i64, (epoch, counter): (u64, usize), value: &str) {
+        let (action, value) =
+            value.strip_prefix('-').map_or(("added", value), |it| ("removed", it));
+        let line = json!({"name": query, "unixTime": self.1.as_second() - age_s, "epoch": epoch,
+            "counter": counter, "action": action, "columns": {"v": value}});
+        self.append("results.log", &format!("{line}\n"));
+    }
+
+    /// Runs `script` for each log, which it knows as `$l`.
+    fn run(&self, script: &str) {
+        let script = format!("for l in eve.json results.log; do touch -a $l; {script}; done");
+        let status = Command::new("sh").args(["-ec", &script]).current_dir(&self.0).status();
+        assert!(status.unwrap().success(), "{script}");
+    }
+
+    /// What an agent finds when it starts.
+    fn host(&self) -> Host {
+        let at = |name| self.0.path().join(name);
+        let config = Config {
+            suricata: Some(SuricataConfig { log: at("eve.json"), ..SuricataConfig::default() }),
+            osquery: Some(OsqueryConfig { logs: vec![at("results.log")], max_age_s: 3600 }),
+            data_dir: Some(at("data")),
+            root: "/nonexistent".into(),
+            ..Config::default()
+        };
+        Host::new("h", "s", "r", collect(&config))
+    }
+
+    fn says(&self, question: &str) -> Option<bool> {
+        verdict(&self.host(), question)
+    }
+}
+
+#[test]
+fn an_alert_in_an_odd_file_or_a_damaged_line_is_not_denied() {
+    let (line, now) = (alert(1).to_string(), Timestamp::now());
+    for (name, text, expected) in [
+        ("eve.json.old", format!("{line}\n"), Some(true)),
+        ("eve.json.bak", format!("@cee: {line}\n"), Some(true)),
+        ("eve.json.1", line.clone(), Some(true)),
+        ("eve.json.pos", "/var/log/eve.json\t0000\n".into(), Some(false)),
+        (
+            "eve.json",
+            format!("{{\"timestamp\": \"{now}\", \"event_type\": \"alert\", \"al\n"),
+            None,
+        ),
+        ("eve.json", format!("{{\"timestamp\":\"{now}\",\"flow_id\":12"), None),
+        ("eve.json", format!("{{\"timestamp\":\"{now}\",\"event_type\":\"ale"), None),
+        ("eve.json", format!("{}\n{}", alert(3), "\0".repeat(line.len())), None),
+    ] {
+        let logs = Logs::new();
+        logs.append(name, &text);
+        logs.append("eve.json", &format!("{}\n", json!({"timestamp": now, "event_type": "stats"})));
+        assert_eq!(logs.says("'sid:1' in signatures"), expected, "{name}: {text}");
+    }
+}
+
+#[test]
+fn every_dated_file_that_grows_is_read_whichever_was_written_last() {
+    for (quiet, busy) in [
+        ("eve-2031-01-02.1.json", "eve-2031-01-02.2.json"),
+        ("eve-2031-01-02.json", "eve-2031-01-01.json"),
+    ] {
+        let logs = Logs::new();
+        for id in 1..4 {
+            logs.append(quiet, &format!("{}\n", alert(id)));
+            logs.run(&format!("touch -d '1 minute ago' {quiet}"));
+            logs.append(busy, &format!("{}\n", alert(0)));
+            assert_eq!(logs.says(&format!("'sid:{id}' in signatures")), Some(true), "{quiet}");
+        }
+    }
+}
+
+#[test]
+fn alerts_that_the_last_release_saved_keep_their_place_in_the_log() {
+    for (is_lost, expected) in [(false, Some(true)), (true, None)] {
+        let logs = Logs::new();
+        logs.append("eve.json", &format!("{}\n", alert(1)));
+        logs.host();
+        let path = logs.0.path().join("data/suricata.json");
+        let mut saved: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        let at = &saved.as_object_mut().unwrap().remove("positions").unwrap()[0];
+        saved["position"] = json!({"file": at["file"], "offset": at["offset"], "written": at["written"], "previous": 7});
+        saved["last_seen"]["sid:2"] = json!(Timestamp::now());
+        fs::write(path, saved.to_string()).unwrap();
+        logs.run(if is_lost { "rm $l" } else { "mv $l $l.1" });
+        logs.append("eve.json", &format!("{}\n", alert(3)));
+        assert_eq!(logs.says("'sid:2' in signatures"), expected);
+    }
+}
+
+#[test]
+fn a_quiet_querys_rows_outlast_their_lines_and_a_new_agent_does_not_deny_them() {
+    let logs = Logs::new();
+    logs.row("quiet", 9 * DAY_S, (0, 0), "a");
+    for counter in 0..3 {
+        logs.run("mv $l $l.1");
+        logs.row("busy", 60, (0, counter), "b");
+        assert_eq!(logs.says(&has_row("quiet", "a")), Some(true));
+    }
+    assert_eq!(logs.says("has(osquery.never)"), Some(false));
+    logs.run("rm -rf data");
+    assert_eq!(logs.says(&has_row("quiet", "a")), None);
+    // Before osquery 5.19, this may be the weekly reset.
+    logs.row("quiet", 5, (0, 0), "c");
+    assert_eq!(logs.says(&has_row("quiet", "a")), None);
+}
+
+#[test]
+fn rows_outlast_a_reset_once_osquery_shows_that_it_kept_its_database() {
+    for (query, counter, value, expected) in
+        [("other", 0, "x", None), ("other", 2, "z", Some(true)), ("q", 1, "-b", Some(true))]
+    {
+        let logs = Logs::new();
+        ["a", "b"].into_iter().for_each(|it| logs.row("q", 9 * DAY_S, (0, 0), it));
+        logs.row("other", 90, (0, 0), "x");
+        logs.row("other", 80, (0, 1), "y");
+        logs.row("q", 60, (0, 0), "c");
+        logs.row(query, 5, (0, counter), value);
+        assert_eq!(logs.says(&has_row("q", "a")), expected);
+        assert_eq!(logs.says(&has_row("q", "never")), expected.map(|_| false));
+    }
+}
+
+#[test]
+fn a_row_does_not_outlive_its_epoch() {
+    let logs = Logs::new();
+    logs.row("miners", DAY_S, (0, 0), "xmrig");
+    logs.row("other", 5, (1, 0), "a");
+    assert_eq!(logs.says(&has_row("miners", "xmrig")), None);
+}
+
+#[test]
+fn a_run_that_is_still_being_logged_denies_none_of_its_rows() {
+    let (logs, is_over) = (Logs::new(), AtomicBool::new(false));
+    logs.row("q", 0, (0, 0), "first");
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(Relaxed) {
+                logs.row("q", 0, (0, 0), "next");
+                std::thread::sleep(std::time::Duration::from_millis(5));
+            }
+        });
+        let said = logs.says(&has_row("q", "last"));
+        is_over.store(true, Relaxed);
+        assert_eq!(said, None);
+    });
+}
+
+const SHIFT: &str = "for n in 8 7 6 5 4 3 2 1; do for z in '' .gz; do \
+    [ ! -e $l.$n$z ] || mv $l.$n$z $l.$((n+1))$z; done; done";
+const HARMLESS: [&str; 5] = [
+    ":",
+    "SHIFT; mv $l $l.1",
+    "SHIFT; cp $l $l.1; : >$l",
+    "SHIFT; mv $l $l.1; gzip $l.1",
+    "[ ! -e $l.2 ] || { gzip -c $l.2 >$l.2.gz; rm $l.2; }",
+];
+const HARMFUL: [&str; 4] = [
+    "rm $l",
+    "SHIFT; mv $l $l.1; truncate -s -40 $l.1",
+    "truncate -s -20 $l; truncate -s +20 $l",
+    "SHIFT; mv $l $l.1; gzip $l.1; truncate -s -30 $l.1.gz",
+];
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn nothing_that_was_logged_is_denied_and_without_damage_nothing_fails(
+        steps in prop::collection::vec((0..HARMLESS.len() + HARMFUL.len(), any::<bool>()), 1..8),
+        is_healthy: bool,
+    ) {
+        let logs = Logs::new();
+        let log = |id: usize| {
+            logs.append("eve.json", &format!("{}\n", alert(id)));
+            let line = json!({"name": "q", "unixTime": logs.1.as_second(), "counter": id,
+                "diffResults": {"added": [{"v": id.to_string()}]}});
+            logs.append("results.log", &format!("{line}\n"));
+        };
+        log(0);
+        logs.host();
+        for (number, (step, restarts)) in steps.into_iter().chain([(0, true)]).enumerate() {
+            let step = if is_healthy { step % HARMLESS.len() } else { step };
+            log(2 * number + 1);
+            logs.run(&[&HARMLESS[..], &HARMFUL].concat()[step].replace("SHIFT", SHIFT));
+            log(2 * number + 2);
+            // A file that comes and goes between two runs of the agent leaves no trace.
+            let Some(host) = (restarts || !is_healthy).then(|| logs.host()) else { continue };
+            for id in 0..2 * number + 4 {
+                for question in [format!("'sid:{id}' in signatures"), has_row("q", &id.to_string())] {
+                    let (said, truth) = (verdict(&host, &question), id < 2 * number + 3);
+                    prop_assert!(said == Some(truth) || said.is_none() && !is_healthy, "{question}: {said:?}");
+                }
+            }
+        }
+    }
+}
