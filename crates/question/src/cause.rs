@@ -51,7 +51,7 @@ pub fn of(error: EvalError, plan: &Node, host: &Host) -> Cause {
             (what, longest.map(|(length, path)| format!("`{path}` has {length} items")))
         }
         EvalError::OutOfRange("version") => {
-            ("a text that is compared as a version does not start with a digit".into(), None)
+            ("a text that is compared as a version does not start with a digit, or cannot be read as one".into(), None)
         }
         EvalError::OutOfRange(name @ ("int" | "uint" | "double" | "timestamp" | "duration")) => {
             (format!("`{name}` was given a value that it cannot convert"), None)

@@ -13,6 +13,7 @@ use crate::meter::Meter;
 use crate::operators::{self, Operator};
 use crate::packed::PackedMap;
 use crate::plan::{Goal, Loop, MAX_NESTED_LOOPS, Node};
+use crate::texts;
 use crate::value::{List, Map, Value};
 use crate::version::without_epoch;
 
@@ -220,6 +221,10 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
                         pattern.is_match(text, meter)? || pattern.is_match(rest, meter)?,
                     ))
                 }
+                Value::Marked(name, Mark::CutName) => match pattern.is_match(name, meter)? {
+                    false if pattern.may_match_more_than(texts::cut(name)) => Err(texts::CUT_NAME),
+                    is_match => Ok(Value::Bool(is_match)),
+                },
                 value if let Some(text) = value.text() => {
                     pattern.is_match(text, meter).map(Value::Bool)
                 }

@@ -24,7 +24,8 @@ const ONLY_WITH_IN: &str = "a list can only be searched: write `VALUE in lists.N
 const MAX_DEPTH: usize = 100;
 
 /// The facts whose keys are names that somebody chose, however much one looks like a domain or a CVE.
-const NAMED: [&str; 5] = ["packages", "newer_packages", "osquery", "indicators", "indicator_scans"];
+pub const NAMED: [&str; 5] =
+    ["packages", "newer_packages", "osquery", "indicators", "indicator_scans"];
 
 /// What is wrong with one node of the syntax tree.
 pub struct Mistake {

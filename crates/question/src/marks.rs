@@ -62,7 +62,9 @@ pub fn mark(packed: &mut [u8]) {
     let is_windows = text(os, "id") == Some("windows");
     edits.mark(member(os, "version"), Mark::Version(Rules::of(Scheme::Plain)));
     edits.mark(member(facts, "hostname"), Mark::AnyCase);
-    let product = Product::of_kernel(text(facts, "kernel_upstream").unwrap_or_default());
+    let [upstream, revision] =
+        ["kernel_upstream", "kernel_revision"].map(|it| text(facts, it).unwrap_or_default());
+    let product = Product::of_kernel(upstream, revision);
     edits.mark(member(facts, "kernel"), Mark::Version(Rules { scheme: Scheme::Kernel, product }));
     edits.mark(member(facts, "kernel_upstream"), Mark::Version(Rules::of(Scheme::Plain)));
     mark_domains(facts, false, &mut edits);

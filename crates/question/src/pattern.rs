@@ -3,6 +3,8 @@
 //! Patterns match bytes, with ASCII classes and ASCII case folding. Case-folding one Unicode class
 //! can take milliseconds, and no size limit prevents that.
 
+mod samples;
+
 use std::collections::{HashSet, VecDeque};
 
 use regex_automata::Input;
@@ -14,6 +16,8 @@ use regex_syntax::ast::{
 };
 use regex_syntax::hir::{Hir, translate::TranslatorBuilder};
 
+pub use self::samples::Sample;
+use self::samples::samples;
 use crate::error::{Failure, Outcome};
 use crate::meter::Meter;
 
@@ -26,7 +30,13 @@ const TABLE_CELL_BYTES: usize = 4;
 const TABLE_BYTES_PER_STEP: usize = 4;
 
 #[derive(Debug)]
-pub enum Pattern {
+pub struct Pattern {
+    engine: Engine,
+    tree: Hir,
+}
+
+#[derive(Debug)]
+enum Engine {
     /// A DFA, which takes one lookup for each byte of text.
     Table(Box<dense::DFA<Vec<u32>>>),
     /// An NFA simulation, for when the DFA would be too large. Each byte of text may visit every
@@ -37,22 +47,34 @@ pub enum Pattern {
 impl Pattern {
     pub fn is_match(&self, text: &[u8], meter: &Meter) -> Outcome<'static, bool> {
         let input = Input::new(text).earliest(true);
-        match self {
-            Self::Table(table) => {
+        match &self.engine {
+            Engine::Table(table) => {
                 meter.spend(2 + text.len() / TABLE_BYTES_PER_STEP)?;
                 let found = table.try_search_fwd(&input);
                 found.map(|found| found.is_some()).map_err(|_| Failure::OutOfRange("matches"))
             }
-            Self::Simulation(machine) => {
+            Engine::Simulation(machine) => {
                 meter.spend((16 + text.len()) * weighted_states(machine.get_nfa()))?;
                 Ok(machine.is_match(&mut machine.create_cache(), input))
             }
         }
     }
 
+    /// False if no text that begins with `start` matches.
+    pub fn may_match_more_than(&self, start: &[u8]) -> bool {
+        let Engine::Table(table) = &self.engine else { return true };
+        let Ok(first) = table.start_state_forward(&Input::new(start)) else { return true };
+        !table.is_dead_state(start.iter().fold(first, |state, it| table.next_state(state, *it)))
+    }
+
+    /// Short matches that between them take each alternative, with `pick`'s choice from each class.
+    pub fn samples(&self, pick: fn(&[u8]) -> Option<u8>) -> Vec<Sample> {
+        samples(&self.tree, pick)
+    }
+
     /// The shortest printable text that matches, if the pattern has a table.
     pub fn example(&self) -> Option<String> {
-        let Self::Table(table) = self else { return None };
+        let Engine::Table(table) = &self.engine else { return None };
         let start = table.start_state_forward(&Input::new("")).ok()?;
         let (mut seen, mut queue) = (HashSet::new(), VecDeque::from([(start, String::new())]));
         while let Some((state, text)) = queue.pop_front() {
@@ -82,13 +104,15 @@ impl PatternBudget {
             .utf8(false)
             .which_captures(WhichCaptures::None)
             .nfa_size_limit(Some(MAX_NFA_BYTES.saturating_sub(self.nfa_bytes)));
-        let nfa = NFA::compiler().configure(config).build_from_hir(&translate(source)?);
+        let tree = translate(source)?;
+        let nfa = NFA::compiler().configure(config).build_from_hir(&tree);
         let nfa = nfa.map_err(|_| TOO_LARGE)?;
         self.nfa_bytes += nfa.memory_usage();
-        match self.table(&nfa) {
-            Some(table) => Ok(Pattern::Table(Box::new(table))),
-            None => Ok(Pattern::Simulation(PikeVM::new_from_nfa(nfa).map_err(|_| TOO_LARGE)?)),
-        }
+        let engine = match self.table(&nfa) {
+            Some(table) => Engine::Table(Box::new(table)),
+            None => Engine::Simulation(PikeVM::new_from_nfa(nfa).map_err(|_| TOO_LARGE)?),
+        };
+        Ok(Pattern { engine, tree })
     }
 
     fn table(&mut self, nfa: &NFA) -> Option<dense::DFA<Vec<u32>>> {

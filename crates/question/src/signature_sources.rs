@@ -8,6 +8,7 @@ use crate::list::Lists;
 use crate::meter::Meter;
 use crate::operators::Operator;
 use crate::packed::PackedMap;
+use crate::pattern::{Pattern, Sample};
 use crate::plan::Node;
 use crate::spelling;
 use crate::value::{Literal, Value};
@@ -75,7 +76,7 @@ impl Sought {
     }
 
     pub fn whole(name: &[u8]) -> Self {
-        let is_word = name.iter().all(|it| it.is_ascii_alphanumeric() || *it == b'_');
+        let is_word = name.iter().all(is_of_a_word);
         let is_cve = str::from_utf8(name).ok().and_then(spelling::cve).is_some();
         if is_cve {
             Self::default()
@@ -87,7 +88,10 @@ impl Sought {
     /// Any text can be part of an alert's.
     fn part(text: &[u8]) -> Self {
         let may_be_cve = text.iter().all(|it| b"CVEcve-".contains(it) || it.is_ascii_digit());
-        Self { alert: text == b"sid" || !may_be_cve && Self::whole(text).alert, ..Self::default() }
+        Self {
+            alert: text.eq_ignore_ascii_case(b"sid") || !may_be_cve && Self::whole(text).alert,
+            ..Self::default()
+        }
     }
 
     /// What the plan's loops over `signatures` look for, going by the texts in them.
@@ -96,11 +100,28 @@ impl Sought {
             Node::Loop(body) if reads_signatures(&body.range) => Self::in_node(plan, Self::part),
             // Its items may be what an inner loop looks for.
             Node::Loop(body) if reads_signatures(&body.condition) => {
-                let items = Self::in_node(&body.range, Self::part);
+                let is_whole = is_compared(body.variable, &body.condition);
+                let items =
+                    Self::in_node(&body.range, if is_whole { Self::whole } else { Self::part });
                 Self::any(plan.children().into_iter().map(Self::by_loops).chain([items]))
             }
             _ => Self::any(plan.children().into_iter().map(Self::by_loops)),
         }
+    }
+
+    /// A class may stand for a space in an alert's text, or for a letter of a rule's name.
+    fn by_pattern(pattern: &Pattern) -> Self {
+        let mut samples = pattern.samples(|class| class.first().copied());
+        samples.extend(
+            pattern.samples(|class| {
+                class.iter().find(|it| is_of_a_word(it)).or(class.first()).copied()
+            }),
+        );
+        let judge = |it: &Sample| Self {
+            rule: it.is_whole() && Self::whole(&it.text).rule,
+            ..Self::part(&it.text)
+        };
+        Self::any(samples.iter().map(judge))
     }
 
     fn in_node(node: &Node, of_text: fn(&[u8]) -> Self) -> Self {
@@ -110,8 +131,12 @@ impl Sought {
         match node {
             Node::Literal(literal) => of_literal(literal),
             Node::Literals(literals) => Self::any(literals.iter().map(of_literal)),
-            Node::Matches(_, pattern) => {
-                Self::part(pattern.example().unwrap_or_default().as_bytes())
+            Node::Matches(_, pattern) => Self::by_pattern(pattern),
+            Node::Loop(body)
+                if is_compared(body.variable, &body.condition)
+                    && !reads_signatures(&body.range) =>
+            {
+                Self::any([Self::in_node(&body.range, Self::whole), within(Self::part)].into_iter())
             }
             Node::Operator(Operator::Equal | Operator::NotEqual | Operator::In, _) => {
                 within(Self::whole)
@@ -128,6 +153,24 @@ impl Sought {
             listed: a.listed || b.listed,
         };
         all.fold(Self::default(), both)
+    }
+}
+
+fn is_of_a_word(byte: &u8) -> bool {
+    byte.is_ascii_alphanumeric() || *byte == b'_'
+}
+
+/// Whether a loop's variable, or something made of it, is tested for equality.
+fn is_compared(variable: usize, node: &Node) -> bool {
+    fn uses(variable: usize, node: &Node) -> bool {
+        matches!(node, Node::Variable(it) if *it == variable)
+            || node.children().into_iter().any(|it| uses(variable, it))
+    }
+    match node {
+        Node::Operator(Operator::Equal | Operator::NotEqual | Operator::In, _) => {
+            uses(variable, node)
+        }
+        _ => node.children().into_iter().any(|it| is_compared(variable, it)),
     }
 }
 

@@ -10,6 +10,43 @@ pub struct Spelled {
     pub meaning: Option<Meaning>,
     /// What else to look for when it is a part of a text.
     pub parts: Vec<Part>,
+    /// What must come before those and after them, in place of the edges that `meaning` drops.
+    pub edges: [Edge; 2],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Edge {
+    Any,
+    Space,
+    /// The value goes no further, as a bracket, a zone or a `;` says.
+    Break,
+    /// Likewise, by a domain's final dot. To `startsWith` that says that more labels follow.
+    FinalDot,
+}
+
+impl Edge {
+    fn both_of(text: &str, meaning: &Meaning) -> [Self; 2] {
+        let is_path = matches!(meaning, Meaning::WindowsPath(_));
+        let edge = |letter: Option<char>, has_zone| match letter {
+            Some(it) if it.is_whitespace() => Self::Space,
+            _ if is_path => Self::Any,
+            Some('.') => Self::FinalDot,
+            Some('[' | ']' | '{' | '}' | ';') => Self::Break,
+            _ if has_zone => Self::Break,
+            _ => Self::Any,
+        };
+        [edge(text.chars().next(), false), edge(text.chars().last(), text.contains('%'))]
+    }
+
+    /// Whether these bytes may be beside the value, going away from it.
+    pub fn allows<'a>(self, mut beside: impl Iterator<Item = &'a u8>) -> bool {
+        match (self, beside.next()) {
+            (Self::Any, _) | (_, None) => true,
+            (Self::Space, Some(next)) => next.is_ascii_whitespace(),
+            (_, Some(b'.' | b'-')) => !beside.next().is_some_and(u8::is_ascii_alphanumeric),
+            (_, Some(next)) => !next.is_ascii_alphanumeric(),
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -19,6 +56,10 @@ pub enum Part {
     /// This, in any case, if the text is an address, a hash or a Windows path. In other texts it
     /// may be a word.
     OfAValue(String),
+    /// This, in any case, if a backslash in the text follows a name, as in a Windows path.
+    OfAPath(String),
+    /// This, in an IPv6 address with all its eight groups, each of at least this many digits.
+    OfAFullAddress(String, usize),
     /// This, which is the text with its fangs put back.
     Refanged(String),
 }
@@ -26,15 +67,20 @@ pub enum Part {
 impl Spelled {
     pub fn new(text: &str) -> Self {
         let meaning = Meaning::of(text);
-        let part = match &meaning {
-            // A MAC address's digits alone are not how any text spells it.
-            Some(Meaning::Hex(digits)) if digits.len() == 12 || text.contains('-') => {
-                Some(Part::AnyCase(text.into()))
+        let mut parts = match &meaning {
+            Some(Meaning::Hex(digits)) => {
+                groupings(digits, text).into_iter().map(Part::AnyCase).collect()
             }
-            Some(meaning) if let Some(usual) = meaning.usual() => Some(Part::AnyCase(usual)),
-            _ => part(text),
+            Some(meaning) if let Some(usual) = meaning.usual() => vec![Part::AnyCase(usual)],
+            _ => Vec::from_iter(part(text)),
         };
-        let mut parts = Vec::from_iter(part);
+        if let [Part::OfAValue(short)] = &parts[..]
+            && short.contains(':')
+            && text.split(':').any(|it| it.starts_with('0'))
+        {
+            let full = [(short.clone(), 1), (spelling::refang(text).into(), 4)];
+            parts.extend(full.map(|(part, digits)| Part::OfAFullAddress(part, digits)));
+        }
         if let Some(Meaning::WindowsPath(path)) = &meaning
             && let Some(([_, short @ ..], key)) = spelling::registry_key(path)
         {
@@ -47,7 +93,8 @@ impl Spelled {
         if plain != text && !matches!(parts[..], [Part::AnyCase(_), ..] if meaning.is_some()) {
             parts.push(Part::Refanged(plain.into()));
         }
-        Self { text: text.into(), meaning, parts }
+        let edges = meaning.as_ref().map_or([Edge::Any; 2], |it| Edge::both_of(text, it));
+        Self { text: text.into(), meaning, parts, edges }
     }
 
     /// Whether it can equal any text but its own.
@@ -57,6 +104,21 @@ impl Spelled {
 
     pub fn refanged(&self) -> Option<&str> {
         if let [.., Part::Refanged(plain)] = &self.parts[..] { Some(plain) } else { None }
+    }
+}
+
+/// How texts write these digits. Those of a hash or a UUID are grouped only as the question has them.
+fn groupings(digits: &str, written: &str) -> Vec<String> {
+    let grouped = |(length, joint): (usize, &str)| {
+        Vec::from_iter((0..digits.len()).step_by(length).map(|at| &digits[at..at + length]))
+            .join(joint)
+    };
+    match digits.len() {
+        12 => [(2, ":"), (2, "-"), (4, "."), (12, "")].map(grouped).into(),
+        _ if written.contains('-') => {
+            vec![written.trim().trim_matches(['{', '}']).into(), digits.into()]
+        }
+        _ => vec![digits.into()],
     }
 }
 
@@ -75,7 +137,7 @@ fn part(text: &str) -> Option<Part> {
     } else if is_hex && plain.contains(|it: char| it.is_ascii_alphabetic() || it == ':') {
         Some(Part::OfAValue(shortened(&plain)))
     } else {
-        plain.contains('\\').then(|| Part::OfAValue(plain.into()))
+        plain.contains('\\').then(|| Part::OfAPath(plain.into()))
     }
 }
 

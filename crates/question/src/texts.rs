@@ -1,11 +1,13 @@
 //! Equality and search, for texts that are [marked](crate::marks) or [spelled](crate::spelled).
 
+use std::net::Ipv6Addr;
+
 use memchr::memmem;
 
 use crate::error::{Failure, Outcome};
 use crate::marks::{KEPT_NAME_BYTES, Mark};
 use crate::meter::Meter;
-use crate::spelled::{Part, Spelled};
+use crate::spelled::{Edge, Part, Spelled};
 use crate::spelling::{self, Meaning};
 use crate::value::Value::{self, Marked};
 use crate::version;
@@ -16,6 +18,9 @@ const SEARCH_SETUP_STEPS: usize = 4;
 const STEPS_PER_BYTE_OF_A_FOREIGN_DOMAIN: usize = 12;
 /// What stands for the half of a letter at the end of a cut name.
 const HALF_A_LETTER: &[u8] = "\u{fffd}".as_bytes();
+
+pub const CUT_NAME: Failure<'static> =
+    Failure::Incomplete(b"Linux cut a process's name, and the rest of it might match");
 
 /// Where in a text a part is looked for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,7 +59,7 @@ pub fn has<'a>(
             find_in_any_case(text, wanted, place, meter)?
         }
         // One search does for both spellings, so that a pass over long commands costs no more.
-        (_, Value::Spelled(Spelled { parts, .. })) if matches!(&parts[..], [Part::AnyCase(usual)] if usual.as_bytes() == wanted) =>
+        (Value::Text(_), Value::Spelled(Spelled { parts, .. })) if matches!(&parts[..], [Part::AnyCase(usual)] if usual.as_bytes() == wanted) =>
         {
             return Ok(Some(find_in_any_case(text, wanted, place, meter)?));
         }
@@ -63,7 +68,8 @@ pub fn has<'a>(
     Ok(Some(match (whole, part) {
         _ if is_found => true,
         (Marked(_, mark), _) if has_in_other_form(text, mark, wanted, place, meter)? => true,
-        (_, Value::Spelled(literal)) => has_other_spelling(text, literal, place, meter)?,
+        (_, Value::Spelled(literal)) if has_other_spelling(text, literal, place, meter)? => true,
+        (Marked(_, Mark::CutName), _) if place != Place::Start => return Err(CUT_NAME),
         _ => false,
     }))
 }
@@ -102,15 +108,7 @@ fn is_also_known_as<'a>(value: Value<'a>, other: Value<'a>, meter: &Meter) -> Ou
         // A version such as 1.2.3.4 is no address.
         Value::Spelled(_) if matches!(other, Marked(_, Mark::Version(_))) => Ok(false),
         Value::Spelled(literal) => covers(literal, asked, meter),
-        Marked(text, Mark::Version(rules))
-            if !version::may_be_equal((text, rules), asked, meter)? =>
-        {
-            Ok(false)
-        }
-        Marked(_, Mark::Version(_)) => match version::order(value, other, meter) {
-            Err(Failure::OverBudget) => Err(Failure::OverBudget),
-            order => Ok(order.is_ok_and(|it| it.is_eq())),
-        },
+        Marked(text, Mark::Version(rules)) => version::equal((text, rules), other, meter),
         Marked(name, mark) => has_in_other_form(name, mark, asked, Place::Whole, meter),
         _ => Ok(false),
     }
@@ -125,7 +123,12 @@ fn has_in_other_form(
 ) -> Outcome<'static, bool> {
     match (mark, place) {
         (Mark::Version(_), Place::Start) => {
-            Ok(version::without_epoch(text).is_some_and(|it| it.starts_with(part)))
+            meter.spend(text.len() / 16)?;
+            let really = str::from_utf8(text).ok().and_then(version::really).map(str::as_bytes);
+            Ok(version::without_epoch(text)
+                .into_iter()
+                .chain(really)
+                .any(|it| it.starts_with(part)))
         }
         (Mark::LongName, Place::Whole | Place::End) => {
             let part = part.strip_suffix(HALF_A_LETTER).unwrap_or(part);
@@ -157,9 +160,32 @@ fn has_other_spelling(
     place: Place,
     meter: &Meter,
 ) -> Outcome<'static, bool> {
+    if place == Place::Start && literal.edges[1] == Edge::FinalDot {
+        return find_in_any_case(
+            text,
+            spelling::refang(pay_for_reading(literal.text.as_bytes(), meter)?).as_bytes(),
+            place,
+            meter,
+        );
+    }
     for part in &literal.parts {
         let is_found = match part {
-            Part::AnyCase(part) => find_in_any_case(text, part.as_bytes(), place, meter)?,
+            Part::AnyCase(part) => {
+                find_in_any_case(text, part.as_bytes(), place, meter)?
+                    && (literal.edges == [Edge::Any; 2]
+                        || find_between(text, part, literal.edges, place, meter)?)
+            }
+            Part::OfAPath(part) => {
+                let parts_names = |it: &[u8]| it[1] == b'\\' && !b" '\"=".contains(&it[0]);
+                find_in_any_case(text, part.as_bytes(), place, meter)? && {
+                    meter.spend(text.len() / SCANNED_BYTES_PER_STEP)?;
+                    text.windows(2).any(parts_names)
+                }
+            }
+            Part::OfAFullAddress(part, digits) => match in_full(text, *digits, meter)? {
+                Some(full) => find_in_any_case(full.as_bytes(), part.as_bytes(), place, meter)?,
+                None => false,
+            },
             Part::Refanged(part) => find(text, part.as_bytes(), place, meter)?,
             Part::OfAValue(part) => {
                 text.len() <= spelling::MAX_BYTES
@@ -176,6 +202,34 @@ fn has_other_spelling(
     }
     // No spelling of a value is much longer than the value.
     Ok(text.len() <= 3 * literal.text.len() + 32 && covers(literal, text, meter)?)
+}
+
+/// An IPv6 address with all its groups.
+fn in_full(text: &[u8], digits: usize, meter: &Meter) -> Outcome<'static, Option<String>> {
+    const FULL_BYTES: usize = 39;
+    let text = if text.len() <= FULL_BYTES { pay_for_reading(text, meter)? } else { "" };
+    let Ok(address) = text.parse::<Ipv6Addr>() else { return Ok(None) };
+    meter.spend(FULL_BYTES)?;
+    Ok(Some(address.segments().map(|it| format!("{it:0digits$x}")).join(":")))
+}
+
+/// Looks for `part` in any case, with what the edges allow on each side.
+fn find_between(
+    text: &[u8],
+    part: &str,
+    [before, after]: [Edge; 2],
+    place: Place,
+    meter: &Meter,
+) -> Outcome<'static, bool> {
+    meter.spend(SEARCH_SETUP_STEPS + 2 * (text.len() + part.len()))?;
+    let (text, part) = (String::from_utf8_lossy(text).to_lowercase(), part.to_lowercase());
+    Ok(text.match_indices(&part).any(|(at, _)| {
+        let (left, right) = (&text.as_bytes()[..at], &text.as_bytes()[at + part.len()..]);
+        (left.is_empty() || matches!(place, Place::End | Place::Anywhere))
+            && (right.is_empty() || matches!(place, Place::Start | Place::Anywhere))
+            && before.allows(left.iter().rev())
+            && after.allows(right.iter())
+    }))
 }
 
 #[inline(always)]

@@ -1,6 +1,7 @@
 //! Questions that run, but do not mean what they seem to.
 
 mod never_equal;
+mod paths;
 
 use std::collections::BTreeSet;
 
@@ -104,7 +105,7 @@ fn may_be_version(tree: &IdedExpr, versions: &[&str]) -> bool {
 /// Whether it is the version of the system, its kernel or a package, which need no `version(...)`.
 fn is_installed_version(tree: &IdedExpr) -> bool {
     let whole = match &tree.expr {
-        Expr::Ident(name) => return name == "kernel",
+        Expr::Ident(name) => return name == "kernel" || name == "kernel_upstream",
         Expr::Select(select) if matches!(&select.operand.expr, Expr::Ident(it) if it == "os") => {
             return select.field == "version";
         }

@@ -6,57 +6,77 @@ use cel::IdedExpr;
 use cel::common::ast::{Expr, LiteralValue};
 
 use super::children;
+use super::paths::{Loops, item_of, path_of};
+use crate::host::Host;
 use crate::lower::Mistake;
 use crate::operators::Operator::{self, Equal, In, NotEqual};
 use crate::spelling::Addresses;
 
-/// The members of the agent's own lists that hold numbers.
-const NUMBERS: [(&str, &[&str]); 6] = [
-    ("processes", &["pid", "parent", "uid"]),
-    ("listeners", &["port"]),
-    ("connections", &["local_port", "remote_port"]),
-    ("seen.processes", &["uid", "times"]),
-    ("seen.connections", &["local_port", "remote_port", "times"]),
-    ("seen.domains", &["times"]),
-];
-
-/// The lists of `seen`, each with the member that a question most often means.
-const SEEN: [(&str, &str); 3] =
-    [("seen.connections", "remote_address"), ("seen.domains", "name"), ("seen.processes", "name")];
-
-/// Those that hold addresses.
-const ADDRESSES: [(&str, &str); 4] = [
-    ("listeners", "address"),
-    ("connections", "local_address"),
+/// The agent's lists of records, each with the member that a question most often means.
+const RECORDS: [(&str, &str); 12] = [
+    ("processes", "name"),
+    ("listeners", "port"),
     ("connections", "remote_address"),
+    ("sockets", "remote_address"),
+    ("local_users", "name"),
+    ("autostarts", "name"),
+    ("other_packages", "name"),
+    ("signature_files", "rule"),
     ("seen.connections", "remote_address"),
+    ("seen.domains", "name"),
+    ("seen.processes", "name"),
+    (OSQUERY, "COLUMN"),
+];
+const OSQUERY: &str = "osquery.NAME";
+/// The members that hold numbers, in any of those but osquery's.
+const NUMBERS: [&str; 8] =
+    ["pid", "parent", "uid", "gid", "port", "local_port", "remote_port", "times"];
+/// Those that hold addresses.
+const ADDRESSES: [&str; 3] = ["address", "local_address", "remote_address"];
+const VERSIONS: [&str; 6] = [
+    "os.version",
+    "kernel",
+    "kernel_upstream",
+    "packages.NAME",
+    "newer_packages.NAME[]",
+    "other_packages[].version",
 ];
 
-/// A literal that is tested for equality with a member of a fact.
+/// A literal that is tested for equality with a part of a fact.
 struct Comparison<'a> {
     operator: Operator,
     id: u64,
     literal: &'a LiteralValue,
-    fact: &'a str,
-    member: &'a str,
-    /// Whether it is compared with a whole item of the fact, if that is a list.
-    is_item: bool,
+    path: String,
+}
+
+impl Comparison<'_> {
+    /// The list and the member, if it is with one of these members of the agent's own records.
+    fn member_among(&self, members: &[&str]) -> Option<(&str, &str)> {
+        self.path.split_once("[].").filter(|(list, member)| {
+            *list != OSQUERY && RECORDS.iter().any(|it| it.0 == *list) && members.contains(member)
+        })
+    }
 }
 
 pub fn warnings(question: &IdedExpr) -> BTreeSet<String> {
     let mut found = Vec::new();
-    find(question, &[], &mut found);
+    find(question, &Loops::default(), &mut found);
     // One warning does for a whole list of the same slip.
-    let judged = found.iter().filter_map(|it| Some(((it.fact, it.member), judge(it)?)));
+    let judged = found.iter().filter_map(|it| Some((&it.path, judge(it)?)));
     BTreeMap::from_iter(judged.rev()).into_values().collect()
 }
 
-/// Refuses to look for a name or a mistyped address among addresses, where every host would say no.
+/// Refuses to look for a name or a mistyped address among addresses, or for any literal among
+/// records, where every host would say no.
 pub fn check_addresses(question: &IdedExpr) -> Result<(), Mistake> {
     let mut found = Vec::new();
-    find(question, &[], &mut found);
-    for Comparison { operator, id, literal, fact, member, is_item } in found {
-        if let Some((list, member)) = SEEN.into_iter().find(|it| it.0 == fact && is_item) {
+    find(question, &Loops::default(), &mut found);
+    for it @ &Comparison { operator, id, literal, .. } in &found {
+        let list = it.path.strip_suffix("[]");
+        if let Some((list, member)) = RECORDS.into_iter().find(|it| Some(it.0) == list)
+            && !matches!(literal, LiteralValue::Null)
+        {
             let message = format!(
                 "each entry of `{list}` has several members, and never equals this; write \
                  {list}.exists(it, it.{member} == ...)"
@@ -65,7 +85,7 @@ pub fn check_addresses(question: &IdedExpr) -> Result<(), Mistake> {
         }
         if let LiteralValue::String(text) = literal
             && operator != NotEqual
-            && ADDRESSES.contains(&(fact, member))
+            && let Some((_, member)) = it.member_among(&ADDRESSES)
             && Addresses::parse(text.inner().trim()).is_none()
         {
             let message = format!(
@@ -78,12 +98,11 @@ pub fn check_addresses(question: &IdedExpr) -> Result<(), Mistake> {
     Ok(())
 }
 
-/// `loops` has each enclosing loop's variable, and the fact that it runs over.
-fn find<'a>(tree: &'a IdedExpr, loops: &[(&'a str, &'a str)], found: &mut Vec<Comparison<'a>>) {
-    let mut loops = loops.to_vec();
+fn find<'a>(tree: &'a IdedExpr, loops: &Loops<'a>, found: &mut Vec<Comparison<'a>>) {
     match &tree.expr {
         Expr::Comprehension(each) => {
-            loops.push((&each.iter_var, fact_of(&each.iter_range, &loops).unwrap_or_default()));
+            find(&each.iter_range, loops, found);
+            return find(&each.loop_step, &loops.within(each), found);
         }
         Expr::Call(call)
             if let [left, right] = call.args.as_slice()
@@ -91,64 +110,50 @@ fn find<'a>(tree: &'a IdedExpr, loops: &[(&'a str, &'a str)], found: &mut Vec<Co
                     Operator::named(&call.func_name) =>
         {
             let listed = if let Expr::List(list) = &right.expr { &list.elements[..] } else { &[] };
-            let pairs = [(left, right), (right, left)].into_iter();
-            found.extend(pairs.chain(listed.iter().map(|it| (it, left))).filter_map(
-                |(one, other)| {
-                    let Expr::Literal(literal) = &one.expr else { return None };
-                    let member =
-                        if let Expr::Select(select) = &other.expr { &*select.field } else { "" };
-                    let fact = fact_of(other, &loops)?;
-                    let is_item = match operator == In && one.id == left.id {
-                        true => fact.strip_prefix("seen.") == Some(member),
-                        false => matches!(other.expr, Expr::Ident(_)),
-                    };
-                    Some(Comparison { operator, id: one.id, literal, fact, member, is_item })
-                },
-            ));
+            let [ours, theirs] = [left, right].map(|it| path_of(it, loops));
+            let theirs = if operator == In { theirs.as_deref().map(item_of) } else { theirs };
+            let pairs = listed.iter().chain([right]).map(|it| (it, ours.clone()));
+            found.extend(pairs.chain([(left, theirs)]).filter_map(|(one, path)| {
+                let Expr::Literal(literal) = &one.expr else { return None };
+                Some(Comparison { operator, id: one.id, literal, path: path? })
+            }));
         }
         _ => {}
     }
-    children(tree).into_iter().for_each(|child| find(child, &loops, found));
+    children(tree).into_iter().for_each(|child| find(child, loops, found));
 }
 
-fn judge(&Comparison { literal, fact, member, .. }: &Comparison<'_>) -> Option<String> {
-    let is_number =
-        fact == "ports" || NUMBERS.iter().any(|it| it.0 == fact && it.1.contains(&member));
-    match literal {
-        LiteralValue::String(text) if is_number => Some(format!(
+fn judge(it: &Comparison<'_>) -> Option<String> {
+    let path = &*it.path;
+    let of_numbers =
+        it.member_among(&NUMBERS).map(|it| it.0).or((path == "ports[]").then_some("ports"));
+    let is_text = VERSIONS.contains(&path) || Host::LABELS.contains(&path);
+    let needs_quotes = |number: &dyn std::fmt::Debug| {
+        format!(
+            "`{number:?}` is a number, and never equals text. If it is a version, put it in quotes."
+        )
+    };
+    match it.literal {
+        LiteralValue::String(text) if let Some(fact) = of_numbers => Some(format!(
             "`{:?}` is text, and never equals a number in `{fact}`. Leave out the quotes.",
             text.inner()
         )),
-        LiteralValue::String(text) if fact == "indicator_scans" && text.inner() == "found" => Some(
-            "A host that is not scanned yet says no to this. With `indicators[\"NAME\"]` it \
+        LiteralValue::String(text)
+            if path.starts_with("indicator_scans.") && text.inner() == "found" =>
+        {
+            Some(
+                "A host that is not scanned yet says no to this. With `indicators[\"NAME\"]` it \
              counts as failed."
-                .into(),
-        ),
-        LiteralValue::Int(number) if fact == "osquery" => Some(format!(
+                    .into(),
+            )
+        }
+        LiteralValue::Int(number) if path.starts_with(OSQUERY) => Some(format!(
             "osquery's columns are text by default, which never equals `{}`. Put `int(...)` around \
              the column.",
             number.inner()
         )),
-        LiteralValue::Double(number) => Some(format!(
-            "`{:?}` is a number, and never equals text. If it is a version, put it in quotes.",
-            number.inner()
-        )),
-        _ => None,
-    }
-}
-
-/// The fact that this value is a part of, if nothing has converted it.
-fn fact_of<'a>(tree: &'a IdedExpr, loops: &[(&str, &'a str)]) -> Option<&'a str> {
-    match &tree.expr {
-        Expr::Ident(name) => Some(loops.iter().rfind(|it| it.0 == name).map_or(name, |it| it.1)),
-        Expr::Select(select) => {
-            let fact = fact_of(&select.operand, loops)?;
-            let mut lists = SEEN.into_iter().map(|it| it.0);
-            lists.find(|it| it.split_once('.') == Some((fact, &select.field))).or(Some(fact))
-        }
-        Expr::Call(call) if Operator::named(&call.func_name) == Some(Operator::Index) => {
-            fact_of(call.args.first()?, loops)
-        }
+        LiteralValue::Int(number) if is_text => Some(needs_quotes(number.inner())),
+        LiteralValue::Double(number) => Some(needs_quotes(number.inner())),
         _ => None,
     }
 }

@@ -12,6 +12,7 @@ use crate::spelled::Spelled;
 use crate::spelling::{self, Addresses, domain_in_ascii, refang};
 use crate::texts::{self, SCANNED_BYTES_PER_STEP};
 use crate::value::Value;
+use crate::version;
 
 /// What a search of the largest list takes.
 const SEARCH_STEPS: usize = 50;
@@ -81,6 +82,7 @@ impl List<'_> {
         meter: &Meter,
     ) -> Outcome<'static, Option<Key>> {
         pay_for_reading(text, meter)?;
+        let mut outcome = Ok(None);
         for start in starts_of_keys(value, text) {
             meter.spend_on_list(SEARCH_STEPS)?;
             for key in self.searched.starting_with(start.as_bytes()) {
@@ -89,11 +91,12 @@ impl List<'_> {
                 match operators::equal(value, Value::Spelled(&Spelled::new(&entry)), meter) {
                     Ok(true) => return Ok(Some(key)),
                     Err(Failure::OverBudget) => return Err(Failure::OverBudget),
-                    _ => {}
+                    Err(_) => outcome = Err(version::UNREADABLE),
+                    Ok(false) => {}
                 }
             }
         }
-        Ok(None)
+        outcome
     }
 }
 

@@ -4,6 +4,7 @@
 //! revision, so what the question's side leaves out is not compared (`parts`). A few products
 //! have a numbering of their own (`products`).
 
+mod kernel;
 mod parts;
 mod products;
 mod scheme;
@@ -11,6 +12,7 @@ mod scheme;
 use std::cmp::Ordering;
 
 use self::parts::Parts;
+pub use self::parts::really;
 pub use self::products::Product;
 pub use self::scheme::Scheme;
 use crate::error::{Failure, Outcome};
@@ -18,6 +20,7 @@ use crate::marks::Mark;
 use crate::meter::Meter;
 use crate::value::Value;
 
+pub const UNREADABLE: Failure<'static> = Failure::OutOfRange("version");
 const SETUP_STEPS: usize = 16;
 const BYTES_PER_STEP: usize = 2;
 
@@ -64,14 +67,48 @@ pub fn parse<'a>(value: Value<'a>, meter: &Meter) -> Outcome<'a, Value<'a>> {
 pub fn order<'a>(left: Value<'a>, right: Value<'a>, meter: &Meter) -> Outcome<'a, Ordering> {
     let (left, right) = (read(left, meter)?, read(right, meter)?);
     meter.spend(SETUP_STEPS + (left.0.len() + right.0.len()) / BYTES_PER_STEP)?;
+    for ((text, origin), (_, other)) in [(left, right), (right, left)] {
+        if origin.may_omit(other) && !is_one_version(text) && left.0 != right.0 {
+            return Err(UNREADABLE);
+        }
+    }
     let by_product = products::order(left, right)
-        .or_else(|| products::order(right, left).map(Ordering::reverse));
-    Ok(by_product.unwrap_or_else(|| compare(left, right)))
+        .or_else(|| Some(products::order(right, left)?.map(Ordering::reverse)));
+    by_product.unwrap_or_else(|| Ok(compare(left, right)))
+}
+
+/// Whether an installed version is one that is written otherwise. A text with no digit, such as
+/// "unknown", is no version. Any other that cannot be read may have been meant as this one.
+pub fn equal<'a>(
+    installed: (&'a [u8], Rules),
+    asked: Value<'a>,
+    meter: &Meter,
+) -> Outcome<'a, bool> {
+    let text = asked.text().unwrap_or_default();
+    if !may_be_equal(installed, text, meter)? && as_version(text).is_some_and(is_one_version) {
+        return Ok(false);
+    }
+    match order(Value::Marked(installed.0, Mark::Version(installed.1)), asked, meter) {
+        Err(Failure::OutOfRange(_))
+            if as_version(installed.0).is_none() || !text.iter().any(u8::is_ascii_digit) =>
+        {
+            Ok(false)
+        }
+        order => order.map(Ordering::is_eq),
+    }
+}
+
+/// False for several versions in one text, or a wildcard anywhere but at the end of the numbers.
+fn is_one_version(text: &str) -> bool {
+    let text = parts::series(text).filter(|it| !it.contains('-')).unwrap_or(text).as_bytes();
+    text.iter().all(|it| {
+        it.is_ascii_alphanumeric() || matches!(it, b'.' | b'+' | b'-' | b'~' | b'_' | b':' | b'^')
+    }) && !text.windows(3).any(|it| matches!(it, [b'.', b'x' | b'X', b'.']))
 }
 
 /// False if the two are certainly not the same version, going by their first numbers. It spares a
 /// pass over all of a host's packages most of its cost.
-pub fn may_be_equal(
+fn may_be_equal(
     (left, rules): (&[u8], Rules),
     right: &[u8],
     meter: &Meter,
@@ -142,13 +179,14 @@ fn read<'a>(value: Value<'a>, meter: &Meter) -> Outcome<'a, (&'a str, Origin)> {
         other => return Err(Failure::WrongType("version", other.kind(), None)),
     };
     meter.spend(1 + text.len() / 8)?;
-    Ok((as_version(text).ok_or(Failure::OutOfRange("version"))?, origin))
+    Ok((as_version(text).ok_or(UNREADABLE)?, origin))
 }
 
 /// A version must start with a digit, after any `v`, so that "unknown" does not sort as a very new
 /// version. It must be ASCII, because `deb_version` panics on other text. A remark in brackets, as
 /// in "5.17.11 (34827)", is no part of it.
 pub fn as_version(text: &[u8]) -> Option<&str> {
+    let text = text.trim_ascii_start();
     let text = text.strip_prefix(b"v").or(text.strip_prefix(b"V")).unwrap_or(text);
     let (text, rest) = text.split_at(text.iter().take_while(|it| it.is_ascii_graphic()).count());
     let is_version = text.first()?.is_ascii_digit()

@@ -65,11 +65,13 @@ impl<'a> Parts<'a> {
         }
         match asked.revision {
             Some(revision) if scheme == Scheme::Kernel && !revision.contains('-') => {
-                // Ubuntu's package `5.15.0-101.111` runs as `5.15.0-101-generic`.
+                // Ubuntu's package `5.15.0-101.111` runs as `5.15.0-101-generic`, and SUSE's
+                // `5.14.21-150500.55.39.1` as `5.14.21-150500.55.39-default`.
                 if let Some((number, _flavour)) = self.revision.and_then(|it| it.split_once('-')) {
                     self.revision = Some(number);
                     asked.revision = asked.revision.map(|it| match it.split_once('.') {
                         Some((start, _upload)) if !number.contains('.') => start,
+                        _ if it.rsplit_once('.').is_some_and(|it| it.0 == number) => number,
                         _ => it,
                     });
                 }
@@ -83,8 +85,7 @@ impl<'a> Parts<'a> {
                         Cow::Owned(text) => own_part(text, scheme).to_owned().into(),
                     };
                 }
-                let series = [".x", ".X", ".*"].iter().find_map(|it| asked.whole.strip_suffix(it));
-                if let Some(series) = series.filter(|_| asked.whole != self.upstream) {
+                if let Some(series) = series(asked.whole).filter(|_| asked.whole != self.upstream) {
                     let mut ends = self.upstream.match_indices(|it: char| !it.is_ascii_digit());
                     let end = ends.nth(series.matches('.').count()).map(|it| it.0);
                     self.upstream.to_mut().truncate(end.unwrap_or(usize::MAX));
@@ -148,14 +149,26 @@ impl<'a> Parts<'a> {
     }
 }
 
+/// `5.6.x` as `5.6`, and `5.*.*` as `5`.
+pub fn series(text: &str) -> Option<&str> {
+    let shorter = |text: &&str| {
+        matches!(text.as_bytes(), [.., b'.', b'x' | b'X' | b'*']).then(|| text.len() - 2)
+    };
+    std::iter::successors(Some(text), |it| Some(&it[..shorter(it)?])).skip(1).last()
+}
+
+/// `5.6.1+really5.4.5` is how Debian goes back to 5.4.5.
+pub fn really(text: &str) -> Option<&str> {
+    let rest = text.rsplit_once("really")?.1.trim_start_matches(['.', '+', '-']);
+    starts_with_digit(rest).then_some(rest)
+}
+
 /// An upstream version without what its packager or its build added.
 fn own_part(upstream: &str, scheme: Scheme) -> &str {
     if matches!(scheme, Scheme::Rpm | Scheme::Apk) {
         return upstream;
     }
-    // `5.6.1+really5.4.5` is how Debian goes back to 5.4.5.
-    let really = upstream.rsplit_once("really").map(|it| it.1.trim_start_matches(['.', '+', '-']));
-    let text = really.filter(|it| starts_with_digit(it)).unwrap_or(upstream);
+    let text = really(upstream).unwrap_or(upstream);
     let is_added = |&at: &usize| match text.as_bytes()[at] {
         b'+' if scheme != Scheme::Dpkg => true,
         b'+' => {

@@ -7,7 +7,9 @@ use std::cmp::Ordering;
 
 use smallvec::{SmallVec, smallvec};
 
+use super::kernel::Build;
 use super::{Origin, without_epoch};
+use crate::error::Outcome;
 
 type Numbers = SmallVec<[u64; 6]>;
 
@@ -22,9 +24,8 @@ pub enum Product {
     Java,
     /// Oracle's Java up to 8 on Windows, whose `8u91` is `8.0.910`.
     JavaInTenths,
-    /// A running kernel, with the third number of its upstream release. Debian's and Ubuntu's
-    /// kernels show a 0 there.
-    Linux(u16),
+    /// A running kernel.
+    Linux(Build),
 }
 
 impl Product {
@@ -52,35 +53,34 @@ impl Product {
         }
     }
 
-    /// `upstream` is the fact `kernel_upstream`.
-    pub fn of_kernel(upstream: &str) -> Self {
-        match numbers(upstream, ".").0[..] {
-            [_, _, patch @ 1..10_000] => Self::Linux(patch as u16),
-            _ => Self::Other,
-        }
+    pub fn of_kernel(upstream: &str, revision: &str) -> Self {
+        Build::of(upstream, revision).map_or(Self::Other, Self::Linux)
     }
 
     pub fn to_bits(self) -> u16 {
         let place = Self::NAMED.iter().take_while(|it| **it != self).count() as u16;
-        if let Self::Linux(patch) = self { place + patch } else { place }
+        if let Self::Linux(Build(bits)) = self { place + bits } else { place }
     }
 
     pub fn from_bits(bits: u16) -> Self {
         let named = Self::NAMED.get(usize::from(bits)).copied();
-        named.unwrap_or_else(|| Self::Linux(bits - Self::NAMED.len() as u16))
+        named.unwrap_or_else(|| Self::Linux(Build(bits - Self::NAMED.len() as u16)))
     }
 }
 
 /// How an installed version orders against `asked`, if that is numbered as the product's own
 /// advisories are. `None` leaves it to the package's manager.
-pub fn order((installed, origin): (&str, Origin), asked: (&str, Origin)) -> Option<Ordering> {
+pub fn order(
+    (installed, origin): (&str, Origin),
+    asked: (&str, Origin),
+) -> Option<Outcome<'static, Ordering>> {
     let (Origin::Installed(rules), (asked, Origin::Question | Origin::Fact)) = (origin, asked)
     else {
         return None;
     };
     let installed = without_epoch(installed.as_bytes())
         .map_or(installed, |rest| &installed[installed.len() - rest.len()..]);
-    match rules.product {
+    let order = match rules.product {
         _ if installed.contains("really") => None,
         Product::Other => by_date(installed, asked),
         Product::ImageMagick => {
@@ -95,16 +95,9 @@ pub fn order((installed, origin): (&str, Origin), asked: (&str, Origin)) -> Opti
             (is_portable && numbers(asked, ".") == (ours, "")).then_some(Ordering::Equal)
         }
         Product::Java | Product::JavaInTenths => by_java_release(installed, asked, rules.product),
-        Product::Linux(patch) => match (&numbers(installed, ".").0[..], numbers(asked, ".")) {
-            (&[major, minor, 0], (mut theirs, rest)) if theirs.len() <= 3 => {
-                theirs.resize(3, 0);
-                let order = [major, minor, patch.into()][..].cmp(&theirs);
-                // `6.1.0` is also how the distribution itself names the whole series.
-                (theirs[2] > 0 && (rest.is_empty() || order.is_ne())).then_some(order)
-            }
-            _ => None,
-        },
-    }
+        Product::Linux(build) => return build.order(installed, asked),
+    };
+    order.map(Ok)
 }
 
 fn by_java_release(installed: &str, asked: &str, product: Product) -> Option<Ordering> {
@@ -126,6 +119,10 @@ fn by_java_release(installed: &str, asked: &str, product: Product) -> Option<Ord
         return None;
     }
     theirs.resize(theirs.len().max(3), 0);
+    // A fourth number before a build is a respin, whose builds count from 1 again.
+    if build(our_rest).and(build(their_rest)).is_some() {
+        theirs.resize(theirs.len().max(ours.len()), 0);
+    }
     let is_early = our_rest.starts_with('~');
     Some(as_far_as_given(&ours, &theirs).then(match (build(our_rest), build(their_rest)) {
         _ if is_early => Ordering::Less,
@@ -183,7 +180,7 @@ fn date(text: &str) -> Option<(u64, &str)> {
 }
 
 /// The numbers that `text` starts with, each after one of the `joints`, and what follows them.
-fn numbers<'a>(text: &'a str, joints: &str) -> (Numbers, &'a str) {
+pub(super) fn numbers<'a>(text: &'a str, joints: &str) -> (Numbers, &'a str) {
     let (mut all, mut rest, mut next) = (smallvec![], text, Some(text));
     while let Some(text) = next
         && let (digits, after) = text.split_at(text.bytes().take_while(u8::is_ascii_digit).count())

@@ -1,0 +1,173 @@
+//! Questions that look right get the right verdict, a failure, a refusal or a warning.
+
+use serde_json::{Value, json};
+use tallyproof_question::{Host, Question, lint};
+
+const YES: Option<bool> = Some(true);
+const NO: Option<bool> = Some(false);
+const FAILS: Option<bool> = None;
+
+#[track_caller]
+fn check(facts: Value, cases: &[(&str, Option<bool>)]) {
+    let host = Host::new("h", "s", "r", serde_json::from_value(facts).unwrap());
+    for (question, verdict) in cases {
+        assert_eq!(
+            Question::compile(question).unwrap().evaluate(&host).ok(),
+            *verdict,
+            "{question}"
+        );
+    }
+}
+
+#[test]
+fn a_slip_is_refused_or_warned_of_in_every_list_and_behind_filter_and_map() {
+    for refused in [
+        "'203.0.113.7' in connections",
+        "processes.exists(p, p == 'sleep')",
+        "4443 in listeners.filter(l, true)",
+        "'root' in osquery['users']",
+        "osquery.exists(q, 'root' in osquery[q])",
+        "sockets.exists(s, s['remote_address'] == 'bad.example')",
+        "connections.filter(c, true).exists(c, c.remote_address == '203.0.113.1-20')",
+        "'bad.example' in connections.map(c, c.remote_address)",
+    ] {
+        assert!(
+            Question::compile(refused).unwrap_err().message.contains("never equals"),
+            "{refused}"
+        );
+    }
+    for (question, warnings) in [
+        ("'4443' in connections.map(c, c.remote_port)", 1),
+        ("sockets.exists(s, s.remote_port == '4443')", 1),
+        ("local_users.exists(u, u.uid == '0')", 1),
+        ("os.version == 12 || packages.systemd in [252] || store == 7", 3),
+        ("'users' in osquery && processes.exists(p, 'sha256' in p)", 0),
+        ("local_users.exists(u, 'sudo' in u.groups) && kernel_upstream < '6.1.80'", 0),
+        ("osquery.q.exists(r, r.uid == '0' && r.address == 'any') && lanes == 2", 0),
+    ] {
+        assert!(Question::compile(question).is_ok(), "{question}");
+        assert_eq!(lint(question).warnings.len(), warnings, "{question}");
+    }
+}
+
+#[test]
+fn a_search_keeps_the_edges_of_its_text() {
+    let facts = json!({"a": "ssh 10.77.0.15 larkspurt.co Lark::Socket CVE-2021-40346 sid:20275011",
+        "site": "paypal.com", "path": r"C:\ProgramData\x"});
+    check(
+        facts,
+        &[
+            ("a.contains(' 10.77.0.1 ') || a.contains(' t.co ') || a.contains('[::]')", NO),
+            ("a.contains('CVE-2021-4034 ') || a.contains('sid:2027501;')", NO),
+            (r"site.startsWith('paypal.com.') || path.startsWith(r'C:\Program ')", NO),
+            ("a.contains(' 10.77.0[.]15 ') && a.contains(' cve-2021-40346 ')", YES),
+            ("site.endsWith('PayPal.com.') && site.contains(' paypal.com ')", YES),
+            ("a.contains('[1:20275011:3]')", YES),
+        ],
+    );
+}
+
+#[test]
+fn a_search_finds_each_documented_spelling_in_a_longer_text() {
+    let facts = json!({"quoted": r#""C:\Users\ann\AppData\x.exe" -k"#, "peer": "2001:db8::a7",
+        "lease": "lease 00:1a:2b:3c:4d:5e till"});
+    check(
+        facts,
+        &[
+            (r"quoted.contains(r'\appdata\X')", YES),
+            ("peer.startsWith('2001:0db8:0000:') && peer.startsWith('2001:db8:0:0:')", YES),
+            ("peer.startsWith('2001:0db8:0001:')", NO),
+            ("lease.contains('00-1A-2B-3C-4D-5E') && lease.contains('001a.2b3c.4d5e')", YES),
+        ],
+    );
+}
+
+#[test]
+fn the_part_of_a_name_that_was_cut_is_not_denied() {
+    check(
+        json!({"processes": [{"name": "till-agent-upda", "name_is_cut": true}]}),
+        &[
+            ("processes[0].name.contains('skimmer')", FAILS),
+            ("processes[0].name.contains('bad.com')", FAILS),
+            ("processes[0].name.endsWith('skimmer')", FAILS),
+            ("processes[0].name.matches('^till.*skimmer$')", FAILS),
+            ("processes[0].name.contains('agent') && processes[0].name.matches('agent')", YES),
+            ("processes[0].name.startsWith('x') || processes[0].name.matches('^xmrig')", NO),
+        ],
+    );
+}
+
+#[test]
+fn a_version_that_cannot_be_read_is_not_just_unequal() {
+    check(
+        json!({"package_manager": "rpm", "packages": {"xz": "5.6.0-2.fc40"}}),
+        &[
+            ("packages.xz == 'xz-5.6.0-2.fc40.x86_64'", FAILS),
+            ("packages.xz == '5.6.0\u{2011}2.fc40'", FAILS),
+            ("packages.xz == '5.6*'", FAILS),
+            ("packages.xz == '5.x.0'", FAILS),
+            ("packages.xz == '5.6.1,5.6.0'", FAILS),
+            ("packages.xz in ['5.6.1', ' 5.6.0'] && packages.xz == '5.x.x'", YES),
+            ("packages.xz in ['5.6*', '5.6.0']", YES),
+            ("packages.xz in ['', 'unknown', '4.*.*']", NO),
+        ],
+    );
+}
+
+#[test]
+fn a_kernel_is_as_old_as_the_package_that_it_came_from() {
+    let kernel = |name, upstream, revision| json!({"kernel": name, "kernel_upstream": upstream, "kernel_revision": revision});
+    for name in ["6.1.0-18-amd64", "6.1.76+deb13-amd64", "6.1.76-amd64"] {
+        check(
+            kernel(name, "6.1.76", "1"),
+            &[
+                ("kernel == '6.1.76-1' && kernel < '6.1.76-2' && kernel > '6.1.76-1~bpo11+1'", YES),
+                ("kernel > '6.1.69-3' && kernel < '6.1.85-1'", YES),
+            ],
+        );
+    }
+    check(kernel("6.1.0-18-amd64", "6.1.76", ""), &[("kernel < '6.1.76-1'", FAILS)]);
+    check(
+        kernel("5.14.21-150500.55.39-default", "5.14.21", ""),
+        &[("kernel == '5.14.21-150500.55.39.1' && kernel < '5.14.21-150500.55.44.1'", YES)],
+    );
+}
+
+#[test]
+fn a_respin_of_java_is_newer_than_its_release_and_a_downgrade_starts_as_it_really_is() {
+    let packages = json!({"jre": "11.0.20.1+1-0ubuntu1", "xz": "5.6.1+really5.4.5-1"});
+    check(
+        json!({"package_manager": "dpkg", "packages": packages}),
+        &[
+            ("packages.jre > '11.0.20+8' && packages.jre < '11.0.20.1+2'", YES),
+            ("packages.xz.startsWith('5.4.')", YES),
+        ],
+    );
+}
+
+#[test]
+#[should_panic(expected = "7.1.1-36")]
+fn a_version_in_an_osquery_row_is_numbered_as_its_products_advisories_are() {
+    let rows = json!({"osquery": {"debs": [{"name": "imagemagick", "version": "7.1.1.29-1"}]}});
+    check(rows, &[("version(osquery.debs[0].version) < '7.1.1-36'", YES)]);
+}
+
+#[test]
+fn no_pattern_or_outer_list_denies_the_other_sources_signature() {
+    check(
+        json!({"signatures": [], "signature_sources": ["yara"]}),
+        &[
+            ("signatures.exists(s, s.matches('Skimmer|sid:2027501'))", FAILS),
+            (r"signatures.exists(s, s.matches(r'^(Skimmer_v\d|CVE-2030-\d+)$'))", NO),
+        ],
+    );
+    check(
+        json!({"signatures": [], "signature_sources": ["suricata"]}),
+        &[
+            ("signatures.exists(s, s.matches('^Skimmer_v[23]$'))", FAILS),
+            ("['Skimmer_v2'].exists(rule, signatures.exists(s, s == rule))", FAILS),
+            ("['Skimmer'].exists(part, signatures.exists(s, s.contains(part)))", NO),
+            (r"signatures.exists(s, s.matches(r'^ET.*$|^CVE-2030-\d+$'))", NO),
+        ],
+    );
+}
