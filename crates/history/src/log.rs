@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use crate::coverage::Coverage;
@@ -98,6 +99,17 @@ impl Log {
         self.note_change(key);
         self.add_entry(to.key(), moved);
         self.write_soon();
+    }
+
+    /// What may have been under way when the machine fell asleep may still be when it wakes. The
+    /// sleep lay `within` these milliseconds since boot.
+    pub fn carry_over_sleep(&mut self, within: Range<i64>, slept_ms: i64) {
+        let booted_at = self.coverage.until.booted_at;
+        let recent = booted_at + within.start - self.kind.slack_ms()..booted_at + within.end;
+        for tally in self.table.tallies_mut().filter(|it| recent.contains(&it.last)) {
+            tally.last = recent.end.min(tally.last + slept_ms);
+        }
+        self.written = None;
     }
 
     /// Notes that something before `since_boot_ms` may be missing.

@@ -35,8 +35,12 @@ impl Table {
         self.entries.iter().map(|(key, tally)| (&**key, *tally))
     }
 
+    pub fn tallies_mut(&mut self) -> impl Iterator<Item = &mut Tally> {
+        self.entries.values_mut()
+    }
+
     pub fn times_mut(&mut self) -> impl Iterator<Item = &mut i64> {
-        self.entries.values_mut().flat_map(|it| [&mut it.first, &mut it.last])
+        self.tallies_mut().flat_map(|it| [&mut it.first, &mut it.last])
     }
 
     pub fn add(&mut self, key: &[u8], tally: Tally) {

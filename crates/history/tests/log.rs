@@ -142,6 +142,19 @@ fn a_clock_that_is_wrong_at_boot_and_then_set_loses_nothing() {
 }
 
 #[test]
+fn what_ran_when_the_machine_fell_asleep_is_in_the_period_after_it_wakes() {
+    let mut it = Machine::new(Kind::Processes);
+    for (name, seconds) in [("ended", 60), ("running", 15)] {
+        it.see(Sighting::Process(Process { name, ..Process::default() }));
+        it.pass(seconds);
+    }
+    let (fell_asleep, slept_ms) = (it.now.since_boot_ms, DAY_S * 1000);
+    it.log.as_mut().unwrap().carry_over_sleep(fell_asleep..fell_asleep + slept_ms, slept_ms);
+    it.pass(DAY_S + 5);
+    assert_eq!(it.since(1), ("running/None=1".into(), None));
+}
+
+#[test]
 fn a_flood_pushes_out_itself_and_that_is_a_gap() {
     let mut it = Machine::new(Kind::Domains);
     it.look_up("c2.example");

@@ -229,6 +229,7 @@ fn search<'a>(map: Map<'a>, key: Value<'a>, meter: &Meter) -> Outcome<'a, Option
 fn position<'a>(list: List<'a>, wanted: Value<'a>, meter: &Meter) -> Outcome<'a, Option<usize>> {
     // An address is read once, and not for each item of a list of addresses.
     let mut address = None;
+    let mut outcome = Ok(None);
     for (index, item) in list.items().enumerate() {
         let is_equal = match (addresses(item), wanted) {
             (Some(range), Text(text)) => {
@@ -238,13 +239,17 @@ fn position<'a>(list: List<'a>, wanted: Value<'a>, meter: &Meter) -> Outcome<'a,
                 }
                 address.iter().flatten().any(|it| range.covers(it))
             }
-            _ => equal(item, wanted, meter)?,
+            _ => match equal(item, wanted, meter) {
+                Err(Failure::OverBudget) => return Err(Failure::OverBudget),
+                // A later item may yet be equal.
+                is_equal => is_equal.inspect_err(|it| outcome = Err(*it)).unwrap_or(false),
+            },
         };
         if is_equal {
             return Ok(Some(index));
         }
     }
-    Ok(None)
+    outcome
 }
 
 #[inline(always)]

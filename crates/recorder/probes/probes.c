@@ -27,7 +27,9 @@ struct mount { struct mount *mnt_parent; struct dentry *mnt_mountpoint; struct v
 struct path { struct vfsmount *mnt; struct dentry *dentry; };
 struct file { struct path f_path; struct inode *f_inode; };
 struct mm_struct { unsigned long arg_start, arg_end; };
-struct task_struct { struct mm_struct *mm; };
+typedef struct { __u32 val; } kuid_t;
+struct cred { kuid_t euid; };
+struct task_struct { struct mm_struct *mm; const struct cred *cred; };
 struct linux_binprm { struct file *file; const char *filename; };
 #pragma clang attribute pop
 
@@ -42,8 +44,6 @@ struct linux_binprm { struct file *file; const char *filename; };
 #define REPORT_EVERY_NS 5000000000ULL
 // The recorder has this many tries at opening a new program before that has gone.
 #define PROMPT_RUNS 8
-// Docker's resolver, whose port is rewritten before a packet gets here.
-#define DOCKER_RESOLVER 0x7f00000b
 
 enum kind { PROCESS, CONNECTION, LOOKUP, KINDS };
 enum { PATH_IS_CUT = 1, DATA_IS_CUT = 2, INBOUND = 4, REPEATED = 8, STREAM = 16 };
@@ -81,6 +81,9 @@ MAP(lost, BPF_MAP_TYPE_ARRAY, KINDS, __u32, __u64);
 MAP(scratch, BPF_MAP_TYPE_PERCPU_ARRAY, 1, __u32, struct process);
 MAP(runs, BPF_MAP_TYPE_LRU_HASH, 16384, struct file_version, __u32);
 MAP(flows, BPF_MAP_TYPE_LRU_HASH, 32768, struct flow_key, struct flow_state);
+// These two are by socket: those that were accepted, and where each last addressed a datagram.
+MAP(accepted, BPF_MAP_TYPE_LRU_HASH, 32768, __u64, bool);
+MAP(addressed, BPF_MAP_TYPE_LRU_HASH, 8192, __u64, struct flow);
 
 static __always_inline void count_lost(__u32 kind)
 {
@@ -183,7 +186,7 @@ int on_exec(struct bpf_raw_tracepoint_args *context)
 	long called = bpf_probe_read_kernel_str(event->data, PATH_BYTES, BPF_CORE_READ(program, filename));
 	event->head = (struct head){ bpf_ktime_get_boot_ns(), PROCESS, 0 };
 	event->pid = bpf_get_current_pid_tgid() >> 32;
-	event->uid = bpf_get_current_uid_gid();
+	event->uid = BPF_CORE_READ(task, cred, euid.val);
 	event->called_bytes = called > 0 ? called : 0;
 	event->path_bytes = 0;
 
@@ -256,9 +259,19 @@ static __always_inline bool is_ipv4(struct flow *flow)
 	return !flow->address[0] && !flow->address[1] && flow->address[2] == bpf_htonl(0xffff);
 }
 
-// Whether something listens on the socket's own port, which then accepted this connection.
-static __always_inline bool was_accepted(struct __sk_buff *skb, struct bpf_sock_tuple *own, bool ipv4)
+// NAT may give a reply another local port than the call had, so the socket stands for that.
+static __always_inline struct flow_key key_of(struct packet *packet)
 {
+	struct flow_key key = packet->key;
+	key.flow.local_port = 0;
+	return key;
+}
+
+// Of a socket that is older than the probes, the only sign is a listener on its own port.
+static __always_inline bool was_accepted(struct __sk_buff *skb, __u64 socket, struct bpf_sock_tuple *own, bool ipv4)
+{
+	if (bpf_map_lookup_elem(&accepted, &socket))
+		return true;
 	struct bpf_sock *listener = ipv4 ? bpf_sk_lookup_tcp(skb, own, sizeof(own->ipv4), BPF_F_CURRENT_NETNS, 0)
 					 : bpf_sk_lookup_tcp(skb, own, sizeof(own->ipv6), BPF_F_CURRENT_NETNS, 0);
 	if (!listener)
@@ -269,7 +282,8 @@ static __always_inline bool was_accepted(struct __sk_buff *skb, struct bpf_sock_
 
 static __always_inline void report_flow(struct __sk_buff *skb, struct packet *packet, struct bpf_sock_tuple *own)
 {
-	struct flow_state *known = bpf_map_lookup_elem(&flows, &packet->key);
+	struct flow_key key = key_of(packet);
+	struct flow_state *known = bpf_map_lookup_elem(&flows, &key);
 	struct flow_state state = { bpf_ktime_get_boot_ns(), 0 };
 	struct flow *flow = &packet->key.flow;
 
@@ -277,14 +291,14 @@ static __always_inline void report_flow(struct __sk_buff *skb, struct packet *pa
 		if (known->flags & REPEATED && (__s64)(state.reported_ns - known->reported_ns) < (__s64)REPORT_EVERY_NS)
 			return;
 		state.flags = known->flags;
-	} else if (flow->protocol == TCP && !(packet->tcp_flags & SYN) && was_accepted(skb, own, is_ipv4(flow))) {
+	} else if (flow->protocol == TCP && !(packet->tcp_flags & SYN) && was_accepted(skb, key.socket, own, is_ipv4(flow))) {
 		state.flags = INBOUND;
 	}
 	struct connection event = { { state.reported_ns, CONNECTION, state.flags }, *flow };
 	if (bpf_ringbuf_output(&events, &event, sizeof(event), wake_if_filling()))
 		return count_lost(CONNECTION);
 	state.flags |= REPEATED;
-	bpf_map_update_elem(&flows, &packet->key, &state, BPF_ANY);
+	bpf_map_update_elem(&flows, &key, &state, BPF_ANY);
 }
 
 // `room` must be a constant power of two.
@@ -314,6 +328,44 @@ static __always_inline void report_lookup(struct __sk_buff *skb, struct packet *
 // The verifier takes a socket's fields only one by one, each at a constant offset.
 #define FIELD(field) ({ __u32 value = *(volatile typeof(field) *)&(field); barrier_var(value); value; })
 #define COPY_ADDRESS(to, from) ({ to[0] = FIELD(from[0]); to[1] = FIELD(from[1]); to[2] = FIELD(from[2]); to[3] = FIELD(from[3]); })
+
+SEC("sockops")
+int on_handshake(struct bpf_sock_ops *operation)
+{
+	if (operation->op == BPF_SOCK_OPS_PASSIVE_ESTABLISHED_CB) {
+		__u64 socket = bpf_get_socket_cookie(operation);
+		bool yes = true;
+		bpf_map_update_elem(&accepted, &socket, &yes, BPF_ANY);
+	}
+	return 1;
+}
+
+static __always_inline int note_address(struct bpf_sock_addr *call, struct flow *flow)
+{
+	__u64 socket = bpf_get_socket_cookie(call);
+
+	flow->remote_port = bpf_ntohs(FIELD(call->user_port));
+	if (bpf_map_update_elem(&addressed, &socket, flow, BPF_ANY)) {
+		count_lost(CONNECTION);
+		count_lost(LOOKUP);
+	}
+	return 1;
+}
+
+SEC("cgroup/sendmsg4")
+int on_address4(struct bpf_sock_addr *call)
+{
+	struct flow flow = { { 0, 0, bpf_htonl(0xffff), FIELD(call->user_ip4) } };
+	return note_address(call, &flow);
+}
+
+SEC("cgroup/sendmsg6")
+int on_address6(struct bpf_sock_addr *call)
+{
+	struct flow flow = {};
+	COPY_ADDRESS(flow.address, call->user_ip6);
+	return note_address(call, &flow);
+}
 
 SEC("cgroup_skb/egress")
 int on_send(struct __sk_buff *skb)
@@ -347,8 +399,16 @@ int on_send(struct __sk_buff *skb)
 			own.ipv6.dport = port;
 		}
 	}
-	bool is_lookup = flow->remote_port == 53 || meant.remote_port == 53 ||
-			 (is_ipv4(flow) && flow->address[3] == bpf_htonl(DOCKER_RESOLVER));
+	struct flow *named = flow->protocol == UDP ? bpf_map_lookup_elem(&addressed, &packet.key.socket) : 0;
+	if (named && named->remote_port) {
+		bool is_connected = meant.remote_port;
+		__builtin_memcpy(meant.address, named->address, sizeof(meant.address));
+		meant.remote_port = named->remote_port;
+		// Its next datagram need name no address.
+		if (is_connected)
+			bpf_map_delete_elem(&addressed, &packet.key.socket);
+	}
+	bool is_lookup = flow->remote_port == 53 || meant.remote_port == 53;
 	if (is_lookup && packet.payload_at && skb->len > packet.payload_at) {
 		__u64 bytes = skb->len - packet.payload_at;
 		if (bytes <= SHORT_LOOKUP_BYTES)
@@ -378,7 +438,10 @@ int on_receive(struct __sk_buff *skb)
 
 	// That is also the state of a UDP socket that is not connected.
 	if (socket && socket->state == BPF_TCP_CLOSE && parse(skb, SOURCE, &packet) &&
-	    packet.key.flow.protocol == UDP && !bpf_map_lookup_elem(&flows, &packet.key))
-		bpf_map_update_elem(&flows, &packet.key, &state, BPF_NOEXIST);
+	    packet.key.flow.protocol == UDP) {
+		struct flow_key key = key_of(&packet);
+		if (!bpf_map_lookup_elem(&flows, &key))
+			bpf_map_update_elem(&flows, &key, &state, BPF_NOEXIST);
+	}
 	return 1;
 }

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use aya::maps::{Array, MapData, RingBuf};
-use aya::programs::{CgroupAttachMode, CgroupSkb, CgroupSkbAttachType, RawTracePoint};
+use aya::programs::{
+    CgroupAttachMode, CgroupSkb, CgroupSkbAttachType, CgroupSockAddr, RawTracePoint, SockOps,
+};
 use aya::{Ebpf, EbpfLoader};
 use nix::poll::{PollFd, PollFlags, poll};
 
@@ -14,6 +16,8 @@ use crate::cgroup::Cgroup;
 use crate::events::Event;
 
 const IN_THE_OBJECT: &str = "probes.c defines it";
+/// This makes a link, which takes no flags and always leaves others' programs in place.
+const BESIDE_OTHERS: CgroupAttachMode = CgroupAttachMode::Single;
 
 pub struct Kernel {
     _probes: Ebpf,
@@ -41,14 +45,23 @@ impl Kernel {
         exec.attach("sched_process_exec")?;
         let exec_info = format!("/proc/self/fdinfo/{}", exec.fd()?.as_fd().as_raw_fd());
         let group = File::open(&cgroup.path)?;
+        let handshake: &mut SockOps =
+            probes.program_mut("on_handshake").expect(IN_THE_OBJECT).try_into()?;
+        handshake.load()?;
+        handshake.attach(&group, BESIDE_OTHERS)?;
+        for name in ["on_address4", "on_address6"] {
+            let probe: &mut CgroupSockAddr =
+                probes.program_mut(name).expect(IN_THE_OBJECT).try_into()?;
+            probe.load()?;
+            probe.attach(&group, BESIDE_OTHERS)?;
+        }
         for (name, way) in
             [("on_receive", CgroupSkbAttachType::Ingress), ("on_send", CgroupSkbAttachType::Egress)]
         {
             let probe: &mut CgroupSkb =
                 probes.program_mut(name).expect(IN_THE_OBJECT).try_into()?;
             probe.load()?;
-            // This makes a link, which takes no flags and always leaves others' programs in place.
-            probe.attach(&group, way, CgroupAttachMode::Single)?;
+            probe.attach(&group, way, BESIDE_OTHERS)?;
         }
         let events = probes.take_map("events").expect(IN_THE_OBJECT).try_into()?;
         let lost = probes.take_map("lost").expect(IN_THE_OBJECT).try_into()?;

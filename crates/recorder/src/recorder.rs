@@ -20,6 +20,8 @@ const TURN: Duration = Duration::from_millis(250);
 const RING_EVENTS: usize = 100_000;
 /// How many turns a recorder that is stopping waits for its other threads.
 const LAST_TURNS: usize = 8;
+/// The two clocks can seem to part by less without any sleep.
+const SHORTEST_SLEEP_MS: i64 = 500;
 /// DNS over TLS, and over QUIC.
 const ENCRYPTED_DNS_PORT: u16 = 853;
 
@@ -29,6 +31,8 @@ pub struct Recorder {
     running: Receiver<Found>,
     /// When the last whole look at the running programs began. This clock stops while they are suspended.
     looked_at: Option<Instant>,
+    /// The last turn, by that clock and in milliseconds since boot, which count sleep.
+    caught_up_at: (Instant, i64),
     may_lose_sockets: bool,
     /// These two are by [`Kind`].
     logs: [Log; 3],
@@ -51,6 +55,7 @@ impl Recorder {
             hashes: Hashes::start()?,
             running: running::watch(cgroup)?,
             looked_at: None,
+            caught_up_at: (Instant::now(), Moment::now()?.since_boot_ms),
             may_lose_sockets: cgroup::may_lose_sockets(),
             logs: [processes?, connections?, domains?],
             lost: [0; 3],
@@ -92,8 +97,15 @@ impl Recorder {
     /// Returns a moment before which all is in the logs, as an entry or as a gap.
     fn catch_up(&mut self) -> Result<Moment> {
         let now = Moment::now()?;
+        let (then, then_ms) =
+            std::mem::replace(&mut self.caught_up_at, (Instant::now(), now.since_boot_ms));
+        let slept_ms =
+            now.since_boot_ms - then_ms - (self.caught_up_at.0 - then).as_millis() as i64;
         self.take_events()?;
         let [processes, connections, domains] = &mut self.logs;
+        if slept_ms >= SHORTEST_SLEEP_MS {
+            processes.carry_over_sleep(then_ms..now.since_boot_ms, slept_ms);
+        }
         let is_overdue = |it: Instant| it.elapsed().as_millis() as i64 > Kind::Processes.slack_ms();
         if self.looked_at.is_some_and(is_overdue) {
             processes.add_gap(Cause::OutOfSight, now.since_boot_ms);

@@ -179,6 +179,48 @@ many.sendto(query('one.example') + query('two.example'), ('127.0.0.1', 53))",
 }
 
 #[test]
+fn a_connection_is_inbound_though_its_listener_has_closed() {
+    let Some(rig) = Rig::started() else { return };
+    rig.run(
+        "
+server = create_server(('127.0.0.7', 4444))
+client = create_connection(('127.0.0.7', 4444), source_address=('127.0.0.8', 0))
+served = server.accept()[0]; server.close(); served.send(b'x'); client.recv(1)",
+    );
+    let expected = ["Inbound 6 127.0.0.8 4444 x1", "Outbound 6 127.0.0.7 4444 x1"];
+    comes_to(|| connections(&rig), expect(expected, None));
+}
+
+#[test]
+fn a_datagram_is_recorded_as_it_was_addressed_before_nat() {
+    let Some(rig) = Rig::started().filter(|_| rig::has_program("nft")) else { return };
+    rig.run(
+        r"
+rule = 'type nat hook output priority -100; udp dport 53 dnat to 127.0.0.9:5353'
+subprocess.run(['nft', 'table ip t { chain c { %s; }; }' % rule], check=True)
+resolver, asker = socket(AF_INET, SOCK_DGRAM), socket(AF_INET, SOCK_DGRAM)
+resolver.bind(('127.0.0.9', 5353)); asker.sendto(query('nat.example'), ('127.0.0.53', 53))
+resolver.sendto(*resolver.recvfrom(512)); asker.recv(512)",
+    );
+    comes_to(|| domains(&rig), expect(["nat.example"], None));
+    let expected = [
+        "Inbound 17 127.0.0.1 53 x1",
+        "Outbound 17 127.0.0.53 53 x1",
+        "Outbound 17 127.0.0.9 5353 x1",
+    ];
+    comes_to(|| connections(&rig), expect(expected, None));
+}
+
+#[test]
+fn a_program_has_the_user_whose_rights_it_runs_with() {
+    let Some(rig) = Rig::started() else { return };
+    rig.run(
+        "shutil.copy('/bin/true', 'tp-root'); os.setreuid(1000, 0); os.execv('tp-root', ['x'])",
+    );
+    comes_to(|| processes(&rig, |it| it.uid.to_string()), expect(["0"], None));
+}
+
+#[test]
 fn the_record_outlasts_a_restart_and_a_crash_and_each_is_a_gap() {
     let Some(mut rig) = Rig::started() else { return };
     rig.run(&look_up("first.example"));

@@ -35,11 +35,7 @@ impl Rig {
     /// `None`, having said so, where this kernel or this user cannot run a recorder.
     pub fn new() -> Option<Self> {
         let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        let cgroup = own_cgroup(&dir).inspect_err(|why| {
-            use std::io::Write;
-            // The harness would hide `eprintln!`.
-            _ = writeln!(std::io::stderr(), "SKIPPED: a test of the recorder, since {why}.");
-        });
+        let cgroup = own_cgroup(&dir).inspect_err(|why| say_skipped(why));
         Some(Self { recorder: None, cgroup: cgroup.ok()?, dir })
     }
 
@@ -115,6 +111,18 @@ impl Drop for Rig {
         }
         _ = fs::remove_dir(&self.cgroup);
     }
+}
+
+fn say_skipped(why: &str) {
+    use std::io::Write;
+    // The harness would hide `eprintln!`.
+    _ = writeln!(std::io::stderr(), "SKIPPED: a test of the recorder, since {why}.");
+}
+
+/// Says so if not.
+pub fn has_program(name: &str) -> bool {
+    let ran = Command::new(name).arg("--version").output();
+    ran.inspect_err(|_| say_skipped(&format!("it needs {name}"))).is_ok()
 }
 
 fn now() -> Moment {
