@@ -20,10 +20,10 @@ pub mod wire;
 pub use agent::{Agent, Leave, MissingKeys, Silent, Subnet, SweepCache, crowd_delay, open_lists};
 pub use node::{Datagram, MAX_DATAGRAM_BYTES, Node, Outbox, Time};
 pub use querier::{
-    Collected, Cores, EarlierMatches, Event, FlowHealth, Gaps, Health, LATE_WITHIN, LastHeard,
-    Late, Load, Overloaded, Pace, PathState, Progress, Querier, ReachDoubt, Scope, Scoping,
-    Strangers, Ticket, TooCostly, Topology,
+    Asked, Collected, Cores, EarlierMatches, Event, FlowHealth, Gaps, Health, LATE_WITHIN,
+    LastHeard, Late, Load, Overloaded, Pace, PathState, Progress, Querier, ReachDoubt, Scope,
+    Scoping, Strangers, Terms, Ticket, TooCostly, Topology,
 };
 pub use relay::{Contact, Relay};
-pub use replay_window::is_same_run;
+pub use replay_window::{is_same_run, next_date};
 pub use wire::{Errand, Prompt, addressee};

@@ -25,6 +25,12 @@ const TWIN: QuerierId = QuerierId(u8::MAX - 1);
 /// The queriers' clocks differ by less than this, unless one has been set.
 const CLOCKS_APART_S: u32 = 60;
 
+/// The date that a host has once it has answered a sweep that began at `began_s`. It only grows,
+/// unless a clock has been set back. A host's disk and the queriers both keep it by this rule.
+pub fn next_date(known_s: Option<u32>, began_s: u32) -> u32 {
+    known_s.filter(|it| it.wrapping_sub(began_s) <= CLOCKS_APART_S).unwrap_or(began_s)
+}
+
 /// Records which sweeps have been seen, without trusting any clock. There is one sliding window, as
 /// in IPsec (RFC 4303, section 3.4.3), for each querier run. A run lasts from a querier's start to
 /// its exit.
@@ -109,12 +115,8 @@ impl ReplayWindow {
     /// newest sweep shows that its clock has been set back.
     pub fn date(&mut self, serial: Serial, began_s: u32) {
         let is_later = |it: &Window| it.is_for(serial) && it.newest.number > serial.number;
-        let is_stale = self.swept_s.is_some_and(|known_s| {
-            began_s < known_s
-                && (known_s - began_s <= CLOCKS_APART_S || self.windows.iter().any(is_later))
-        });
-        if !is_stale {
-            self.swept_s = Some(began_s);
+        if self.swept_s <= Some(began_s) || !self.windows.iter().any(is_later) {
+            self.swept_s = Some(next_date(self.swept_s, began_s));
         }
     }
 

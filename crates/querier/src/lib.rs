@@ -38,6 +38,7 @@ pub mod setup;
 mod sockets;
 mod streams;
 mod tables;
+mod write_behind;
 
 pub use self::fleet::history::first_snapshot;
 pub use self::fleet::presence::review::write as write_silences;

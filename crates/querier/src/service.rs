@@ -24,11 +24,12 @@ use crate::access::sign_on::SignOn;
 use crate::access::tokens::TokenStore;
 use crate::access::trust::Trust;
 use crate::asking::admission::Admission;
+use crate::asking::earlier_matches::SavedMatches;
 use crate::asking::handover::Handover;
+use crate::asking::learning;
 use crate::asking::pipeline::Pipeline;
 use crate::asking::standing::Standing;
 use crate::asking::sweeper::Sweeper;
-use crate::asking::{earlier_matches, learning};
 use crate::config::QuerierConfig;
 use crate::content::Content;
 use crate::fleet::builds::Builds;
@@ -134,7 +135,8 @@ async fn serve<L: Link>(
     let (edits, rotator) = core.start_registry();
     tokio::spawn(recovery.clone().run(rotator.clone()));
     let rollout = Arc::new(Rollout::new(core.ledger(), core.fleet(), core.overlay()));
-    let opening = core.start_presence(rollout.clone(), topology, findings);
+    let matches = Arc::new(SavedMatches::new(core.ledger(), core.overlay()));
+    let opening = core.start_presence(rollout.clone(), matches.clone(), topology, findings);
     let (leases, presence) = (opening.leases.clone(), opening.presence.clone());
     let clones =
         Clones::new(core.ledger(), core.fleet(), core.overlay(), leases.clone(), core.name());
@@ -149,6 +151,7 @@ async fn serve<L: Link>(
         presence: presence.clone(),
         clones: clones.clone(),
         outsiders: outsiders.clone(),
+        matches,
         reign: Default::default(),
     });
     let store_lists = opening.store_lists.clone();
@@ -251,6 +254,7 @@ impl Core {
     fn start_presence(
         &self,
         rollout: Arc<Rollout>,
+        matches: Arc<SavedMatches>,
         first: Arc<Topology>,
         findings: Findings,
     ) -> Arc<Opening> {
@@ -273,14 +277,13 @@ impl Core {
         });
         let catch_up = {
             let (leases, presence, opening) = (leases.clone(), presence.clone(), opening.clone());
-            let (ledger, overlay) = (self.ledger(), self.overlay());
             async move {
                 leases.catch_up().await;
                 presence.catch_up().await;
                 if let Err(refusal) = opening.review().await {
                     tracing::warn!(refusal.reason, "cannot read the stores' hours");
                 }
-                if let Err(refusal) = earlier_matches::restore(&ledger, &overlay).await {
+                if let Err(refusal) = matches.catch_up().await {
                     tracing::warn!(refusal.reason, "cannot read the earlier matches");
                 }
             }
@@ -313,9 +316,9 @@ impl Core {
             handover.clone(),
             standing.clone(),
         ));
+        tokio::spawn(standing.matches.clone().follow(self.fleet()));
         tokio::spawn(standing.follow());
         tokio::spawn(learning::follow(self.ledger(), self.fleet(), self.overlay()));
-        tokio::spawn(earlier_matches::save(self.ledger(), self.fleet(), self.overlay()));
         tokio::spawn(handover.ping());
         tokio::spawn(sweeper.clone().report_reach());
         tokio::spawn(sweeper.clone().offer_trials());

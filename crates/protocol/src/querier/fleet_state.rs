@@ -323,7 +323,7 @@ impl FleetState {
         }
         if self.own_sweep <= Some(sweep.started_at) {
             self.own_sweep = Some(sweep.started_at);
-            self.runs.learn(sweep.signed.sweep.began_s(), receipts);
+            self.runs.without_leave = receipts.without_leave().collect();
             let silent = [Presence::Unheard, Presence::Away, Presence::SwitchedOff];
             let silent = silent.into_iter().flat_map(|it| receipts.agents(it));
             self.last_heard.update(sweep.unix_ms, topology.registry.version, silent);
@@ -337,7 +337,7 @@ impl FleetState {
         let sweeps = |agent| (agent, earlier.get(&agent).map_or(1, |it| it.saturating_add(1)));
         self.last_heard.bypassed = bypassed.into_iter().map(sweeps).collect();
         if self.own_sweep == Some(sweep.started_at) {
-            self.runs.learn(sweep.signed.sweep.began_s(), &sweep.receipts);
+            self.runs.without_leave = sweep.receipts.without_leave().collect();
             self.last_heard
                 .silent
                 .retain(|&agent, _| sweep.receipts.presence(agent) != Some(Presence::Heard));

@@ -38,7 +38,7 @@ use self::{
     sweep::OpenSweep,
 };
 pub use self::{
-    blame::{EarlierMatches, Strangers},
+    blame::{Asked, EarlierMatches, Strangers, Terms},
     cores::Cores,
     coverage::Collected,
     fleet_state::LastHeard,
@@ -359,9 +359,6 @@ impl Querier {
         let is_whole = saved.complete && saved.hosts.not_asked.is_empty();
         if self.fleet.last_heard.swept_at < Some(unix_ms) && is_whole {
             self.fleet.own_sweep = None;
-            if saved.registry_version == self.topology.registry.version {
-                self.fleet.runs.learn_saved((unix_ms / 1000) as u32, saved, &self.topology.members);
-            }
             let absent = saved.hosts.silent().chain(saved.hosts.switched_off.iter());
             let absent = absent.chain(saved.hosts.dormant.iter());
             self.fleet.last_heard.update(unix_ms, saved.registry_version, absent);
@@ -378,7 +375,7 @@ impl Querier {
     /// Learns only which hosts testified or were judged hidden, and not which hosts were heard.
     /// This suits a query that was cut short.
     pub fn learn_matches(&mut self, unix_ms: u64, saved: &Statement) {
-        self.earlier.remember_saved(unix_ms, saved);
+        self.earlier.remember_saved(unix_ms, saved, &self.topology);
     }
 
     /// Runs the sweep, answers its queries that are ready or out of time, and learns from it.
@@ -578,10 +575,12 @@ impl Node for Querier {
                 if sweep.wake_at() > now || self.advance(now, &mut sweep, out) {
                     self.sweeps.push(sweep);
                 } else {
+                    self.fleet.runs.date(&mut sweep);
                     self.closed.extend(sweep.close());
                 }
             }
             for mut over in self.closed.extract_if(.., |it| it.listens_until() <= now) {
+                self.fleet.runs.date(&mut over);
                 self.events.extend(over.close_records(now));
             }
         }

@@ -3,47 +3,38 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use tallyproof_registry::AgentId;
-use tallyproof_sketch::Statement;
 
 use super::{
     Querier,
-    sweep::{Presence, Receipts},
+    sweep::{OpenSweep, Presence},
 };
+use crate::next_date;
 
 #[derive(Default)]
 pub struct Runs {
     /// By agent ID. It is 0, or left out, for a host that has given no notice.
     pub with_leave: Arc<Vec<u32>>,
     pub of_backup: Option<Arc<Vec<Option<u32>>>>,
-    /// By agent ID, when the last sweep began that heard a run with leave, in Unix seconds.
-    heard_s: Vec<u32>,
-    /// The latest such time. One sweep in each second is enough.
-    noted_s: u32,
+    /// See [`Querier::take_dates`].
+    dates: Vec<Option<u32>>,
     /// The hosts that the latest sweep heard, but from a run without leave.
-    without_leave: BTreeSet<AgentId>,
+    pub without_leave: BTreeSet<AgentId>,
 }
 
 impl Runs {
-    /// Takes the receipts of this querier's latest sweep. It may be called again as more come.
-    pub fn learn(&mut self, began_s: u32, receipts: &Receipts) {
-        let others = BTreeSet::from_iter(receipts.without_leave());
-        self.note(began_s, receipts.agents(Presence::Heard).filter(|it| !others.contains(it)));
-        self.without_leave = others;
-    }
-
-    /// An answer does not say which runs gave it, but one without leave fails what it does not match.
-    pub fn learn_saved(&mut self, began_s: u32, saved: &Statement, members: &[AgentId]) {
-        let others = BTreeSet::from_iter(saved.hosts.unknown());
-        self.note(began_s, members.iter().copied().filter(|it| !others.contains(it)));
-    }
-
-    fn note(&mut self, began_s: u32, heard: impl Iterator<Item = AgentId>) {
-        if std::mem::replace(&mut self.noted_s, began_s) != began_s {
-            for agent in heard {
-                if self.heard_s.len() <= agent.index() {
-                    self.heard_s.resize(agent.index() + 1, 0);
+    /// Dates the hosts that a sweep has heard with leave since the last call, by any path and
+    /// however late. Call it before the sweep is dropped.
+    pub fn date(&mut self, OpenSweep { signed, receipts, dated, .. }: &mut OpenSweep) {
+        let (topology, began_s) = (&receipts.topology, signed.sweep.began_s());
+        dated.resize(topology.parts.len(), Default::default());
+        for (part, dated) in dated.iter_mut().enumerate() {
+            let new = receipts.seats(part, Presence::Heard) - *dated;
+            *dated |= new;
+            for agent in topology.agents(part, new).filter(|&it| receipts.has_leave(it)) {
+                if self.dates.len() <= agent.index() {
+                    self.dates.resize(topology.registry.agents.len(), None);
                 }
-                self.heard_s[agent.index()] = began_s;
+                self.dates[agent.index()] = Some(next_date(self.dates[agent.index()], began_s));
             }
         }
     }
@@ -77,13 +68,10 @@ impl Querier {
         was_asked.then(|| is_heard && !self.fleet.runs.without_leave.contains(&agent))
     }
 
-    /// Whether the latest sweep heard the host from another run.
-    pub fn has_heard_without_leave(&self, agent: AgentId) -> bool {
-        self.fleet.runs.without_leave.contains(&agent)
-    }
-
-    /// When the last sweep began that is known to have heard such a run, in Unix seconds, or 0.
-    pub fn heard_with_leave_s(&self, agent: AgentId) -> u32 {
-        self.fleet.runs.heard_s.get(agent.index()).copied().unwrap_or(0)
+    /// By agent ID, when the last sweep began that heard a run with leave, in Unix seconds. It has
+    /// only the receipts that have come since the last call.
+    pub fn take_dates(&mut self) -> Vec<Option<u32>> {
+        self.closed.iter_mut().chain(&mut self.sweeps).for_each(|it| self.fleet.runs.date(it));
+        std::mem::take(&mut self.fleet.runs.dates)
     }
 }

@@ -1,4 +1,4 @@
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
 use tallyproof_registry::{AgentId, Registry, RelayId, SecretKey, StoreId};
 use tallyproof_sketch::ReceiptKey;
@@ -18,6 +18,8 @@ pub struct Topology {
     pub(super) hosts: Vec<(AgentId, ReceiptKey)>,
     /// By agent ID.
     places: Vec<Option<Place>>,
+    /// From each earlier ID of a member that has been moved or renamed to the ID that it has now.
+    pub(super) moved: HashMap<AgentId, AgentId>,
     /// By store ID. The routes that end at one relay are together.
     routes: Vec<Vec<Route>>,
     /// By relay ID.
@@ -82,7 +84,8 @@ impl Topology {
             known.unwrap_or_else(|| LinkKey::between(fleet, &relay.key))
         };
         let relay_keys = registry.relays.iter().enumerate().map(relay_key).collect();
-        Self { members, parts, hosts, places, routes, relay_keys, registry, key: fleet.clone() }
+        let (moved, key) = (moves(&registry), fleet.clone());
+        Self { members, parts, hosts, places, moved, routes, relay_keys, registry, key }
     }
 
     pub(super) fn place(&self, agent: AgentId) -> Option<Place> {
@@ -153,6 +156,17 @@ impl Topology {
         let (_, key) = self.hosts[self.host_index(self.place(agent)?)];
         (self.registry.agents[agent.index()].key == newer.agents[agent.index()].key).then_some(key)
     }
+}
+
+fn moves(registry: &Registry) -> HashMap<AgentId, AgentId> {
+    let mut ended = HashMap::<_, Vec<_>>::new();
+    for (agent, entry) in (0..).map(AgentId).zip(&registry.agents) {
+        if entry.until.is_some() {
+            ended.entry(entry.key).or_default().push(agent);
+        }
+    }
+    let moved = registry.members().filter_map(|(new, entry)| Some((ended.get(&entry.key)?, new)));
+    moved.flat_map(|(earlier, new)| earlier.iter().map(move |&old| (old, new))).collect()
 }
 
 /// Every chain of relays from the top down to `relay`.

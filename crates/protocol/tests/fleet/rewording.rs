@@ -167,18 +167,16 @@ fn a_flood_of_costly_questions_about_silent_hosts_is_not_compared_in_full() {
 }
 
 #[test]
-fn matches_that_are_learned_while_the_saved_ones_are_merged_are_kept() {
+fn matches_that_are_learned_before_the_saved_ones_are_taken_in_are_kept() {
     let saved = hiding(12, 0, 0).querier.earlier_matches().clone();
     let mut world = hiding(0, 0, 2000);
-    let before = world.querier.earlier_matches().clone();
-    let merged = before.merged(&saved);
     assert_exactly(&world.ask("n in [50, 51]"), 2);
-    world.querier.take_merged_matches(&before, merged);
+    world.querier.restore_matches(saved);
     let nothing = Default::default();
     let [kept, _] = world.querier.earlier_matches().changes_since(&nothing);
     assert!(
         ["n == 5000", "n in [50, 51]", "n in [100, 101, -0]"]
             .iter()
-            .all(|it| kept.iter().any(|asked| asked.expression() == *it))
+            .all(|it| kept.iter().any(|asked| asked.question().0 == *it))
     );
 }

@@ -279,25 +279,31 @@ fn a_disk_has_the_date_of_the_last_sweep_that_heard_it_with_leave() {
     let dates = |world: &mut World| {
         world.wait(5);
         world.time("true", 24);
-        (world.agents[0].swept_s().unwrap(), world.querier.heard_with_leave_s(AgentId(0)))
+        (world.agents[0].swept_s().unwrap(), world.querier.take_dates()[0])
     };
     let ((first_s, _), old_disk) = (dates(&mut world), world.agents[0].replay_window());
     let (last_s, heard_s) = dates(&mut world);
-    assert!(last_s == heard_s && first_s + 5 <= last_s);
+    assert!(Some(last_s) == heard_s && first_s + 5 <= last_s);
 
     restart(&mut world, &[0], 7);
     world.agents[0].restore_replay_window(world.now, &old_disk);
-    assert_eq!(dates(&mut world), (first_s, last_s));
+    assert_eq!(dates(&mut world), (first_s, None));
 }
 
 #[test]
-fn a_saved_answer_gives_a_dormant_host_no_date() {
-    let mut world = World::new(24, 3, 3, 6);
-    world.unplug(|n| n == 0);
-    world.querier.set_dormant(Arc::new(vec![AgentId(0)]));
-    assert_eq!(world.ask("true").dormant, 1);
-    let saved = world.evidence.take().unwrap().statement;
-    world.restart_querier(2);
-    world.querier.learn_from(500_000, &saved);
-    assert_eq!([0, 1].map(|n| world.querier.heard_with_leave_s(AgentId(n))), [0, 500]);
+fn a_receipt_dates_its_host_however_late_it_comes_and_nothing_else_does() {
+    for late_ms in [100, 2000, 5000, 10_000] {
+        let mut world = World::new(24, 3, 3, 6);
+        world.warm_up();
+        world.wait(20);
+        world.querier.take_dates();
+        world.unplug(|n| n == 0);
+        world.querier.set_dormant(Arc::new(vec![AgentId(0)]));
+        let late = world.agent_port(1);
+        world.hold_back(move |port| port == late, late_ms);
+        assert_eq!(world.ask("true").dormant, 1);
+        world.wait(20);
+        let swept_s = world.agents[2].swept_s();
+        assert_eq!(world.querier.take_dates()[..3], [None, swept_s, swept_s], "{late_ms}");
+    }
 }

@@ -6,11 +6,13 @@
 //! A question that a full memory pushes out stays on the disk, where the same words find it again.
 //! Other words cannot, so answers then carry a warning.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyproof_ledger::{Change, Ledger, Row, Scan};
-use tallyproof_protocol::{Collected, EarlierMatches};
+use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan};
+use tallyproof_protocol::{Asked, Collected, EarlierMatches, Prompt, Terms};
+use tokio::sync::Mutex;
 
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
@@ -18,8 +20,9 @@ use crate::fleet::registry::Fleet;
 use crate::overlay::Overlay;
 use crate::refusal::Refusal;
 use crate::tables::{self, EARLIER_MATCHES, PUSHED_OUT};
+use crate::write_behind::WriteBehind;
 
-/// What is newer than this is learned again from the saved answers.
+/// The leader also saves with each answer. The others read what it has saved this often.
 const SAVE_EVERY: Duration = Duration::from_secs(10);
 /// The whole memory may be more than one change can hold, and would hold up the saving of answers.
 const ROWS_PER_CHANGE: usize = 256;
@@ -52,80 +55,125 @@ impl Recalled {
 
 /// Hands the protocol what was pushed out of its memory about a question that it is about to ask.
 /// A querier whose disk fails still counts, and its answer is not saved.
-pub async fn recall(ledger: &Ledger, overlay: &Overlay, expression: &str) -> Recalled {
-    let (recalled, row) = look_up(ledger, ledger.agreed_time_ms(), expression);
+pub async fn recall(ledger: &Ledger, overlay: &Overlay, prompt: &Prompt) -> Recalled {
+    let question = (&*prompt.expression, Terms::from(&prompt.options));
+    let (recalled, row) = look_up(ledger, ledger.agreed_time_ms(), question);
     if let Some(asked) = row.and_then(|row| tables::unpack(&row).ok()) {
         overlay.tell(move |querier, _, _| querier.recall_matches(recalled.now_ms, asked)).await;
     }
     recalled
 }
 
-fn look_up(ledger: &Ledger, now_ms: u64, expression: &str) -> (Recalled, Option<Row>) {
+fn look_up(ledger: &Ledger, now_ms: u64, question: (&str, Terms)) -> (Recalled, Option<Row>) {
     let pushed_out_ms = tables::get(ledger, PUSHED_OUT, LATEST).ok().flatten();
     let recalled = Recalled { now_ms, pushed_out_ms };
     let mut days =
         [now_ms, now_ms - DAY_MS].into_iter().filter(|_| recalled.is_recent(pushed_out_ms));
     (
         recalled,
-        days.find_map(|at_ms| ledger.get(PUSHED_OUT, &pushed_out_key(at_ms, expression)).ok()?),
+        days.find_map(|at_ms| ledger.get(PUSHED_OUT, &pushed_out_key(at_ms, question)).ok()?),
     )
 }
 
-/// Hands the saved memory to the protocol, and returns it.
-pub async fn restore(ledger: &Ledger, overlay: &Overlay) -> Result<EarlierMatches, Refusal> {
-    let shared = ledger.clone();
-    let read = move || {
-        let rows = shared.scan(EARLIER_MATCHES, Scan::default())?;
-        rows.iter().map(tables::unpack).collect::<Result<EarlierMatches, _>>()
-    };
-    let saved = run_blocking(read).await?;
-    let (own, copy) = (overlay.read(|it| it.earlier_matches().clone()).await?, saved.clone());
-    let (merged, own) = run_blocking(move || (own.merged(&copy), own)).await;
-    overlay.tell(move |querier, _, _| querier.take_merged_matches(&own, merged)).await;
-    Ok(saved)
+/// Keeps the protocol's memory and the ledger's in step. Each question has a row.
+pub struct SavedMatches {
+    ledger: Ledger,
+    overlay: Arc<Overlay>,
+    read: Mutex<Read>,
+    /// What the ledger holds, for as long as this term lasts and so nobody else writes to it.
+    written: Mutex<Option<(u64, EarlierMatches)>>,
+    pub saves: WriteBehind,
 }
 
-/// Has the leader save the questions whose matches have changed, a row for each.
-pub async fn save(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>) {
-    fleet.settled().await;
-    // What the ledger holds, for as long as nobody else can have written to it.
-    let mut saved = None;
-    loop {
-        let agreed_ms = ledger.agreed_time_ms();
-        overlay.tell(move |querier, _, _| querier.set_agreed_time(agreed_ms)).await;
-        tokio::time::sleep(SAVE_EVERY).await;
-        let term = ledger.status().term;
-        let known = saved.take().filter(|(of, _)| *of == term).map(|(_, it)| it);
-        if ledger.is_leader() {
-            match save_changes(&ledger, &overlay, known).await {
-                Ok(now) => saved = Some((term, now)),
-                Err(refusal) => tracing::debug!(refusal.reason, "cannot save the earlier matches"),
-            }
+/// The rows that the protocol has been handed, as they were at this revision of the table.
+#[derive(Default)]
+struct Read {
+    revision: Option<Revision>,
+    rows: Arc<HashMap<String, (Revision, Arc<Asked>)>>,
+}
+
+impl SavedMatches {
+    pub fn new(ledger: Ledger, overlay: Arc<Overlay>) -> Self {
+        let (read, written, saves) = Default::default();
+        Self { ledger, overlay, read, written, saves }
+    }
+
+    /// Hands the protocol all that has changed in this querier's copy of the ledger.
+    pub async fn catch_up(&self) -> Result<(), Refusal> {
+        let mut read = self.read.lock().await;
+        let revision = Some(*self.ledger.watch(EARLIER_MATCHES).borrow());
+        if read.revision == revision {
+            return Ok(());
         }
+        let (ledger, old) = (self.ledger.clone(), read.rows.clone());
+        let compare = move || {
+            let (mut rows, mut changed) = (HashMap::new(), Vec::new());
+            for row in ledger.scan(EARLIER_MATCHES, Scan::default())? {
+                let asked = match old.get(&row.key) {
+                    Some((revision, asked)) if *revision == row.revision => asked.clone(),
+                    _ => {
+                        let asked = Arc::new(tables::unpack::<Asked>(&row)?);
+                        changed.push(asked.clone());
+                        asked
+                    }
+                };
+                rows.insert(row.key, (row.revision, asked));
+            }
+            changed.sort_by_key(|it| it.unix_ms());
+            let deleted = old.iter().filter(|(key, _)| !rows.contains_key(*key));
+            Ok::<_, Refusal>((Vec::from_iter(deleted.map(|(_, it)| it.1.clone())), changed, rows))
+        };
+        let (deleted, changed, rows) = run_blocking(compare).await?;
+        for some in deleted.chunks(ROWS_PER_CHANGE) {
+            let some = some.to_vec();
+            self.overlay
+                .tell(move |querier, _, _| some.iter().for_each(|it| querier.forget_matches(it)))
+                .await;
+        }
+        for some in changed.chunks(ROWS_PER_CHANGE) {
+            let some = some.into();
+            self.overlay.tell(|querier, _, _| querier.restore_matches(some)).await;
+        }
+        *read = Read { revision, rows: rows.into() };
+        Ok(())
     }
-}
 
-async fn save_changes(
-    ledger: &Ledger,
-    overlay: &Overlay,
-    known: Option<EarlierMatches>,
-) -> Result<EarlierMatches, Refusal> {
-    let old = match known {
-        Some(old) => old,
-        None => restore(ledger, overlay).await?,
-    };
-    let new = overlay.read(|it| it.earlier_matches().clone()).await?;
-    let now = new.clone();
-    let (now_ms, shared) = (ledger.agreed_time_ms(), ledger.clone());
-    let plan = move || {
-        let pushed_out_ms = tables::get(&shared, PUSHED_OUT, LATEST)?;
-        let changes = changes(&old, &new, Recalled { now_ms, pushed_out_ms });
-        Ok::<_, Refusal>(changes.into_iter().chain(trim(&shared, now_ms)?))
-    };
-    for change in run_blocking(plan).await? {
-        ledger.change(change, ledger_deadline()).await?;
+    /// Has the leader save the questions whose matches have changed, and the others read them.
+    pub async fn follow(self: Arc<Self>, fleet: Arc<Fleet>) {
+        fleet.settled().await;
+        self.saves.run("the earlier matches", SAVE_EVERY, || self.save_or_read()).await
     }
-    Ok(now)
+
+    async fn save_or_read(&self) -> Result<(), Refusal> {
+        let Self { ledger, overlay, .. } = self;
+        let (now_ms, term) = (ledger.agreed_time_ms(), ledger.status().term);
+        overlay.tell(move |querier, _, _| querier.set_agreed_time(now_ms)).await;
+        if !ledger.is_leader() {
+            return self.catch_up().await;
+        }
+        let mut written = self.written.lock().await;
+        let old = match written.take() {
+            Some((of, old)) if of == term => old,
+            _ => {
+                ledger.sync(ledger_deadline()).await?;
+                self.catch_up().await?;
+                let rows = self.read.lock().await.rows.clone();
+                Vec::from_iter(rows.values().map(|it| it.1.clone()))[..].into()
+            }
+        };
+        let new = overlay.read(|it| it.earlier_matches().clone()).await?;
+        let (now, shared) = (new.clone(), ledger.clone());
+        let plan = move || {
+            let pushed_out_ms = tables::get(&shared, PUSHED_OUT, LATEST)?;
+            let changes = changes(&old, &new, Recalled { now_ms, pushed_out_ms });
+            Ok::<_, Refusal>(changes.into_iter().chain(trim(&shared, now_ms)?))
+        };
+        for change in run_blocking(plan).await? {
+            ledger.change(change, ledger_deadline()).await?;
+        }
+        *written = Some((term, now));
+        Ok(())
+    }
 }
 
 /// While the memory is full, every question that leaves it early is kept, even one that was cured.
@@ -139,13 +187,13 @@ fn changes(old: &EarlierMatches, new: &EarlierMatches, saved: Recalled) -> Vec<C
     }
     for rows in changed.chunks(ROWS_PER_CHANGE) {
         changes.push(rows.iter().fold(Change::new(), |change, asked| {
-            change.put(EARLIER_MATCHES, &row_key(asked.expression()), tables::pack(asked))
+            change.put(EARLIER_MATCHES, &row_key(asked.question()), tables::pack(asked))
         }));
     }
     for rows in gone.chunks(ROWS_PER_CHANGE) {
         changes.push(rows.iter().fold(Change::new(), |change, asked| {
-            let change = change.delete(EARLIER_MATCHES, &row_key(asked.expression()));
-            let key = pushed_out_key(saved.now_ms, asked.expression());
+            let change = change.delete(EARLIER_MATCHES, &row_key(asked.question()));
+            let key = pushed_out_key(saved.now_ms, asked.question());
             match saved.is_recent(latest_ms) && asked.is_current(saved.now_ms) {
                 true => change.put(PUSHED_OUT, &key, tables::pack(asked)),
                 false => change,
@@ -164,12 +212,16 @@ fn trim(ledger: &Ledger, now_ms: u64) -> Result<Option<Change>, Refusal> {
     Ok((!rows.is_empty()).then_some(change))
 }
 
-fn row_key(expression: &str) -> String {
-    blake3::hash(expression.as_bytes()).to_hex().to_string()
+fn row_key((expression, terms): (&str, Terms)) -> String {
+    let words = blake3::hash(expression.as_bytes());
+    match terms {
+        Terms(0) => words.to_string(),
+        Terms(terms) => format!("{words}/{terms:016x}"),
+    }
 }
 
-fn pushed_out_key(at_ms: u64, expression: &str) -> String {
-    day_prefix(at_ms) + &row_key(expression)
+fn pushed_out_key(at_ms: u64, question: (&str, Terms)) -> String {
+    day_prefix(at_ms) + &row_key(question)
 }
 
 fn day_prefix(at_ms: u64) -> String {
@@ -183,6 +235,7 @@ mod tests {
     /// The ledger refuses a larger change.
     const MAX_CHANGE_BYTES: usize = 48 << 20;
 
+    const INFECTED: (&str, Terms) = ("infected", Terms(0));
     const NOTHING: Recalled = Recalled { now_ms: 0, pushed_out_ms: None };
 
     /// Rarer questions about the same hosts fill first the hosts' own room, and then the shared.
@@ -200,12 +253,13 @@ mod tests {
         };
         let outbreak = || asked("infected".into(), NOON_MS + 20_000, 0..12);
         let before: EarlierMatches = [outbreak()].into_iter().collect();
-        let after = before.merged(&(0..150_000).map(rare).collect());
+        let mut after = before.clone();
+        after.take_in(&(0..150_000).map(rare).collect());
         let now_ms = NOON_MS + 150_000;
 
         let directory = tempfile::tempdir().unwrap();
         let first =
-            Change::new().put(EARLIER_MATCHES, &row_key("infected"), tables::pack(&outbreak()));
+            Change::new().put(EARLIER_MATCHES, &row_key(INFECTED), tables::pack(&outbreak()));
         let ledger = tables::tests::lone_ledger(directory.path(), first).await;
         let all = changes(&before, &after, Recalled { now_ms, pushed_out_ms: None });
         // Those in between save the questions that are still in memory.
@@ -213,12 +267,12 @@ mod tests {
             ledger.change(change.clone(), ledger_deadline()).await.unwrap();
         }
         let found = |hours: u64| {
-            let (recalled, row) = look_up(&ledger, now_ms + hours * DAY_MS / 24, "infected");
+            let (recalled, row) = look_up(&ledger, now_ms + hours * DAY_MS / 24, INFECTED);
             (recalled.is_recent(recalled.pushed_out_ms), row.map(|it| it.value.to_vec()))
         };
         let kept = (true, Some(tables::pack(&outbreak())));
         assert_eq!([0, 23, 25].map(found), [kept.clone(), kept, (false, None)]);
-        assert!(ledger.get(EARLIER_MATCHES, &row_key("infected")).unwrap().is_none());
+        assert!(ledger.get(EARLIER_MATCHES, &row_key(INFECTED)).unwrap().is_none());
         assert_eq!(
             [1, 2].map(|days| trim(&ledger, now_ms + days * DAY_MS).unwrap().is_some()),
             [false, true]

@@ -7,6 +7,7 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use futures_util::{FutureExt, future::join};
 use tallyproof_api::notice::{START_ANYWAY_AFTER, longest_retry};
 use tallyproof_ledger::{Change, Ledger};
 use tallyproof_presence::State;
@@ -15,10 +16,11 @@ use tallyproof_registry::AgentId;
 use tallyproof_sketch::{Answer, CANNOT_RULE_OUT, OUT_OF_TOUCH, Status};
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
+use super::earlier_matches::SavedMatches;
 use crate::deadlines::ledger_deadline;
 use crate::fleet::clones::Clones;
 use crate::fleet::leases::Leases;
-use crate::fleet::outsiders::Outsiders;
+use crate::fleet::outsiders::{self, Outsiders};
 use crate::fleet::presence::Presence;
 use crate::fleet::registry::Fleet;
 use crate::fleet::restore::mark::Mark;
@@ -38,6 +40,9 @@ const ONCE_DEPOSED: Duration = Duration::from_millis(300);
 /// After an outage, the others get this long to tell the leader who asked them for leave to start.
 const NEWCOMERS_PASSED_ON: Duration = Duration::from_millis(500);
 
+/// A slower write goes on beside the saving of the answer, which needs the time.
+const PASSED_ON_WITHIN: Duration = Duration::from_millis(250);
+
 /// After a restore, by when every run that a sweep hears has asked for leave again.
 const LEAVE_REGAINED_WITHIN: Duration = Duration::from_secs(300);
 
@@ -50,6 +55,7 @@ pub struct Standing {
     pub presence: Arc<Presence>,
     pub clones: Arc<Clones>,
     pub outsiders: Arc<Outsiders>,
+    pub matches: Arc<SavedMatches>,
     pub reign: Mutex<Reign>,
 }
 
@@ -73,6 +79,8 @@ pub struct Known {
     /// The hosts that are switched off, and those that are away, if the sweep may have had others.
     absent: Option<[Arc<Vec<AgentId>>; 2]>,
     is_settling: bool,
+    /// `None` if it is out of touch.
+    pub outsiders: Option<outsiders::Known>,
 }
 
 impl Known {
@@ -162,6 +170,7 @@ impl Standing {
                 let off = self.leases.switched_off_since(since);
                 (known.absent, known.is_settling) = (Some([off.into(), self.away()]), true);
             }
+            known.outsiders = Some(self.outsiders.refresh().await?);
             Ok::<_, Refusal>(known)
         };
         let (own, mut leaders) = (self.ledger.id(), self.ledger.watch_leader());
@@ -182,6 +191,13 @@ impl Standing {
         Known { is_out_of_touch: true, absent: Some(<_>::default()), ..Known::default() }
     }
 
+    /// Begins to save what this querier's sweeps have shown of each host. The future resolves once
+    /// the next leader would know that, or the ledger has proved slow.
+    pub fn pass_on(&self, by: Instant) -> impl Future<Output = ()> + use<> {
+        let saved = join(self.clones.dates.saves.flush(), self.matches.saves.flush());
+        timeout_at(by.min(Instant::now() + PASSED_ON_WITHIN).into(), saved).map(drop)
+    }
+
     /// Gives the protocol all that the ledger has. The last leader may have
     /// used any version of the registry, so none waits out its grace.
     async fn catch_up(&self, by: Instant) -> Result<Known, Refusal> {
@@ -193,6 +209,7 @@ impl Standing {
         self.allow_for_lost_leave().await?;
         self.presence.refresh().await?;
         self.clones.take_over().await?;
+        self.matches.catch_up().await?;
         let leads = self.ledger.is_leader() && self.ledger.status().term == term;
         self.note_working();
         let until_ms: Option<u64> = tables::get(&self.ledger, SETTLING, ROW)?;

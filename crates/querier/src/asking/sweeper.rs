@@ -91,7 +91,6 @@ enum Call {
     IsListening(QueryId),
     Progress(WatchId),
     DirectPath(AgentId),
-    HeardWithLeave(AgentId),
     KnownPaths,
 }
 
@@ -468,20 +467,6 @@ impl Sweeper {
         listened.ok_or_else(leader_out_of_reach)
     }
 
-    /// Asks the leader when the last sweep began that heard a run of this host with leave.
-    pub async fn heard_with_leave_s(&self, agent: AgentId) -> Result<u32, Refusal> {
-        let own = self.overlay.read(move |it| it.heard_with_leave_s(agent)).await?;
-        if self.ledger.is_leader() {
-            return Ok(own);
-        }
-        let leaders =
-            self.forward::<(u32, bool)>(&Call::HeardWithLeave(agent), ledger_deadline()).await;
-        // A leader that has restarted since the host switched off may know nothing of it.
-        // But saved answers take any match for the earlier run's, even one from the new run.
-        let (leaders, has_answered) = leaders.ok_or_else(leader_out_of_reach)?;
-        Ok(if leaders == 0 && !has_answered { own } else { leaders })
-    }
-
     async fn listen_here(&self, newcomer: Newcomer) -> Result<Listened, Refusal> {
         let led = self.standing.prepare(ledger_deadline()).await;
         led.ok_or_else(|| Refusal::unavailable("the leader is changing: try again"))?;
@@ -563,23 +548,29 @@ impl Sweeper {
                 .tell(move |querier, _, _| querier.learn_matches(unix_ms(), &statement))
                 .await;
         }
-        let recalled = recall(&self.ledger, &self.overlay, &prompt.expression).await;
+        let recalled = recall(&self.ledger, &self.overlay, &prompt).await;
         let outsiders = self.standing.outsiders.known().await?;
-        let (mut collected, late, known, asked) = loop {
+        let (mut collected, late, mut known, asked) = loop {
             let led = self.standing.prepare(Instant::now() + within / 4).await;
             let (asker, asked) =
                 (Asker { held, name: asker.clone(), goes_first, watched }, Instant::now());
-            let ((collected, late), known) = tokio::try_join!(
+            let ((mut collected, late), known) = tokio::try_join!(
                 self.overlay.ask_and_listen(prompt.clone(), asker, until),
                 async { Ok(self.standing.confirm(led, until).await) },
             )?;
+            if led.is_none() {
+                // It may have caught up only after the sweep.
+                let earlier = self.overlay.read(|it| it.earlier_matches().clone()).await?;
+                collected.set_earlier_matches(earlier);
+            }
             if !known.outdates(&collected) || until < Instant::now() + TIME_TO_ASK_AGAIN {
                 break (collected, late, known, asked);
             }
         };
+        let passed_on = self.standing.pass_on(until);
         let (doubts, was_interrupted) = (self.clones.doubts(asked), collected.was_interrupted);
-        let registry = self.fleet.registry();
-        let outsiders = self.standing.outsiders.with_news(outsiders);
+        let fleet = self.fleet.clone();
+        let outsiders = known.outsiders.take().unwrap_or(outsiders);
         let outdated = self.standing.presence.outdated.clone();
         let conclude = move || {
             let doubted = doubts.hosts().collect();
@@ -588,14 +579,14 @@ impl Sweeper {
                 doubts.apply(&mut collected),
                 collected.warn_of_returns(),
                 collected.warn_of_impostors(),
-                outsiders.apply(&mut collected, &prompt.expression),
+                outsiders.apply(&mut collected, &prompt, &fleet),
                 recalled.warning(&collected),
             ];
             let (mut answer, evidence) = collected.conclude();
             answer.warnings.extend(warnings.into_iter().flatten());
             outdated.explain(&mut answer, &evidence.statement.hosts);
             if !answer.has_empty_scope() {
-                answer.warnings.extend(spelling::warnings(&registry, &prompt.expression));
+                answer.warnings.extend(spelling::warnings(&fleet.registry(), &prompt.expression));
             }
             let followed = Followed::new(&evidence.statement, asked, doubted);
             let evidence = serde_json::to_vec(&evidence).expect("evidence always encodes").into();
@@ -603,6 +594,7 @@ impl Sweeper {
         };
         let (counted, followed) = run_blocking(conclude).await;
         self.late.follow(followed, late);
+        passed_on.await;
         Ok(Swept { counted, was_interrupted })
     }
 
@@ -641,14 +633,6 @@ impl Sweeper {
             Call::IsListening(answer) => encode(Some(self.late.is_listening(answer))),
             Call::Progress(question) => encode(self.overlay.progress(question).await),
             Call::DirectPath(agent) => encode(self.direct_path_here(agent).await),
-            Call::HeardWithLeave(agent) => encode(
-                self.overlay
-                    .read(move |it| {
-                        (it.heard_with_leave_s(agent), it.has_heard_without_leave(agent))
-                    })
-                    .await
-                    .ok(),
-            ),
             Call::KnownPaths => encode(self.overlay.read(|it| it.known_paths()).await.ok()),
             Call::VersionInForce => encode(self.fleet.in_force()),
         }

@@ -1,15 +1,15 @@
-//! The machines that were once in the fleet, that no admin revoked, and that the registry lacks.
-//! No sweep asks them, so every answer allows that they match.
+//! The machines that have enrolled or called, that no admin revoked, and that a sweep's registry lacks or
+//! has under other labels. Every answer allows that they match.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use tallyproof_ledger::{Change, Ledger};
-use tallyproof_protocol::Collected;
-use tallyproof_question::{Prospect, Question};
-use tallyproof_registry::{AgentId, Edit, Registry};
+use tallyproof_ledger::{Change, Ledger, Revision};
+use tallyproof_protocol::{Collected, Prompt};
+use tallyproof_question::{Host, Prospect, Question};
+use tallyproof_registry::{AgentEntry, AgentId, Edit, PublicKey, Registry};
 use tokio::sync::watch;
 
 use super::edits::{Grant, Pending, Queued, pending_key};
@@ -21,11 +21,11 @@ use super::turned_away::{self, Applicant};
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::refusal::Refusal;
-use crate::tables::{self, PENDING, once};
+use crate::tables::{self, BARS, PENDING, TURNED_AWAY, once};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const NAMED_IN_A_WARNING: usize = 5;
-/// For ruling expired hosts out by their labels, in one answer. The rest are taken to be in scope.
+/// For ruling hosts out by their labels, in one answer. The rest are taken to be in scope.
 const SCOPE_STEPS: usize = 5_000_000;
 const MAX_READMITTED_AT_ONCE: usize = 10_000;
 
@@ -45,6 +45,15 @@ pub struct Known {
     /// Those that have called, which some of `expired` may be.
     pub turned_away: Arc<Vec<Applicant>>,
     /// Whether a restore may have forgotten any number of others.
+    may_lack_more: bool,
+    /// What it was read from.
+    sources: Sources,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Sources {
+    revisions: [Revision; 2],
+    registry_version: u32,
     is_restore_unfinished: bool,
 }
 
@@ -62,50 +71,47 @@ impl Outsiders {
         outsiders
     }
 
-    /// Take it before a sweep begins. A host that gets in meanwhile is then allowed for twice, and
-    /// not left out.
-    pub async fn known(self: &Arc<Self>) -> Result<Known, Refusal> {
-        // A querier is ready the moment that a restore is finished, and so must its answers be.
-        if self.known.borrow().as_ref().is_some_and(|it| it.is_restore_unfinished) {
-            self.refresh().await.ok();
-        }
+    /// As they were last read, which may be long ago if the disk has failed.
+    pub async fn known(&self) -> Result<Known, Refusal> {
         let mut known = self.known.subscribe();
         let known = tokio::time::timeout(LOOK_EVERY, known.wait_for(Option::is_some)).await;
-        let known = known.ok().and_then(|it| it.ok()?.clone());
-        Ok(self.with_news(known.ok_or_else(|| Refusal::not_ready(None))?))
+        known.ok().and_then(|it| it.ok()?.clone()).ok_or_else(|| Refusal::not_ready(None))
     }
 
-    /// Call it once the sweep has shown that this querier has caught up.
-    pub fn with_news(&self, mut known: Known) -> Known {
-        known.is_restore_unfinished |= matches!(Mark::read(&self.ledger), Ok(Some(_)));
-        known
-    }
-
+    /// As this querier's copy of the ledger has them now.
     pub async fn refresh(self: &Arc<Self>) -> Result<Known, Refusal> {
-        let shared = self.clone();
+        let revisions = [TURNED_AWAY, BARS].map(|it| *self.ledger.watch(it).borrow());
+        let (registry_version, shared) = (self.fleet.current().await.version, self.clone());
         let read = move || {
-            let Self { ledger, fleet, expired, .. } = &*shared;
+            let Self { ledger, fleet, expired, known } = &*shared;
             let is_restore_unfinished = Mark::read(ledger)?.is_some();
+            let sources = Sources { revisions, registry_version, is_restore_unfinished };
+            if let Some(known) = known.borrow().clone().filter(|it| it.sources == sources) {
+                return Ok((known, None));
+            }
             let progress = expired.refresh(ledger, fleet)?;
             let turned_away = turned_away::missing(ledger, fleet, expired)?.into();
+            let may_lack_more = is_restore_unfinished || turned_away::has_overflowed(ledger)?;
             let (expired, registry) = (expired.agents(), fleet.registry());
             Ok::<_, Refusal>((
-                Known { registry, expired, turned_away, is_restore_unfinished },
+                Known { registry, expired, turned_away, may_lack_more, sources },
                 progress,
             ))
         };
-        let (known, progress) = run_blocking(read).await?;
+        let (mut known, progress) = run_blocking(read).await?;
         if let Some(change) = progress {
             let ledger = self.ledger.clone();
             tokio::spawn(async move { ledger.change(change, ledger_deadline()).await });
         }
-        // One that has just been let in stays an outsider until sweeps ask it.
-        let size = |it: &Known| it.expired.len() + it.turned_away.len();
-        let has_no_fewer = self.known.borrow().as_ref().is_none_or(|old| size(old) <= size(&known));
-        if has_no_fewer || self.fleet.in_force() >= Some(known.registry.version) {
-            self.known.send_replace(Some(known.clone()));
-        }
+        // The registry comes last, so that a host which is being let in is in one or the other.
+        known.registry = self.fleet.current().await;
+        self.known.send_replace(Some(known.clone()));
         Ok(known)
+    }
+
+    /// Takes an admin's word that the machines which found no room in the list have been dealt with.
+    pub async fn confirm_all_listed(self: &Arc<Self>, by: &str) -> Result<(), Refusal> {
+        turned_away::end_overflow(&self.ledger, by, self.refresh().await?.turned_away.len()).await
     }
 
     /// Has the next version enrol these hosts with the keys that they have, or with no names, the
@@ -187,27 +193,60 @@ impl Known {
     }
 
     /// Has the answer allow for them, and returns any warning.
-    pub fn apply(&self, collected: &mut Collected, expression: &str) -> Option<String> {
-        collected.allow_for(self.could_match(expression));
-        if self.is_restore_unfinished {
+    pub fn apply(
+        &self,
+        collected: &mut Collected,
+        prompt: &Prompt,
+        fleet: &Fleet,
+    ) -> Option<String> {
+        collected.allow_for(self.could_match(collected, prompt, fleet).len() as u32);
+        if self.may_lack_more {
             collected.allow_for_any_number();
         }
         self.warning()
     }
 
-    /// How many could match. Only the registry's word on a host's labels can rule it out.
-    fn could_match(&self, expression: &str) -> u32 {
-        let question =
-            (!self.expired.is_empty()).then(|| Question::compile(expression).ok()).flatten();
-        let mut steps = SCOPE_STEPS;
-        let is_in_scope = |id: &&AgentId| {
-            let host = &self.registry.agents[id.index()];
-            let labels =
-                [&*host.host, &self.registry.stores[host.store.index()].name, &host.region];
-            question.as_ref().is_none_or(|it| it.prospect(labels, &mut steps) != Prospect::RuledOut)
+    /// The keys that could match, and for which the sweep does not speak. Only the registry's word on a
+    /// host's labels can rule it out.
+    fn could_match(&self, swept: &Collected, prompt: &Prompt, fleet: &Fleet) -> HashSet<PublicKey> {
+        let forgotten = self.turned_away.iter().filter(|it| it.is_forgotten).map(|it| it.key);
+        let (registry, version) = (&*self.registry, swept.registry_version());
+        let entry = |id: AgentId| &registry.agents[id.index()];
+        let newest_first = (0..registry.agents.len() as u32).rev().map(AgentId);
+        let later = newest_first.take_while(|&it| entry(it).since > version);
+        let mut entries = Vec::from_iter(later.filter(|&it| entry(it).until.is_none()));
+        entries.extend(self.expired.iter());
+        if entries.is_empty() {
+            return forgotten.collect();
+        }
+        let [question, group_by] = [Some(&prompt.expression), prompt.options.group_by.as_ref()]
+            .map(|text| Question::compile(text?).ok());
+        let labels = |id| {
+            let AgentEntry { host, store, region, .. } = entry(id);
+            [host.as_str(), &registry.stores[store.index()].name, region]
         };
-        let forgotten = self.turned_away.iter().filter(|it| it.is_forgotten).count();
-        (self.expired.iter().filter(is_in_scope).count() + forgotten) as u32
+        // A host that has moved since was asked under its old labels.
+        let was_asked = |new: AgentId| {
+            let mut own = fleet.agents_with_key(registry, &entry(new).key).into_iter();
+            own.find(|&it| entry(it).counts_in(version)).is_some_and(|old| {
+                let differs = |question: &Option<Question>| {
+                    let mut changed =
+                        (0..Host::LABELS.len()).filter(|&at| labels(old)[at] != labels(new)[at]);
+                    changed.any(|at| {
+                        question.as_ref().is_some_and(|it| it.reads_label(Host::LABELS[at]))
+                    })
+                };
+                !differs(&group_by) && (!differs(&question) || swept.allows_for(old))
+            })
+        };
+        let mut steps = SCOPE_STEPS;
+        entries.retain(|&id| {
+            question
+                .as_ref()
+                .is_none_or(|it| it.prospect(labels(id), &mut steps) != Prospect::RuledOut)
+                && !was_asked(id)
+        });
+        forgotten.chain(entries.into_iter().map(|id| entry(id).key)).collect()
     }
 
     fn warning(&self) -> Option<String> {

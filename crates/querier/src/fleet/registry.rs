@@ -203,10 +203,15 @@ impl Fleet {
 
     /// The last agent to have enrolled with `key`. If that entry has ended, the key was revoked.
     pub fn latest_with_key(&self, registry: &Registry, key: &PublicKey) -> Option<AgentId> {
+        self.agents_with_key(registry, key).pop()
+    }
+
+    /// Every agent that has enrolled with `key`, oldest first. Each move or renaming makes another.
+    pub fn agents_with_key(&self, registry: &Registry, key: &PublicKey) -> Vec<AgentId> {
         let (start, end) = (key_start(key), AgentId(registry.agents.len() as u32));
         let index = self.index(registry);
-        let mut alike = index.keys.range((start, AgentId(0))..(start, end)).map(|&(_, id)| id);
-        alike.rfind(|id| registry.agents[id.index()].key == *key)
+        let alike = index.keys.range((start, AgentId(0))..(start, end)).map(|&(_, id)| id);
+        alike.filter(|id| registry.agents[id.index()].key == *key).collect()
     }
 
     /// The enrolled agent that stands for this one's host: itself, or what it has become by being

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tallyproof_ledger::{Change, Ledger};
+use tallyproof_ledger::{Change, Ledger, Scan};
 use tallyproof_registry::{AgentId, PublicKey, Registry};
 
 use super::bars::Barred;
@@ -16,10 +16,12 @@ use super::registry::Fleet;
 use crate::blocking::run_queued;
 use crate::deadlines::ledger_deadline;
 use crate::refusal::Refusal;
-use crate::tables::{self, TURNED_AWAY};
+use crate::tables::{self, TURNED_AWAY, TURNED_AWAY_UNLISTED};
 
-/// A thief can make any number. The next are listed as these are dealt with.
+/// A thief can make any number. The next are listed as these are dealt with, and until an admin says
+/// that all have been, no answer rules anything out.
 const MAX_ROWS: usize = 1000;
+const OVERFLOW: &str = "overflow";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Applicant {
@@ -80,20 +82,52 @@ pub async fn record(
         else {
             return Ok(None);
         };
+        let rows = ledger.scan(TURNED_AWAY, Scan::default())?;
+        if rows.len() < MAX_ROWS {
+            return Ok(Some(applicant.note(Change::new())));
+        }
         let (mut change, mut others) = (Change::new(), 0);
-        for other in tables::all::<Applicant>(ledger, TURNED_AWAY)? {
-            let row_key = other.key.0.to_string();
-            match other.if_missing(ledger, &fleet, &expired)? {
+        for row in rows {
+            match tables::decode::<Applicant>(&row)?.if_missing(ledger, &fleet, &expired)? {
                 Some(other) => others += usize::from(other.key != key),
-                None => change = change.delete(TURNED_AWAY, &row_key),
+                None => change = change.delete(TURNED_AWAY, &row.key),
             }
         }
-        Ok::<_, Refusal>((others < MAX_ROWS).then(|| applicant.note(change)))
+        if others < MAX_ROWS {
+            return Ok(Some(applicant.note(change)));
+        }
+        // An expired host is allowed for whether or not it calls.
+        let is_news = applicant.is_forgotten && !has_overflowed(ledger)?;
+        Ok::<_, Refusal>(
+            is_news.then(|| {
+                change.put(TURNED_AWAY_UNLISTED, OVERFLOW, tables::encode(&tables::now()))
+            }),
+        )
     };
     if let Some(change) = run_queued(plan).await? {
         ledger.change(change, ledger_deadline()).await?;
     }
     Ok(())
+}
+
+/// Whether a machine that the registry has never had has called, and found no room.
+pub fn has_overflowed(ledger: &Ledger) -> Result<bool, Refusal> {
+    Ok(ledger.get(TURNED_AWAY_UNLISTED, OVERFLOW)?.is_some())
+}
+
+/// `listed` is how many are still missing.
+pub async fn end_overflow(ledger: &Ledger, by: &str, listed: usize) -> Result<(), Refusal> {
+    if !has_overflowed(ledger)? {
+        return Ok(());
+    }
+    if listed >= MAX_ROWS {
+        return Err(Refusal::conflict(format!(
+            "more machines have been turned away than the {MAX_ROWS} that can be listed: readmit or \
+             revoke those in `tallyproof restore status`, let the others call, and confirm again"
+        )));
+    }
+    let change = tables::audited(by, "restore.all-listed", "on the admin's word");
+    tables::commit(ledger, change.delete(TURNED_AWAY_UNLISTED, OVERFLOW), "try again").await
 }
 
 pub fn missing(

@@ -40,6 +40,8 @@ tables! {
     WARRANTS = "warrants", Kept, WithItsChange;
     /// By the host's key. See [`crate::fleet::turned_away`].
     TURNED_AWAY = "turned-away", Kept, Dropped;
+    /// One row, once one of those has found no room.
+    TURNED_AWAY_UNLISTED = "turned-away-unlisted", Kept, ByItself;
     /// The hosts that an admin has expired, by their key. See [`crate::fleet::presence::dormant`].
     DORMANT = "dormant", Kept, Dropped;
     /// One row, with what the audit log says of earlier expiries. See [`crate::fleet::expired`].
@@ -103,6 +105,10 @@ tables! {
     NOTICES = "notices", Relearned, Dropped;
     /// One row, with the time until which notices from before the last outage are set aside.
     SETTLING = "settling", Relearned, Dropped;
+    /// When sweeps heard each host, packed, in the order of writing. See [`crate::fleet::clones`].
+    ANSWER_DATES = "answer-dates", Lost, Dropped;
+    /// One row, with the restore since which those have been kept.
+    ANSWER_DATES_SINCE = "answer-dates-since", Remade, Dropped;
     /// Clones' reports of themselves, by their key and run. See [`crate::fleet::clones`].
     CLONES = "clones", Kept, Dropped;
     /// One packed row, with the agents that are silent until it is known whether they are clones.

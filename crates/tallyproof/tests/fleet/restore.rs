@@ -424,7 +424,7 @@ fn a_voucher_does_no_more_than_its_token_could_and_takes_no_hosts_name() {
     assert_eq!(rig.get("/v1/keys")["turned_away"], json!([]));
 }
 
-fn enrol_with(rig: &Rig, host: &str, token: &str) {
+pub fn enrol_with(rig: &Rig, host: &str, token: &str) {
     let mut enrol =
         rig.command(&["enrol", "agent", "--host", host, "--store", "s0", "--dir", host]);
     assert!(enrol.env("TALLYPROOF_TOKEN", token).output().unwrap().status.success());

@@ -3,6 +3,7 @@
 //! have fallen silent together.
 
 use std::{
+    borrow::Cow,
     cell::{Cell, LazyCell, OnceCell},
     collections::{BTreeMap, BTreeSet, HashSet, VecDeque},
     sync::Arc,
@@ -13,11 +14,14 @@ use tallyproof_question::Question;
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{HostCounts, Sketch, Statement, Tolerance, Verdict, chance_of_at_least};
 
-use super::older_matches::OlderMatches;
-use crate::querier::sweep::{OpenQuery, Presence, Presences, Receipts};
+use super::{Terms, older_matches::OlderMatches};
+use crate::querier::{
+    Topology,
+    sweep::{OpenQuery, Presence, Presences, Receipts},
+};
 
 /// This many questions are remembered in full.
-pub(super) const RECENT_QUESTIONS: usize = 1024;
+const RECENT_QUESTIONS: usize = 1024;
 
 /// The most matches remembered for one question. Hiding more hosts than this is noticed anyway.
 const MAX_MATCHES: usize = 8192;
@@ -72,6 +76,8 @@ pub struct Asked {
     excused: Vec<AgentId>,
     /// How many matches were cured as those were excused.
     cured: u32,
+    #[serde(deserialize_with = "Terms::if_any")]
+    terms: Terms,
 }
 
 /// The hosts that one query revealed to the relays, by requesting their witnesses.
@@ -99,6 +105,7 @@ enum Finding {
 #[derive(Clone, Copy)]
 pub struct Present<'a> {
     pub expression: &'a str,
+    pub terms: Terms,
     /// Its position in its sweep.
     pub index: usize,
     pub matched: u32,
@@ -149,11 +156,13 @@ impl EarlierMatches {
         };
         let earliest = self.agreed_ms.unwrap_or(0).saturating_sub(CLOCK_SLACK_MS);
         let unix_ms = query.request.unix_ms.max(earliest);
-        self.remember(&query.request.prompt.expression, unix_ms, exposure, finding);
+        let prompt = &query.request.prompt;
+        let question = (&*prompt.expression, Terms::from(&prompt.options));
+        self.remember((question, unix_ms), exposure, &receipts.topology, finding);
     }
 
     /// Adds what another querier's answer revealed.
-    pub fn remember_saved(&mut self, unix_ms: u64, saved: &Statement) {
+    pub fn remember_saved(&mut self, unix_ms: u64, saved: &Statement, topology: &Topology) {
         let (hosts, withheld) = (&saved.hosts, saved.withheld.clone());
         let shown = saved.witnesses.iter().map(|it| it.agent).chain(saved.not_awaited.iter());
         let (mut matches, decoys): (Vec<_>, Vec<_>) =
@@ -164,23 +173,33 @@ impl EarlierMatches {
         let exposure =
             Exposure { matches, withheld, decoys, matched: saved.coverage.matched, silence };
 
-        let is_latest = self.find(&saved.expression).is_none_or(|it| it.unix_ms <= unix_ms);
+        let question = (&*saved.expression, Terms::from(saved));
+        let is_latest = self.nearest(question).is_none_or(|it| it.unix_ms <= unix_ms);
+        let was_member = |agent: AgentId| {
+            let entry = topology.registry.agents.get(agent.index());
+            entry.is_some_and(|it| it.counts_in(saved.registry_version))
+        };
         let finding = |agent| match hosts.verdict(agent) {
-            _ if !is_latest => Finding::Unknown,
+            _ if !is_latest || !was_member(agent) => Finding::Unknown,
             Some(Verdict::NoMatch) => Finding::NoMatch,
             Some(_) => Finding::MayMatch,
             None if hosts.unheard.contains(agent) => Finding::Unheard,
             None if hosts.away.contains(agent) => Finding::Away,
             None => Finding::Unknown,
         };
-        self.remember(&saved.expression, unix_ms, exposure, finding);
+        self.remember((question, unix_ms), exposure, topology, finding);
     }
 
     /// Adds hosts whose match came after the answer to a question that was asked at `unix_ms`. They
     /// stay until a query hears them say no. A late no takes nobody out, since a relay can hold one
     /// back until after a newer match.
-    pub(super) fn remember_late(&mut self, expression: &str, unix_ms: u64, mut late: Vec<AgentId>) {
-        let old = self.find(expression).cloned().unwrap_or_default();
+    pub(super) fn remember_late(
+        &mut self,
+        (question, unix_ms): ((&str, Terms), u64),
+        mut late: Vec<AgentId>,
+        topology: &Topology,
+    ) {
+        let old = self.find(question).cloned().unwrap_or_default();
         let known = HashSet::<_>::from_iter(&old.matches);
         let matched = old.matched.max(late.len() as u32);
         late.retain(|it| !known.contains(it));
@@ -191,19 +210,24 @@ impl EarlierMatches {
         let (withheld, decoys) = Default::default();
         let silence = [(Finding::Unheard, 1.0), (Finding::Away, 1.0)];
         let exposure = Exposure { matches: late, withheld, decoys, matched, silence };
-        self.remember(expression, unix_ms, exposure, |_| Finding::Unknown);
+        self.remember((question, unix_ms), exposure, topology, |_| Finding::Unknown);
     }
 
-    /// Adds one query's matches, and forgets the earlier matches that no longer match.
+    /// Adds one query's matches, and forgets the earlier matches that no longer match. What the same
+    /// words matched on other terms stays, since a no cures only what it answered.
     fn remember(
         &mut self,
-        expression: &str,
-        unix_ms: u64,
+        (question @ (expression, terms), unix_ms): ((&str, Terms), u64),
         Exposure { matches, mut withheld, decoys, matched, silence }: Exposure,
+        topology: &Topology,
         finding: impl Fn(AgentId) -> Finding,
     ) {
         let unix_ms = self.agreed_ms.map_or(unix_ms, |it| unix_ms.min(it + CLOCK_SLACK_MS));
-        let old = self.take(expression).unwrap_or_default();
+        let old = self.nearest(question).cloned().unwrap_or_default();
+        if old.terms == terms || old.listed().next().is_none() {
+            self.take(old.question());
+        }
+        let old = old.renumbered(topology);
         if withheld.len() * 10 <= matches.len() {
             withheld.clear();
         }
@@ -222,12 +246,23 @@ impl EarlierMatches {
         let kept = old.matches.iter().copied().filter(may_match);
         let matches = latest(matches, kept.filter(|it| !newly_excused.contains(it)), MAX_MATCHES);
         let decoys = latest(decoys, old.decoys.iter().copied(), MAX_DECOYS);
+        // One with no hosts keeps the next terms from inheriting those that have said no since.
+        let matters =
+            !matches.is_empty() || !excused.is_empty() || self.nearest(question).is_some();
         // Labels are no secret, so relays learn nothing from a question that reads no fact.
-        let has_hosts = !matches.is_empty() || !excused.is_empty();
-        if has_hosts && Question::compile(expression).is_ok_and(|it| it.reads_facts()) {
+        if matters && Question::compile(expression).is_ok_and(|it| it.reads_facts()) {
             let (expression, unix_ms) = (expression.into(), unix_ms.max(old.unix_ms));
-            let asked =
-                Asked { expression, unix_ms, matches, decoys, matched, spoiled, excused, cured };
+            let asked = Asked {
+                expression,
+                unix_ms,
+                matches,
+                decoys,
+                matched,
+                spoiled,
+                excused,
+                cured,
+                terms,
+            };
             self.recent.push_back(Arc::new(asked));
         }
         let is_current = |asked: &Arc<Asked>| unix_ms.saturating_sub(asked.unix_ms) < REMEMBERED_MS;
@@ -246,14 +281,24 @@ impl EarlierMatches {
         }
     }
 
-    pub(super) fn take(&mut self, expression: &str) -> Option<Arc<Asked>> {
-        let known = self.recent.iter().rposition(|asked| asked.expression == expression);
-        known.and_then(|at| self.recent.remove(at)).or_else(|| self.older.take(expression))
+    pub(super) fn take(&mut self, question: (&str, Terms)) -> Option<Arc<Asked>> {
+        let known = self.recent.iter().rposition(|asked| asked.question() == question);
+        known.and_then(|at| self.recent.remove(at)).or_else(|| self.older.take(question))
     }
 
-    pub(super) fn find(&self, expression: &str) -> Option<&Arc<Asked>> {
-        let recent = self.recent.iter().rfind(|asked| asked.expression == expression);
-        recent.or_else(|| self.older.find(expression))
+    pub(super) fn find(&self, (expression, terms): (&str, Terms)) -> Option<&Arc<Asked>> {
+        self.worded(expression).find(|it| it.terms == terms)
+    }
+
+    /// A question that is new on these terms starts from the latest in the same words.
+    fn nearest(&self, question: (&str, Terms)) -> Option<&Arc<Asked>> {
+        self.find(question).or_else(|| self.worded(question.0).next())
+    }
+
+    /// The questions in these words, latest first.
+    fn worded(&self, expression: &str) -> impl Iterator<Item = &Arc<Asked>> {
+        let recent = self.recent.iter().rev().filter(move |it| it.expression == expression);
+        recent.chain(self.older.worded(expression))
     }
 
     /// The earlier matches that are unheard or away, and those that are switched off. Only hosts
@@ -270,13 +315,15 @@ impl EarlierMatches {
         let (recent_share, older_share) =
             (self.recent.len() as f64, 10.0 * self.older.len() as f64);
         let (question, left) = (Question::compile(present.expression).ok(), MAX_COMPARISONS.into());
+        let same = self.nearest((present.expression, present.terms));
         for (asked, is_recent) in self.recent.iter().map(|it| (it, true)).chain(older) {
             let [matches, mut excused] =
                 [&asked.matches, &asked.excused].map(|it| presences.count(it));
-            let is_same = asked.expression == present.expression;
+            let is_same = same.is_some_and(|it| Arc::ptr_eq(it, asked));
             if !is_same && [matches, excused].iter().all(|it| it.total() == u64::from(it.heard)) {
                 continue;
             }
+            let asked = &*asked.renumbered(&receipts.topology);
             excused.heard = excused.heard.saturating_add(asked.cured);
             let mut witnesses = presences.count(&asked.decoys);
             witnesses += matches;
@@ -336,6 +383,37 @@ impl EarlierMatches {
 }
 
 impl Asked {
+    pub fn question(&self) -> (&str, Terms) {
+        (&self.expression, self.terms)
+    }
+
+    /// With each host under the ID that it has now. One that is moved or renamed gets a new one.
+    fn renumbered(&self, Topology { moved, .. }: &Topology) -> Cow<'_, Self> {
+        let lists = [&self.matches, &self.decoys, &self.spoiled, &self.excused];
+        if moved.is_empty() || !lists.into_iter().flatten().any(|it| moved.contains_key(it)) {
+            return Cow::Borrowed(self);
+        }
+        let [matches, decoys, spoiled, excused] = lists.map(|hosts| {
+            latest(Vec::new(), hosts.iter().map(|it| *moved.get(it).unwrap_or(it)), MAX_MATCHES)
+        });
+        let expression = self.expression.clone();
+        Cow::Owned(Self { expression, matches, decoys, spoiled, excused, ..*self })
+    }
+
+    /// With the hosts of an `earlier` asking that this one did not know of. They stay until they say no.
+    pub(super) fn joined(&self, earlier: &Self) -> Self {
+        let both = |list: fn(&Self) -> &Vec<AgentId>| {
+            latest(list(self).clone(), list(earlier).iter().copied(), MAX_MATCHES)
+        };
+        Self {
+            matches: both(|it| &it.matches),
+            spoiled: both(|it| &it.spoiled),
+            excused: both(|it| &it.excused),
+            cured: self.cured.max(earlier.cured),
+            ..self.clone()
+        }
+    }
+
     fn listed(&self) -> impl Iterator<Item = AgentId> {
         self.matches.iter().chain(&self.excused).copied()
     }

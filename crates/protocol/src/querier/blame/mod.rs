@@ -6,8 +6,10 @@ mod earlier_matches;
 mod older_matches;
 mod relays;
 mod saved_matches;
+mod terms;
 
 pub use changed_paths::ChangedPaths;
 pub use cut_off_stores::CutOffStores;
-pub use earlier_matches::{EarlierMatches, Missing, Present};
+pub use earlier_matches::{Asked, EarlierMatches, Missing, Present};
 pub use relays::{Accusations, Droppers, FAILURES_TO_NAME, Forgers, Strangers};
+pub use terms::Terms;

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use tallyproof_registry::AgentId;
 
-use super::earlier_matches::Asked;
+use super::{Terms, earlier_matches::Asked};
 
 /// The shared room. It holds a day of questions at 50 a minute, if each has a few matches.
 const MAX_BYTES: usize = 16 << 20;
@@ -48,18 +48,27 @@ impl OlderMatches {
         self.buckets.values().flat_map(|bucket| &bucket.questions).map(|it| &it.asked)
     }
 
+    /// Leaves out most of those that `other` has too, if one of the two is a changed copy of the other.
+    pub fn beside<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a Arc<Asked>> {
+        let is_shared = |hash, own| other.buckets.get(hash).is_some_and(|it| Arc::ptr_eq(it, own));
+        let buckets = self.buckets.iter().filter(move |&(hash, own)| !is_shared(hash, own));
+        buckets.flat_map(|(_, bucket)| &bucket.questions).map(|it| &it.asked)
+    }
+
     pub fn len(&self) -> usize {
         self.buckets.values().map(|bucket| bucket.questions.len()).sum()
     }
 
-    pub fn find(&self, expression: &str) -> Option<&Arc<Asked>> {
-        let questions = &self.buckets.get(&hash(expression))?.questions;
-        questions.iter().map(|it| &it.asked).find(|it| it.expression == expression)
+    /// The questions in these words, latest first.
+    pub fn worded(&self, expression: &str) -> impl Iterator<Item = &Arc<Asked>> {
+        let bucket = self.buckets.get(&hash(expression)).into_iter();
+        let questions = bucket.flat_map(|it| it.questions.iter().rev()).map(|it| &it.asked);
+        questions.filter(move |it| it.expression == expression)
     }
 
-    pub fn take(&mut self, expression: &str) -> Option<Arc<Asked>> {
-        let found = Arc::clone(self.find(expression)?);
-        self.retain(hash(expression), |it| it.expression != expression);
+    pub fn take(&mut self, question: (&str, Terms)) -> Option<Arc<Asked>> {
+        let found = Arc::clone(self.worded(question.0).find(|it| it.question() == question)?);
+        self.retain(hash(question.0), |it| it.question() != question);
         Some(found)
     }
 
@@ -172,23 +181,26 @@ mod tests {
 
     #[test]
     fn an_outbreak_outlasts_any_number_of_commoner_questions_or_of_repeats_in_other_words() {
-        assert!(flooded(|n| n..n + 100).find("infected").is_some());
-        assert!(flooded(|_| 50..52).find("infected").is_some());
+        assert!(flooded(|n| n..n + 100).worded("infected").next().is_some());
+        assert!(flooded(|_| 50..52).worded("infected").next().is_some());
     }
 
     #[test]
     fn an_outbreak_outlasts_any_number_of_rarer_questions() {
-        assert!(flooded(|n| n..n + 2).find("infected").is_some(), "the outbreak is forgotten");
+        assert!(
+            flooded(|n| n..n + 2).worded("infected").next().is_some(),
+            "the outbreak is forgotten"
+        );
         // These overflow the shared room, and aim at the outbreak's own hosts too.
         let older = flooded(|n| n % 20_000..n % 20_000 + 2 + n / 20_000);
-        assert!(older.len() < 150_000 && older.find("infected").is_some());
+        assert!(older.len() < 150_000 && older.worded("infected").next().is_some());
     }
 
     #[test]
     fn hosts_have_room_again_once_their_question_is_gone() {
         let mut older = OlderMatches::default();
         ["a", "b"].into_iter().for_each(|it| older.insert(asked(it.into(), 0..2)));
-        assert!(older.bytes() > 0 && older.take("b").is_some() && older.bytes() == 0);
+        assert!(older.bytes() > 0 && older.take(("b", Terms(0))).is_some() && older.bytes() == 0);
         older.expire(|_| false);
         older.insert(asked("c".into(), 0..2));
         assert_eq!((older.len(), older.bytes()), (1, 0));
@@ -205,6 +217,9 @@ mod tests {
         older.insert(outbreak);
         assert_eq!(older.pushed_out_ms, None);
         (20_000..150_000).for_each(|n| older.insert(others(n)));
-        assert_eq!((older.find("infected").is_some(), older.pushed_out_ms), (false, Some(7)));
+        assert_eq!(
+            (older.worded("infected").next().is_some(), older.pushed_out_ms),
+            (false, Some(7))
+        );
     }
 }

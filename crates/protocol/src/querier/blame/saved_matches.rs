@@ -1,13 +1,13 @@
 //! How the memory of earlier matches is saved, and taken up by another querier.
 
-use std::{
-    collections::{HashMap, HashSet},
-    sync::Arc,
-};
+use std::{collections::HashMap, sync::Arc};
 
 use tallyproof_registry::AgentId;
 
-use super::earlier_matches::{Asked, EarlierMatches, RECENT_QUESTIONS, REMEMBERED_MS};
+use super::{
+    Terms,
+    earlier_matches::{Asked, EarlierMatches, REMEMBERED_MS},
+};
 use crate::Querier;
 
 impl Querier {
@@ -21,52 +21,45 @@ impl Querier {
     }
 
     /// Takes the matches of a late record, whose question was asked at `unix_ms`.
-    pub fn learn_late(&mut self, expression: &str, unix_ms: u64, matches: Vec<AgentId>) {
-        self.earlier.remember_late(expression, unix_ms, matches);
+    pub fn learn_late(&mut self, question: (&str, Terms), unix_ms: u64, matches: Vec<AgentId>) {
+        self.earlier.remember_late((question, unix_ms), matches, &self.topology);
     }
 
-    /// Takes each saved question that this querier has not seen asked since.
+    /// Takes in saved questions. A thousand take some milliseconds.
     pub fn restore_matches(&mut self, saved: EarlierMatches) {
-        self.earlier = self.earlier.merged(&saved);
+        self.earlier.take_in(&saved);
+    }
+
+    /// Forgets a saved question that the leader has deleted, unless it has been asked since.
+    pub fn forget_matches(&mut self, deleted: &Asked) {
+        if self.earlier.find(deleted.question()).is_some_and(|it| it.unix_ms <= deleted.unix_ms) {
+            self.earlier.take(deleted.question());
+        }
     }
 
     /// Takes a question that was pushed out of memory and is about to be asked again, unless it is
     /// remembered anyway or is over a day old.
     pub fn recall_matches(&mut self, unix_ms: u64, asked: Asked) {
-        if asked.is_current(unix_ms) && self.earlier.find(&asked.expression).is_none() {
+        if asked.is_current(unix_ms) && self.earlier.find(asked.question()).is_none() {
             self.earlier.recent.push_back(asked.into());
             self.earlier.make_room();
         }
     }
-
-    /// The same as [`Self::restore_matches`] where `merged` was made on another thread, from this querier's memory as it was `before`.
-    pub fn take_merged_matches(&mut self, before: &EarlierMatches, mut merged: EarlierMatches) {
-        let known = HashSet::<_>::from_iter(before.recent.iter().map(Arc::as_ptr));
-        let new = self.earlier.recent.iter().filter(|it| !known.contains(&Arc::as_ptr(it)));
-        if new.clone().count() == RECENT_QUESTIONS {
-            return self.restore_matches(merged);
-        }
-        for asked in new {
-            let rival = merged.take(&asked.expression).filter(|it| it.unix_ms > asked.unix_ms);
-            merged.recent.push_back(rival.unwrap_or_else(|| Arc::clone(asked)));
-        }
-        merged.older.pushed_out_ms = merged.pushed_out_ms().max(self.earlier.pushed_out_ms());
-        merged.make_room();
-        self.earlier = EarlierMatches { agreed_ms: self.earlier.agreed_ms, ..merged };
-    }
 }
 
 impl EarlierMatches {
-    /// With each saved question that has not been asked since. A full memory takes a second or so.
-    pub fn merged(&self, saved: &Self) -> Self {
-        let mut all = Vec::from_iter(self.iter().chain(saved.iter()).cloned());
-        all.sort_by(|a, b| (&a.expression, b.unix_ms).cmp(&(&b.expression, a.unix_ms)));
-        all.dedup_by(|a, b| a.expression == b.expression);
-        all.sort_by_key(|asked| asked.unix_ms);
-        let mut merged = Self { recent: all.into(), agreed_ms: self.agreed_ms, ..Self::default() };
-        merged.older.pushed_out_ms = self.pushed_out_ms();
-        merged.make_room();
-        merged
+    /// A saved question takes the place of one that was asked before it, and adds its hosts to any other.
+    pub fn take_in(&mut self, saved: &Self) {
+        for saved in saved.older.iter().chain(&saved.recent) {
+            let asked = match self.find(saved.question()) {
+                Some(own) if own == saved => continue,
+                Some(own) if own.unix_ms >= saved.unix_ms => Arc::new(own.joined(saved)),
+                _ => Arc::clone(saved),
+            };
+            self.take(saved.question());
+            self.recent.push_back(asked);
+            self.make_room();
+        }
     }
 
     /// When the latest outbreak that the memory had no room for was asked about.
@@ -76,20 +69,21 @@ impl EarlierMatches {
 
     /// The questions that `old` lacks or has otherwise, and then those that only it has.
     pub fn changes_since<'a>(&'a self, old: &'a Self) -> [Vec<&'a Asked>; 2] {
-        let mut old = HashMap::<_, _>::from_iter(old.iter().map(|it| (&*it.expression, it)));
-        let changed = self.iter().filter(|&it| old.remove(&*it.expression) != Some(it));
+        let new = self.beside(old);
+        let mut old = HashMap::<_, _>::from_iter(old.beside(self).map(|it| (it.question(), it)));
+        let changed = new.filter(|&it| old.remove(&it.question()) != Some(it));
         let changed = changed.map(Arc::as_ref).collect();
         [changed, old.into_values().map(Arc::as_ref).collect()]
     }
 
-    fn iter(&self) -> impl Iterator<Item = &Arc<Asked>> {
-        self.older.iter().chain(&self.recent)
+    fn beside<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a Arc<Asked>> {
+        self.older.beside(&other.older).chain(&self.recent)
     }
 }
 
 impl Asked {
-    pub fn expression(&self) -> &str {
-        &self.expression
+    pub fn unix_ms(&self) -> u64 {
+        self.unix_ms
     }
 
     /// Whether it was asked in the day before this time.
@@ -101,5 +95,11 @@ impl Asked {
 impl FromIterator<Asked> for EarlierMatches {
     fn from_iter<I: IntoIterator<Item = Asked>>(saved: I) -> Self {
         Self { recent: saved.into_iter().map(Arc::new).collect(), ..Self::default() }
+    }
+}
+
+impl From<&[Arc<Asked>]> for EarlierMatches {
+    fn from(saved: &[Arc<Asked>]) -> Self {
+        Self { recent: saved.to_vec().into(), ..Self::default() }
     }
 }

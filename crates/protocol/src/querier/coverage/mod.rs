@@ -176,7 +176,8 @@ impl Collected {
         let (Asked { expression, index, query, .. }, receipts) = (&self.asked, &*self.receipts);
         let hosts = receipts.host_sets(*index);
         let is_in_scope = |agent| self.asked.scope.contains(agent);
-        let present = Present { expression, index: *index, matched: hosts.matched.len() as u32 };
+        let (terms, matched) = ((&self.asked.options).into(), hosts.matched.len() as u32);
+        let present = Present { expression, terms, index: *index, matched };
         let [silent, off] = self.earlier.missing(present, receipts, is_in_scope);
         let name = |&(store, _): &(StoreId, u32)| registry.stores[store.index()].name.clone();
         let [asked_at, answered_at] = self.asked.times.map(rfc_3339);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tallyproof_registry::AgentId;
+use tallyproof_sketch::Verdict;
 
 use super::Collected;
 use crate::Querier;
@@ -31,6 +32,12 @@ impl Collected {
     /// Allows that the registry lacks more machines than the querier knows of.
     pub fn allow_for_any_number(&mut self) {
         self.is_registry_incomplete = true;
+    }
+
+    /// Whether a member is counted, or inside the interval.
+    pub fn allows_for(&self, agent: AgentId) -> bool {
+        self.asked.scope.contains(agent)
+            && self.receipts.verdict(agent, self.asked.index) != Some(Verdict::NoMatch)
     }
 
     /// See [`EarlierMatches::pushed_out_ms`](super::EarlierMatches::pushed_out_ms).

@@ -4,11 +4,16 @@ use std::sync::Arc;
 
 use tallyproof_registry::AgentId;
 
-use super::Collected;
+use super::{Collected, EarlierMatches};
 
 impl Collected {
     pub fn registry_version(&self) -> u32 {
         self.receipts.topology.registry.version
+    }
+
+    /// Holds the silent hosts against this memory, in place of the one that the sweep had.
+    pub fn set_earlier_matches(&mut self, earlier: EarlierMatches) {
+        self.earlier = earlier;
     }
 
     /// Keeps the answer from being `verified`.

@@ -46,7 +46,7 @@ use super::{
 use crate::{
     Outbox, Time,
     tuning::TUNING,
-    wire::{Contents, Mac, PartId, SignedSweep, Sweep},
+    wire::{Contents, Mac, PartId, Seats, SignedSweep, Sweep},
 };
 
 /// Orders that fall due within this time leave together, and share datagrams.
@@ -74,6 +74,8 @@ pub struct OpenSweep {
     pub started_at: Time,
     pub unix_ms: u64,
     pub receipts: Arc<Receipts>,
+    /// The hosts whose receipts have been given their date, by part.
+    pub dated: Vec<Seats>,
     pub queries: Vec<OpenQuery>,
     /// The senders and MACs of the datagrams that have been taken, so that their copies are dropped
     /// cheaply. A copy is not authenticated, so it counts only for the relay that sent the first.
@@ -183,6 +185,7 @@ impl OpenSweep {
             direct: Direct::new(now, spread, &receipts),
             listeners: Vec::new(),
             receipts: Arc::new(receipts),
+            dated: Vec::new(),
             queries,
             seen: HashSet::new(),
             spare_copies: SpareCopies::default(),

@@ -388,7 +388,8 @@ impl Receipts {
         HostCounts { heard, unheard, away, switched_off }
     }
 
-    /// What [`Self::presence`] gives, as a table that is quicker for very many hosts.
+    /// What [`Self::presence`] gives, as a table that is quicker for very many hosts. A host that has
+    /// been moved is also found by its earlier IDs.
     pub fn presences(&self) -> Presences {
         let mut all = vec![None; self.topology.registry.agents.len()];
         self.topology.hosts.iter().for_each(|(it, _)| all[it.index()] = Some(Presence::Heard));
@@ -398,6 +399,7 @@ impl Receipts {
         for part in 0..self.heard.len() {
             self.topology.agents(part, self.dormant(part)).for_each(|it| all[it.index()] = None);
         }
+        self.topology.moved.iter().for_each(|(old, new)| all[old.index()] = all[new.index()]);
         Presences(all)
     }
 

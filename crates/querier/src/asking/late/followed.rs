@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Instant;
 
-use tallyproof_protocol::Late;
+use tallyproof_protocol::{Late, Terms};
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{AgentSet, LateRecord, QueryId, Sketch, Statement};
 
@@ -16,6 +16,7 @@ const NOT_FOLLOWED: &str = "some unheard hosts were taken to be off, and were no
 pub struct Followed {
     pub(super) id: QueryId,
     expression: String,
+    terms: Terms,
     pub(super) asked: Instant,
     matched: u32,
     /// The hosts that the answer lists as unheard.
@@ -29,7 +30,7 @@ impl Followed {
         let Statement { id, expression, hosts, coverage, .. } = answer;
         let silent = [hosts.unheard.clone(), hosts.away.clone()];
         let (id, expression, matched) = (*id, expression.clone(), coverage.matched);
-        Self { id, expression, asked, matched, silent, doubted }
+        Self { id, expression, terms: answer.into(), asked, matched, silent, doubted }
     }
 
     /// Leaves in `late` only what the record may say, and returns the record.
@@ -66,6 +67,7 @@ impl Followed {
         let asked_ms = now_ms.saturating_sub(self.asked.elapsed().as_millis() as u64);
         (!agents.is_empty() && self.matched as usize <= Sketch::MATCHES).then(|| LateMatches {
             expression: self.expression.clone(),
+            terms: self.terms,
             asked_ms,
             agents,
         })
@@ -86,6 +88,7 @@ mod tests {
         Followed {
             id: QueryId::default(),
             expression: "infected".into(),
+            terms: Terms::default(),
             asked: Instant::now(),
             matched: 0,
             silent: [ids(unheard), Vec::new()].map(AgentSet::from_iter),

@@ -127,6 +127,7 @@ impl LateRecords {
         })
         .await;
         if record.heard > 0 {
+            timeout(LONGEST_PAUSE, self.clones.dates.saves.flush()).await.ok();
             self.verdicts.send(verdicts.into()).ok();
         }
         if let Some(matches) = matches.clone() {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyproof_ledger::{Change, Changed, Ledger, Scan};
+use tallyproof_protocol::Terms;
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{LateRecord, QueryId};
 use tokio::sync::oneshot;
@@ -36,6 +37,8 @@ pub struct Closed {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct LateMatches {
     pub expression: String,
+    #[serde(default)]
+    pub terms: Terms,
     pub asked_ms: u64,
     pub agents: Vec<AgentId>,
 }
@@ -65,8 +68,10 @@ impl Closed {
 
 impl LateMatches {
     pub async fn remember(self, overlay: &Overlay) {
-        let Self { expression, asked_ms, agents } = self;
-        overlay.tell(move |querier, _, _| querier.learn_late(&expression, asked_ms, agents)).await;
+        let Self { expression, terms, asked_ms, agents } = self;
+        overlay
+            .tell(move |querier, _, _| querier.learn_late((&expression, terms), asked_ms, agents))
+            .await;
     }
 }
 

@@ -4,6 +4,7 @@
 //! the machines, so answers treat it as unheard, and as a likely match. A host that has started from
 //! an [older disk](older_disks) may have left a machine behind.
 
+mod dates;
 mod doubts;
 mod listening;
 mod older_disks;
@@ -18,9 +19,10 @@ use serde::{Deserialize, Serialize};
 use tallyproof_api::clones::{CloneReport, ListedClone, REPORT_EVERY_S, Sign};
 use tallyproof_api::notice::{LISTENING_LAPSES, longest_retry};
 use tallyproof_ledger::{Change, Changed, Ledger, Revision, Scan};
-use tallyproof_protocol::{Querier, crowd_delay};
+use tallyproof_protocol::crowd_delay;
 use tallyproof_registry::{AgentEntry, AgentId, PublicKey};
 
+use self::dates::Dates;
 pub use self::doubts::Doubts;
 use self::listening::Listening;
 pub use self::listening::{Finding, Newcomer};
@@ -50,6 +52,7 @@ pub struct Clones {
     overlay: Arc<Overlay>,
     own_name: String,
     notices: Arc<Leases>,
+    pub dates: Arc<Dates>,
     listening: Mutex<Listening>,
     unjudged: Mutex<Unjudged>,
     /// How many of the changes to `listening` the ledger has, and the revision of its row.
@@ -69,8 +72,6 @@ type Table = (Arc<Vec<(String, Revision)>>, Arc<Vec<Lease>>);
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Listened {
     pub finding: Finding,
-    /// When the last sweep began that heard a run of this host with leave, or 0.
-    pub heard_s: u32,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -96,6 +97,7 @@ impl Clones {
     ) -> Self {
         let (listening, unjudged, saved, listed, unrenewed, leases) = Default::default();
         Self {
+            dates: Dates::start(ledger.clone(), fleet.clone(), overlay.clone()),
             ledger,
             fleet,
             overlay,
@@ -119,9 +121,7 @@ impl Clones {
         self.notices.read_new().await?;
         let own = self.overlay.own_sweep(|_| ()).await?;
         // A later sweep may have ended meanwhile, which only shows more than it is taken to.
-        let read =
-            move |it: &Querier| (it.has_heard_with_leave(agent), it.heard_with_leave_s(agent));
-        let (is_heard, heard_s) = self.overlay.read(read).await?;
+        let is_heard = self.overlay.read(move |it| it.has_heard_with_leave(agent)).await?;
         let swept = own.map(|(began, ())| began).zip(is_heard);
         let now = Instant::now();
         // Questions that are in progress must stay in doubt, if it was there before this request.
@@ -133,7 +133,7 @@ impl Clones {
         let finding = self.listening().judge(newcomer, other_started, swept, now);
         self.save_newcomers().await?;
         self.forget_unjudged(newcomer);
-        Ok(Listened { finding, heard_s })
+        Ok(Listened { finding })
     }
 
     /// Remembers an agent that asks for leave to answer, in case no leader can be told of it.

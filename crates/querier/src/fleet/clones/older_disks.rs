@@ -8,12 +8,15 @@
 use jiff::SignedDuration;
 use tallyproof_api::clones::{CloneReport, Sign};
 use tallyproof_api::notice::Claim;
-use tallyproof_ledger::Change;
+use tallyproof_ledger::{Change, Changed};
 use tallyproof_registry::{AgentEntry, PublicKey};
 
+use super::dates::LastAnswer;
 use super::{Clones, Lease, MAX_PER_HOST, row_key};
 use crate::callers;
+use crate::deadlines::ledger_deadline;
 use crate::fleet::hardware;
+use crate::fleet::leases::Entry;
 use crate::refusal::Refusal;
 use crate::tables::{self, CLONES, HARDWARE};
 
@@ -21,25 +24,57 @@ use crate::tables::{self, CLONES, HARDWARE};
 /// was cut. Sweeps are dated in whole seconds.
 const SYNCED_WITHIN_S: u32 = 1;
 /// A drive that reports writes which it has yet to make can lose this much. So the doubt about a disk
-/// that is no older lasts for one lease, and about any other until an admin dismisses it.
+/// that is no older, or whose age is not known, lasts for one lease, and about any other until an admin
+/// dismisses it.
 const WRITTEN_WITHIN_S: u32 = 60;
 
+struct Doubt {
+    machine: String,
+    is_lasting: bool,
+}
+
+impl Doubt {
+    /// `None` if a disk of this date has its host's `last` answer, or is behind by too little to tell.
+    fn about(swept_s: u32, lacks_leave: bool, last: LastAnswer) -> Option<Self> {
+        let behind_s = last.recorded_s().and_then(|it| it.checked_sub(swept_s));
+        let machine = match (behind_s.filter(|&it| it > SYNCED_WITHIN_S), last) {
+            (Some(_), _) if swept_s == 0 => "a disk with no record of any answer".into(),
+            (Some(it), _) => {
+                format!("a disk that is {:#} behind", SignedDuration::from_secs(it.into()))
+            }
+            (None, LastAnswer::Never | LastAnswer::At(_)) => return None,
+            // The ledger that a restore has lost gave this run leave, and so had judged its disk.
+            (None, LastAnswer::Unknown { .. }) if !lacks_leave => return None,
+            (None, LastAnswer::Unknown { .. }) => {
+                "a disk whose host's last answer is not known".into()
+            }
+        };
+        Some(Self { machine, is_lasting: behind_s > Some(WRITTEN_WITHIN_S) })
+    }
+}
+
 impl Clones {
-    /// Call it before a run takes the place of the `earlier` one, or of none. `heard_s` fetches when
-    /// the last sweep began that heard the host with leave, and is awaited only if that matters.
+    /// Call it before a run takes the place of whichever last gave notice with its key, under any ID.
     pub async fn judge_disk(
         &self,
         host: &AgentEntry,
-        (earlier, claim): (Option<u32>, &Claim),
-        heard_s: impl Future<Output = Result<u32, Refusal>>,
+        run: u32,
+        claim: &Claim,
         address: String,
     ) -> Result<(), Refusal> {
+        let agents = self.fleet.agents_with_key(&self.fleet.registry(), &host.key);
+        let earlier = agents.iter().rev().find_map(|&it| self.notices.latest(it));
+        if earlier.is_some_and(|it| it.run == run) {
+            return Ok(());
+        }
         let has_same_cards = hardware::last_run_on(&self.ledger, host.key)? == claim.hardware;
         if let Some((earlier, swept_s)) = earlier.zip(claim.swept_s)
             && !(has_same_cards && claim.is_physical)
-            && tables::get(&self.ledger, HARDWARE, &departed_row(&host.key))? != Some(earlier)
+            && tables::get(&self.ledger, HARDWARE, &departed_row(&host.key))? != Some(earlier.run)
+            && let Some(doubt) =
+                Doubt::about(swept_s, claim.lacks_leave, self.dates.of(agents).await?)
         {
-            self.note_disk(host, earlier, (swept_s, heard_s.await?), address).await?;
+            self.note_disk(host, (earlier, swept_s), doubt, address).await?;
         }
         if !has_same_cards {
             hardware::note_run(&self.ledger, claim.hardware.as_deref(), host.key).await?;
@@ -55,35 +90,41 @@ impl Clones {
         tables::commit(&self.ledger, change, "try again").await
     }
 
-    /// Doubts a host whose disk is behind the last answer of the `earlier` run, unless by too little to
-    /// tell. If that run turns up, its report takes the place of this one.
+    /// Doubts a disk that follows the `earlier` notice. If that run turns up, its report takes the place
+    /// of this one. A disk is judged once, so a repeated notice does not undo a dismissal.
     async fn note_disk(
         &self,
         AgentEntry { host, key, .. }: &AgentEntry,
-        earlier: u32,
-        (swept_s, heard_s): (u32, u32),
+        (earlier, swept_s): (Entry, u32),
+        Doubt { machine, is_lasting }: Doubt,
         address: String,
     ) -> Result<(), Refusal> {
-        let behind_s = heard_s.saturating_sub(swept_s);
-        if behind_s <= SYNCED_WITHIN_S {
-            return Ok(());
-        }
+        let (judged_row, case) = (
+            format!("disk-judged/{}", key.0),
+            tables::encode(&(earlier.agent, earlier.serial, earlier.run, swept_s)),
+        );
+        let judged = self.ledger.get(HARDWARE, &judged_row)?;
         let (held, now) = (self.rows_of(key)?, tables::now());
         // One that lasts says all that there is to say, so a host adds at most one such row.
-        let is_lasting = behind_s > WRITTEN_WITHIN_S;
-        if held.iter().any(|(_, it)| it.is_lasting) || (!is_lasting && held.len() >= MAX_PER_HOST) {
+        if judged.as_ref().is_some_and(|it| it.value == case)
+            || held.iter().any(|(_, it)| it.is_lasting)
+            || (!is_lasting && held.len() >= MAX_PER_HOST)
+        {
             return Ok(());
         }
-        let machine = match swept_s {
-            0 => "a disk with no record of any answer".into(),
-            _ => format!("a disk that is {:#} behind", SignedDuration::from_secs(behind_s.into())),
-        };
-        let subject = format!("{host} on {machine}, at {address}");
-        let report = CloneReport { run: earlier, sign: Sign::OlderDisk, machine, running: true };
+        let (subject, run) = (format!("{host} on {machine}, at {address}"), earlier.run);
+        let report = CloneReport { run, sign: Sign::OlderDisk, machine, running: true };
         let lease = Lease { key: *key, report, address, since: now, renewed: now, is_lasting };
-        let change = tables::audited(&self.own_name, "host.older-disk", &subject);
-        let change = change.put(CLONES, &row_key(key, earlier), tables::encode(&lease));
-        tables::commit(&self.ledger, change, "try again").await
+        let change = tables::audited(&self.own_name, "host.older-disk", &subject)
+            .expect(HARDWARE, &judged_row, judged.map(|it| it.revision))
+            .put(HARDWARE, &judged_row, case)
+            .put(CLONES, &row_key(key, run), tables::encode(&lease));
+        callers::count_change()?;
+        match self.ledger.change(change, ledger_deadline()).await? {
+            Changed::Done(_) => Ok(()),
+            // An agent takes a 409 for a wrong serial.
+            Changed::Conflict => Err(Refusal::unavailable("this disk is being judged: try again")),
+        }
     }
 
     /// Ends the doubt about a run that was left behind, and has been given leave again.

@@ -73,12 +73,12 @@ pub async fn notice(
         }
         let registry = fleet.registry();
         let host = &registry.agents[agent.index()];
-        let listened_s = match latest.and_then(|it| it.running()).filter(|&run| run != notice.run) {
-            None => None,
+        match latest.and_then(|it| it.running()).filter(|&run| run != notice.run) {
+            None => {}
             // Or the next run would have leave without being listened for.
             Some(_) if !is_on => return Ok(pending()),
             Some(rival) => {
-                let Listened { finding, heard_s } = sweeper.listen(newcomer).await?;
+                let Listened { finding } = sweeper.listen(newcomer).await?;
                 clones.forget_unjudged(newcomer);
                 match if claim.twin == Some(rival) { Finding::HeardElsewhere } else { finding } {
                     Finding::Alone => {}
@@ -90,21 +90,9 @@ pub async fn notice(
                         ));
                     }
                 }
-                Some(heard_s)
             }
-        };
-        let earlier = latest.map(|it| it.run);
-        if earlier != Some(notice.run) {
-            let heard_s = async {
-                match listened_s {
-                    Some(heard_s) => Ok(heard_s),
-                    None => sweeper.heard_with_leave_s(agent).await,
-                }
-            };
-            clones
-                .judge_disk(host, (earlier, &claim), heard_s, connection.source.to_string())
-                .await?;
         }
+        clones.judge_disk(host, notice.run, &claim, connection.source.to_string()).await?;
         clones.account_for(&host.key, notice.run).await?;
     }
     if !is_on && claim.has_other_key && !claim.lacks_leave {

@@ -109,13 +109,16 @@ pub async fn status(
 /// hosts that the backup lacks get back in as they call. Repeat the request until the reply is not 202.
 #[utoipa::path(delete, path = "/v1/restore", tag = "fleet", operation_id = "confirm_restore",
     responses((status = 204, description = "No restore is unfinished."),
-        (status = 202, description = "The queriers are still recovering what they can.", body = Object)))]
+        (status = 202, description = "The queriers are still recovering what they can.", body = Object),
+        (status = 409, description = "The list of machines that were turned away is full.", body = Refusal)))]
 pub async fn confirm(
     State(recovery): State<Arc<Recovery>>,
+    State(outsiders): State<Arc<Outsiders>>,
     Admin(admin): Admin,
 ) -> Result<Response, Refusal> {
-    Ok(match recovery.confirm(&admin.name).await? {
-        true => StatusCode::NO_CONTENT.into_response(),
-        false => pending(),
-    })
+    if !recovery.confirm(&admin.name).await? {
+        return Ok(pending());
+    }
+    outsiders.confirm_all_listed(&admin.name).await?;
+    Ok(StatusCode::NO_CONTENT.into_response())
 }

@@ -1,0 +1,197 @@
+//! When each host last answered with leave, which is what its next run's disk is held against.
+//!
+//! Whichever querier sweeps adds a row to a log in the ledger before it gives the answer. So any
+//! querier can judge a disk, whatever has become of the one that swept.
+
+mod table;
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tallyproof_ledger::{Change, HistoryFilter, Ledger, Scan};
+use tallyproof_registry::AgentId;
+use tallyproof_sketch::{Evidence, Verdict};
+use tokio::sync::oneshot;
+
+pub use self::table::LastAnswer;
+use self::table::{Stretches, Table};
+use crate::blocking::{run_blocking, run_queued};
+use crate::deadlines::ledger_deadline;
+use crate::fleet::bars::last_restore;
+use crate::fleet::registry::Fleet;
+use crate::overlay::Overlay;
+use crate::refusal::Refusal;
+use crate::tables::{self, ANSWER_DATES, ANSWER_DATES_SINCE};
+use crate::write_behind::WriteBehind;
+
+/// For idle sweeps and late receipts, which no answer waits for.
+const SAVE_EVERY: Duration = Duration::from_secs(1);
+/// This many rows are replaced by one with every host's date.
+const MAX_ROWS: usize = 128;
+const ANSWERS_AT_FIRST: usize = 1000;
+const SINCE: &str = "restore";
+
+pub struct Dates {
+    ledger: Ledger,
+    fleet: Arc<Fleet>,
+    overlay: Arc<Overlay>,
+    read: Mutex<Read>,
+    /// A row that the ledger has yet to take.
+    unsaved: tokio::sync::Mutex<Option<Vec<u8>>>,
+    pub saves: WriteBehind,
+}
+
+#[derive(Default)]
+struct Read {
+    table: Table,
+    last_key: Option<String>,
+    /// How many rows have been read since this querier last looked at the log's length.
+    rows: usize,
+}
+
+impl Dates {
+    pub fn start(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>) -> Arc<Self> {
+        let (read, unsaved, saves) = Default::default();
+        let dates = Arc::new(Self { ledger, fleet, overlay, read, unsaved, saves });
+        let shared = dates.clone();
+        tokio::spawn(async move {
+            shared.fleet.settled().await;
+            let saves = shared.saves.run("the hosts' dates", SAVE_EVERY, || shared.save());
+            tokio::join!(saves, shared.follow())
+        });
+        dates
+    }
+
+    /// For a key that has had these IDs, oldest first.
+    pub async fn of(self: &Arc<Self>, agents: Vec<AgentId>) -> Result<LastAnswer, Refusal> {
+        self.ledger.sync(ledger_deadline()).await?;
+        let shared = self.clone();
+        let look_up = move || match shared.beginning()? {
+            Some(_) => Err(Refusal::unavailable("the hosts' dates are being read: try again")),
+            None => shared.read_new(|read| Ok(read.table.of(&agents))),
+        };
+        // In a task of its own, so that reading everybody's dates is not charged to this caller.
+        tokio::spawn(run_queued(look_up)).await.map_err(|_| Refusal::not_ready(None))?
+    }
+
+    async fn save(self: &Arc<Self>) -> Result<(), Refusal> {
+        let mut unsaved = self.unsaved.lock().await;
+        let shared = self.clone();
+        if let Some(change) = run_blocking(move || shared.beginning()).await? {
+            self.begin(change).await?;
+        }
+        self.append(&mut unsaved).await?;
+        let (reply, dates) = oneshot::channel();
+        self.overlay.tell(|querier, _, _| _ = reply.send(querier.take_dates())).await;
+        if let Some(dates) = dates.await.ok().filter(|it| !it.is_empty()) {
+            let news = dates.into_iter().map(|it| it.map_or(LastAnswer::Never, LastAnswer::At));
+            let pack = || tables::pack(&Stretches::of(&Vec::from_iter(news)));
+            *unsaved = Some(run_blocking(pack).await);
+        }
+        self.append(&mut unsaved).await
+    }
+
+    async fn append(&self, unsaved: &mut Option<Vec<u8>>) -> Result<(), Refusal> {
+        if let Some(row) = unsaved.clone() {
+            self.ledger.change(Change::new().append(ANSWER_DATES, row), ledger_deadline()).await?;
+        }
+        *unsaved = None;
+        Ok(())
+    }
+
+    /// The change that begins the log, unless it has been kept since the last restore.
+    fn beginning(&self) -> Result<Option<Change>, Refusal> {
+        let since = tables::encode(&last_restore(&self.ledger)?);
+        let row = self.ledger.get(ANSWER_DATES_SINCE, SINCE)?;
+        Ok(row.as_ref().is_none_or(|it| it.value != since).then(|| {
+            let change = Change::new().expect(ANSWER_DATES_SINCE, SINCE, row.map(|it| it.revision));
+            change.put(ANSWER_DATES_SINCE, SINCE, since)
+        }))
+    }
+
+    /// Has the leader note that every host may have given answers that the log lacks.
+    async fn begin(&self, change: Change) -> Result<(), Refusal> {
+        if !self.ledger.is_leader() {
+            return Err(Refusal::unavailable("the leader has yet to begin their log"));
+        }
+        let hosts = self.fleet.current().await.agents.len();
+        let mut dates = vec![LastAnswer::Unknown { not_before: None }; hosts];
+        if self.ledger.get(ANSWER_DATES_SINCE, SINCE)?.is_none() {
+            dates = self.with_saved_answers(dates).await?;
+        }
+        let row = run_blocking(move || tables::pack(&Stretches::of(&dates))).await;
+        tables::commit(&self.ledger, change.append(ANSWER_DATES, row), "another has begun it").await
+    }
+
+    /// A ledger of an earlier release has the dates only in its answers.
+    async fn with_saved_answers(
+        &self,
+        mut dates: Vec<LastAnswer>,
+    ) -> Result<Vec<LastAnswer>, Refusal> {
+        let newest = HistoryFilter { limit: ANSWERS_AT_FIRST, ..HistoryFilter::default() };
+        let mut undated = Vec::from_iter((0..dates.len() as u32).map(AgentId));
+        for summary in self.ledger.history(newest).await?.items.into_iter().map(|it| it.summary) {
+            // In one from a kept store, the hosts may have other numbers.
+            if !undated.is_empty()
+                && self.ledger.kept_with(&summary.id)?.is_none()
+                && let Some(json) = self.ledger.evidence(&summary.id, ledger_deadline()).await?
+            {
+                let registry = self.fleet.registry();
+                let date = move || {
+                    if let Ok(Evidence { statement, .. }) = serde_json::from_slice(&json) {
+                        let has_answered = |it: &mut AgentId| {
+                            registry.agents[it.index()].counts_in(statement.registry_version)
+                                && matches!(
+                                    statement.hosts.verdict(*it),
+                                    Some(Verdict::Match | Verdict::NoMatch)
+                                )
+                        };
+                        let at = LastAnswer::At((summary.asked_at_ms / 1000) as u32);
+                        undated.extract_if(.., has_answered).for_each(|it| dates[it.index()] = at);
+                    }
+                    (dates, undated)
+                };
+                (dates, undated) = run_queued(date).await;
+            }
+        }
+        Ok(dates)
+    }
+
+    /// Reads the log as it grows, so that no notice waits for that. The leader keeps it short.
+    async fn follow(self: &Arc<Self>) {
+        loop {
+            tokio::time::sleep(SAVE_EVERY).await;
+            let shared = self.clone();
+            // One that fails is made good by the next.
+            let plan = move || shared.read_new(|read| shared.compaction(read));
+            if let Ok(Some(change)) = run_blocking(plan).await {
+                self.ledger.change(change, ledger_deadline()).await.ok();
+            }
+        }
+    }
+
+    /// The last row that was read comes to hold all, so a querier that missed the others misses nothing.
+    fn compaction(&self, read: &mut Read) -> Result<Option<Change>, Refusal> {
+        let is_due = read.rows >= MAX_ROWS && self.ledger.is_leader();
+        let Some(last) = read.last_key.as_ref().filter(|_| is_due) else { return Ok(None) };
+        read.rows = 0;
+        let all =
+            Change::new().put(ANSWER_DATES, last, tables::pack(&Stretches::of(&read.table.0)));
+        let rows = self.ledger.scan(ANSWER_DATES, Scan::default())?;
+        let earlier = rows.iter().filter(|row| row.key < *last);
+        Ok(Some(earlier.fold(all, |change, row| change.delete(ANSWER_DATES, &row.key))))
+    }
+
+    fn read_new<T>(
+        &self,
+        then: impl FnOnce(&mut Read) -> Result<T, Refusal>,
+    ) -> Result<T, Refusal> {
+        let mut read = self.read.lock().expect("nothing panics while holding the dates");
+        let new = Scan { after: read.last_key.clone(), ..Scan::default() };
+        for row in self.ledger.scan(ANSWER_DATES, new)? {
+            read.table.add(tables::unpack(&row)?);
+            (read.last_key, read.rows) = (Some(row.key), read.rows + 1);
+        }
+        then(&mut read)
+    }
+}
