@@ -12,4 +12,6 @@
 
 **Test.** `json_gives_its_entries_under_any_key_or_names_them` in `crates/indicators/tests/feed_accounts.rs`. The property test `every_planted_indicator_is_taken_or_is_named_as_left_out` is beside it.
 
-**Cost.** Each feed is read twice.
+**Checked.** Of 1,392 published files from Avast, Cisco Talos, ESET, Sophos, Unit 42 and Volexity, 166 were refused with a reason, for a damaged entry or for having none. The rest gave 81,645 entries. A separate search by regular expressions found 85,057 addresses, domains and hashes in them. Each was taken or named by `--dry-run`, three of them by their first 100 bytes. The property test held on 50,000 feeds.
+
+**Cost.** Each feed is read twice, and every string of JSON is searched. STIX of 100,000 indicators with four links in each description took 8 s of CPU in a test build, where the release took 1.3 s.

@@ -8,7 +8,7 @@
 
 **Cause.** The line was split into words first, and a prefix with a bracket after it was read as a link.
 
-**Fix.** `feed/ranges.rs` joins ends, masks and lengths in words, cells and keys. The account takes a range as a whole, so a pair with a dash that is not joined is reported.
+**Fix.** `feed/ranges.rs` joins ends, masks and lengths in words, cells and keys. The account takes a range as a whole, so a pair with a dash that is not joined is reported. So are two nearby addresses alone in a row.
 
 **Test.** `a_range_is_never_its_two_ends` in `crates/indicators/tests/feed_accounts.rs`.
 

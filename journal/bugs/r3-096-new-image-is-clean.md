@@ -12,4 +12,4 @@
 
 **Test.** `a_new_image_with_the_old_ones_times_is_read_again` in `crates/tallyproof/tests/scanner/mounts.rs`.
 
-**Cost.** Such files are read again after each boot or mount. Other saved stamps stay good. Before Linux 6.8 the mount's ID is not unique, and a device that is rewritten within one boot may still pass for the same.
+**Cost.** Such files are read again after each boot or mount, and after a restart of the packaged agent, whose sandbox has mounts of its own. Other saved stamps stay good. Before Linux 6.8 the mount's ID is not unique, and a device that is rewritten within one boot may still pass for the same.

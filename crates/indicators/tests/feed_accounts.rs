@@ -92,6 +92,7 @@ fn a_range_is_never_its_two_ends() {
             "inetnum: 203.0.113[.]64 — 203.0.113[.]127.",
             "Block 203.0.113.64 to 203.0.113.127",
             "203.0.113.64-127",
+            "Some scanners:203.0.113.64-203.0.113.127",
             "203.0.113.64 / 26",
             "203.0.113.64 255.255.255.192",
             "deny ip 203.0.113.64 0.0.0.63 any",
@@ -115,9 +116,15 @@ fn a_range_is_never_its_two_ends() {
         "203.0.113.5 203.0.113.9",
         &["203.0.113.5, 203.0.113.9", "203.0.113.5 -> 203.0.113.9"],
     );
-    let (entries, remarks) = read("192.0.2.1 - 203.0.113.9", &Wanted::default());
-    assert_eq!(entries, "192.0.2.1 203.0.113.9");
-    assert!(remarks.contains("192.0.2.1-203.0.113.9"), "{remarks}");
+    for (feed, range) in [
+        ("192.0.2.1 - 203.0.113.9", "192.0.2.1-203.0.113.9"),
+        ("from_ip,to_ip\n192.0.2.1,203.0.113.9", "192.0.2.1-203.0.113.9"),
+        ("192.0.2.1\t192.0.2.90", "192.0.2.1-192.0.2.90"),
+        ("192.0.2.1 - 90", "192.0.2.1-192.0.2.90"),
+    ] {
+        let (entries, remarks) = read(feed, &Wanted::default());
+        assert!(!entries.contains('-') && remarks.contains(range), "{feed}: {remarks}");
+    }
     assert!(ListKind::Addresses.usual("203.0.113.64/26]").is_err());
 }
 
@@ -155,7 +162,15 @@ fn a_bullet_is_no_part_of_an_entry() {
         all_give("beacon.example", &[&format!("{bullet}beacon[.]example")]);
         all_give("203.0.113.7", &[&format!("{bullet}203.0.113.7")]);
     }
-    all_give("beacon.example", &["_beacon.example_", "beacon[.]example-dropper"]);
+    all_give(
+        "beacon.example",
+        &[
+            "_beacon.example_",
+            "\x1b[32mbeacon.example\x1b[0m",
+            "@@||good.com^\n||beacon.example^",
+            "beacon[.]example-dropper",
+        ],
+    );
     all_give("_sip.beacon.example", &["_sip.beacon.example"]);
 }
 

@@ -12,17 +12,13 @@ use regex::Regex;
 use tallyproof_question::list::ListKind;
 use tallyproof_question::spelling::Addresses;
 
-use super::signs::{Sign, signs_in, tidy};
+use super::signs::{signs_in, tidy};
 use super::text::lines;
 use super::{Entry, Kind, json, ranges, regex};
 use crate::indicator::{HASH_LENGTHS, start_of};
 
 static JSON_STRING: LazyLock<Regex> = LazyLock::new(|| regex(r#""(?:[^"\\]|\\.)*""#));
 static DIGITS: LazyLock<Regex> = LazyLock::new(|| regex("[[:xdigit:]]{32,}"));
-/// What makes a range of the address before it.
-static REST_OF_RANGE: LazyLock<Regex> = LazyLock::new(|| {
-    regex(&format!(r"^(?:/[0-9]+|(?:{})[[:xdigit:].:\[\]]{{6,50}}[[:xdigit:]])", ranges::THROUGH))
-});
 
 /// What is taken, or would be shown as left out.
 #[derive(Default)]
@@ -55,12 +51,13 @@ fn unquoted(string: &str) -> Cow<'_, str> {
 
 impl Known {
     fn of(entries: &[Entry]) -> Self {
-        let mut known = Self::default();
+        let (mut known, mut shown) = (Self::default(), HashSet::new());
         for Entry { kind, value, .. } in entries.iter().filter(|it| it.kind != Kind::Text) {
             known.words.extend(DIGITS.find_iter(value).map(|it| it.as_str().to_lowercase()));
             match kind.list() {
                 Some(_) => _ = known.words.insert(value.trim_start_matches('_').into()),
-                None => _ = known.learn(start_of(value)),
+                None if shown.insert(value) => _ = known.learn(start_of(value)),
+                None => {}
             }
         }
         let taken = entries.iter().filter(|it| it.kind == Kind::Address);
@@ -78,7 +75,8 @@ impl Known {
         let text = tidy(text).replace(r"\.", ".");
         let (text, mut new) = (ranges::as_words(&text), Vec::new());
         for sign in signs_in(&text) {
-            let written = with_its_range(&sign);
+            // A range is accounted for only as a whole, and not by its ends.
+            let written = ranges::begun_by(&sign).unwrap_or_else(|| sign.written.into());
             let kind = if sign.is_address { ListKind::Addresses } else { ListKind::Domains };
             let is_taken =
                 sign.is_address && Addresses::parse(&written).is_some_and(|it| self.covers(&it));
@@ -105,20 +103,4 @@ impl Known {
         let begun = self.ranges.partition_point(|it| it.0 <= range.first);
         self.ranges[..begun].last().is_some_and(|it| it.1 >= range.last)
     }
-}
-
-/// A range is accounted for only as a whole, and not by its ends.
-fn with_its_range(sign: &Sign) -> String {
-    let may_be_one = sign.is_address && !sign.before.ends_with("//");
-    let rest = may_be_one.then(|| REST_OF_RANGE.find(sign.after)).flatten();
-    let rest = rest.filter(|it| !sign.after[it.end()..].starts_with(char::is_alphanumeric));
-    let range = rest.map(|it| format!("{}{}", sign.written, it.as_str()));
-    let dashed = |range: String| match &signs_in(&range)[..] {
-        [first, last] => format!("{}-{}", first.written, last.written),
-        _ => range.clone(),
-    };
-    range
-        .map(dashed)
-        .filter(|it| Addresses::parse(it).is_some())
-        .unwrap_or_else(|| sign.written.into())
 }

@@ -12,6 +12,7 @@ use super::labels::{Place, is_of_sources, words_of};
 use super::network::{Habit, found_in};
 use super::text::{digests_in, other_label};
 use super::{Entry, Kind, ranges, regex};
+use crate::indicator::start_of;
 
 /// In a STIX pattern.
 const STRING: &str = r"'(?:[^'\\]|\\.)*'";
@@ -83,7 +84,9 @@ fn collect(value: &Value, key: &str, entries: &mut Vec<Entry>) {
         Value::Object(object) => {
             let (first, mut found) = (entries.len(), Vec::new());
             collect_object(object, key, &mut found);
-            if object.values().any(Value::is_string) {
+            if object.values().any(Value::is_string)
+                && found.iter().all(|it| it.kind != Kind::PerhapsRange)
+            {
                 let fields = object.iter().filter_map(|(key, it)| Some((&**key, scalar(it)?)));
                 ranges::join(&mut found, fields);
             }
@@ -175,7 +178,7 @@ fn collect_member((key, value): (&String, &Value), above: &str, entries: &mut Ve
         key if PLAIN_KEYS.contains(&key) && Place::under(above).is_some_and(Place::is_labelled) => {
             above
         }
-        key => key,
+        key => start_of(key),
     };
     entries.append(&mut named);
     let mut found = Vec::new();

@@ -42,7 +42,7 @@ static WHOLLY_A_LABEL: LazyLock<Regex> = LazyLock::new(|| {
 });
 static OF_SOURCES: LazyLock<Regex> = LazyLock::new(|| {
     regex(
-        "^(?:[a-z]+ ){0,2}(?:references?|refs|sources|bibliography|further reading|see also)$|^source$",
+        "^(?:(?:[a-z]+ ){0,2}(?:references?|refs)|(?:(?:our|other|external) )?sources?|bibliography|further reading|see also)$",
     )
 });
 

@@ -22,7 +22,7 @@ static PAGE: LazyLock<Regex> = LazyLock::new(|| {
     let whole = r"!doctype\s+html|html|head|body|title|meta|script|errors?|errorresponse";
     let part = "h[1-6]|div|center|p|br|b|a|span|pre|style|link";
     regex(&format!(
-        r"(?i)\A(?:HTTP/[0-9](?s:.*?)\n\n)?{before}<(?:(?:{whole})[\s>]|(?:{part})[\s/>](?s:.*)>\s*\z)"
+        r"(?i)\A(?:.*\n){{0,5}}\s*<(?:!doctype\s+)?html[\s>]|\A(?:HTTP/[0-9](?s:.*?)\n\n)?{before}<(?:(?:{whole})[\s>]|(?:{part})[\s/>](?s:.*)>\s*\z)"
     ))
 });
 static ERROR: LazyLock<Regex> = LazyLock::new(|| {

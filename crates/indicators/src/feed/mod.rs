@@ -20,8 +20,10 @@ mod text;
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, HashSet};
+use std::sync::LazyLock;
 
 use anyhow::{Result, bail, ensure};
+use regex::Regex;
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -35,6 +37,9 @@ const MAX_EXAMPLES: usize = 3;
 /// Of those that were perhaps meant to be looked for.
 const MAX_DOUBTS_NAMED: usize = 20;
 const MAX_KINDS_NAMED: usize = 20;
+
+/// As a program writes them for a terminal.
+static COLOURS: LazyLock<Regex> = LazyLock::new(|| regex(r"\x1b\[[0-9;]*[mK]"));
 
 pub struct Feed {
     entries: Vec<Entry>,
@@ -61,6 +66,8 @@ enum Kind {
     DamagedDomain,
     /// It has the form of an indicator, and no reader gave an entry for it.
     Unread,
+    /// Two addresses that are taken, and may have been meant as the ends of a range.
+    PerhapsRange,
     /// A line of a table that does not fit the heading.
     Misfit,
     /// A link to a page on a site that everyone uses.
@@ -141,6 +148,11 @@ fn as_text(bytes: &[u8], most_bytes: usize) -> Result<Cow<'_, str>> {
         true => text.replace("\r\n", "\n").replace('\r', "\n").into(),
         false => text,
     };
+    let text = if text.contains('\x1b') {
+        COLOURS.replace_all(&text, "").into_owned().into()
+    } else {
+        text
+    };
     messages::refuse(&text)?;
     Ok(text)
 }
@@ -157,6 +169,7 @@ fn left_out(kind: &Kind, entries: &[Entry]) -> String {
             "with damage, so what was meant is not looked for".into()
         }
         Kind::Unread => "in the form of an indicator, but not read as one".into(),
+        Kind::PerhapsRange => "perhaps meant as a range, of which only the ends are taken".into(),
         Kind::Misfit => "not fitting the table's heading or quotes, so a cell may be lost".into(),
         Kind::Hash => "with a file's hash".into(),
         Kind::Address => "with an address".into(),

@@ -133,7 +133,15 @@ impl Word<'_> {
     /// What is stuck to a label, to a port or to other entries.
     fn parts(self) -> Vec<Entry> {
         let (mut found, mut is_past_host) = (Vec::new(), false);
-        for sign in signs_in(self.written) {
+        let mut signs = signs_in(self.written).into_iter();
+        while let Some(sign) = signs.next() {
+            if let Some(range) = ranges::begun_by(&sign)
+                .filter(|it| it.contains('-') && !is_past_host && !sign.is_in_path())
+            {
+                found.extend(Word { written: &range, ..self }.whole());
+                signs.next();
+                continue;
+            }
             let is_in_link = ["//", r"\\"].iter().any(|it| sign.before.ends_with(it));
             let is_mail = sign.before.ends_with('@')
                 || sign.before.ends_with("[@]")

@@ -9,11 +9,13 @@ use tallyproof_question::list::ListKind;
 use tallyproof_question::spelling::{Addresses, refang};
 
 use super::labels::words_of;
-use super::signs::DOT;
+use super::signs::{DOT, Sign};
 use super::{Entry, Kind, regex};
 
 /// Two listed addresses may bound a smaller block by chance.
 const LEAST_BLOCK: u128 = 16;
+/// Two addresses that are nearer than this may be the ends of a range, though they bound no block.
+const NEAR: u128 = 1 << 16;
 /// What may stand between the ends of a range.
 pub const THROUGH: &str = r"\s*(?:[-‐‑‒–—−~…]|--|\.\.\.?)\s*|\s+(?i:to|through|thru|until)\s+";
 
@@ -33,6 +35,11 @@ static WITH_MASK: LazyLock<Regex> = LazyLock::new(|| {
         r"({})(?:{between}({mask})|(?: /|\t/| / |/ |\[/\])([0-9]{{1,2}})($|[^\w.\[/:-]))",
         ipv4()
     ))
+});
+/// What may make a range of the address before it: a length, another address, or a last number.
+static REST: LazyLock<Regex> = LazyLock::new(|| {
+    let address = r"[[:xdigit:].:\[\]]{6,50}[[:xdigit:]]";
+    regex(&format!(r"^(?:(/[0-9]+)|(?:{THROUGH})(?:({address})|([0-9]+)\s*$))(?:$|[[:^alnum:]])"))
 });
 static END_LABEL: LazyLock<Regex> = LazyLock::new(|| {
     regex(
@@ -59,7 +66,7 @@ pub fn as_words(text: &str) -> Cow<'_, str> {
     let text = TWO_ENDS.replace_all(text, |it: &Captures| {
         let range = format!("{}-{}", &it[1], &it[3]);
         // A dash or `to` also stands between two hosts that have talked, or in a list.
-        let most = if it[2].trim().eq_ignore_ascii_case("to") { 1 << 8 } else { 1 << 16 };
+        let most = if it[2].trim().eq_ignore_ascii_case("to") { 1 << 8 } else { NEAR };
         let is_one = Addresses::parse(&range).is_some_and(|it| span(&it) < most || is_block(&it));
         or_as_it_is(it, is_one.then_some(range), "")
     });
@@ -77,6 +84,18 @@ pub fn as_words(text: &str) -> Cow<'_, str> {
         }
     });
     text.into_owned().into()
+}
+
+/// The range that this address may be the start of.
+pub fn begun_by(sign: &Sign) -> Option<String> {
+    let may_be_one = sign.is_address && !sign.before.ends_with("//") && REST.is_match(sign.after);
+    let (first, rest) = (sign.written, may_be_one.then(|| REST.captures(sign.after))??);
+    let range = match [1, 2, 3].map(|at| rest.get(at).map(|it| it.as_str())) {
+        [Some(length), ..] => format!("{first}{length}"),
+        [_, Some(last), _] => format!("{first}-{last}"),
+        [.., number] => format!("{first}-{}{}", first.trim_end_matches(char::is_numeric), number?),
+    };
+    Addresses::parse(&range).map(|_| range)
 }
 
 /// Of a netmask, or of its inverse as routers write it.
@@ -97,13 +116,18 @@ pub fn join<'a>(found: &mut Vec<Entry>, fields: impl Iterator<Item = (&'a str, C
     let addresses = Vec::from_iter(found.iter().filter(|it| it.kind == Kind::Address));
     let by_form = || {
         let [first, last] = addresses[..] else { return None };
-        let range = format!("{}-{}", first.value, last.value);
-        is_block(&Addresses::parse(&range)?).then_some(range)
+        Some(format!("{}-{}", first.value, last.value))
     };
-    if addresses.is_empty() {
-        return;
+    let labelled = (!addresses.is_empty()).then(|| by_labels(fields)).flatten();
+    let is_labelled = labelled.is_some();
+    let Some(range) = labelled.or_else(by_form) else { return };
+    let Some(all) = Addresses::parse(&range).filter(|it| span(it) > 0) else { return };
+    // `from` and `to` also label two hosts that have talked.
+    let is_sure = is_block(&all) || is_labelled && (span(&all) < 1 << 24 || range.contains('/'));
+    if !is_sure {
+        let may_be_one = is_labelled || span(&all) < NEAR;
+        return found.extend(may_be_one.then(|| Entry::new(Kind::PerhapsRange, &range)));
     }
-    let Some(range) = by_labels(fields).or_else(by_form) else { return };
     let Ok(usual) = ListKind::Addresses.usual(&range) else { return };
     let is_end =
         |it: &Entry| it.kind == Kind::Address && range.split(['-', '/']).any(|end| end == it.value);

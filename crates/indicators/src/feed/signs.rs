@@ -31,7 +31,7 @@ static DOTTED: LazyLock<Regex> = LazyLock::new(|| {
     regex(&format!("{label}(?:{DOT}{label})+"))
 });
 static IPV4: LazyLock<Regex> =
-    LazyLock::new(|| regex(&format!("[0-9]+(?:{DOT}(?:[0-9]+|[xX]+)){{3,}}")));
+    LazyLock::new(|| regex(&format!(r"\d+(?:{DOT}(?:\d+|[xX]+)){{3,}}")));
 static STARRED: LazyLock<Regex> =
     LazyLock::new(|| regex(&format!(r"[0-9]+(?:{DOT}[0-9]+)+(?:{DOT}\*)+")));
 static IPV6: LazyLock<Regex> =
@@ -46,7 +46,7 @@ pub struct Sign<'a> {
 
 /// With nothing invisible, and every defanged dot as `[.]`.
 pub fn tidy(text: &str) -> String {
-    let text = without_invisibles(text);
+    let text = without_invisibles(text).replace('．', ".");
     if !text.contains(['[', ']', '(', '{']) {
         return text;
     }
@@ -126,7 +126,8 @@ impl Sign<'_> {
 
     /// Whether it is certainly no part of a longer name, such as `[redacted].example.com`.
     pub fn stands_apart(&self) -> bool {
-        let before = self.before.trim_start_matches(|it: char| !it.is_alphanumeric());
+        let is_bullet = self.before.rfind(char::is_alphanumeric).is_none();
+        let before = if is_bullet { "" } else { self.before };
         let joins =
             |marks: &'static str| move |it: char| it.is_alphanumeric() || marks.contains(it);
         match self.is_address {

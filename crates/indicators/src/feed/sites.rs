@@ -1,5 +1,6 @@
 //! Sites on which one page is no sign of anything, since hosts record no link's path.
 
+use std::collections::HashSet;
 use std::sync::LazyLock;
 
 use regex::Regex;
@@ -28,19 +29,23 @@ static STORES: LazyLock<Regex> = LazyLock::new(|| {
     )
 });
 
+type Sites = LazyLock<HashSet<&'static str>>;
+
 pub fn is_shared(domain: &str) -> bool {
-    is_within(domain, SHARED) || STORES.is_match(domain)
+    static SITES: Sites = LazyLock::new(|| SHARED.split_whitespace().collect());
+    is_within(domain, &SITES) || STORES.is_match(domain)
 }
 
 pub fn is_a_publishers(domain: &str) -> bool {
-    is_within(domain, PUBLISHERS)
+    static SITES: Sites = LazyLock::new(|| PUBLISHERS.split_whitespace().collect());
+    is_within(domain, &SITES)
 }
 
 pub fn is_well_known(domain: &str) -> bool {
     is_shared(domain) || is_a_publishers(domain)
 }
 
-fn is_within(domain: &str, sites: &str) -> bool {
-    let mut rests = sites.split_whitespace().filter_map(|it| domain.strip_suffix(it));
-    rests.any(|it| it.is_empty() || it.ends_with('.'))
+fn is_within(domain: &str, sites: &Sites) -> bool {
+    let parents = domain.match_indices('.').map(|it| &domain[it.0 + 1..]);
+    parents.chain([domain]).any(|it| sites.contains(it))
 }

@@ -111,6 +111,9 @@ pub fn is_comment(line: &str, delimiter: Option<u8>) -> bool {
     // A row whose first cell is empty starts as a comment does.
     line.starts_with('#')
         || line.starts_with("//")
+        // An ad blocker's list has these before a comment, and before what it lets through.
+        || line.starts_with("! ")
+        || line.starts_with("@@|")
         || line.starts_with(';') && delimiter != Some(b';')
 }
 

@@ -144,3 +144,25 @@ fn probe(mut ticks: u32, path: PathBuf, touch: fn(&Path)) -> Option<JoinHandle<(
 fn wants_a_core(task: &Path) -> bool {
     fs::read_to_string(task.join("status")).is_ok_and(|it| it.contains("State:\tR"))
 }
+
+#[cfg(all(test, unix))]
+mod tests {
+    use std::process::{Command, Stdio};
+
+    use super::*;
+
+    #[test]
+    fn a_share_is_left_alone_for_just_as_long_as_a_scanner_is_stuck_on_it() {
+        let mut scanner = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
+        let input = scanner.stdin.take();
+        Avoided { devices: [7].into(), everything: false }.until_end_of(scanner);
+        let answers = |device| {
+            Probes::avoiding(Avoided::now().unwrap()).ask(device, u32::MAX, "/".as_ref(), |_| ())
+        };
+        assert_eq!([7, 8].map(answers), [false, true]);
+        drop(input);
+        while !answers(7) {
+            thread::sleep(TICK);
+        }
+    }
+}
