@@ -82,8 +82,8 @@ impl LogFile {
         self.start != Start::Empty && (is_closed || self.start != Start::Unfinished)
     }
 
-    pub fn starts_like(&self, other: &Self) -> bool {
-        self.first_line == other.first_line && self.start != Start::Zeros
+    pub fn starts_like(&self, other: &Position) -> bool {
+        self.first_line == other.file && self.start != Start::Zeros
     }
 
     pub fn start(&self) -> Position {

@@ -86,7 +86,7 @@ impl Tail {
         Self { path: path.into(), files, passed: Vec::new(), read_at: None, reads_old_files: false }
     }
 
-    /// Reads the files from before `since` too.
+    /// Reads the files from before `since` too, but none that turns up after a later one was read.
     pub fn with_all_history(self) -> Self {
         Self { reads_old_files: true, ..self }
     }
@@ -162,9 +162,18 @@ impl Tail {
             let is_free = |index: &usize| found.iter().all(|it| it.known != Some(*index));
             let known =
                 (0..self.files.len()).filter(|it| file.holds(&self.files[*it].at)).find(is_free);
-            let is_old = !self.reads_old_files && listed.written < since && newer().count() > 1;
+            let is_old = match self.reads_old_files {
+                true => newer().any(|it| {
+                    it.known.is_some_and(|it| self.files[it].was_live_after(listed.written))
+                }),
+                false => listed.written < since && newer().count() > 1,
+            };
             // The log itself may have been copied, and not truncated yet.
-            let is_copy = found.iter().flat_map(|it| &it.file).any(|it| it.starts_like(&file));
+            let is_copy = found.iter().any(|it| {
+                let at =
+                    it.file.as_ref().map(LogFile::start).or(it.known.map(|it| self.files[it].at));
+                at.is_some_and(|at| file.starts_like(&at))
+            });
             match known {
                 None if is_old => passed.push(listed.stamp),
                 None if is_copy => {}
@@ -267,6 +276,10 @@ impl From<Position> for Followed {
 }
 
 impl Followed {
+    fn was_live_after(&self, time: SystemTime) -> bool {
+        !self.at.is_left && self.at.written >= time
+    }
+
     /// For a file that is gone or compressed. Returns whether all of it has now been read.
     fn read_what_is_open(
         &mut self,
@@ -384,6 +397,21 @@ mod tests {
             tail.read_at = None;
             assert_eq!(lines(&mut tail), "");
         }
+    }
+
+    #[test]
+    fn a_copy_of_a_file_is_not_read_again_even_once_the_original_is_gone() {
+        let dir = tempfile::tempdir().unwrap();
+        let [log, rotated, copy] = ["a.log", "a.log.1", "a.log.bak"].map(|it| dir.path().join(it));
+        let mut tail = Tail::new(&log, None).with_all_history();
+        append(&log, "{}\ntwo\n");
+        append(&copy, "{}\n");
+        assert_eq!(lines(&mut tail), "{}\ntwo\n");
+        fs::rename(&log, &rotated).unwrap();
+        append(&log, "new\n");
+        assert_eq!([lines(&mut tail), lines(&mut tail)], ["new\n", ""]);
+        fs::remove_file(rotated).unwrap();
+        assert_eq!(lines(&mut Tail::new(&log, tail.positions()).with_all_history()), "");
     }
 
     #[test]
