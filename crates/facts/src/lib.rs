@@ -5,6 +5,7 @@
 //! left out. A question about them is then an error on this host, and is not mistaken for "no".
 
 mod age;
+mod boots;
 mod config;
 pub mod hasher;
 mod merge;
@@ -33,10 +34,11 @@ pub use watch::{Watcher, watch};
 pub type Facts = BTreeMap<String, Fact>;
 
 /// The facts that an agent gathers by itself, and what each holds.
-pub const KNOWN: [(&str, &str); 25] = [
+pub const KNOWN: [(&str, &str); 26] = [
     ("os", "the operating system: os.id, os.version, os.name"),
     ("kernel", "the running kernel's release"),
     ("kernel_upstream", "the upstream release that it was built from, such as 6.1.76"),
+    ("kernel_revision", "the revision of Debian's package of it, such as 1 in 6.1.76-1"),
     ("arch", "the processor's architecture"),
     ("hostname", "what the host calls itself"),
     ("booted_at", "when it started, for timestamp(booted_at)"),

@@ -15,17 +15,28 @@ use tallyproof_history::{Cause, Direction, Gap, Kind, Moment, Reading, Sighting,
 use tallyproof_question::{Cell, Covered, Record, Rows};
 
 use crate::Config;
+use crate::boots::Boots;
+use crate::sources::saved::Saved;
 
 /// A disk that hangs fails questions about `seen`, and holds up the others for this long, once.
 const LONGEST_READ: Duration = Duration::from_millis(1500);
 
 /// What to give [`Host::with_record`](tallyproof_question::Host::with_record).
 pub fn record(config: &Config) -> Arc<dyn Record> {
-    Arc::new(Recorded { directory: config.history.clone(), overdue: Mutex::default() })
+    let mut saved = Saved::new(config.data_dir.as_deref(), "boots.json");
+    let boots: Boots = saved.load().unwrap_or_default();
+    let mut record =
+        Recorded { directory: config.history.clone(), boots, overdue: Mutex::default() };
+    if let (Ok(reading), Ok(now)) = (record.take(Kind::Domains), Moment::now()) {
+        record.boots = boots.after_a_start(now, reading.boot() == Some(now.boot));
+        saved.keep(&record.boots, record.boots != boots);
+    }
+    Arc::new(record)
 }
 
 struct Recorded {
     directory: PathBuf,
+    boots: Boots,
     overdue: Mutex<Option<Receiver<io::Result<Reading>>>>,
 }
 
@@ -34,7 +45,8 @@ impl Record for Recorded {
         let kind = Kind::ALL.into_iter().find(|it| it.name() == list);
         let mut visit = |kind| {
             let now = Moment::now()?;
-            Ok(self.take(kind)?.visit(since_s, now, |sighting, tally| push(sighting, tally, rows)))
+            let gap = self.take(kind)?.visit(since_s, now, |it, tally| push(it, tally, rows));
+            Ok(gap.into_iter().chain(self.boots.gap(since_s, now)).max_by_key(|it| it.until))
         };
         match kind.ok_or(io::ErrorKind::NotFound.into()).and_then(&mut visit) {
             Ok(None) => Covered::All,

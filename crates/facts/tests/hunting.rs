@@ -182,7 +182,7 @@ fn every_command_of_a_unit_is_listed_wherever_it_is_written() {
     assert_eq!(
         root.table("autostarts", "kind name user enabled schedule command"),
         [
-            "unit|till@.service|root|true||/tmp/skim",
+            "unit|till@.service|till|true||/tmp/skim",
             "unit|job.service|root|true||/opt/caf\u{fffd}",
             "unit|job.timer|root|true|daily, 5|",
             "unit|till@.service|till|true||/bin/prepare",
@@ -237,4 +237,53 @@ fn what_a_user_plants_neither_stops_the_reading_nor_hides_a_command_behind_a_no(
         assert_eq!(has("backup"), Some(true), "{flood}");
         assert_ne!(has("skim"), Some(false), "{flood}");
     }
+}
+
+#[test]
+fn a_units_user_is_the_one_that_systemd_would_use() {
+    for (unit, directory, drop_in, user) in [
+        ("User=app\nExecStart=x", "a-b.service", "User=0", "root"),
+        ("User=app\nUser=\nExecStart=x", "other.service", "User=other", "root"),
+        ("User=app\nExecStart=-+x", "a-b.service", "", "root"),
+        ("User=app", "a-b.service", "ExecStart=x", "app"),
+        ("ExecStart=x", "a-.service", "User=app", "app"),
+        ("ExecStart=x", "service", "DynamicUser=yes", "a-b"),
+    ] {
+        let root = Root::new();
+        root.write("usr/lib/systemd/system/a-b.service", unit);
+        root.write(&format!("etc/systemd/system/{directory}.d/more.conf"), drop_in);
+        assert!(root.table("autostarts", "command user").contains(&format!("x|{user}")), "{unit}");
+    }
+}
+
+#[test]
+fn a_shared_unit_that_one_user_has_enabled_is_enabled() {
+    let root = Root::new();
+    root.write("usr/lib/systemd/user/a.service", "ExecStart=x");
+    root.link(
+        "home/ann/.config/systemd/user/default.target.wants/a.service",
+        "/usr/lib/systemd/user/a.service",
+    );
+    assert_eq!(root.table("autostarts", "name enabled"), ["a.service|true"]);
+}
+
+#[test]
+fn an_absolute_link_anywhere_in_a_path_stays_within_the_root() {
+    let root = Root::new();
+    root.write("home/ann/.config/systemd/user/a.service", "ExecStart=x");
+    root.write("var/spool/cron/crontabs/ann", "@reboot y\n");
+    root.write("var/lib/dpkg/status", "Package: a\nStatus: install ok installed\nVersion: 1\n\n");
+    root.write("snap/lxd/current/meta/snap.yaml", "name: lxd\n");
+    root.shell(
+        "mkdir moved; for it in home var snap etc; do mv $it moved; ln -s /moved/$it .; done",
+    );
+    let all = "size(autostarts) == 2 && size(packages) == 2 && size(local_users) == 2";
+    assert_eq!(root.ask(all), Some(true));
+}
+
+#[test]
+fn a_process_has_the_user_whose_rights_it_runs_with() {
+    let root = Root::new();
+    root.write("proc/1/status", "Name:\tinit\nUid:\t1000\t0\t0\t0\n");
+    assert_eq!(root.table("processes", "uid"), ["0"]);
 }

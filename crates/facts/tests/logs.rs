@@ -363,3 +363,13 @@ fn a_watcher_sees_a_dropped_file_come_and_expire() {
     while !has_patch() {}
     while has_patch() {}
 }
+
+#[test]
+fn dropped_files_go_in_the_alphabets_order_whatever_their_case() {
+    let dir = tempfile::tempdir().unwrap();
+    for name in ["defaults.json", "Site.json"] {
+        fs::write(dir.path().join(name), json!({"from": name}).to_string()).unwrap();
+    }
+    let facts = collect(&Config { directory: dir.path().into(), ..Config::default() });
+    assert_eq!(facts["from"], "Site.json");
+}

@@ -115,3 +115,11 @@ fn nothing_is_written_beside_rpms_database() {
     assert_eq!(facts_in(root.path())["packages"], json!({"curl": "7.88.1-10"}));
     assert!(contents() == before, "{:?}", contents().keys());
 }
+
+#[test]
+fn a_snap_that_is_disabled_or_not_mounted_is_not_denied() {
+    let disabled =
+        [(STATUS, CURL), ("snap/README", ""), ("snap/lxd/27/meta/snap.yaml", "name: lxd")];
+    assert!(holds("'lxd' in packages", facts_of(&disabled)));
+    assert!(!facts_of(&[(STATUS, CURL), ("snap/lxd/27/.empty", "")]).contains_key("packages"));
+}

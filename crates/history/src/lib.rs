@@ -14,6 +14,6 @@ mod table;
 
 pub use clock::Moment;
 pub use coverage::{Cause, Gap, MAX_AGE_S, Occasion};
-pub use log::Log;
+pub use log::{KEPT_MS, Log};
 pub use reading::Reading;
 pub use sighting::{Connection, Direction, Kind, Process, Sighting, Tally};

@@ -11,7 +11,7 @@ use crate::table::Table;
 use crate::{Cause, Kind, Moment, Occasion, Reading, Sighting, Tally, file};
 
 const DAY_MS: i64 = 86_400_000;
-const KEPT_MS: i64 = 90 * DAY_MS;
+pub const KEPT_MS: i64 = 90 * DAY_MS;
 /// What is too old to keep goes at least this often.
 const REWRITE_EVERY_MS: i64 = DAY_MS;
 /// A new entry is written at once. Repeats and the mere passing of time wait this long.

@@ -26,6 +26,11 @@ impl Reading {
         Ok(Self { kind, bytes })
     }
 
+    /// The [`Moment::boot`] in which it was last written.
+    pub fn boot(&self) -> Option<u128> {
+        Some(file::frames(&self.bytes).last()?.coverage.until.boot)
+    }
+
     /// Calls `each` with all that was seen in the `since_s` before `now`, or else since the log
     /// began. Returns the latest gap in that time.
     pub fn visit(

@@ -60,7 +60,8 @@ fn run(Cli { dir, cgroup, log_json }: Cli) -> Result<()> {
     lock.try_lock().map_err(|_| anyhow!("another recorder is using {}", dir.display()))?;
 
     let mut recorder = Recorder::start(&dir, cgroup, || occasion("initializing"))?;
-    // The machine's services wait for this.
+    // The machine's services wait for this, so that the agent finds a record of this boot.
+    recorder.turn()?;
     sd_notify::notify(&[sd_notify::NotifyState::Ready])?;
     tracing::info!(dir = %dir.display(), "recording");
     while !is_stopping.load(Ordering::Relaxed) {

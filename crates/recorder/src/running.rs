@@ -76,7 +76,7 @@ fn read(pid: u32, since_boot_ms: i64) -> io::Result<Option<Run>> {
         return Ok(None);
     }
     let field = |name| status.lines().find_map(|it| it.strip_prefix(name)).unwrap_or_default();
-    let uid = field("Uid:\t").split('\t').next().unwrap_or_default();
+    let effective_uid = field("Uid:\t").split('\t').nth(1).unwrap_or_default();
     let (name, name_is_cut) =
         match ProcessName::of(field("Name:\t"), &String::from_utf8_lossy(&arguments), &task) {
             ProcessName::Whole(name) => (name, false),
@@ -86,7 +86,7 @@ fn read(pid: u32, since_boot_ms: i64) -> io::Result<Option<Run>> {
         name,
         name_is_cut,
         path: link.map(|it| it.to_string_lossy().trim_end_matches(" (deleted)").into()),
-        uid: uid.parse().map_err(io::Error::other)?,
+        uid: effective_uid.parse().map_err(io::Error::other)?,
         command: (arguments.len() <= MAX_COMMAND_BYTES).then(|| program::command(&arguments)),
     };
     Ok(Some(Run { program, pid, file, seen: Tally::under_way(since_boot_ms) }))

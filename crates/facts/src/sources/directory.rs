@@ -57,7 +57,7 @@ fn json_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
         path.extension().is_some_and(|it| it.eq_ignore_ascii_case("json"))
             && path.metadata().ok().is_none_or(|it| it.is_file())
     });
-    files.sort();
+    files.sort_by_cached_key(|it| (it.to_string_lossy().to_lowercase(), it.clone()));
     Ok(files)
 }
 

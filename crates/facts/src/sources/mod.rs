@@ -8,7 +8,7 @@ mod local_users;
 mod osquery;
 pub mod packages;
 pub mod processes;
-mod saved;
+pub mod saved;
 pub mod sockets;
 mod suricata;
 pub mod system;

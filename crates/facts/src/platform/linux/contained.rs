@@ -85,21 +85,44 @@ mod tests {
         let script = "import socket
 for port in 28301, 28302:
     held = socket.create_server(('', port)); print(flush=True); input()";
+        sees_in_turn(script, &[28301, 28302]);
+    }
+
+    #[test]
+    fn a_listener_in_the_namespace_of_one_thread_is_seen() {
+        let script = "import ctypes, socket, threading
+def listen():
+    assert ctypes.CDLL(None).unshare(0x40000000) == 0
+    held = socket.create_server(('', 28311)); print(flush=True); input()
+threading.Thread(target=listen).start()";
+        sees_in_turn(script, &[28311]);
+    }
+
+    #[test]
+    #[should_panic(expected = "28321")]
+    fn a_listener_in_a_namespace_that_no_thread_is_in_is_seen() {
+        let script = "import ctypes, socket
+held = socket.create_server(('', 28321))
+assert ctypes.CDLL(None).unshare(0x40000000) == 0; print(flush=True); input()";
+        assert!(sees_in_turn(script, &[28321]), "28321 could not be tried");
+    }
+
+    /// False if this user may make no namespace.
+    fn sees_in_turn(script: &str, ports: &[u16]) -> bool {
         let mut command = Command::new("unshare");
         command.args(["-rn", "python3", "-c", script]).stdin(Stdio::piped()).stdout(Stdio::piped());
         let mut child = command.spawn().unwrap();
         let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
         let mut contained = Contained::new(Path::new("/"));
-        // It prints nothing if this user may make no namespace.
-        for (port, _) in [28301, 28302].into_iter().zip(&mut lines) {
+        for (&port, _) in ports.iter().zip(&mut lines) {
             for _ in 0..3 {
                 let mut lists = [Vec::new()];
                 contained.add_to(&mut lists, &[Kind::TcpListener]).unwrap();
-                let ours = lists[0].iter().map(|it| it.local.1).filter(|it| it / 10 == 2830);
+                let ours = lists[0].iter().map(|it| it.local.1).filter(|it| it / 10 == port / 10);
                 assert_eq!(Vec::from_iter(ours), [port]);
             }
             child.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
         }
-        child.wait().unwrap();
+        child.wait().unwrap().success()
     }
 }

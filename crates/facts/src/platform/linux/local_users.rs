@@ -1,12 +1,12 @@
 //! The accounts in `/etc/passwd`. No password or hash of one is ever kept.
 
 use std::collections::{BTreeSet, HashMap};
-use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 
+use super::host_paths;
 use crate::sources::cannot_read;
 
 const MAX_USERS: usize = 10_000;
@@ -25,11 +25,7 @@ pub struct User {
 }
 
 pub fn local_users(root: &Path) -> Result<Vec<User>> {
-    let read = |name| {
-        let path = root.join(name);
-        let bytes = fs::read(&path).with_context(cannot_read(&path))?;
-        anyhow::Ok(String::from_utf8_lossy(&bytes).into_owned())
-    };
+    let read = |name| host_paths::read(root, name).with_context(cannot_read(&root.join(name)));
     let (users, groups) = (read("etc/passwd")?, read("etc/group")?);
     ensure!(users.lines().count() <= MAX_USERS, "there are over {MAX_USERS} local users");
     let id = |text: &str| text.trim().parse::<u32>().ok();

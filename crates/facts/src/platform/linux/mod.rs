@@ -1,5 +1,6 @@
 mod autostarts;
 mod contained;
+mod host_paths;
 mod local_users;
 mod namespaces;
 mod packages;

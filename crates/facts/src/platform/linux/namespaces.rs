@@ -32,8 +32,8 @@ pub struct Namespaces {
 
 struct Member {
     cpu: CpuTime,
-    /// With its directory of tables. `None` once it has ended.
-    namespace: Option<(Namespace, PathBuf)>,
+    /// Those of its threads but our own, each with a directory of its tables.
+    namespaces: BTreeMap<Namespace, PathBuf>,
 }
 
 impl Namespaces {
@@ -56,15 +56,14 @@ impl Namespaces {
             let has_run = !self.known.contains_key(&id);
             if has_run {
                 let cpu = self.pids.cpu_time(pid);
-                match locate(&self.pids.proc.join(pid.to_string())) {
+                match locate(&self.pids.proc.join(pid.to_string()), own) {
                     Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
                         self.was_denied = true;
                     }
-                    namespace => _ = self.known.insert(id, Member { cpu, namespace: namespace? }),
+                    found => _ = self.known.insert(id, Member { cpu, namespaces: found? }),
                 }
             }
-            let located = self.known.get(&id).and_then(|it| it.namespace.as_ref());
-            if let Some((namespace, tables)) = located.filter(|it| Some(it.0) != own) {
+            for (namespace, tables) in self.known.get(&id).iter().flat_map(|it| &it.namespaces) {
                 let members = others.entry(*namespace).or_default();
                 members.tables.push(tables.clone());
                 members.have_run |= has_run;
@@ -74,16 +73,20 @@ impl Namespaces {
     }
 }
 
-/// A process whose first thread has ended has a namespace only through its others.
-fn locate(process: &Path) -> io::Result<Option<(Namespace, PathBuf)>> {
-    let threads = std::iter::once_with(|| fs::read_dir(process.join("task")));
-    let threads = threads.flatten().flatten().flatten().map(|it| it.path());
+/// Each thread may be in a namespace of its own.
+fn locate(process: &Path, own: Option<Namespace>) -> io::Result<BTreeMap<Namespace, PathBuf>> {
+    // The directory has two links, and one more for each thread.
+    let threads =
+        Some(process.join("task")).filter(|it| !fs::metadata(it).is_ok_and(|it| it.nlink() == 3));
+    let threads =
+        threads.into_iter().flat_map(fs::read_dir).flatten().flatten().map(|it| it.path());
+    let mut found = BTreeMap::new();
     for tables in [process.into()].into_iter().chain(threads).map(|it| it.join("net")) {
-        if let Some(namespace) = namespace_of(&tables)? {
-            return Ok(Some((namespace, tables)));
+        if let Some(namespace) = namespace_of(&tables)?.filter(|it| Some(*it) != own) {
+            found.entry(namespace).or_insert(tables);
         }
     }
-    Ok(None)
+    Ok(found)
 }
 
 fn namespace_of(tables: &Path) -> io::Result<Option<Namespace>> {

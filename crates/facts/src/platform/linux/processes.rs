@@ -210,6 +210,9 @@ pub fn identify(pids: &Pids, pid: u32) -> io::Result<Value> {
     Ok(describe(pid, &pids.proc.join(pid.to_string()), 0, pids.cpu_time(pid))?.1.into())
 }
 
+/// The place of the ID whose rights a process has, as `ps` shows it.
+const EFFECTIVE: usize = 1;
+
 /// Leaves the description to be packed.
 fn describe(
     pid: u32,
@@ -219,11 +222,11 @@ fn describe(
 ) -> io::Result<(Process, Option<Value>)> {
     let (status, _) = read_start(&directory.join("status"), &mut [0; STATUS_BYTES])?;
     let field = |name| status.split('\n').find_map(|line| line.strip_prefix(name));
-    let number = |name| field(name)?.split_whitespace().next()?.parse::<u32>().ok();
+    let number = |name, at| field(name)?.split_whitespace().nth(at)?.parse::<u32>().ok();
     let is_zombie = field("State:\t").is_some_and(|state| state.starts_with(['Z', 'X']));
     let (task, (arguments, is_whole)) = read_arguments(directory, is_zombie)?;
     let command = is_whole.then(|| arguments.trim_end_matches('\0').replace('\0', " "));
-    let parent = number("PPid:");
+    let parent = number("PPid:", 0);
     // Kernel threads are `kthreadd` (pid 2) and its children, which a user process cannot fake.
     let is_kernel_thread = command.as_deref() == Some("") && (pid == 2 || parent == Some(2));
     let runs_nothing = is_kernel_thread || is_zombie && task == directory;
@@ -232,7 +235,7 @@ fn describe(
         let mut description = json!({
             "pid": pid,
             "parent": parent,
-            "uid": number("Uid:"),
+            "uid": number("Uid:", EFFECTIVE),
         });
         match field("Name:\t").map(|name| Name::of(name, &arguments, directory)) {
             Some(Name::Whole(name)) => description["name"] = name.into(),

@@ -7,6 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
 
+use super::host_paths;
 use crate::sources::cannot_read;
 use crate::sources::system::Description;
 
@@ -21,8 +22,10 @@ pub fn describe_system(root: &Path) -> Result<Description> {
         .context("/proc/stat gives no boot time")?;
     let kernel = read("proc/sys/kernel/osrelease")?.trim().to_owned();
     let builds = ["proc/version_signature", "proc/sys/kernel/version"].map(read);
+    let (release, revision) = upstream(&kernel, builds.iter().flatten());
     Ok(Description {
-        kernel_upstream: upstream(&kernel, builds.iter().flatten()).into(),
+        kernel_upstream: release.into(),
+        kernel_revision: revision.into(),
         os: read_release(root),
         kernel,
         hostname: read("proc/sys/kernel/hostname")?.trim().into(),
@@ -31,20 +34,26 @@ pub fn describe_system(root: &Path) -> Result<Description> {
 }
 
 /// Debian and Ubuntu call every kernel of a series `6.1.0-N`, and name its real release in the
-/// description of its build.
-fn upstream<'a>(kernel: &'a str, builds: impl Iterator<Item = &'a String>) -> &'a str {
-    let numbers = |text: &'a str| text.split(|it: char| !it.is_ascii_digit() && it != '.').next();
-    let shown = numbers(kernel).unwrap_or(kernel);
-    let Some(series) = shown.strip_suffix('0').filter(|it| it.ends_with('.')) else { return shown };
-    let mut words = builds.flat_map(|it| it.split_whitespace()).filter_map(numbers);
-    words.find(|it| it.starts_with(series) && *it != shown).unwrap_or(shown)
+/// description of its build. Debian's has its package's revision there too.
+fn upstream<'a>(kernel: &'a str, builds: impl Iterator<Item = &'a String>) -> (&'a str, &'a str) {
+    let parts = |text: &'a str| {
+        let text = text.split_once(':').map_or(text, |(_epoch, rest)| rest);
+        let rest = text.trim_start_matches(|it: char| it.is_ascii_digit() || it == '.');
+        (&text[..text.len() - rest.len()], rest.strip_prefix('-').unwrap_or_default())
+    };
+    let shown = parts(kernel).0;
+    let series = shown.strip_suffix('0').filter(|it| it.ends_with('.'));
+    let is_release =
+        |it: &str| series.map_or(it == shown, |series| it.starts_with(series) && it != shown);
+    let mut words = builds.flat_map(|it| it.split_whitespace()).map(parts);
+    words.find(|it| is_release(it.0)).unwrap_or((shown, ""))
 }
 
 /// Has no members if the file is there and cannot be read, since the defaults would deny its system.
 fn read_release(root: &Path) -> Value {
     for path in ["etc/os-release", "usr/lib/os-release"] {
-        match fs::read(root.join(path)) {
-            Ok(bytes) => return operating_system(&String::from_utf8_lossy(&bytes)),
+        match host_paths::read(root, path) {
+            Ok(text) => return operating_system(&text),
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             Err(_) => return json!({}),
         }
@@ -72,10 +81,16 @@ mod tests {
     #[test]
     fn the_upstream_release_is_found_where_each_distribution_keeps_it() {
         for (kernel, build, expected) in [
-            ("6.1.0-18-amd64", "#1 SMP PREEMPT_DYNAMIC Debian 6.1.76-1 (2024-02-01)", "6.1.76"),
-            ("5.15.0-91-generic", "Ubuntu 5.15.0-91.101-generic 5.15.131\n", "5.15.131"),
-            ("5.14.0-362.el9.x86_64", "#1 SMP Tue Nov 7 14:54:22 EST 2023", "5.14.0"),
-            ("6.6.10-0-lts", "#1-Alpine SMP", "6.6.10"),
+            (
+                "6.1.0-18-amd64",
+                "#1 SMP PREEMPT_DYNAMIC Debian 6.1.76-1 (2024-02-01)",
+                ("6.1.76", "1"),
+            ),
+            ("6.1.0-rpi7-rpi-v8", "#1 SMP Debian 1:6.1.63-1+rpt1", ("6.1.63", "1+rpt1")),
+            ("6.12.48+deb13-amd64", "#1 SMP Debian 6.12.48-2", ("6.12.48", "2")),
+            ("5.15.0-91-generic", "Ubuntu 5.15.0-91.101-generic 5.15.131\n", ("5.15.131", "")),
+            ("5.14.0-362.el9.x86_64", "#1 SMP Tue Nov 7 14:54:22 EST 2023", ("5.14.0", "")),
+            ("6.6.10-0-lts", "#1-Alpine SMP", ("6.6.10", "")),
         ] {
             assert_eq!(upstream(kernel, [&build.to_owned()].into_iter()), expected);
         }

@@ -28,6 +28,7 @@ pub fn describe_system(_root: &Path) -> Result<Description> {
         // Each cumulative update raises the update build revision.
         kernel: format!("{version}.{}", number("UBR").unwrap_or(0)),
         kernel_upstream: version.clone(),
+        kernel_revision: String::new(),
         os: json!({"id": "windows", "version": version, "name": name}),
         hostname: System::host_name().context("Windows gives no host name")?,
         booted_at_s: System::boot_time()?.try_into()?,

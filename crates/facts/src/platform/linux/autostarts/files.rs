@@ -8,13 +8,12 @@ use std::path::{Path, PathBuf};
 
 use nix::libc::{ELOOP, O_NOCTTY, O_NONBLOCK};
 
+use crate::platform::os::host_paths::locate;
 use crate::platform::{FileVersion, file_version};
 
 const MAX_PATHS: usize = 20_000;
 const MAX_FILE_BYTES: u64 = 1 << 20;
 const MAX_BYTES_READ: usize = 32 << 20;
-/// As many as the kernel follows.
-const MAX_LINKS: usize = 40;
 const UNREADABLE: &str = "the agent cannot read some units, crontabs or home directories";
 const TOO_LARGE: &str = "it has more units and crontabs, or larger ones, than the agent reads";
 
@@ -34,8 +33,10 @@ pub struct Files<'a> {
 pub struct Versions(BTreeMap<PathBuf, Option<FileVersion>>);
 
 impl Versions {
-    pub fn are_current(&self) -> bool {
-        self.0.iter().all(|(path, version)| file_version(path).ok() == *version)
+    pub fn are_current(&self, root: &Path) -> bool {
+        self.0.iter().all(|(path, version)| {
+            locate(root, path).and_then(|it| file_version(&it)).ok() == *version
+        })
     }
 }
 
@@ -49,23 +50,16 @@ impl<'a> Files<'a> {
         (!self.had_mishap).then_some(self.versions)
     }
 
-    /// Where the agent finds `path`, if it is there. An absolute link starts again from the root.
+    /// Where the agent finds `path`, if it is there.
     pub fn find(&mut self, path: &Path) -> Option<PathBuf> {
         if self.versions.0.len() >= MAX_PATHS || self.bytes > MAX_BYTES_READ {
             return self.check(Err(ErrorKind::FileTooLarge.into()));
         }
-        let mut place = self.root.join(path.strip_prefix("/").ok()?);
-        for _ in 0..MAX_LINKS {
-            let Ok(target) = fs::read_link(&place) else { break };
-            self.versions.0.entry(place.clone()).or_insert_with_key(|it| file_version(it).ok());
-            place = match target.strip_prefix("/") {
-                Ok(inner) => self.root.join(inner),
-                Err(_) => place.with_file_name(target),
-            };
-        }
-        let version = self.check(file_version(&place));
-        self.versions.0.entry(place.clone()).or_insert(version);
-        version.map(|_| place)
+        path.has_root().then_some(())?;
+        let found = self.check(locate(self.root, path).and_then(|it| Ok((file_version(&it)?, it))));
+        let (version, place) = found.unzip();
+        self.versions.0.entry(path.into()).or_insert(version);
+        place
     }
 
     /// What a directory holds, in order, unless it has been listed under another name, as `/lib` is
@@ -95,6 +89,12 @@ impl<'a> Files<'a> {
         self.bytes += length;
         self.gap = self.gap.or((length as u64 == MAX_FILE_BYTES).then_some(TOO_LARGE));
         Some(String::from_utf8_lossy(&bytes).into_owned())
+    }
+
+    /// Counts settings that stay in memory against the same limit as the bytes that are read.
+    pub fn hold(&mut self, settings: usize) {
+        const BYTES_EACH: usize = 128;
+        self.bytes += settings * BYTES_EACH;
     }
 
     /// What is not there starts nothing, but what cannot be read leaves a gap.

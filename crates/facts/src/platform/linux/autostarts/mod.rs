@@ -2,6 +2,7 @@
 
 mod cron;
 mod files;
+mod unit_users;
 mod units;
 
 use std::path::PathBuf;
@@ -27,16 +28,16 @@ impl Autostarts {
 
 impl Reader for Autostarts {
     fn read(&mut self) -> Result<Facts> {
-        if let Some((_, facts)) = self.last.as_ref().filter(|it| it.0.are_current()) {
+        if let Some((_, facts)) = self.last.as_ref().filter(|it| it.0.are_current(&self.root)) {
             return Ok(facts.clone());
         }
         let (mut files, mut found) = (Files::new(&self.root), Found::default());
         files.find("/etc/passwd".as_ref());
         let users = local_users(&self.root)?;
         // What users can write comes last, so that it crowds nothing else out.
-        units::of_the_system(&mut files, &mut found);
+        let shared = units::of_the_system(&mut files, &mut found);
         cron::find(&mut files, &mut found);
-        units::of_users(&users, &mut files, &mut found);
+        units::of_users(&users, &shared, &mut files, &mut found);
         found.gap = found.gap.or(files.gap);
         let facts = found.into_facts();
         self.last = files.into_versions().map(|versions| (versions, facts.clone()));

@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 
+use super::host_paths::locate;
 use crate::Facts;
 use crate::sources::packages::Installed;
 use crate::sources::{Reader, cannot_read};
@@ -72,8 +73,13 @@ impl Packages {
         Self { root, last: None }
     }
 
+    fn place(&self, path: &str) -> Result<Option<PathBuf>> {
+        if_present(locate(&self.root, path)).with_context(cannot_read(&self.root.join(path)))
+    }
+
     fn database_of(&self, manager: &Manager) -> Result<Vec<PathBuf>> {
-        for place in manager.places.iter().map(|it| self.root.join(it)) {
+        for place in manager.places {
+            let Some(place) = self.place(place)? else { continue };
             let files = (manager.files)(&place).with_context(cannot_read(&place))?;
             if !files.is_empty() {
                 return Ok(files);
@@ -84,7 +90,7 @@ impl Packages {
 
     fn check_for_unknown_managers(&self) -> Result<()> {
         for (manager, place) in UNKNOWN {
-            let place = self.root.join(place);
+            let Some(place) = self.place(place)? else { continue };
             // pacman writes this file even where it has installed nothing.
             let entries = entries(&place).with_context(cannot_read(&place))?;
             if entries.iter().any(|it| !it.ends_with("ALPM_DB_VERSION")) {
@@ -130,10 +136,19 @@ fn read_apk(files: &[PathBuf], installed: &mut Installed) -> Result<()> {
     Ok(())
 }
 
+/// A snap that is disabled has no current revision, so its last counts. If that is not mounted,
+/// reading it fails.
 fn snap_files(mounts: &Path) -> io::Result<Vec<PathBuf>> {
-    let files =
-        entries(mounts)?.into_iter().map(|it| only_file(&it.join("current/meta/snap.yaml")));
-    Ok(files.collect::<io::Result<Vec<_>>>()?.concat())
+    let rank = |revision: &Path| match revision.file_name()?.to_str()? {
+        "current" => Some(u64::MAX),
+        name => name.trim_start_matches('x').parse().ok(),
+    };
+    let mut files = Vec::new();
+    for snap in entries(mounts)?.iter().filter(|it| !it.ends_with("bin")) {
+        let revisions = entries(snap)?.into_iter().filter_map(|it| Some((rank(&it)?, it)));
+        files.extend(revisions.max().map(|it| it.1.join("meta/snap.yaml")));
+    }
+    Ok(files)
 }
 
 fn read_snaps(files: &[PathBuf], installed: &mut Installed) -> Result<()> {

@@ -1,0 +1,55 @@
+//! Whom a unit runs as, by its own file and all the drop-ins that apply to it. See systemd.unit(5).
+
+use std::collections::{HashMap, HashSet};
+
+use super::files::name_of;
+use super::units::{UnitFile, template};
+
+const KEYS: [&str; 2] = ["User", "DynamicUser"];
+
+#[derive(Default)]
+pub struct UnitUsers<'a> {
+    /// The file that counts for each unit.
+    main: HashMap<&'a str, &'a UnitFile>,
+    /// For each directory of drop-ins and each of [`KEYS`], the last file that sets it, and to what.
+    dropped_in: HashMap<(&'a str, &'a str), (String, &'a str)>,
+}
+
+impl<'a> UnitUsers<'a> {
+    /// Of `files` with one name, the first hides the others.
+    pub fn new(files: &'a [UnitFile]) -> Self {
+        let (mut users, mut seen) = (Self::default(), HashSet::new());
+        for file in files.iter().filter(|it| seen.insert((&it.unit, it.path.file_name()))) {
+            if !file.is_drop_in {
+                users.main.insert(&file.unit, file);
+                continue;
+            }
+            for (key, value) in KEYS.into_iter().filter_map(|it| Some((it, file.last(it)?))) {
+                let last = users.dropped_in.entry((&file.unit, key)).or_default();
+                *last = std::mem::take(last).max((name_of(&file.path), value));
+            }
+        }
+        users
+    }
+
+    /// `None` if the commands in `file` run as the user of their systemd.
+    pub fn of(&self, file: &'a UnitFile) -> Option<&'a str> {
+        let (stem, ending) = file.unit.rsplit_once('.').unwrap_or(("", &file.unit));
+        let mut names = vec![file.unit.clone(), template(&file.unit)];
+        let main = names.iter().find_map(|it| self.main.get(&**it)).filter(|_| file.is_drop_in);
+        let main = main.copied().unwrap_or(file);
+        names.extend(stem.match_indices('-').map(|(at, _)| format!("{}.{ending}", &stem[..=at])));
+        names.push(ending.into());
+        let [user, dynamic] = KEYS.map(|key| {
+            let last = names.iter().filter_map(|it| self.dropped_in.get(&(it, key)).cloned()).max();
+            last.map(|it| it.1).or(main.last(key)).unwrap_or_default()
+        });
+        let is_dynamic =
+            ["1", "y", "yes", "t", "true", "on"].iter().any(|it| it.eq_ignore_ascii_case(dynamic));
+        match user {
+            "" => stem.split('@').next().filter(|_| is_dynamic),
+            "0" => Some("root"),
+            user => Some(user),
+        }
+    }
+}

@@ -1,0 +1,15 @@
+# Sockets in the network namespace of one thread were denied
+
+**State:** partly fixed
+
+**Found by** a model reading the journal.
+
+**How it shows.** Their ports were a no, with no gap.
+
+**Cause.** Only each process's first thread was looked at.
+
+**Fix.** Every thread of a process that has run is. A namespace that only a mount or a socket holds stays unseen: reading it takes privileges that the agent lacks, and a gap for every such mount would never close on hosts that keep one, as Docker's swarm mode does.
+
+**Cost.** At each reading, one more `stat` for each thread of a process that has run. It was not measured.
+
+**Test.** `a_listener_in_the_namespace_of_one_thread_is_seen`, and `a_listener_in_a_namespace_that_no_thread_is_in_is_seen`, which is expected to fail, in `crates/facts/src/platform/linux/contained.rs`.
