@@ -26,6 +26,8 @@ They see exactly what they would see if q1 had only been paused, so they cannot 
 
 ## What is left
 
+Only for a querier [whose clock does not give it away](bugs/r3-k1-resumed-querier-votes.md). The last point [is mended](bugs/r3-k3-unaudited-change-of-another-history.md).
+
 - Changes that only the parted disks have are lost, as after a restore, and lists lack an answer until it is fetched or its store is kept.
 - The 3 s are counted by the sender, and a resumed machine's clock has not moved. If it still leads in its old term and reaches the holders at once, their copies can differ from the others' unnoticed. Their answers are still found by ID.
 - Two queriers that forget at once, and a third holder down, still give a false 404.

@@ -38,6 +38,9 @@ pub struct Config {
     /// It begins with no survey, like a process that is resumed from a snapshot of its memory.
     #[cfg(feature = "test-hooks")]
     pub is_resumed: bool,
+    /// What [`crate::Ledger::memory`] gave, for one whose peers take it for that same process.
+    #[cfg(feature = "test-hooks")]
+    pub memory: Option<(u128, std::time::Duration)>,
     /// How much of the Raft log is kept. A querier that is further behind is sent a copy instead.
     pub kept_log_entries: u64,
     /// Says which writes may be made again after a change before them was destroyed.
@@ -73,6 +76,8 @@ impl Config {
             omits_marks: false,
             #[cfg(feature = "test-hooks")]
             is_resumed: false,
+            #[cfg(feature = "test-hooks")]
+            memory: None,
             kept_log_entries: 512,
             judge: |_| Replay::IfUnchanged,
             describe: |_| None,

@@ -83,6 +83,12 @@ impl Ledger {
         meanwhile();
     }
 
+    /// The run and the age that a snapshot of this process would hold.
+    #[cfg(feature = "test-hooks")]
+    pub fn memory(&self) -> (u128, Duration) {
+        (self.node.peers.ages.run, self.node.peers.ages.own())
+    }
+
     /// Acts as if a write had just found the disk full.
     #[cfg(feature = "test-hooks")]
     pub fn fail_disk(&self) {

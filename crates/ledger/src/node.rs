@@ -55,6 +55,8 @@ pub struct Node {
     pub holds: Holds,
     #[cfg(feature = "test-hooks")]
     pub hung: Arc<std::sync::RwLock<()>>,
+    #[cfg(feature = "test-hooks")]
+    pub skips_survey: AtomicBool,
     /// Bounds the threads that a disk which hangs can hold.
     reads: Arc<Semaphore>,
     /// Of the damaged store that was there when the present one was opened.
@@ -112,6 +114,8 @@ impl Node {
     pub fn new(config: Config) -> Node {
         Node {
             peers: Peers::new(config.clone()),
+            #[cfg(feature = "test-hooks")]
+            skips_survey: config.is_resumed.into(),
             config,
             watches: Arc::default(),
             lifecycle: watch::Sender::default(),

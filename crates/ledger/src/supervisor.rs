@@ -93,6 +93,15 @@ async fn run_with_reopening(node: &Arc<Node>, mut opened: Result<Arc<Store>, Fau
         let fault = match opened {
             Ok(store) => tokio::select! {
                 fault = run_until_fault(node, store, memory) => fault,
+                () = lost_time(node) => {
+                    let reason = "this querier's clock has stood still, so it may have been resumed \
+                                  from a snapshot; it is asking the others what it has missed";
+                    tracing::warn!("{reason}");
+                    withdraw(node, reason.into()).await;
+                    node.peers.ages.has_lost_time.send_replace(false);
+                    (memory, opened) = (Memory::default(), reopen(node).await);
+                    continue;
+                }
                 address = replaced(node) => {
                     let reason = format!(
                         "this querier was replaced by the one at {address}; turn it off, or if this \
@@ -222,7 +231,7 @@ async fn take_part(
 
 async fn find_watermarks(node: &Node, started: Instant) -> Watermarks {
     #[cfg(feature = "test-hooks")]
-    if let (true, Ok(own)) = (node.config.is_resumed, node.peer_status()) {
+    if let (true, Ok(own)) = (node.skips_survey.swap(false, Ordering::SeqCst), node.peer_status()) {
         return Watermarks { vote: own.vote, log: own.last_log_id };
     }
     let (mut warned, mut next_salvage, mut is_alone) = (started, started, false);
@@ -374,6 +383,10 @@ async fn denies_leading(node: &Node, raft: &Raft, peer: NodeId, vote: Vote) -> b
         }
         _ = wait.metrics(|now| now.vote != vote, "an election") => false,
     }
+}
+
+async fn lost_time(node: &Node) {
+    _ = node.peers.ages.has_lost_time.subscribe().wait_for(|it| *it).await;
 }
 
 async fn replaced(node: &Node) -> String {

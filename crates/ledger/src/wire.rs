@@ -17,7 +17,7 @@ pub fn encode(message: &impl Serialize, mut bytes: Vec<u8>) -> Vec<u8> {
     bytes
 }
 
-/// Fails with [`io::ErrorKind::Unsupported`].
+/// Ignores what follows the message. Fails with [`io::ErrorKind::Unsupported`].
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
     rmp_serde::from_slice(bytes).map_err(|error| {
         let reason = format!("a message that this release does not understand ({error})");

@@ -1,6 +1,7 @@
 //! One TLS connection that carries messages: a length, then that many bytes. See `wire.rs`.
 
 use std::io;
+use std::sync::Arc;
 
 use rustls::AlertDescription::NoApplicationProtocol;
 use rustls::Error::AlertReceived;
@@ -10,6 +11,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
+use super::ages::Ages;
 use super::message::{Hello, Machine};
 use super::{PeerTls, patience, tls};
 #[cfg(feature = "test-hooks")]
@@ -24,7 +26,7 @@ pub struct Connection {
     /// Boxed, as is its handshake, or every future that may call a peer would hold several of them.
     stream: Box<TlsStream<TcpStream>>,
     /// `None` before the hellos, and for an operator.
-    peer: Option<Machine>,
+    peer: Option<(Machine, Arc<Ages>)>,
     #[cfg(feature = "test-hooks")]
     filtered: Option<FilteredConnection>,
 }
@@ -51,8 +53,8 @@ impl Connection {
         Ok((connection, hello))
     }
 
-    pub fn identify(&mut self, peer: Machine) {
-        self.peer = Some(peer);
+    pub fn identify(&mut self, peer: Machine, ages: Arc<Ages>) {
+        self.peer = Some((peer, ages));
     }
 
     #[cfg(feature = "test-hooks")]
@@ -64,7 +66,7 @@ impl Connection {
     }
 
     pub fn peer(&self) -> Option<&Machine> {
-        self.peer.as_ref()
+        self.peer.as_ref().map(|(peer, _)| peer)
     }
 
     pub async fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
@@ -73,6 +75,9 @@ impl Connection {
             return Ok(());
         }
         let mut frame = wire::encode(message, vec![0; 4]);
+        if let Some((peer, ages)) = &self.peer {
+            ages.stamp(&mut frame, peer);
+        }
         let length = check_length(frame.len() - 4)? as u32;
         frame[..4].copy_from_slice(&length.to_be_bytes());
         for part in frame.chunks(PART_BYTES) {
@@ -103,6 +108,9 @@ impl Connection {
         if self.filtered.as_mut().is_some_and(FilteredConnection::drops_incoming) {
             tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await?;
             return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        if let Some((peer, ages)) = &self.peer {
+            ages.check(&frame, peer)?;
         }
         wire::decode(&frame)
     }

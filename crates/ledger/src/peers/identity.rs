@@ -152,7 +152,8 @@ impl Peers {
         let (id, address) = (self.config.id, &self.config.peers[&self.config.id]);
         match within(DIAL_BACK, Connection::visit(address, &self.config.tls)).await {
             Ok((_, hello))
-                if (hello.id == id && hello.run != self.run) && hello.generation >= generation =>
+                if (hello.id == id && hello.run != self.ages.run)
+                    && hello.generation >= generation =>
             {
                 Err(Unavailable::new(format!(
                     "another machine answers as this querier at {address}; turn one of them off"
@@ -193,7 +194,7 @@ impl Peers {
             address: self.config.peers[&id].clone(),
             generation: self.generation(known, None),
             history: known.history,
-            run: self.run,
+            run: self.ages.run,
         }
     }
 
@@ -218,7 +219,7 @@ impl Peers {
             known.learn(hello.address_book, hello.replacements);
         }
         drop(known);
-        connection.identify(machine);
+        connection.identify(machine, self.ages.clone());
         self.check(connection)
     }
 

@@ -1,6 +1,7 @@
 //! Traffic between queriers: requests and replies over mutually authenticated TLS.
 
 mod address_book;
+mod ages;
 mod connection;
 mod identity;
 mod message;
@@ -52,8 +53,7 @@ type Idle = HashMap<(NodeId, Lane), Vec<Connection>>;
 /// The client side. Each request has a connection to itself, so a large one delays no other.
 pub struct Peers {
     config: Config,
-    /// Random, and new in each process.
-    run: u128,
+    pub ages: Arc<ages::Ages>,
     known: Mutex<identity::Known>,
     roster_on_disk: Arc<tokio::sync::Mutex<Vec<u8>>>,
     idle: Mutex<Idle>,
@@ -62,7 +62,10 @@ pub struct Peers {
 impl Peers {
     pub fn new(config: Config) -> Peers {
         let (known, roster_on_disk, idle) = Default::default();
-        Peers { config, run: rand::random(), known, roster_on_disk, idle }
+        let (run, age) = (rand::random(), Duration::ZERO);
+        #[cfg(feature = "test-hooks")]
+        let (run, age) = config.memory.unwrap_or((run, age));
+        Peers { config, ages: ages::Ages::new(run, age).into(), known, roster_on_disk, idle }
     }
 
     /// Sends a request. If a pooled connection fails, the request is sent again on a new one, so

@@ -21,6 +21,8 @@ use crate::{AUDIT, Change, Revision, Row, Scan, Table, Term};
 pub const TERMS: Table = Table::named("ledger.line");
 /// How many of the newest marks are compared.
 const COMPARED: usize = 4096;
+/// A new kind of place would make a line unreadable to a querier that has yet to be upgraded.
+const TRACE: u64 = 1 << 63;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct Mark {
@@ -41,7 +43,7 @@ pub enum Place {
     Logged(LogId),
     /// What the change with this revision added to the audit table, which outlasts the log.
     Audited(Revision),
-    /// The receipt of the change that came after this many others.
+    /// The receipt of the change that came after this many others, or with [`TRACE`] added, its trace.
     Change(u64),
 }
 
@@ -149,9 +151,10 @@ impl View {
         Ok(self.row(REVISIONS, table.name())?.map_or(0, |row| row.revision))
     }
 
-    pub fn last_in_tables(&self) -> Result<[Place; 2], Fault> {
+    pub fn last_in_tables(&self) -> Result<[Place; 3], Fault> {
         let audited = self.revision_of(AUDIT)?;
-        Ok([Place::Audited(audited), Place::Change(self.head.changes.saturating_sub(1))])
+        let last = self.head.changes.saturating_sub(1);
+        Ok([Place::Audited(audited), Place::Change(last), Place::Change(TRACE + last)])
     }
 
     /// Empty if that change added nothing, and `None` if it is still to come.
@@ -175,6 +178,7 @@ impl View {
             Place::Answer(serial) => self.id_at(serial),
             Place::Applied(index) => entry(index).filter(|it| self.is_applied(it.log_id)).map(name),
             Place::Audited(revision) => self.audited(revision),
+            Place::Change(number @ TRACE..) => self.trace_of(number - TRACE),
             Place::Change(number) => self.receipt_of(number),
             Place::Logged(at) => entry(at.index).filter(|it| it.log_id == at).map(name),
         };

@@ -17,6 +17,11 @@ pub(super) const REVISIONS: &str = "ledger.revisions";
 pub(super) const RECEIPTS: &str = "ledger.receipts";
 const RECEIPT_RING: &str = "ledger.receipt-ring";
 pub(super) const KEPT_RECEIPTS: u64 = 16_384;
+/// Four bytes of the ID of every change ever made, by which any other history shows. They are zero
+/// where they are not known.
+const TRAIL: &str = "ledger.trail";
+const TRACES_PER_ROW: u64 = 64;
+const TRACE_BYTES: usize = 4;
 
 impl View {
     pub fn row(&self, table: impl AsRef<str>, key: &str) -> Result<Option<Row>, Fault> {
@@ -66,6 +71,14 @@ impl View {
         is_kept.then(|| String::from_utf8_lossy(&row.value).into())
     }
 
+    /// The trace of the change that came after `number` others.
+    pub(super) fn trace_of(&self, number: u64) -> Option<String> {
+        let (key, offset) = place_in_trail(number);
+        let row = self.row(TRAIL, &key).ok()?.filter(|_| number < self.head.changes)?;
+        let trace = u32::from_le_bytes(*row.value.get(offset..)?.first_chunk()?);
+        (trace != 0).then(|| trace.to_string())
+    }
+
     pub fn meets(&self, change: &Change) -> Result<bool, Fault> {
         for (table, key, revision) in &change.expected {
             if self.row(table, key)?.map(|row| row.revision) != *revision {
@@ -92,6 +105,10 @@ impl View {
     }
 }
 
+fn place_in_trail(number: u64) -> (String, usize) {
+    (format!("{:012x}", number / TRACES_PER_ROW), (number % TRACES_PER_ROW) as usize * TRACE_BYTES)
+}
+
 /// How the keys of the rows that this change appended begin.
 pub(super) fn appended_by(revision: Revision) -> String {
     format!("{revision:016x}")
@@ -112,10 +129,10 @@ pub(super) fn may_be_stale(name: &[u8], head: &Head) -> bool {
     head.changes > KEPT_RECEIPTS && name.starts_with(&keys::hash(RECEIPT_RING))
 }
 
-/// Receipts matter for seconds, so rows are whole without them.
+/// Receipts matter for seconds, and the trail may have gaps, so rows are whole without them.
 fn is_summed(name: &[u8]) -> bool {
-    static LEFT_OUT: LazyLock<[[u8; 16]; 2]> =
-        LazyLock::new(|| [RECEIPTS, RECEIPT_RING].map(keys::hash));
+    static LEFT_OUT: LazyLock<[[u8; 16]; 3]> =
+        LazyLock::new(|| [RECEIPTS, RECEIPT_RING, TRAIL].map(keys::hash));
     !LEFT_OUT.iter().any(|table| name.starts_with(table))
 }
 
@@ -141,7 +158,7 @@ impl Store {
         if let Some(earlier) = view.receipt(receipt)? {
             return Ok(earlier);
         }
-        let receipt = format!("{receipt:x}");
+        let (trace, receipt) = ((receipt as u32).to_le_bytes(), format!("{receipt:x}"));
         let revision: Revision = head.applied.map_or(0, |applied| applied.index);
         // A batch may name each key only once. The last write to a key wins.
         let mut writes = BTreeMap::new();
@@ -166,6 +183,10 @@ impl Store {
         }
         set(RECEIPTS, &receipt, Some(encode(&result).into()));
         set(RECEIPT_RING, &slot, Some(receipt.into()));
+        let (key, offset) = place_in_trail(head.changes);
+        let mut traces = view.row(TRAIL, &key)?.map_or(Vec::new(), |row| row.value.into());
+        traces.resize(offset, 0);
+        set(TRAIL, &key, Some([&traces[..], &trace].concat().into()));
         head.changes += 1;
 
         let mut sum = head.rows_sum.0.map_or_else(|| view.sum_rows(), Ok)?;

@@ -562,7 +562,6 @@ fn an_answer_of_another_history_shows_for_ever_although_the_new_one_saves_none()
 }
 
 #[test]
-#[should_panic(expected = "it passes for an old disk")]
 fn any_change_of_another_history_shows_for_ever() {
     let shows =
         shows_after(Change::new().put(Table::named("t"), "k", "v"), rows::KEPT_RECEIPTS + 1);

@@ -1,4 +1,5 @@
 //! A querier that is resumed from a snapshot of its memory, and so votes as if it had forgotten nothing.
+//! Only one test lets its clock give it away. The others are about what holds even so.
 
 use std::fs;
 use std::time::Duration;
@@ -95,6 +96,44 @@ async fn those_that_were_only_cut_off_meanwhile_stay_out_and_give_their_answer()
     cluster.start(&[2, 3]).await;
     await_reading(&kept).await;
     cluster.assert_all_hold(0..31).await;
+}
+
+/// Whether one forgets or two.
+#[tokio::test(flavor = "multi_thread")]
+async fn queriers_whose_clocks_show_that_they_were_resumed_lose_no_change_and_deny_no_answer() {
+    for (resumed, holders) in [(&[1][..], &[2, 3][..]), (&[1, 2], &[3])] {
+        let mut cluster = Cluster::new(5).await;
+        cluster.save(1, 0..1).await;
+        cluster.assert_all_hold(0..1).await;
+        cluster.stop(resumed).await;
+        resumed.iter().for_each(|id| cluster.keep_disk(*id));
+        cluster.start(resumed).await;
+        cluster.ready().await;
+        let memories = Vec::from_iter(resumed.iter().map(|id| cluster.at(*id).memory()));
+        cluster.cuts.separate(&[1, 2, 3], &[4, 5]);
+        cluster.save(1, 1..2).await;
+        cluster
+            .at(1)
+            .change(Change::new().put(AUDIT, "revoked", ""), long_deadline())
+            .await
+            .unwrap();
+        cluster.stop(resumed).await;
+        resumed.iter().for_each(|id| cluster.put_back_kept_disk(*id));
+        // No machine is resumed faster.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+
+        cluster.cuts.isolate(holders, &cluster.all_but(holders));
+        let memory = |config: &Config| Some(memories[config.id as usize - 1]);
+        cluster
+            .start_with(resumed, |it| Config { is_resumed: true, memory: memory(&it), ..it })
+            .await;
+        let other = Record { key: record(1).key, ..record(4) };
+        assert!(cluster.at(4).save(other, briefly()).await.is_err(), "a key has a second answer");
+        assert!(cluster.at(4).answer("id-1", briefly()).await.is_err());
+        cluster.cuts.heal();
+        cluster.assert_all_hold(0..2).await;
+        assert!(cluster.running().values().all(|it| it.get(AUDIT, "revoked").unwrap().is_some()));
+    }
 }
 
 /// The three that are left see just what they see above.

@@ -68,6 +68,12 @@ impl Cuts {
         self.cut(those, these);
     }
 
+    /// Heals every other cut in the same moment.
+    pub fn isolate(&self, these: &[NodeId], those: &[NodeId]) {
+        self.separate(these, those);
+        self.0.lock().unwrap().retain(|(from, to)| these.contains(from) != these.contains(to));
+    }
+
     pub fn set_delay(&self, one_way: Duration) {
         *self.1.lock().unwrap() = one_way;
     }

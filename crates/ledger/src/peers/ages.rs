@@ -1,0 +1,102 @@
+//! How a querier finds out that it may have been resumed from a snapshot of its memory.
+//!
+//! Such a querier has forgotten what it acknowledged since, and its monotonic clock lacks that time.
+//! So every message ends with the age of its sender's process, and the least that its receiver's can
+//! be by the sender's clock. A querier that is younger than that acts on no message until it has begun
+//! a survey, as after a restart. A delayed message only gives a lower bound, and a process that is
+//! merely stopped goes on ageing, so neither raises the alarm.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use bytes::{Buf, BufMut};
+use tokio::sync::watch;
+
+use super::message::Machine;
+use crate::NodeId;
+
+/// No machine is put back to a snapshot faster.
+const LEAST_LOSS: Duration = Duration::from_secs(2);
+/// A peer's clock may run this much slower than ours.
+const SLOWEST_RATE: f64 = 0.99;
+/// The sender's run, which tells this from the end of a message, and the two ages.
+const STAMP_BYTES: usize = 32;
+
+pub struct Ages {
+    /// Random, and new in each process.
+    pub run: u128,
+    known: Mutex<Known>,
+    /// Whether this process has lost time, and has yet to leave Raft.
+    pub has_lost_time: watch::Sender<bool>,
+}
+
+struct Known {
+    own: Reading,
+    /// With each peer's run.
+    peers: BTreeMap<NodeId, (u128, Reading)>,
+}
+
+#[derive(Clone, Copy)]
+struct Reading {
+    age: Duration,
+    at: Instant,
+}
+
+impl Reading {
+    fn now(age: Duration) -> Self {
+        Self { age, at: Instant::now() }
+    }
+
+    fn at_rate(self, rate: f64) -> Duration {
+        self.age + self.at.elapsed().mul_f64(rate)
+    }
+}
+
+impl Known {
+    fn least_age(&self, peer: &Machine) -> Duration {
+        let reading = self.peers.get(&peer.id).filter(|(run, _)| *run == peer.run);
+        reading.map_or(Duration::ZERO, |(_, it)| it.at_rate(SLOWEST_RATE))
+    }
+}
+
+impl Ages {
+    pub fn new(run: u128, age: Duration) -> Self {
+        let known = Known { own: Reading::now(age), peers: BTreeMap::new() };
+        Self { run, known: known.into(), has_lost_time: watch::Sender::new(false) }
+    }
+
+    pub fn own(&self) -> Duration {
+        self.known().own.at_rate(1.0)
+    }
+
+    pub fn stamp(&self, frame: &mut Vec<u8>, to: &Machine) {
+        frame.put_u128(self.run);
+        frame.put_u64(self.own().as_millis() as u64);
+        frame.put_u64(self.known().least_age(to).as_millis() as u64);
+    }
+
+    /// Fails if the message must not be acted on.
+    pub fn check(&self, frame: &[u8], from: &Machine) -> io::Result<()> {
+        let stamp = frame.last_chunk::<STAMP_BYTES>();
+        let mut known = self.known();
+        if let Some(mut ages) = stamp.and_then(|it| it.strip_prefix(&from.run.to_be_bytes())) {
+            let [theirs, ours] = [(); 2].map(|()| Duration::from_millis(ages.get_u64()));
+            let theirs = Reading::now(theirs.max(known.least_age(from)));
+            known.peers.insert(from.id, (from.run, theirs));
+            if ours > known.own.at_rate(1.0) + LEAST_LOSS {
+                known.own = Reading::now(ours);
+                self.has_lost_time.send_replace(true);
+            }
+        }
+        match *self.has_lost_time.borrow() {
+            true => Err(io::Error::other("this querier's clock has stood still")),
+            false => Ok(()),
+        }
+    }
+
+    fn known(&self) -> MutexGuard<'_, Known> {
+        self.known.lock().expect("no panic under this lock")
+    }
+}
