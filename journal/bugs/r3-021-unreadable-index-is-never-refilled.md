@@ -10,6 +10,6 @@
 
 **Fix.** Once the disk takes a write, every file but the blobs is read through. One that fails is named, and the store is refilled. Otherwise the error counts as a strike, as a failed flush does. A store that does not open is tried once a second.
 
-**Test.** `a_querier_with_a_file_that_cannot_be_read_refills` in `crates/tallyproof/tests/fleet/bad_sectors.rs`.
+**Test.** `a_querier_with_a_file_that_cannot_be_read_refills` in `crates/tallyproof/tests/fleet/bad_disks.rs`.
 
 **Cost.** After an I/O error, the indexes are read once more before the querier rejoins.

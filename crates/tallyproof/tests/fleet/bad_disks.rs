@@ -132,3 +132,15 @@ fn a_host_that_cannot_finish_saving_new_keys_is_counted() {
     rig.await_hosts(0, 1);
     assert!(rig.stop("h0", Signal::TERM));
 }
+
+#[test]
+fn a_querier_with_a_file_that_cannot_be_read_refills() {
+    let mut rig = Rig::start(3, 0, 0);
+    rig.stop("q1", Signal::TERM);
+    // No process has memory at address 0, so reading this gives the error that a bad sector does.
+    let file = rig.path("data/q1/ledger/format");
+    fs::remove_file(&file).unwrap();
+    std::os::unix::fs::symlink("/proc/self/mem", &file).unwrap();
+    rig.launch("q1");
+    rig.await_ready(0);
+}

@@ -199,8 +199,22 @@ fn an_id_stands_for_one_body_and_one_outcome_and_yields_to_a_later_request_that_
     let abandoned = new_id(&rig);
     assert_eq!(status(list, None, &addresses("192.0.2.1")), 200);
     assert_eq!(status(list, Some(&abandoned), &addresses("192.0.2.3")), 412);
-    assert_eq!(status(list, Some("1-1-1-1"), &addresses("192.0.2.3")), 410);
+    assert_eq!(status(list, Some("1-1-1-1-1"), &addresses("192.0.2.3")), 410);
     assert_eq!(status(list, Some("mine"), &addresses("192.0.2.3")), 400);
+}
+
+#[test]
+fn a_request_from_before_a_restore_undoes_no_change_after_it() {
+    let mut rig = Rig::start(3, 1, 0);
+    let (caller, request) = (Caller::of(&rig), "PUT /v1/questions/q");
+    let name =
+        |id, wording: &str| caller.until_done(0, request, id, &json!({ "where": wording })).0;
+    crate::restore::ledger(&rig, "backup");
+    (0..100).for_each(|n| assert_eq!(name(None, &format!("{n} > 0")), 200));
+    let delayed = new_id(&rig);
+    crate::restore::restore(&mut rig);
+    assert_eq!(name(None, "true"), 200);
+    assert_eq!(name(Some(&delayed), "false"), 412);
 }
 
 #[test]

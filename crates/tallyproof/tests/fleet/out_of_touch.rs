@@ -103,3 +103,14 @@ fn a_querier_that_is_out_of_touch_has_no_gauges_of_who_is_missing() {
     ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
     eventually("it has none", || gauges(&rig) == [false; 5]);
 }
+
+#[test]
+fn a_querier_that_may_have_missed_that_a_fact_is_searchable_sends_its_asker_to_another() {
+    let rig = Rig::start(3, 0, 0);
+    let analyst = rig.client_for("ann", &["--role", "analyst"]);
+    rig.run(&["sensitive", "mark", "pin"]);
+    let status = || analyst.ask_at(2, "pin == 7", None).unwrap().status;
+    eventually("it knows of the mark", || status() == 403);
+    ["q1", "q2"].iter().for_each(|querier| rig.signal(querier, Signal::STOP));
+    assert_eq!(status(), 503);
+}

@@ -33,7 +33,7 @@ pub async fn new_id(
 ) -> Result<Json<NewChangeId>, Refusal> {
     admit(&parts, &app).await?;
     app.ledger.sync(ledger_deadline()).await?;
-    let id = ChangeId::new(&app.ledger, app.fleet.current().await.version);
+    let id = ChangeId::new(&app.ledger, app.fleet.current().await.version)?;
     Ok(Json(NewChangeId { id: id.to_string() }))
 }
 

@@ -14,6 +14,7 @@ use tallyproof_registry::Registry;
 use crate::asking::sweeper::Sweeper;
 use crate::fleet::edits::{Edits, Pending, Subject};
 use crate::freshness;
+use crate::http::shares::is_question;
 use crate::refusal::Refusal;
 use crate::tables::once;
 
@@ -64,12 +65,17 @@ pub fn is_read(method: &Method, path: &str) -> bool {
         || (method == Method::POST && ["/v1/check", "/v1/places"].contains(&path))
 }
 
-/// Marks the reply to a read if it may be out of date.
+/// Marks the reply to a read if it may be out of date. A question that is forbidden by what may be
+/// out of date gets a 503, so that it is asked at another querier.
 pub async fn mark_if_out_of_date(request: Request, next: Next) -> Response {
     let is_read = is_read(request.method(), request.uri().path());
+    let is_question = is_question(&request);
     let (mut response, is_current) = freshness::track(next.run(request)).await;
     if is_read && !is_current {
         response.headers_mut().insert(OUT_OF_DATE_HEADER, HeaderValue::from_static("true"));
+    }
+    if is_question && !is_current && response.status() == StatusCode::FORBIDDEN {
+        *response.status_mut() = StatusCode::SERVICE_UNAVAILABLE;
     }
     response
 }

@@ -4,9 +4,10 @@ use std::fmt;
 use std::str::FromStr;
 
 use tallyproof_api::changes::{CHANGE_HEADER, CHANGE_ID_PATH};
-use tallyproof_ledger::{Ledger, Revision};
+use tallyproof_ledger::{Ledger, Revision, Scan};
 
 use crate::refusal::Refusal;
+use crate::tables::catalog::RESTORES;
 
 /// It says what the fleet was like when its caller began, so no clock decides which change is later.
 #[derive(Clone, Copy)]
@@ -14,26 +15,37 @@ pub struct ChangeId {
     /// By the queriers' agreed time. It decides only when the change's result is forgotten.
     pub issued_s: u64,
     pub revision: Revision,
+    /// A restore uses revisions again.
+    restore: Revision,
     pub registry_version: u64,
     random: u64,
 }
 
 impl ChangeId {
     /// Sync the ledger first, or the change may be refused for one that came before it.
-    pub fn new(ledger: &Ledger, registry_version: u32) -> Self {
-        Self {
+    pub fn new(ledger: &Ledger, registry_version: u32) -> Result<Self, Refusal> {
+        Ok(Self {
             issued_s: ledger.agreed_time_ms() / 1000,
             revision: ledger.status().applied,
+            restore: last_restore(ledger)?,
             registry_version: registry_version.into(),
             random: rand::random(),
-        }
+        })
     }
+
+    pub fn is_of_this_history(self, ledger: &Ledger) -> Result<bool, Refusal> {
+        Ok(self.restore == last_restore(ledger)?)
+    }
+}
+
+fn last_restore(ledger: &Ledger) -> Result<Revision, Refusal> {
+    Ok(ledger.scan(RESTORES, Scan::default())?.iter().fold(0, |last, row| row.revision.max(last)))
 }
 
 impl fmt::Display for ChangeId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { issued_s, revision, registry_version, random } = self;
-        write!(f, "{issued_s:x}-{revision:x}-{registry_version:x}-{random:x}")
+        let Self { issued_s, revision, restore, registry_version, random } = self;
+        write!(f, "{issued_s:x}-{revision:x}-{restore:x}-{registry_version:x}-{random:x}")
     }
 }
 
@@ -43,8 +55,8 @@ impl FromStr for ChangeId {
     fn from_str(text: &str) -> Result<Self, Refusal> {
         let numbers = text.split('-').map(|it| u64::from_str_radix(it, 16));
         match numbers.collect::<Result<Vec<_>, _>>().as_deref() {
-            Ok(&[issued_s, revision, registry_version, random]) => {
-                Ok(Self { issued_s, revision, registry_version, random })
+            Ok(&[issued_s, revision, restore, registry_version, random]) => {
+                Ok(Self { issued_s, revision, restore, registry_version, random })
             }
             _ => Err(Refusal::bad_request(format!(
                 "`{CHANGE_HEADER}` must be an `id` from {CHANGE_ID_PATH}"

@@ -76,7 +76,9 @@ impl Attempt {
                 let reason = "this ID is over an hour old, so its change may have been made: look";
                 return Err(Refusal::new(StatusCode::GONE, reason));
             }
-            None if rows.subject > Some(id.revision) => return Err(overtaken()),
+            None if rows.subject > Some(id.revision) || !id.is_of_this_history(&self.ledger)? => {
+                return Err(overtaken());
+            }
             None => {}
         }
         state.rows = rows;
