@@ -9,9 +9,10 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::{Buf, BufMut};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::watch;
 
 use super::message::Machine;
@@ -41,16 +42,16 @@ struct Known {
 #[derive(Clone, Copy)]
 struct Reading {
     age: Duration,
-    at: Instant,
+    at: Duration,
 }
 
 impl Reading {
     fn now(age: Duration) -> Self {
-        Self { age, at: Instant::now() }
+        Self { age, at: clock() }
     }
 
     fn at_rate(self, rate: f64) -> Duration {
-        self.age + self.at.elapsed().mul_f64(rate)
+        self.age + clock().saturating_sub(self.at).mul_f64(rate)
     }
 }
 
@@ -99,4 +100,9 @@ impl Ages {
     fn known(&self) -> MutexGuard<'_, Known> {
         self.known.lock().expect("no panic under this lock")
     }
+}
+
+/// Not `Instant`, which a time daemon may speed up or slow down by a tenth.
+fn clock() -> Duration {
+    clock_gettime(ClockId::MonotonicRaw).try_into().unwrap_or_default()
 }

@@ -1,5 +1,7 @@
 //! Taking expired answers and purged log entries off the disk. Each querier does it at its own pace.
 
+use std::time::Instant;
+
 use fjall::{Keyspace, Readable};
 
 use super::answers::index_keys;
@@ -18,6 +20,7 @@ pub struct Sweeper {
     deleted: u64,
     /// What the log's files held at their last compaction, other than entries.
     lasting_bytes: u64,
+    log_rests_until: Option<Instant>,
 }
 
 impl Sweeper {
@@ -29,10 +32,16 @@ impl Sweeper {
             reclaim(store, &store.state)?;
             self.deleted = 0;
         }
+        let began = Instant::now();
         let beside_entries = || store.log.disk_space().saturating_sub(store.log_bytes_from(0));
-        if beside_entries() > self.lasting_bytes + MAX_PURGED_BYTES {
+        if beside_entries() > self.lasting_bytes + MAX_PURGED_BYTES
+            && Some(began) > self.log_rests_until
+        {
             reclaim(store, &store.log)?;
             self.lasting_bytes = store.view()?.dropped_bytes()?;
+            // Nothing is freed while a backup or a copy has a view of it, which may be for hours.
+            let was_in_vain = beside_entries() > self.lasting_bytes + MAX_PURGED_BYTES;
+            self.log_rests_until = was_in_vain.then(|| began + 10 * began.elapsed());
         }
         Ok(self)
     }
