@@ -16,7 +16,7 @@ from urllib.request import Request, urlopen
 
 from groups import group_counts
 from signatures import Rejected, require
-from verify import add_fleet_key, describe, verify
+from verify import add_fleet_key, describe, parse, verify
 
 
 def call(path, body=None):
@@ -26,7 +26,7 @@ def call(path, body=None):
     request = Request(url, body and json.dumps(body).encode(), headers)
     tls = ssl.create_default_context(cafile=os.environ.get("TALLYPROOF_CA_CERT"))
     with urlopen(request, context=tls, timeout=30) as reply:
-        return json.load(reply)
+        return parse(reply.read())
 
 
 def ask(expression, group_by=None, fleet_key=None):

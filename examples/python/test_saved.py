@@ -7,6 +7,7 @@ import sys
 import unittest
 from hashlib import sha512
 from pathlib import Path
+from tempfile import NamedTemporaryFile
 from unittest.mock import patch
 
 from nacl.bindings import crypto_core_ed25519_add, crypto_scalarmult_ed25519_base_noclamp
@@ -98,6 +99,25 @@ class SavedEvidenceTest(unittest.TestCase):
 
         self.assertEqual(run("round-2"), (0, "verified: about 25 of the hosts that were heard match"))
         self.assertEqual(run("round-1"), (1, "rejected: the registry is of another fleet"))
+
+    def test_the_command_rejects_a_file_that_can_be_read_in_two_ways(self) -> None:
+        def code(data: bytes) -> int:
+            with NamedTemporaryFile(buffering=0) as file:
+                file.write(data)
+                command = [sys.executable, str(Path(__file__).with_name("verify.py")), file.name]
+                fleet = ["--fleet", str(SAVED / "round-2/fleet.json")]
+                return subprocess.run(command + fleet, capture_output=True, check=False).returncode
+
+        text = json.dumps(load("round-2/census"))
+        self.assertEqual(code(text.encode()), 0)
+        for altered in [
+            text.replace("{", '{"count": 0, ', 1).encode(),
+            text.replace('"verdict"', '"verdic\\u0074": "error", "verdict"', 1).encode(),
+            text.replace(": 0,", ": -0,", 1).encode(),
+            text.encode("utf-8-sig"),
+            text.encode("utf-16"),
+        ]:
+            self.assertEqual(code(altered), 1, altered[:40])
 
     def test_a_file_that_nobody_signed_is_rejected_before_it_can_cost_anything(self):
         evidence, registry = load("round-2/census"), load("round-2/fleet")["registry"]

@@ -23,6 +23,25 @@ GAPS = {
 MALFORMED = (ArithmeticError, AttributeError, LookupError, RecursionError, TypeError, ValueError, zlib.error)
 
 
+def parse(data: bytes) -> Any:
+    """Reads JSON as strictly as `tallyproof verify` does, or raises ValueError.
+
+    `json.loads` keeps the last of a repeated key, so a reader that takes the first would see a value that nobody signed.
+    """
+
+    def without_repeats(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+        if len(fields := dict(pairs)) < len(pairs):
+            raise ValueError("a key is repeated")
+        return fields
+
+    def whole(text: str) -> int:
+        if text == "-0":
+            raise ValueError("a zero has a sign")
+        return int(text)
+
+    return json.loads(data.decode(), object_pairs_hook=without_repeats, parse_int=whole, parse_constant=whole)
+
+
 def verify(evidence, registry, fleet_key=None):
     """Returns the fields of the answer that the evidence supports, or raises Rejected.
 
@@ -95,8 +114,8 @@ if __name__ == "__main__":
     add_fleet_key(parser)
     arguments = parser.parse_args()
     try:
-        evidence = json.loads(arguments.evidence.read_bytes())
-        registry = json.loads(arguments.fleet.read_bytes())["registry"]
+        evidence = parse(arguments.evidence.read_bytes())
+        registry = parse(arguments.fleet.read_bytes())["registry"]
         print(describe(verify(evidence, registry, arguments.fleet_key), registry))
     except (OSError, KeyError, RecursionError, TypeError, ValueError) as error:
         sys.exit(f"cannot read the files: {error}")
