@@ -8,6 +8,9 @@ use utoipa::ToSchema;
 const PREFIX: &str = "tp_";
 const SESSION_PREFIX: &str = "tps_";
 
+/// How a person's name begins. No token's name has a colon, so a token cannot pass for a person.
+pub const PERSON: &str = "person:";
+
 /// The name of the token that a new fleet starts with.
 pub const FIRST_NAME: &str = "admin";
 
@@ -101,6 +104,17 @@ impl Token {
             revoked_at,
             rotated_at,
         }
+    }
+
+    /// Whether this is the `owner` of something. A provider may change the case of an address.
+    pub fn is(&self, owner: &str) -> bool {
+        let is_address = owner.starts_with(PERSON) && owner.contains('@');
+        self.name == owner || is_address && self.name.eq_ignore_ascii_case(owner)
+    }
+
+    /// Whether it may change what belongs to `owner`.
+    pub fn may_act_for(&self, owner: &str) -> bool {
+        self.role == Role::Admin || self.is(owner)
     }
 
     pub fn may_see_sensitive(&self) -> bool {

@@ -29,7 +29,12 @@ export async function startProvider(tls, consoles, groups) {
     ttl: { AccessToken: 600, Grant: 600, IdToken: 600, Interaction: 600, Session: 600 },
     findAccount: (_, sub) => ({
       accountId: sub,
-      claims: () => ({ sub, email: `${sub}@example.com`, groups: groups[sub] }),
+      claims: () => ({
+        sub,
+        email: `${sub}@example.com`,
+        groups: groups[sub],
+        ...provider.userInfo,
+      }),
     }),
   });
 
@@ -37,6 +42,8 @@ export async function startProvider(tls, consoles, groups) {
     issuer,
     /** While set, ID tokens get these `claims` and `header` fields, and are signed with `key`. */
     tampering: null,
+    /** Claims that UserInfo has besides its usual ones. */
+    userInfo: {},
     /** While set, requests get no reply. */
     frozen: false,
     start: () => once(server.listen(port, "127.0.0.1"), "listening"),

@@ -115,6 +115,32 @@ test("a sign-on ends that person's sessions that have more rights, and no others
   for (const secret of [reader, analyst]) await everywhere(secret, 401);
 });
 
+test("a person's sessions end together, however their address is spelt", async (t) => {
+  t.after(() => (provider.tampering = null));
+  const session = async (email, group) => {
+    provider.tampering = { claims: { email, groups: [group] } };
+    const page = await openPage(t, browser);
+    await page.goto(urls[0]);
+    await signOn(page, "fay");
+    await see(page, "#session", email);
+    return secretIn(page);
+  };
+  const admin = await session("fay.old@example.com", "leads");
+  const readers = [];
+  for (const email of ["Fay@Example.com", "fay.new@example.com"])
+    readers.push(await session(email, "audit"));
+  await everywhere(admin, 401);
+  await lab.tallyproof("session", "end", "fay@example.com");
+  for (const secret of readers) await everywhere(secret, 401);
+});
+
+test("an address that only UserInfo marks as unverified gives no session", async (t) => {
+  t.after(() => Object.assign(provider, { tampering: null, userInfo: {} }));
+  provider.tampering = { claims: { email: "ann@example.com", groups: ["soc"] } };
+  provider.userInfo = { email_verified: false };
+  await refused(t, "eve", "not verified");
+});
+
 test("a person in no mapped group is told so, and so is one who cancels", async (t) => {
   const page = await refused(t, "dee", "dee@example.com, who is in no group that has a role");
   await photograph(page, "sign-on-refused");
@@ -135,6 +161,8 @@ test("an ID token that is forged, expired or meant for another gives no session"
     [{ claims: { aud: [CLIENT.client_id, "another-app"], azp: "another-app" } }, /other audiences/],
     [{ claims: { aud: ["project", "another-app"], azp: CLIENT.client_id } }, /Invalid audiences/],
     [{ claims: { email: "ann@example.com", email_verified: "false" } }, /not verified/],
+    [{ claims: { azp: "another-app" } }, /is not ours/],
+    [{ claims: { nbf: Math.floor(Date.now() / 1000) + 3000 } }, /still to come/],
     [{ claims: { iss: "https://elsewhere.example" } }, /not valid \(Invalid issuer/],
     [{ claims: { nonce: "of another sign-on" } }, /not valid \(Invalid nonce/],
   ]) {

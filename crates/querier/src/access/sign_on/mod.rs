@@ -20,6 +20,7 @@ use url::Url;
 
 use self::person::Person;
 use self::provider::{Attempt, Provider};
+use self::sessions::Account;
 use crate::blocking::run_blocking;
 use crate::config::QuerierConfig;
 use crate::outbound::Outbound;
@@ -82,10 +83,11 @@ impl SignOn {
         let claims =
             run_blocking(move || (shared.redeem(attempt, code, deadline), permit).0).await?;
         let settings = &provider.settings;
-        let name = Person::name_in(settings, &claims)?;
+        let subject = claims[0]["sub"].as_str().unwrap_or_default();
+        let account = Account { subject, name: Person::name_in(settings, &claims).ok() };
         let person = Person::from_claims(settings, &claims);
-        sessions::end_beyond(ledger, name, person.as_ref().ok()).await?;
-        sessions::begin(ledger, person?, settings.session_s).await
+        sessions::end_beyond(ledger, account, person.as_ref().ok()).await?;
+        sessions::begin(ledger, account, person?, settings.session_s).await
     }
 
     fn configured(&self) -> Result<&Arc<Provider>, Refusal> {

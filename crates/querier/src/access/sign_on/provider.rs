@@ -6,6 +6,7 @@ use std::io;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+use jiff::{SignedDuration, Timestamp};
 use openidconnect::core::{
     CoreAuthenticationFlow, CoreClient, CoreClientAuthMethod, CoreGenderClaim,
     CoreJweContentEncryptionAlgorithm, CoreJwsSigningAlgorithm, CoreProviderMetadata,
@@ -26,6 +27,7 @@ use crate::outbound::Outbound;
 use crate::refusal::Refusal;
 
 const MAX_REPLY_BYTES: u64 = 1 << 20;
+const CLOCKS_DIFFER_BY: SignedDuration = SignedDuration::from_mins(5);
 
 type Client = CoreClient<
     EndpointSet,
@@ -104,7 +106,7 @@ impl Provider {
     }
 
     /// Redeems the code. Returns the ID token's verified claims, and UserInfo's too if the token
-    /// lacks the name or groups. It blocks.
+    /// lacks the name or groups, or does not say whether its address is verified. It blocks.
     pub fn redeem(
         &self,
         attempt: Attempt,
@@ -131,13 +133,24 @@ impl Provider {
         // Zitadel lists a project's other clients too. Such a token must say that it was issued to
         // this one, or any of them could pass its own off here.
         let ours = client.client_id();
-        if id.audiences().iter().any(|it| **it != **ours) && id.authorized_party() != Some(ours) {
-            return Err(invalid(io::Error::other("it has other audiences, and `azp` is not ours")));
+        let has_others = id.audiences().iter().any(|it| **it != **ours);
+        if id.authorized_party().map_or(has_others, |it| it != ours) {
+            return Err(invalid(io::Error::other(
+                "it names other audiences or clients, and `azp` is not ours",
+            )));
         }
         let mut claims = vec![json!(id)];
+        let latest = Timestamp::now() + CLOCKS_DIFFER_BY;
+        if claims[0]["nbf"].as_f64() > Some(latest.as_second() as f64) {
+            return Err(invalid(io::Error::other("its `nbf` is still to come")));
+        }
 
-        let needed = [&self.settings.name_claim, &self.settings.groups_claim];
-        if needed.iter().any(|claim| claims[0][claim].is_null())
+        let SignOnConfig { name_claim, groups_claim, .. } = &self.settings;
+        let proof = (name_claim == "email").then_some("email_verified");
+        if [&**name_claim, groups_claim]
+            .into_iter()
+            .chain(proof)
+            .any(|claim| claims[0][claim].is_null())
             && let Ok(request) =
                 client.user_info(tokens.access_token().clone(), Some(id.subject().clone()))
         {
