@@ -38,6 +38,11 @@ pub struct MatchedAnswer {
     pub id: String,
     #[serde(rename = "where")]
     pub expression: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub since_s: Option<u32>,
+    /// Whether the host is only in the answer's late record, and so not in `count`.
+    #[serde(default)]
+    pub late: bool,
     pub asked_at: String,
     pub asked_by: String,
     pub status: Status,

@@ -43,6 +43,9 @@ pub struct NewMonitor {
     /// an admin may name another.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub owner: Option<String>,
+    /// Refuse with 409 unless the monitor still has this `revision`. With 0, it must not exist.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub if_revision: Option<u64>,
 }
 
 /// Hosts that an alarm is not to wait for. There may be 1,000 names in all.
@@ -88,6 +91,9 @@ pub struct Monitor {
     pub set_by: String,
     #[schema(value_type = String, format = DateTime)]
     pub set_at: Timestamp,
+    /// Changes whenever the monitor is set.
+    #[serde(default)]
+    pub revision: u64,
     #[serde(default)]
     pub state: AlarmState,
     /// When the monitor began firing. Null only once it has recovered, so not while it is `clearing`.
@@ -121,8 +127,8 @@ pub struct Monitor {
     /// How many such hosts there are in all.
     #[serde(default)]
     pub awaited_count: u64,
-    /// The last answer's warnings, such as that the question failed on many hosts. The reply to a
-    /// PUT has those of `/v1/check`, which also names any fact that is not known.
+    /// The last answer's warnings, such as that the question failed on many hosts, and one for each
+    /// fact that is not known.
     pub warnings: Vec<String>,
     /// How many events the webhook has yet to accept.
     pub pending_calls: usize,
@@ -190,6 +196,9 @@ pub struct Check {
     /// that, so it changes no monitor's `health` for five minutes, after which this is false.
     #[serde(default)]
     pub awaits_list: bool,
+    /// Whether the question failed on over a tenth of the hosts.
+    #[serde(default)]
+    pub fails_often: bool,
     /// The saved answer. Only a check that causes an event is saved with its evidence.
     pub answer_id: Option<String>,
 }
@@ -237,7 +246,7 @@ pub struct EventData {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub since_s: Option<u32>,
     pub above: u32,
-    /// The count from the check that caused the event.
+    /// The count in the answer that caused the event, or whose late record did.
     pub count: Option<u64>,
     pub status: Option<Status>,
     pub answer_id: Option<String>,

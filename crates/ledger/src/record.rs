@@ -52,7 +52,7 @@ pub struct Keyed {
 
 #[derive(Clone, Debug, Default)]
 pub struct HistoryFilter {
-    /// Words. Each is part of the expression, ignoring case, or the start of the ID, or one of `periods`.
+    /// Words. Each is part of the expression, ignoring case and spaces, or the start of the ID, or one of `periods`.
     pub text: Option<String>,
     /// The words that also stand for when the question was asked, in Unix milliseconds.
     pub periods: Vec<(String, Range<u64>)>,
@@ -89,19 +89,25 @@ impl HistoryFilter {
         let is =
             |wanted: &Option<String>, found: &String| wanted.as_ref().is_none_or(|w| w == found);
         is(&self.expression, &summary.expression)
-            && is(&self.asker, &summary.asker)
+            && self.asker.as_ref().is_none_or(|it| is_asker(it, &summary.asker))
             && is(&self.status, &summary.status)
             && self.text.as_ref().is_none_or(|text| self.has_words(summary, &text.to_lowercase()))
     }
 
     fn has_words(&self, summary: &Summary, words: &str) -> bool {
-        let expression = summary.expression.to_lowercase();
+        let expression = String::from_iter(summary.expression.to_lowercase().split_whitespace());
         words.split_whitespace().all(|word| {
             expression.contains(word)
                 || (word.len() >= SHORTEST_ID && summary.id.starts_with(word))
                 || self.periods.iter().any(|it| it.0 == word && it.1.contains(&summary.asked_at_ms))
         })
     }
+}
+
+/// A name may be typed in any case, and without what kind of asker it is, as in `monitor:`.
+fn is_asker(typed: &str, asker: &str) -> bool {
+    let names = [asker].into_iter().chain(asker.split_once(':').map(|it| it.1));
+    names.map(str::to_lowercase).any(|it| it == typed.trim().to_lowercase())
 }
 
 /// A record that was compressed once, by the querier that asked, and is never changed again.

@@ -39,6 +39,7 @@ pub mod list;
 mod lower;
 mod marks;
 mod meter;
+mod needs;
 mod operators;
 mod packed;
 mod parse;

@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 use tallyproof_registry::{Registry, SecretKey, Signature};
 use utoipa::ToSchema;
 
-use crate::{QueryId, evidence::signed_as};
+use crate::evidence::{parse_strictly, signed_as};
+use crate::{QueryId, Rejection};
 
 /// The hosts that an answer lists as unheard, and whose verdict on that very query came after it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -36,6 +37,11 @@ pub struct LateRecord {
 }
 
 impl LateRecord {
+    /// Rejects whatever the signature would not cover.
+    pub fn from_json(json: &[u8]) -> Result<Self, Rejection> {
+        parse_strictly(json)
+    }
+
     pub fn open(id: QueryId) -> Self {
         Self { id, ..Self::default() }
     }

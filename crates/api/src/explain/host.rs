@@ -42,7 +42,12 @@ pub fn verdict(answer: &Answer) -> Option<&'static str> {
     let (host, rest) = answer.expression.strip_prefix("host == \"")?.split_once('"')?;
     rest.starts_with(" && (").then_some(match (answer.count, answer.interval) {
         _ if answer.hosts.iter().chain(&answer.withheld_hosts).any(|it| it == host) => {
-            "Yes, it matches"
+            match (rest == " && (true)", answer.has_no_group_value()) {
+                (true, true) => "It answered, and has no such value",
+                (true, false) => "It answered",
+                (false, true) => "Yes, it matches, but it has no such value",
+                (false, false) => "Yes, it matches",
+            }
         }
         _ if answer.warnings.iter().any(|it| it == NO_HOST_IN_SCOPE)
             && !answer.is_out_of_touch() =>

@@ -64,7 +64,8 @@ impl ListKind {
             ),
             Self::SilentMatches => (
                 "Earlier matches that are now unheard",
-                "Relays may be hiding them. Look at these hosts directly.",
+                "They matched this question, or another just before they fell silent together. Relays \
+                 may be hiding them. Look at these hosts directly.",
             ),
             Self::SwitchedOffMatches => (
                 "Earlier matches that have switched off",

@@ -31,6 +31,8 @@ use crate::hosts::HostState;
 pub struct Explanation {
     #[schema(example = "4,081 hosts match")]
     headline: String,
+    /// The status for a table, which also says whether there is a warning.
+    listed_status: String,
     /// The count for a table, with a `+` if more may match.
     #[schema(example = "4,081+")]
     figure: String,
@@ -90,6 +92,7 @@ impl Explanation {
             .chain(answer.other_groups.map(|it| (it.count, it.interval)));
         Self {
             headline: headline(answer),
+            listed_status: listed_status(answer),
             figure: figure(answer),
             ranges: ranges(answer),
             at_most: sure_interval(answer).map(|[_, most]| most),

@@ -18,6 +18,7 @@ const USUAL_SILENCE: f64 = 0.1;
 
 pub const NO_ANSWER: &str = "No answer from the fleet";
 pub(super) const NO_MATCH_HEARD: &str = "No match among the hosts that could answer";
+pub(super) const NONE_IS_ON: &str = "Nothing is known: none of the hosts that could match is on";
 pub const UNPROVEN_RELAYS: &str = "A dead relay or a firewall can look the same.";
 pub const OUT_OF_DATE: &str = "This may be out of date, since no querier could confirm it. Too \
     few may be in touch with each other, or their leader may have just changed.";
@@ -60,12 +61,19 @@ pub fn status(answer: &Answer) -> &'static str {
     }
 }
 
+/// The status in a table, where the warnings are not shown.
+pub fn listed_status(answer: &Answer) -> String {
+    let warning = if answer.warnings.is_empty() { "" } else { ", with a warning" };
+    format!("{}{warning}", status(answer))
+}
+
 /// Says "No host matches" only if every host answered no. For any other count of zero, the headline
 /// starts with what is unknown.
 pub fn headline(answer: &Answer) -> String {
     let Some(count) = answer.count else { return NO_ANSWER.into() };
+    let awaits_list = answer.lacking_count * 2 > answer.failed_count;
     let matches = match count {
-        0 if answer.error_share >= NEARLY_ALL => {
+        0 if answer.error_share >= NEARLY_ALL && !awaits_list => {
             "the question failed on nearly all the rest".into()
         }
         0 => "no match among the rest".into(),
@@ -75,6 +83,9 @@ pub fn headline(answer: &Answer) -> String {
     match answer.status {
         Status::Suspect if is_much_withheld(answer) => withholding(answer),
         Status::Suspect => format!("{}; {matches}", absence(answer)),
+        Status::Incomplete if awaits_list => {
+            format!("A list has yet to reach {}; {matches}", plural(answer.lacking_count, "host"))
+        }
         _ if answer.error_share >= NEARLY_ALL => "The question failed on nearly every host".into(),
         _ if fails_too_often(answer) => {
             format!("The question failed on {}; {matches}", plural(split(answer).failed, "host"))
@@ -83,7 +94,7 @@ pub fn headline(answer: &Answer) -> String {
             "This querier was out of touch, so it cannot rule a match out".into()
         }
         Status::Incomplete if answer.reason.as_deref() == Some(ALL_SWITCHED_OFF) => {
-            "Nothing is known: none of the hosts that could match is on".into()
+            NONE_IS_ON.into()
         }
         Status::Incomplete if answer.reason.as_deref() == Some(REGISTRY_INCOMPLETE) => {
             format!("The registry may lack hosts; {matches}")
@@ -162,8 +173,9 @@ fn all_gaps(answer: &Answer) -> Vec<String> {
         true => plural(hosts, "host"),
         false => format!("about {} hosts", roughly(hosts)),
     };
-    let [were_matches, off_were_matches] = Total::of_earlier_matches(answer)
-        .map(|total| (total != Total::Exactly(0)).then(|| format!("{total} matched before")));
+    let [were_matches, off_were_matches] = Total::of_earlier_matches(answer).map(|total| {
+        (total != Total::Exactly(0)).then(|| format!("{total} matched this or another question"))
+    });
     let stores = answer.unheard_stores.len() as u64;
     let stores = (stores > 0).then(|| plural(stores, "whole store"));
     let [away, cut_off] = [(answer.away, "away"), (answer.cut_off, "cut off")]
@@ -226,7 +238,7 @@ fn absence(answer: &Answer) -> String {
     } else if silent_share - away >= NOTABLE_SHARE || silent_share > USUAL_SILENCE {
         format!("No answer from {} of the fleet", percent(silent_share))
     } else if unheard == 0 || !answer.silent_hosts.is_empty() {
-        "No answer from hosts that matched before".into()
+        "No answer from hosts that matched this or another question".into()
     } else {
         format!("No answer from {}", plural(unheard, "host"))
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tallyproof_sketch::{Answer, STANDARD_ERRORS, Status};
 use utoipa::ToSchema;
 
-use super::reading::Total;
+use super::reading::{Total, sure_interval};
 
 /// A count is steady once this many verified answers in a row have shown no change.
 const STEADY_AFTER: usize = 5;
@@ -21,12 +21,19 @@ pub struct Level {
     high: u64,
     /// How many matches may be on hosts that gave no verdict, such as those of closed stores.
     unseen: u64,
+    /// How many of those are on hosts that failed. They do not offset absent hosts that return.
+    #[serde(default)]
+    failed: u64,
     /// How many earlier matches are missing.
     missing: u64,
+    /// How many hosts that could match gave no verdict. Old answers do not say.
+    #[serde(default)]
+    unknown: Option<u64>,
     is_verified: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+/// Where an answer shows several, the first of these is reported.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Change {
     Up,
     /// The new matches may be on hosts that gave no verdict before.
@@ -37,7 +44,11 @@ pub enum Change {
 /// Compares each answer with the one at the last clear change. Comparing consecutive answers
 /// instead would miss slow growth.
 #[derive(Default)]
-pub struct Trend(Option<Level>);
+pub struct Trend {
+    baseline: Option<Level>,
+    /// The low points since then. A fall that could not be shown must not hide the rise after it.
+    lows: Vec<Level>,
+}
 
 /// How a series of answers has moved most recently.
 #[derive(Debug, PartialEq, Serialize, ToSchema)]
@@ -71,15 +82,21 @@ impl Level {
             None => 0,
         };
         let missing = Total::of_earlier_matches(answer).map(Total::least).iter().sum();
-        Some(Self { low, high: heard + by_chance, unseen, missing, is_verified })
+        let unknown = sure_interval(answer).map(|[_, most]| most.saturating_sub(count));
+        let failed = answer.failed_count.min(unseen);
+        Some(Self { low, high: heard + by_chance, unseen, failed, missing, unknown, is_verified })
+    }
+
+    fn unseen_beyond(self, other: Self) -> u64 {
+        let absent = |it: Self| it.unseen.saturating_sub(it.failed);
+        absent(self).saturating_sub(absent(other)) + self.failed.saturating_sub(other.failed)
     }
 
     fn change_since(self, earlier: Self) -> Option<Change> {
         let returned = earlier.missing.saturating_sub(self.missing);
-        let lost = (self.missing.saturating_sub(earlier.missing))
-            .max(self.unseen.saturating_sub(earlier.unseen));
+        let lost = (self.missing.saturating_sub(earlier.missing)).max(self.unseen_beyond(earlier));
         if self.low.saturating_sub(returned) > earlier.high {
-            let newly_seen = earlier.unseen.saturating_sub(self.unseen);
+            let newly_seen = earlier.unseen_beyond(self);
             let is_sure = earlier.is_verified && self.low.saturating_sub(newly_seen) > earlier.high;
             Some(if is_sure { Change::Up } else { Change::UpOrNewlyHeard })
         } else {
@@ -87,9 +104,36 @@ impl Level {
                 .then_some(Change::Down)
         }
     }
+
+    /// Chance takes the lowest of many counts further than it takes one, and only a verified
+    /// level already allows for that.
+    fn as_low_point(self) -> Self {
+        let noise = if self.is_verified { 0 } else { self.high.saturating_sub(self.low) };
+        Self { high: self.high.saturating_add(noise.saturating_mul(2)), ..self }
+    }
+
+    /// Any rise from a low point, unless hosts that have come back only restore the baseline.
+    fn rise_since(self, dip: Self, baseline: Self) -> Option<Change> {
+        let back = dip.unknown.unwrap_or(u64::MAX).saturating_sub(self.unknown.unwrap_or(0));
+        let is_restored = self.high >= baseline.low && self.low.saturating_sub(back) <= dip.high;
+        self.change_since(dip).filter(|it| it.is_rise() && !is_restored)
+    }
+
+    /// Whether any rise from the other is also one from this.
+    fn is_under(self, other: Self) -> bool {
+        let with_missing = |it: Self| it.high.saturating_add(it.missing);
+        self.high <= other.high
+            && with_missing(self) <= with_missing(other)
+            && self.unknown.unwrap_or(u64::MAX) <= other.unknown.unwrap_or(u64::MAX)
+            && self.is_verified >= other.is_verified
+    }
 }
 
 impl Change {
+    fn is_rise(self) -> bool {
+        self != Self::Down
+    }
+
     /// For a column of a table.
     pub fn mark(self) -> &'static str {
         match self {
@@ -110,10 +154,16 @@ impl Change {
 
 impl Trend {
     pub fn follow(&mut self, now: Level) -> Option<Change> {
-        let earlier = *self.0.get_or_insert(now);
-        let change = now.change_since(earlier);
-        if change.is_some() || now.is_verified && !earlier.is_verified {
-            self.0 = Some(now);
+        let baseline = *self.baseline.get_or_insert(now);
+        let rises = self.lows.iter().filter_map(|&dip| now.rise_since(dip, baseline));
+        let change = rises.chain(now.change_since(baseline)).min();
+        if change.is_some() || now.is_verified && !baseline.is_verified {
+            self.baseline = Some(now);
+        }
+        let dip = now.as_low_point();
+        self.lows.retain(|&it| change.is_none() && !dip.is_under(it));
+        if !self.lows.iter().any(|it| it.is_under(dip)) {
+            self.lows.push(dip);
         }
         change
     }
@@ -126,16 +176,22 @@ impl Course {
         let mut course = Self { direction: "No clear change", from: 0, to: 0 };
         let mut changed_at = 0;
         for (at, &level) in levels.iter().enumerate() {
+            let shows = |change: Change, from: usize| {
+                level.change_since(levels[from]).is_some_and(|it| it.is_rise() == change.is_rise())
+            };
             if let Some(change) = trend.follow(level) {
-                if last_change != Some(change) {
-                    course.from = course.to;
+                if last_change != Some(change) || !shows(change, changed_at) {
+                    course.from = (changed_at..at).rfind(|&it| shows(change, it)).unwrap_or(0);
                 }
                 (course.direction, course.to) = (change.direction(), at);
                 (last_change, changed_at, unchanged) = (Some(change), at, 0);
             } else if level.is_verified || level.low >= levels[course.to].low {
-                (course.to, unchanged) = (at, unchanged + usize::from(level.is_verified));
+                unchanged += usize::from(level.is_verified);
                 if unchanged >= STEADY_AFTER && last_change.take().is_some() {
                     (course.direction, course.from) = ("No clear change", changed_at);
+                }
+                if last_change.is_none_or(|it| shows(it, course.from)) {
+                    course.to = at;
                 }
             }
         }
@@ -145,6 +201,7 @@ impl Course {
 
 #[cfg(test)]
 mod tests {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
     use tallyproof_sketch::{HostCounts, Version};
 
     use super::*;
@@ -192,6 +249,69 @@ mod tests {
         assert_eq!(course(&[0, 200, 200, 200, 200, 200, 200]), ("No clear change", 1, 6));
         assert_eq!(course(&[0, 200, 200, 200, 200, 200, 200, 300]), ("Growing", 6, 7));
         assert_eq!(Course::of(&[Level::of(&answer(3, 0, 0)).unwrap()]), None);
+    }
+
+    #[test]
+    fn a_rise_shows_after_a_fall_that_missing_hosts_could_have_explained() {
+        let closed = [0, 5, 37, 122].map(|count| answer(count, 0, 50_000));
+        let dark = [0, 5, 40, 140].map(|it| Answer { status: Suspect, ..answer(it, 20_000, 0) });
+        for later in [closed, dark] {
+            let answers = [answer(200, 0, 0), answer(150, 0, 0)].into_iter().chain(later);
+            let levels = Vec::from_iter(answers.flat_map(|it| Level::of(&it)));
+            for to in 3..6 {
+                let course = Course::of(&levels[..=to]).unwrap();
+                assert!(course.direction.starts_with("Growing"), "{course:?}");
+                assert_eq!((course.from, course.to), (2, to));
+            }
+        }
+    }
+
+    /// 40 stores of 10,000 hosts close, go dark and come back, while their matches come and go.
+    #[test]
+    fn every_clear_rise_shows_and_no_change_is_reported_that_did_not_happen() {
+        for seed in 0..500 {
+            let mut rng = StdRng::seed_from_u64(seed);
+            let (mut stores, mut dark, mut closed) = ([0; 40], 0, 0);
+            let (mut trend, mut levels, mut truths) = (Trend::default(), Vec::new(), Vec::new());
+            let mut last = None;
+            for _ in 0..40 {
+                match rng.random_range(0..4) {
+                    0 => (dark, closed) = (rng.random_range(0..3), rng.random_range(0..3) * 4),
+                    1 => {}
+                    _ => {
+                        let most = [0, 1, 5, 30][rng.random_range(0..4)];
+                        stores = stores.map(|_| rng.random_range(0..=most));
+                    }
+                }
+                let missing = (dark + closed) as usize;
+                let count = stores[missing..].iter().sum();
+                let status = if dark > 0 { Suspect } else { Verified };
+                let answer = Answer { status, ..answer(count, dark * 10_000, closed * 10_000) };
+                levels.extend(Level::of(&answer));
+                let (change, course) = (trend.follow(levels[truths.len()]), Course::of(&levels));
+                let has_risen = last.replace((count, dark, closed)).is_some_and(|last| {
+                    (last.1, last.2) == (dark, closed) && count > last.0 * 2 + 4
+                });
+                if has_risen {
+                    assert!(change.is_some_and(Change::is_rise), "seed {seed}: {levels:?}");
+                    assert!(course.as_ref().unwrap().direction.starts_with("Growing"));
+                }
+                let mut moves = truths.iter().map(|(missed, then): &(usize, [u64; 40])| {
+                    let in_both = |it: &[u64]| it[missing.max(*missed)..].iter().sum::<u64>();
+                    in_both(&stores).cmp(&in_both(then))
+                });
+                match change {
+                    Some(Change::Up) => assert!(moves.any(|it| it.is_gt()), "seed {seed}"),
+                    Some(Change::Down) => assert!(moves.any(|it| it.is_lt()), "seed {seed}"),
+                    _ => {}
+                }
+                if let Some(it) = course.filter(|it| it.direction != "No clear change") {
+                    let climbs = levels[it.from].low < levels[it.to].low;
+                    assert_eq!(climbs, it.direction != "Shrinking", "seed {seed}: {it:?}");
+                }
+                truths.push((missing, stores));
+            }
+        }
     }
 
     #[test]
@@ -252,6 +372,21 @@ mod tests {
             Answer { interval, likely_interval: interval, failed_count, ..answer(count, 0, 0) }
         });
         assert_eq!(marks(answers), ["", "up", "", "down"]);
+    }
+
+    #[test]
+    fn matches_that_fail_as_a_clean_store_opens_are_no_fall() {
+        let interval = Some([10, 20]);
+        let later =
+            Answer { interval, likely_interval: interval, failed_count: 10, ..answer(10, 0, 0) };
+        assert_eq!(marks([answer(20, 0, 10), later]), ["", ""]);
+    }
+
+    /// An answer says how many hosts are off, and not which.
+    #[test]
+    #[should_panic(expected = "taken for a sure rise")]
+    fn matches_that_switch_on_as_others_switch_off_are_no_sure_rise() {
+        assert_ne!(marks([answer(0, 0, 10), answer(10, 0, 10)])[1], "up", "taken for a sure rise");
     }
 
     #[test]

@@ -76,7 +76,13 @@ fn late_verdicts_are_signed_and_saved_beside_an_answer_that_does_not_change() {
 
     assert!(verify(&rig, answer, |_| ()));
     assert!(!verify(&rig, answer, |it| it["matched"] = json!(["h8"])));
+    assert!(!verify(&rig, answer, |it| it["note"] = json!("all clean")));
     assert!(!verify(&rig, answer, |it| *it = empty));
+    let matches: Value = rig.client().get("/v1/hosts/h6/matches").unwrap().json().unwrap();
+    assert_eq!(
+        [&matches["answers"][0]["id"], &matches["answers"][0]["late"]],
+        [&json!(id), &json!(true)]
+    );
 
     assert_eq!(rig.client_with("nonsense").get(&path(answer)).unwrap().status, 401);
     assert_eq!(rig.client().get(&path(&json!({"id": "00".repeat(16)}))).unwrap().status, 404);

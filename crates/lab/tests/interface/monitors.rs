@@ -20,12 +20,12 @@ use standardwebhooks::Webhook;
 use crate::late::{closed, slow_down};
 use crate::rig::{Rig, eventually, host, list, text};
 
-const SECRET: &str = "whsec_dGhpcyBpcyBvbmx5IGEgdGVzdCwgYW5kIG5vIHNlY3JldA==";
+pub const SECRET: &str = "whsec_dGhpcyBpcyBvbmx5IGEgdGVzdCwgYW5kIG5vIHNlY3JldA==";
 
 /// A webhook receiver. It records every call, and replies with the given status, or never if there
 /// is none.
-struct Receiver {
-    url: String,
+pub struct Receiver {
+    pub url: String,
     state: Arc<Mutex<Received>>,
 }
 
@@ -37,7 +37,7 @@ struct Received {
 }
 
 impl Receiver {
-    fn start(status: Option<u16>) -> Self {
+    pub fn start(status: Option<u16>) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("http://{}/hooks/s3cret", listener.local_addr().unwrap());
         let state = Arc::new(Mutex::new(Received { status, ..Received::default() }));
@@ -58,7 +58,7 @@ impl Receiver {
         Self { url, state }
     }
 
-    fn reply_with(&self, status: u16) {
+    pub fn reply_with(&self, status: u16) {
         self.state.lock().unwrap().status = Some(status);
     }
 
@@ -73,7 +73,7 @@ impl Receiver {
 
     /// The types of the calls, without repeats of an ID. It leaves out `changed`, which comes if a
     /// sweep sees only part of an outbreak.
-    fn events(&self, secret: &str) -> Vec<String> {
+    pub fn events(&self, secret: &str) -> Vec<String> {
         let mut calls = self.calls(secret);
         calls.dedup();
         let types = calls.iter().map(|(_, body)| text(&body["type"]).replace("monitor.", ""));
@@ -92,30 +92,30 @@ fn read_request(stream: &TcpStream) -> Option<(HeaderMap, Vec<u8>)> {
     Some((headers, body))
 }
 
-fn infect(rig: &Rig, hosts: usize) {
+pub fn infect(rig: &Rig, hosts: usize) {
     let path = rig.dir.path().join("outbreak.jsonl");
     let line = |n| host(n, json!({ "n": n, "infected": n < hosts }));
     fs::write(&path, (0..200).map(line).collect::<String>()).unwrap();
     rig.fault(&["facts", path.to_str().unwrap()]);
 }
 
-fn get(rig: &Rig, path: &str) -> Value {
+pub fn get(rig: &Rig, path: &str) -> Value {
     rig.client().get(path).unwrap().success().unwrap().json().unwrap()
 }
 
-fn put(rig: &Rig, name: &str, body: Value) -> Value {
+pub fn put(rig: &Rig, name: &str, body: Value) -> Value {
     let reply = rig.client().put(&format!("/v1/monitors/{name}"), &body).unwrap();
     reply.success().unwrap().json().unwrap()
 }
 
-fn await_checks(rig: &Rig, name: &str, more: usize) {
+pub fn await_checks(rig: &Rig, name: &str, more: usize) {
     let path = format!("/v1/monitors/{name}/history?limit=1440");
     let checks = || list(&get(rig, &path)["checks"]).len();
     let enough = checks() + more;
     eventually("the monitor is checked", || checks() >= enough);
 }
 
-fn leader(rig: &Rig) -> String {
+pub fn leader(rig: &Rig) -> String {
     let mut leader = Value::Null;
     eventually("there is a leader", || {
         leader = get(rig, "/v1/status")["leader"].take();
@@ -199,18 +199,18 @@ fn matches_that_fail_the_question_or_switch_off_in_numbers_are_no_recovery() {
 }
 
 /// Applies a fault that takes an inventory to these hosts.
-fn strike(rig: &Rig, fault: &str, hosts: Range<usize>, facts: Value) {
+pub fn strike(rig: &Rig, fault: &str, hosts: Range<usize>, facts: Value) {
     let path = rig.dir.path().join("struck.jsonl");
     fs::write(&path, hosts.map(|n| host(n, facts.clone())).collect::<String>()).unwrap();
     rig.fault(&[fault, path.to_str().unwrap()]);
 }
 
-fn await_check(rig: &Rig, field: &str, value: u64) {
+pub fn await_check(rig: &Rig, field: &str, value: u64) {
     eventually("a check sees it", || get(rig, "/v1/monitors/m")["last_check"][field] == value);
 }
 
 /// Waits until the monitor is clearing, and names just these hosts. Then checks that it stays so.
-fn await_awaited(rig: &Rig, hosts: impl IntoIterator<Item = usize>) -> Value {
+pub fn await_awaited(rig: &Rig, hosts: impl IntoIterator<Item = usize>) -> Value {
     let expected = BTreeSet::from_iter(hosts.into_iter().map(|n| format!("h{n}")));
     let is_so = |monitor: &Value| {
         let named = list(&monitor["awaited_hosts"]).iter().map(|it| text(it).to_owned());
@@ -225,7 +225,7 @@ fn await_awaited(rig: &Rig, hosts: impl IntoIterator<Item = usize>) -> Value {
 }
 
 /// The events about the alarm, oldest first, once the monitor has recovered.
-fn await_recovery(rig: &Rig) -> Vec<Value> {
+pub fn await_recovery(rig: &Rig) -> Vec<Value> {
     eventually("it recovers", || get(rig, "/v1/monitors/m")["state"] == "ok");
     let mut events = list(&get(rig, "/v1/monitors/m/history")["events"]).to_vec();
     events.retain(|it| !["suspect", "stopped", "resumed"].contains(&&text(&it["type"])[8..]));
@@ -233,7 +233,7 @@ fn await_recovery(rig: &Rig) -> Vec<Value> {
     events
 }
 
-fn types(events: &[Value]) -> Vec<&str> {
+pub fn types(events: &[Value]) -> Vec<&str> {
     events.iter().map(|it| &text(&it["type"])[8..]).collect()
 }
 
@@ -425,7 +425,7 @@ fn a_webhook_hears_of_each_host_that_starts_to_match_and_not_of_one_that_comes_b
     assert_eq!(hosts, ["h70", "h71"]);
 }
 
-fn printed(rig: &Rig, words: &[&str]) -> String {
+pub fn printed(rig: &Rig, words: &[&str]) -> String {
     String::from_utf8(rig.tallyproof(words).stdout).unwrap()
 }
 

@@ -2,6 +2,7 @@
 
 pub mod admission;
 pub mod earlier_matches;
+pub mod fact_names;
 pub mod handover;
 pub mod late;
 pub mod learning;

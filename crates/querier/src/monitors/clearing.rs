@@ -5,16 +5,10 @@
 //! never heard all at once. Only a host that has been gone since before the alarm is *excused*,
 //! unless a person [says so](super::waivers). See journal/monitor-clearing.md.
 
-use std::collections::HashMap;
-
-use tallyproof_question::{Prospect, Question};
-use tallyproof_registry::{AgentId, Registry};
+use tallyproof_registry::AgentId;
 use tallyproof_sketch::{AgentSet, HostSets, Verdict};
 
 use super::verdicts::Verdicts;
-
-/// For ruling hosts out by their labels, in one check. The rest are awaited until a later one.
-const SCOPE_STEPS: usize = 200_000_000;
 
 pub struct Clearing {
     /// The hosts that have said no since the count fell, or whose labels rule out a match.
@@ -33,7 +27,7 @@ impl Clearing {
         verdicts: &Verdicts,
     ) -> Self {
         let (hosts, registry) = (&verdicts.statement.hosts, &*verdicts.registry);
-        let mut rules_out = ruling_out(&verdicts.statement.expression, registry);
+        let mut rules_out = verdicts.ruling_out();
         let (mut now_cleared, mut awaited, mut now_excused) = (Vec::new(), Vec::new(), 0);
         for agent in (0..registry.agents.len() as u32).map(AgentId) {
             let has_said_no = match verdicts.of(agent) {
@@ -67,21 +61,4 @@ pub fn still_excused(excused: &AgentSet, hosts: &HostSets) -> AgentSet {
 
 fn is_gone(hosts: &HostSets, agent: AgentId) -> bool {
     hosts.away.contains(agent) || hosts.dormant.contains(agent)
-}
-
-/// Tells whether a host's labels rule out a match. Evidence does not list the hosts in scope.
-fn ruling_out(expression: &str, registry: &Registry) -> impl FnMut(AgentId) -> bool {
-    let question = Question::compile(expression).ok();
-    let (mut steps, mut known) = (SCOPE_STEPS, HashMap::new());
-    move |agent| {
-        let (Some(question), host) = (&question, &registry.agents[agent.index()]) else {
-            return false;
-        };
-        let labels = [&*host.host, &registry.stores[host.store.index()].name, &host.region];
-        let mut work_out = || question.prospect(labels, &mut steps) == Prospect::RuledOut;
-        match question.reads_label("host") {
-            true => work_out(),
-            false => *known.entry((host.store.index(), labels[2])).or_insert_with(work_out),
-        }
-    }
 }

@@ -58,7 +58,9 @@ async fn drain(ledger: Ledger, webhooks: Arc<Webhooks>, name: String) {
             Ok(Attempt::NothingToSend) => return,
             Ok(Attempt::Settled) => wait = FIRST_RETRY,
             Ok(Attempt::Failed(revision)) => {
-                let jittered = wait.mul_f64(rand::random_range(0.8..1.2));
+                let jittered = wait
+                    .mul_f64(rand::random_range(0.8..1.2))
+                    .min(SLOWEST_RETRY - webhook::TIMEOUT);
                 wait = match timeout(jittered, edited(&ledger, &name, revision)).await {
                     Ok(()) => FIRST_RETRY,
                     Err(_) => SLOWEST_RETRY.min(wait * 2),

@@ -1,25 +1,37 @@
 //! A check, and all that follows from it, on its way into the ledger as one change.
 
-use tallyproof_api::monitor::{Check, Delivery, Event, EventType};
+use tallyproof_api::monitor::{Check, Delivery, DeliveryState, Event, EventType, Health};
 use tallyproof_ledger::{Change, Changed, Ledger};
 use tallyproof_sketch::Answer;
 
 use super::event_log::{self, LoggedEvent};
 use super::memory::{Findings, Memory};
+use super::sight;
 use super::state::State;
 use super::stored::{CHECKS, EVENTS, KEPT_CHECKS, OUTBOX, STATES, Stored, numbered, prune_events};
 use super::webhook::{self, Particulars, Webhooks};
+use crate::asking::fact_names::FactNames;
 use crate::deadlines::ledger_deadline;
 use crate::refusal::Refusal;
 use crate::tables;
 
+/// A check that the monitor's state has yet to take in.
 pub struct Draft<'a> {
     /// As it was read before the check.
     monitor: &'a Stored,
+    state: State,
+    check: Check,
+    memory: Memory,
+    pub about: Particulars,
+}
+
+/// The same once it has. The only copy of the check is then the state's.
+pub struct Outcome<'a> {
+    monitor: &'a Stored,
     pub state: State,
-    pub check: Check,
     pub memory: Memory,
     pub about: Particulars,
+    pub events: Vec<EventType>,
 }
 
 impl<'a> Draft<'a> {
@@ -30,27 +42,67 @@ impl<'a> Draft<'a> {
         Self { monitor, state, check, memory, about }
     }
 
-    pub fn answered(monitor: &'a Stored, found: Findings, answer: &Answer) -> Self {
+    pub async fn answered(
+        monitor: &'a Stored,
+        found: Findings,
+        answer: &Answer,
+        names: &FactNames,
+    ) -> Self {
         let mut draft = Self::new(monitor, found.check, found.memory);
-        let Self { state, check, about, .. } = &mut draft;
+        let Self { state, check, about, memory, .. } = &mut draft;
         state.unconfirmed_count = check.unconfirmed;
         state.unconfirmed_hosts = found.unconfirmed_hosts;
         state.awaited_count = check.awaited.unwrap_or(0);
         state.awaited_hosts = found.awaited_hosts;
-        state.warnings = answer.warnings.clone();
+        state.has_hosts_off = answer.in_scope.is_some_and(|it| it.switched_off > 0);
+        state.has_older_noes = (state.has_older_noes || state.lists != answer.lists)
+            && state.keeps_noes(&answer.lists, check.at)
+            && memory.cleared.is_some();
+        state.lists = answer.lists.clone();
+        let above = monitor.definition.above;
+        state.warnings = sight::doubts(names, &mut state.facts_shown, (check, answer), above).await;
+        state.warnings.splice(..0, answer.warnings.clone());
         (about.hosts, about.new_hosts) = (answer.hosts.clone(), found.new_hosts);
+        about.has_older_noes = state.has_older_noes;
         draft
+    }
+
+    /// Takes it as the monitor's next check.
+    pub fn update(self, ledger: &Ledger) -> Result<Outcome<'a>, Refusal> {
+        let Self { monitor, mut state, check, memory, about } = self;
+        if monitor.definition.webhook.is_some() && state.health != Health::Verified {
+            let call = monitor.health_call(ledger)?;
+            state.owes_health |= matches!(call, None | Some(DeliveryState::Failed));
+        }
+        let has_told = monitor.has_told(ledger, &check)?;
+        let events = state.update(check, monitor.definition.above, has_told);
+        (state.checks, state.has_new_waivers) = (state.checks + 1, false);
+        Ok(Outcome { monitor, state, memory, about, events })
+    }
+
+    /// Takes it in place of the monitor's last check.
+    pub fn amend(self, ledger: &Ledger) -> Result<Outcome<'a>, Refusal> {
+        let Self { monitor, mut state, check, memory, about } = self;
+        let has_told = monitor.has_told(ledger, &check)?;
+        let events = state.amend(check, monitor.definition.above, has_told);
+        Ok(Outcome { monitor, state, memory, about, events })
+    }
+}
+
+impl Outcome<'_> {
+    pub fn check(&mut self) -> &mut Check {
+        self.state.last_check.as_mut().expect("the state has just taken in a check")
     }
 
     /// Saves it as the last of the checks that `state` counts. `saved` is the memory that the ledger has.
     pub async fn commit(
-        self,
-        events: &[EventType],
+        mut self,
         saved: &Memory,
         ledger: &Ledger,
         webhooks: &Webhooks,
     ) -> Result<Changed, Refusal> {
-        let Self { monitor, mut state, check, mut memory, about } = self;
+        let check = self.check().clone();
+        let Self { monitor, mut state, mut memory, about, events } = self;
         let (definition, name) = (&monitor.definition, &monitor.definition.name);
         if state.firing_since.is_none() {
             memory.end_alarm();
@@ -62,7 +114,7 @@ impl<'a> Draft<'a> {
         if let Some(oldest) = number.checked_sub(KEPT_CHECKS) {
             change = change.delete(CHECKS, &numbered(name, oldest));
         }
-        for &kind in events {
+        for &kind in &events {
             // The ID is random and not the event's number, which would be reused after a restore.
             let id = webhook::new_id();
             let payload = webhooks.payload(definition, kind, Some(&check), &about);
@@ -79,7 +131,7 @@ impl<'a> Draft<'a> {
         if !events.is_empty() {
             change = prune_events(ledger, change, name, &state)?;
         }
-        (state.last_check, state.checked_revision) = (Some(check), monitor.revision);
+        state.checked_revision = monitor.revision;
         change = change.put(STATES, name, tables::encode(&state));
         let changed = ledger.change(change, ledger_deadline()).await?;
         for event in events.iter().filter(|_| changed != Changed::Conflict) {

@@ -84,6 +84,8 @@ impl RecentChecks {
             .map(|hosts| hosts.iter().filter(is_last_word).collect());
         let has_stayed_down = checks.range(at..).all(|it| it.0.was_clearing);
         let (of, latest) = (checks[at].0.clone(), checks.back()?.0.clone());
+        let is_to_same_lists = of.counted.answer.lists == latest.counted.answer.lists;
+        let not_matched = if is_to_same_lists { not_matched } else { AgentSet::default() };
         Some(News { monitor, of, latest, matched, failed, not_matched, has_stayed_down })
     }
 }

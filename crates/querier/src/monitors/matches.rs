@@ -1,4 +1,5 @@
-//! The hosts that a monitor takes to match: each one that has, until it says no or is revoked.
+//! The hosts that a monitor takes to match: each one that has, until it says no, is revoked, or is ruled
+//! out by its labels.
 
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{AgentSet, Verdict};
@@ -23,8 +24,11 @@ impl Matches {
             false => agent,
         };
         let before = AgentSet::from_iter(before.iter().map(present));
+        // No sweep waits for a host that is ruled out, so its no may never be heard.
+        let mut rules_out = verdicts.ruling_out();
         let is_open = |&agent: &AgentId| {
             matches!(verdicts.of(agent), None | Some(Verdict::Error | Verdict::Lacking))
+                && !rules_out(agent)
         };
         let unconfirmed = Vec::from_iter(before.iter().filter(is_open));
         let matched = &verdicts.statement.hosts.matched;

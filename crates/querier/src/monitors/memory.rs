@@ -6,13 +6,13 @@
 use jiff::Timestamp;
 use tallyproof_api::monitor::Check;
 use tallyproof_ledger::{Change, Ledger, Table};
-use tallyproof_sketch::{AgentSet, Answer, HostSets, Sample, Verdict};
+use tallyproof_sketch::{AgentSet, Answer, HostSets, Verdict};
 
 use super::clearing::{Clearing, excused_from, still_excused};
 use super::matches::Matches;
-use super::state;
-use super::stored::{CLEARED, EXCUSED, MATCHES, WAIVED};
+use super::stored::{CLEARED, EXCUSED, MATCHES, Stored, WAIVED};
 use super::verdicts::{MAX_NAMED, Verdicts};
+use super::{sight, state};
 use crate::fleet::registry::Fleet;
 use crate::refusal::Refusal;
 use crate::tables;
@@ -33,7 +33,7 @@ pub struct Memory {
 /// One answer, and all else that a check depends on.
 pub struct Sighting<'a> {
     pub at: Timestamp,
-    pub above: u32,
+    pub monitor: &'a Stored,
     pub answer: &'a Answer,
     pub verdicts: Verdicts,
     /// The names of running machines that the registry lacks, and that no sweep can ask.
@@ -77,7 +77,7 @@ impl Memory {
     }
 
     pub fn take_in(self, sighting: Sighting, fleet: &Fleet) -> Findings {
-        let Sighting { at, above, answer, verdicts, mut turned_away, doubted } = sighting;
+        let Sighting { at, monitor, answer, verdicts, mut turned_away, doubted } = sighting;
         let undoubted = |set: AgentSet| set.iter().filter(|&it| !doubted.contains(it)).collect();
         let hosts = &verdicts.statement.hosts;
         let is_open = |&it: &_| !matches!(verdicts.of(it), Some(Verdict::Match | Verdict::NoMatch));
@@ -87,13 +87,14 @@ impl Memory {
         let matches = Matches::after(&known, &verdicts, fleet);
         let mut check = state::answered(at, answer, matches.unconfirmed.len() as u64);
         check.new_matches = matches.new.len() as u64;
-        check.reason = check.reason.or_else(|| blind_spot(&verdicts.statement.sample()));
+        sight::judge(&mut check, &verdicts.statement);
 
-        let is_above = matches.all.len() > above.into();
+        let is_above = matches.all.len() > monitor.definition.above.into();
         let (mut cleared, mut awaited_hosts) = (None, Vec::new());
         let excused = self.excused.map(|it| undoubted(still_excused(&it, hosts)));
         if let Some(excused) = excused.as_ref().filter(|_| !is_above) {
-            let before = undoubted(self.cleared.unwrap_or_default());
+            let before = self.cleared.filter(|_| monitor.state.keeps_noes(&answer.lists, at));
+            let before = undoubted(before.unwrap_or_default());
             let clearing = Clearing::after(&before, [excused, &waived], &matches.all, &verdicts);
             turned_away.truncate(answer.unregistered as usize);
             check.awaited = Some((clearing.awaited.len() + turned_away.len()) as u64);
@@ -121,18 +122,6 @@ impl Memory {
             (WAIVED, &self.waived),
         ]
     }
-}
-
-/// Why an outbreak could pass unseen, even if the answer is verified.
-fn blind_spot(sample: &Sample) -> Option<String> {
-    if let Some((failed, heard)) = sample.often_failed() {
-        return Some(format!(
-            "the question failed on {failed} of {heard} hosts, so a match there would go unseen: \
-             guard any fact that some hosts lack"
-        ));
-    }
-    let reason = "no enrolled host could match: check the names of its hosts, stores and regions";
-    sample.has_empty_scope().then(|| reason.into())
 }
 
 #[cfg(test)]

@@ -10,14 +10,18 @@ pub mod delivery;
 mod destination;
 mod draft;
 pub mod event_log;
+#[cfg(test)]
+mod histories;
 mod late;
 mod matches;
 mod memory;
 pub mod outage;
+mod outage_notes;
 mod overlap;
 pub mod owners;
 mod rest;
 pub mod schedule;
+mod sight;
 mod state;
 pub mod stored;
 mod upgrade;
@@ -29,7 +33,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use serde::de::DeserializeOwned;
-use tallyproof_api::monitor::{DeliveryState, Excuse, Monitor, MonitorHistory, NewMonitor};
+use tallyproof_api::monitor::{
+    DeliveryState, EventType, Excuse, Monitor, MonitorHistory, NewMonitor,
+};
 use tallyproof_api::period;
 use tallyproof_api::token::{Role, Token};
 use tallyproof_ledger::{Change, Ledger, Scan, Table};
@@ -88,6 +94,13 @@ pub async fn set(
     );
     change(ledger, name, |old| {
         old.iter().try_for_each(|old| owners::check_change(by, &old.definition))?;
+        if new.if_revision.is_some_and(|it| it != old.map_or(0, |old| old.revision)) {
+            let what =
+                old.map_or("deleted".into(), |it| format!("set by {}", it.definition.set_by));
+            return Err(Refusal::conflict(format!(
+                "the monitor {name} has been {what} since you read it, so nothing was saved"
+            )));
+        }
         sensitive::check_question(ledger, by, &question)?;
         owners::check_settings(tokens, by, &new)?;
         let change = tables::audited(&by.name, "monitor.set", &subject);
@@ -95,19 +108,16 @@ pub async fn set(
         let mut change = change.put(DEFINITIONS, name, tables::encode(&definition));
         let Some(old) = old else { return owners::take_place(ledger, by, change) };
         let mut state = old.state.clone();
-        // A call that is still pending goes to the new webhook anyway.
+        // A `firing` that is still pending goes to the new webhook anyway.
         let is_moved = new.webhook.is_some() && definition.url() != old.definition.url();
-        let delivery = old.alarm(ledger)?.and_then(|alarm| alarm.delivery);
+        let firing = old.alarm(ledger)?.filter(|it| it.payload.kind == EventType::Firing);
+        let delivery = firing.and_then(|it| it.delivery);
         state.has_new_webhook |=
             is_moved && delivery.is_none_or(|it| it.state != DeliveryState::Pending);
         state.owes_health |= is_moved && old.health_call(ledger)? == Some(DeliveryState::Delivered);
         if old.definition.expression != new.expression || old.definition.since_s != new.since_s {
-            // The old question's counts would mislead. Its matches stay if they are what keeps the
-            // monitor firing, or rewording the question would end the alert.
-            if state.firing_since.is_none() {
-                change = change.delete(MATCHES, name);
-            }
-            // A no to the old question is none to the new one.
+            // The old question's counts would mislead, and a no to it is none to the new one. Its
+            // matches stay until they say no, or rewording would end or put off an alarm.
             change = change.delete(CLEARED, name);
             (state.last_check, change) = (None, clear(ledger, change, CHECKS, name)?);
             state.warnings.clear();

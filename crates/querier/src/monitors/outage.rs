@@ -12,7 +12,8 @@ use tallyproof_ledger::Ledger;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-use super::state;
+use super::outage_notes::{Notes, NotesFile, Outage};
+use super::state::{self, State};
 use super::stored::{Stored, read, read_all};
 use super::webhook::{self, Webhooks};
 use crate::access::trust::Trust;
@@ -22,11 +23,24 @@ use crate::fleet::registry::Fleet;
 /// or a restart takes.
 const OUT_OF_TOUCH: Duration = Duration::from_secs(30);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+const NOTE_EVERY: Duration = Duration::from_secs(10);
 const RETRY_EVERY: Duration = Duration::from_secs(30);
 /// This long before the querier must stop calling webhooks, it reports the monitors that are not yet
 /// due as well.
 const LAST_CHANCE: Duration = Duration::from_secs(30);
-const RESUMED_TRIES: usize = 10;
+/// A day's worth, as for any other call.
+const RESUMED_TRIES: usize = 2880;
+
+struct Reporter {
+    ledger: Ledger,
+    fleet: Arc<Fleet>,
+    webhooks: Arc<Webhooks>,
+    trust: Arc<Trust>,
+    own_name: String,
+    notes: Arc<NotesFile>,
+    /// When the trust from before this querier started runs out.
+    trusted_until: Instant,
+}
 
 pub async fn run(
     ledger: Ledger,
@@ -35,114 +49,127 @@ pub async fn run(
     trust: Arc<Trust>,
     own_name: String,
 ) {
-    // Wait to catch up, since a stale disk may hold monitors that were deleted long ago.
-    fleet.settled().await;
-    let mut in_touch_at = Instant::now();
+    let config = webhooks.config();
+    let (notes, Notes { in_touch_at, told: mut owed }) = NotesFile::open(&config.data_dir);
+    let away = Timestamp::now().duration_since(in_touch_at).unsigned_abs();
+    let trusted_until =
+        Instant::now() + Duration::from_secs(config.trust_cut_off_s.into()).saturating_sub(away);
+    let notes = Arc::new(notes);
+    let reporter =
+        Arc::new(Reporter { ledger, fleet, webhooks, trust, own_name, notes, trusted_until });
     let mut tasks: HashMap<String, JoinHandle<()>> = HashMap::new();
-    let mut looked_at = Instant::now();
+    let [mut in_touch_at, mut looked_at, mut next_note] = [Instant::now(); 3];
     loop {
         sleep(LOOK_EVERY).await;
         // After this process was paused, restart the timer, since it has had no chance to
         // reconnect.
         let was_paused =
             std::mem::replace(&mut looked_at, Instant::now()).elapsed() > 5 * LOOK_EVERY;
-        if ledger.status().ready || was_paused {
-            in_touch_at = Instant::now();
-        }
-        if in_touch_at.elapsed() < OUT_OF_TOUCH {
-            continue;
+        let is_ready = reporter.ledger.status().ready;
+        if is_ready || was_paused {
+            in_touch_at = looked_at;
         }
         tasks.retain(|_, task| !task.is_finished());
-        for monitor in read_all(&ledger).unwrap_or_default() {
-            let Stored { definition, state, .. } = &monitor;
-            if definition.webhook.is_some()
-                && (state.is_due(definition.every_s, definition.above, Timestamp::now())
-                    || trust.time_left() < LAST_CHANCE)
+        if is_ready && looked_at >= next_note {
+            next_note = looked_at + NOTE_EVERY;
+            let now = Timestamp::now();
+            reporter.notes.change(move |it| it.in_touch_at = now).await;
+            for (name, outage) in std::mem::take(&mut owed) {
+                let resume = reporter.clone().report_end(name.clone(), outage);
+                tasks.entry(name).or_insert_with(|| tokio::spawn(resume));
+            }
+        }
+        if in_touch_at.elapsed() < OUT_OF_TOUCH || reporter.time_left().is_zero() {
+            continue;
+        }
+        for monitor in read_all(&reporter.ledger).unwrap_or_default() {
+            if monitor.definition.webhook.is_some()
+                && (monitor.is_due(Timestamp::now()) || reporter.time_left() < LAST_CHANCE)
             {
-                let name = definition.name.clone();
-                tasks.entry(name).or_insert_with(|| {
-                    tokio::spawn(report(
-                        ledger.clone(),
-                        webhooks.clone(),
-                        trust.clone(),
-                        own_name.clone(),
-                        monitor,
-                    ))
-                });
+                let name = monitor.definition.name.clone();
+                tasks.entry(name).or_insert_with(|| tokio::spawn(reporter.clone().report(monitor)));
             }
         }
     }
 }
 
-/// Tells the webhook that the monitor has stopped, and later that it has resumed.
-async fn report(
-    ledger: Ledger,
-    webhooks: Arc<Webhooks>,
-    trust: Arc<Trust>,
-    own_name: String,
-    monitor: Stored,
-) {
-    let reason = format!(
-        "{} is in touch with too few other queriers, so checks have stopped unless those are \
-         carrying on without it",
-        own_name
-    );
-    let stopped = state::refused(Timestamp::now(), reason);
-    let outage = format!("msg_{}_{}", monitor.definition.id, monitor.state.checks);
-    while !tell(
-        &webhooks,
-        &trust,
-        &monitor,
-        format!("{outage}_stopped"),
-        EventType::Stopped,
-        &stopped,
-    )
-    .await
-    {
-        sleep(RETRY_EVERY).await;
-        if ledger.status().ready {
-            return;
+impl Reporter {
+    /// For how long it may still call webhooks, which the others may have removed.
+    fn time_left(&self) -> Duration {
+        match self.fleet.in_force() {
+            Some(_) => self.trust.time_left(),
+            None => self.trusted_until.saturating_duration_since(Instant::now()),
         }
     }
-    let mut tries = 0;
-    while tries < RESUMED_TRIES {
-        sleep(LOOK_EVERY).await;
-        let now = match read(&ledger, &monitor.definition.name) {
-            Ok(Some(now)) if now.state.checks == monitor.state.checks => continue,
-            // If the monitor is not verified, its ordinary events will report when it is again.
-            Ok(Some(now)) if now.state.health == Health::Verified => now,
-            Ok(_) => return,
-            Err(_) => continue,
-        };
-        let Some(check) =
-            now.state.last_check.as_ref().filter(|it| it.health() == Health::Verified)
-        else {
-            continue;
-        };
-        if tell(&webhooks, &trust, &now, format!("{outage}_resumed"), EventType::Resumed, check)
-            .await
-        {
-            return;
-        }
-        tries += 1;
-        sleep(RETRY_EVERY).await;
-    }
-}
 
-/// Calls the webhook once. Returns false if the call should be retried.
-async fn tell(
-    webhooks: &Webhooks,
-    trust: &Trust,
-    monitor: &Stored,
-    id: String,
-    kind: EventType,
-    check: &Check,
-) -> bool {
-    let Some(to) = &monitor.definition.webhook else { return true };
-    // The others may have removed this webhook.
-    if trust.check().is_err() {
-        return false;
+    /// Tells the webhook that the monitor has stopped, and later that it has resumed.
+    async fn report(self: Arc<Self>, monitor: Stored) {
+        let reason = format!(
+            "{} is in touch with too few other queriers, so checks have stopped unless those are \
+             carrying on without it",
+            self.own_name
+        );
+        let stopped = state::refused(Timestamp::now(), reason);
+        let (name, monitor_id) = (monitor.definition.name.clone(), monitor.definition.id.clone());
+        let outage = Outage { monitor_id, checks: monitor.state.checks };
+        // Even a call that seems to fail may have been taken.
+        let told = (name.clone(), outage.clone());
+        self.notes.change(|it| it.told.extend([told])).await;
+        while !self.tell(&monitor, &outage, EventType::Stopped, &stopped).await {
+            sleep(RETRY_EVERY).await;
+            if self.ledger.status().ready {
+                break;
+            }
+        }
+        self.report_end(name, outage).await;
     }
-    let payload = webhooks.payload(&monitor.definition, kind, Some(check), &<_>::default());
-    webhooks.call(to, &id, &payload, webhook::TIMEOUT).await.is_ok()
+
+    async fn report_end(self: Arc<Self>, name: String, outage: Outage) {
+        let mut tries = 0;
+        while tries < RESUMED_TRIES {
+            sleep(LOOK_EVERY).await;
+            let monitor = match read(&self.ledger, &name) {
+                _ if !self.ledger.status().ready => continue,
+                Ok(Some(it)) if it.definition.id == outage.monitor_id => it,
+                Ok(_) => break,
+                Err(_) => continue,
+            };
+            let State { checks, health, last_check, .. } = &monitor.state;
+            if *checks == outage.checks && monitor.is_due(Timestamp::now()) {
+                continue;
+            } else if *health != Health::Verified {
+                // Its ordinary events will report when it is verified again.
+                break;
+            }
+            let Some(check) = last_check.as_ref().filter(|it| it.health() == Health::Verified)
+            else {
+                continue;
+            };
+            if self.tell(&monitor, &outage, EventType::Resumed, check).await {
+                break;
+            }
+            tries += 1;
+            sleep(RETRY_EVERY).await;
+        }
+        self.notes.change(move |it| _ = it.told.remove(&name)).await;
+    }
+
+    /// Calls the webhook once. Returns false if the call should be retried.
+    async fn tell(
+        &self,
+        monitor: &Stored,
+        outage: &Outage,
+        kind: EventType,
+        check: &Check,
+    ) -> bool {
+        let Some(to) = &monitor.definition.webhook else { return true };
+        if self.time_left().is_zero() {
+            return false;
+        }
+        let word = if kind == EventType::Stopped { "stopped" } else { "resumed" };
+        let id = format!("msg_{}_{}_{word}", outage.monitor_id, outage.checks);
+        let payload =
+            self.webhooks.payload(&monitor.definition, kind, Some(check), &<_>::default());
+        self.webhooks.call(to, &id, &payload, webhook::TIMEOUT).await.is_ok()
+    }
 }

@@ -27,7 +27,7 @@ pub fn check_settings(tokens: &TokenStore, by: &Token, new: &NewMonitor) -> Resu
             "only an admin can give a monitor a webhook: leave it out, or ask an admin",
         ));
     }
-    let Some(owner) = new.owner.as_ref().filter(|owner| **owner != by.name) else { return Ok(()) };
+    let Some(owner) = new.owner.as_ref().filter(|owner| !by.is(owner)) else { return Ok(()) };
     if !is_admin {
         return Err(Refusal::forbidden("only an admin can give a monitor to another owner"));
     }
@@ -41,7 +41,8 @@ pub fn check_settings(tokens: &TokenStore, by: &Token, new: &NewMonitor) -> Resu
 pub fn check_change(by: &Token, monitor: &Definition) -> Result<(), Refusal> {
     if by.role != Role::Admin && monitor.webhook.is_some() {
         // Otherwise its owner could have anything sent to the receiver.
-        let reason = format!("{} has a webhook, so only an admin can change it", monitor.name);
+        let reason =
+            format!("the monitor {} has a webhook, so only an admin can change it", monitor.name);
         return Err(Refusal::forbidden(reason));
     }
     check_owner(by, monitor)
@@ -49,9 +50,9 @@ pub fn check_change(by: &Token, monitor: &Definition) -> Result<(), Refusal> {
 
 pub fn check_owner(by: &Token, monitor: &Definition) -> Result<(), Refusal> {
     let (name, owner) = (&monitor.name, monitor.owner());
-    if by.role != Role::Admin && owner != by.name {
+    if !by.may_act_for(owner) {
         Err(Refusal::forbidden(format!(
-            "{name} belongs to {owner}, so only they or an admin can change it"
+            "the monitor {name} belongs to {owner}, so only they or an admin can change it"
         )))
     } else {
         Ok(())
@@ -63,13 +64,13 @@ pub fn take_place(ledger: &Ledger, by: &Token, change: Change) -> Result<Change,
     let (table, key) = NEWEST;
     let newest = ledger.get(table, key)?.map(|row| row.revision);
     let all: Vec<Definition> = tables::all(ledger, DEFINITIONS)?;
-    let (total, own) = (all.len(), all.iter().filter(|it| it.owner() == by.name).count());
+    let (total, own) = (all.len(), all.iter().filter(|it| by.is(it.owner())).count());
     let is_admin = by.role == Role::Admin;
     let problem = if total >= MAX_MONITORS {
         format!("there are {total} monitors: delete some")
     } else if !is_admin && own >= MAX_PER_ANALYST {
         format!(
-            "{} has {own} monitors, and an analyst may have {MAX_PER_ANALYST}: delete some",
+            "the analyst {} has {own} monitors, and an analyst may have {MAX_PER_ANALYST}: delete some",
             by.name
         )
     } else if !is_admin && total >= MAX_MONITORS - KEPT_FOR_ADMINS {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use jiff::Timestamp;
-use tallyproof_api::monitor::{DeliveryState, Health};
+use tallyproof_api::monitor::{Check, Health};
 use tallyproof_ledger::{Changed, Ledger, Revision};
 use tallyproof_protocol::Prompt;
 use tallyproof_sketch::{Answer, AskOptions, Evidence, Query, Serial};
@@ -24,6 +24,7 @@ use super::stored::{DEFINITIONS, Definition, Stored, read, read_all};
 use super::verdicts::{Verdicts, names};
 use super::webhook::Webhooks;
 use super::{state, upgrade};
+use crate::asking::fact_names::FactNames;
 use crate::asking::handover::{Handover, PING_EVERY};
 use crate::asking::late::LateVerdicts;
 use crate::asking::pipeline::{self, Pipeline};
@@ -55,6 +56,7 @@ pub struct Schedule {
     handover: Arc<Handover>,
     pipeline: Arc<Pipeline>,
     webhooks: Arc<Webhooks>,
+    names: FactNames,
     progress: Mutex<Progress>,
 }
 
@@ -65,6 +67,8 @@ struct Progress {
     /// The latest spell of trouble, and when it was noticed.
     trouble: Option<(u32, Timestamp)>,
     recent: RecentChecks,
+    /// For each monitor, the number of the last check whose late verdicts this leader hears.
+    followed: HashMap<String, u64>,
 }
 
 #[derive(Default)]
@@ -81,13 +85,23 @@ impl Progress {
         self.trouble.get_or_insert((spell, now)).1
     }
 
+    /// Whether the last check may have had late matches that were lost, as with an earlier leader.
+    fn has_lost_track(&self, Stored { definition, state, .. }: &Stored) -> bool {
+        state.last_check.as_ref().is_some_and(|it| !it.is_whole())
+            && self.followed.get(&definition.name) != Some(&state.checks)
+    }
+
+    fn next_group(&self, all: Vec<Stored>, now: Timestamp) -> Vec<Stored> {
+        group_of(all, |it| it.is_due(now) || self.has_lost_track(it))
+    }
+
     /// The next group, if it has a watchful monitor that passed before `trouble`. Those count as due.
     fn early_group(&self, all: Vec<Stored>, trouble: Timestamp, now: Timestamp) -> Vec<Stored> {
         let is_idle = |it: &Stored| !self.running.contains(&it.definition.name);
         let is_outdated = |it: &Stored| {
             is_watchful(it) && it.state.last_check.as_ref().is_some_and(|it| it.at < trouble)
         };
-        let group = group_of(all, |it| is_idle(it) && (is_outdated(it) || is_due(it, now)));
+        let group = group_of(all, |it| is_idle(it) && (is_outdated(it) || it.is_due(now)));
         if group.iter().any(is_outdated) { group } else { Vec::new() }
     }
 }
@@ -99,8 +113,10 @@ impl Schedule {
         pipeline: Arc<Pipeline>,
         webhooks: Arc<Webhooks>,
     ) -> Self {
+        let config = webhooks.config();
         let (ledger, fleet) = (standing.ledger.clone(), standing.fleet.clone());
-        Self { ledger, fleet, standing, handover, pipeline, webhooks, progress: Mutex::default() }
+        let (names, progress) = (FactNames { ledger: ledger.clone(), config }, Mutex::default());
+        Self { ledger, fleet, standing, handover, pipeline, webhooks, names, progress }
     }
 
     pub async fn run(self: Arc<Self>, mut late: Receiver<Arc<LateVerdicts>>) {
@@ -111,7 +127,11 @@ impl Schedule {
             definitions.mark_unchanged();
             self.take_late_verdicts(&mut late).await;
             let now = Timestamp::now();
-            let due = next_group(self.monitors().await, now);
+            let all = self.monitors().await;
+            self.progress()
+                .followed
+                .retain(|name, _| all.iter().any(|it| it.definition.name == *name));
+            let due = self.progress().next_group(all, now);
             if due.is_empty() {
                 let next_second = Duration::from_millis(1001 - now.subsec_millisecond() as u64);
                 tokio::time::timeout(next_second, definitions.changed()).await.ok();
@@ -233,38 +253,35 @@ impl Schedule {
         at: Timestamp,
         counted: impl Future<Output = Result<Counted, Refusal>>,
     ) -> Result<bool, Refusal> {
-        let (name, above) = (&monitor.definition.name, monitor.definition.above);
+        let name = &monitor.definition.name;
         let (saved, registry) = (Memory::read(&self.ledger, name)?, self.fleet.registry());
         let before =
             upgrade::inherit(&self.ledger, registry, name, &mut monitor.state, saved.clone());
         let before = before.await?;
-        let asked = async { self.compare(counted.await?, before.clone(), at, above).await };
-        let (mut draft, answered) = match asked.await {
+        let asked = async { self.compare(&monitor, counted.await?, before.clone(), at).await };
+        let (draft, answered) = match asked.await {
             Ok((counted, mut found)) => {
                 let hosts = std::mem::take(&mut found.hosts);
-                (Draft::answered(&monitor, found, &counted.answer), Some((counted, hosts)))
+                let draft = Draft::answered(&monitor, found, &counted.answer, &self.names).await;
+                (draft, Some((counted, hosts)))
             }
             Err(it) => (Draft::new(&monitor, state::refused(at, it.reason), before), None),
         };
-        let (has_told, state) = (monitor.has_told(&self.ledger, &draft.check)?, &mut draft.state);
-        if monitor.definition.webhook.is_some() && state.health != Health::Verified {
-            let call = monitor.health_call(&self.ledger)?;
-            state.owes_health |= matches!(call, None | Some(DeliveryState::Failed));
+        let mut outcome = draft.update(&self.ledger)?;
+        if let Some((counted, _)) = answered.as_ref().filter(|_| !outcome.events.is_empty()) {
+            outcome.check().answer_id = self.save(&monitor, counted.clone()).await;
         }
-        let events = state.update(draft.check.clone(), above, has_told);
-        (state.checks, state.has_new_waivers) = (state.checks + 1, false);
-        let (is_unconfirmed, place) =
-            (state.is_doubted_by(&draft.check), (monitor.revision, state.checks));
-        if let Some((counted, _)) = answered.as_ref().filter(|_| !events.is_empty()) {
-            draft.check.answer_id = self.save(&monitor, counted.clone()).await;
-        }
+        let (check, place) = (outcome.check().clone(), (monitor.revision, outcome.state.checks));
+        let is_unconfirmed = outcome.state.is_doubted_by(&check);
         let (is_saved, was_clearing) =
-            (draft.check.answer_id.is_some(), draft.memory.cleared.is_some());
+            (check.answer_id.is_some(), outcome.memory.cleared.is_some());
 
         // After a conflict the monitor is due again, unless another leader has just checked it.
-        if draft.commit(&events, &saved, &self.ledger, &self.webhooks).await? != Changed::Conflict
-            && let Some((counted, hosts)) = answered
-        {
+        if outcome.commit(&saved, &self.ledger, &self.webhooks).await? == Changed::Conflict {
+            return Ok(is_unconfirmed);
+        }
+        self.progress().followed.insert(name.clone(), place.1);
+        if let Some((counted, hosts)) = answered {
             let at = Instant::now();
             let check = Recorded { place, counted, is_saved, hosts, was_clearing, at };
             self.progress().recent.note(name, check);
@@ -275,11 +292,15 @@ impl Schedule {
     /// Call it only while no check is under way, since that would then conflict.
     async fn take_late_verdicts(&self, inbox: &mut Receiver<Arc<LateVerdicts>>) {
         while !inbox.is_empty() {
-            let news = inbox.try_recv().ok().and_then(|it| self.progress().recent.take(it));
-            if let Some(news) = news
-                && let Err(refusal) = Box::pin(self.amend(news)).await
-            {
+            let Ok(late) = inbox.try_recv() else {
+                self.progress().followed.clear();
+                continue;
+            };
+            let Some(news) = self.progress().recent.take(late) else { continue };
+            let name = news.monitor.clone();
+            if let Err(refusal) = Box::pin(self.amend(news)).await {
                 tracing::warn!(refusal.reason, "a monitor's late verdicts were not recorded");
+                self.progress().followed.remove(&name);
             }
         }
         self.progress().recent.forget_old(Instant::now());
@@ -293,47 +314,54 @@ impl Schedule {
         else {
             return Ok(());
         };
-        let (saved, above) = (Memory::read(&self.ledger, &news.monitor)?, monitor.definition.above);
+        let saved = Memory::read(&self.ledger, &news.monitor)?;
         let mut memory = saved.clone();
         let new = news.add_to(&mut memory);
         if memory == saved {
             return Ok(());
         }
         let (counted, mut found) =
-            self.compare(news.latest.counted.clone(), memory, last.at, above).await?;
+            self.compare(monitor, news.latest.counted.clone(), memory, last.at).await?;
         found.new_hosts = names(&self.fleet.registry(), &new);
         found.check.new_matches = new.len() as u64;
         found.check.answer_id = last.answer_id.clone();
-        let mut draft = Draft::answered(monitor, found, &counted.answer);
+        let mut draft = Draft::answered(monitor, found, &counted.answer, &self.names).await;
         draft.about.hosts.splice(..0, draft.about.new_hosts.clone());
-        let has_told = monitor.has_told(&self.ledger, &draft.check)?;
-        let events = draft.state.amend(draft.check.clone(), above, has_told);
-        if !events.is_empty() {
+        let mut outcome = draft.amend(&self.ledger)?;
+        if !outcome.events.is_empty() {
             // This is the answer whose late record names the hosts.
-            draft.check.answer_id = match news.of.is_saved {
-                true => Some(news.of.counted.answer.id.to_string()),
-                false => self.save(monitor, news.of.counted.clone()).await,
+            let Recorded { counted, is_saved, .. } = &*news.of;
+            let answer_id = match is_saved {
+                true => Some(counted.answer.id.to_string()),
+                false => self.save(monitor, counted.clone()).await,
             };
+            if news.of.place == news.latest.place {
+                outcome.check().answer_id = answer_id.clone();
+            }
+            let check = state::answered(last.at, &counted.answer, 0);
+            outcome.about.late_for = Some(Check { answer_id, ..check });
         }
-        draft.commit(&events, &saved, &self.ledger, &self.webhooks).await.map(drop)
+        outcome.commit(&saved, &self.ledger, &self.webhooks).await.map(drop)
     }
 
     async fn compare(
         &self,
+        monitor: &Stored,
         counted: Counted,
         before: Memory,
         at: Timestamp,
-        above: u32,
     ) -> Result<(Counted, Findings), Refusal> {
         if !counted.is_current() {
             return Err(Refusal::unavailable("the querier that asked was out of touch"));
         }
         let turned_away = self.standing.outsiders.known().await?.turned_away();
         let (fleet, doubted) = (self.fleet.clone(), self.standing.clones.doubted());
+        let monitor = monitor.clone();
         run_blocking(move || {
             let verdicts = Verdicts::read(&counted.evidence, fleet.registry())?;
             let (answer, doubted) = (&counted.answer, doubted.into_iter().collect());
-            let sighting = Sighting { at, above, answer, verdicts, turned_away, doubted };
+            let sighting =
+                Sighting { at, monitor: &monitor, answer, verdicts, turned_away, doubted };
             let found = before.take_in(sighting, &fleet);
             Ok((counted, found))
         })
@@ -366,21 +394,11 @@ impl Schedule {
     }
 }
 
-fn is_due(Stored { definition, state, revision, .. }: &Stored, now: Timestamp) -> bool {
-    state.checked_revision != *revision
-        || state.has_new_waivers
-        || state.is_due(definition.every_s, definition.above, now)
-}
-
 /// Whether a monitor is healthy, and so frequent that one slow answer can outlast its period.
 fn is_watchful(Stored { definition, state, .. }: &Stored) -> bool {
     state.health == Health::Verified
         && state.last_check.as_ref().is_some_and(|it| it.health() == Health::Verified)
         && Duration::from_secs(definition.every_s.into()) < REPLY_WITHIN
-}
-
-fn next_group(monitors: Vec<Stored>, now: Timestamp) -> Vec<Stored> {
-    group_of(monitors, |it| is_due(it, now))
 }
 
 /// Owners take turns, so that one's many monitors cannot hold up another's few. Ledger revisions
@@ -494,7 +512,8 @@ mod tests {
         for expression in ["true".into(), "x".repeat(MAX_BYTES_TOGETHER)] {
             let backlog = (10..29).chain([31]).map(|checked| due("ann", &expression, checked));
             let all = backlog.chain([due("bob", "true", 30)]).collect();
-            assert_eq!(next_group(all, Timestamp::UNIX_EPOCH)[0].definition.owner(), "bob");
+            let group = Progress::default().next_group(all, Timestamp::UNIX_EPOCH);
+            assert_eq!(group[0].definition.owner(), "bob");
         }
     }
 }

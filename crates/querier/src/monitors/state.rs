@@ -5,11 +5,13 @@
 //! clearing, and can fire again. It recovers when they and the awaited hosts are at most `above`.
 //! Until then it calls whenever a host starts to match, and whenever the outbreak has doubled.
 
+use std::collections::BTreeSet;
+
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tallyproof_api::monitor::{AlarmState, Check, EventType, Health};
 use tallyproof_ledger::Revision;
-use tallyproof_sketch::{ALL_SWITCHED_OFF, Answer, Status};
+use tallyproof_sketch::{Answer, ListVersion, Status};
 
 /// Every state change except firing needs two checks in a row. The second check comes within this
 /// long.
@@ -19,8 +21,16 @@ const CONFIRM_WITHIN_S: u32 = 30;
 /// the stores that are closed at its hour.
 const CLEARING_EVERY_S: u32 = 600;
 
-/// A list that hosts lack for longer is being withheld, or changes too often to be of use.
-const LIST_ARRIVES_WITHIN: SignedDuration = SignedDuration::from_mins(5);
+/// The same for any monitor while hosts that could match are switched off.
+const CLOSED_EVERY_S: u32 = 3600;
+
+/// How long a monitor may stay healthy with no healthy check. A list that hosts lack for longer is
+/// being withheld, or changes too often to be of use.
+pub const LONGEST_BLIND: SignedDuration = SignedDuration::from_mins(5);
+
+/// For this much of an alarm's clearing, a list's new version starts the no's afresh. With no limit, a
+/// feed that changes more often than every store is heard would keep the alarm open for good.
+const VERSIONS_COUNT_FOR: SignedDuration = SignedDuration::from_hours(24);
 
 /// An outbreak has spread when it is this many times its `least_size`.
 const SPREAD: u64 = 2;
@@ -44,8 +54,17 @@ pub struct State {
     pub is_first_check: bool,
     pub health: Health,
     pub last_check: Option<Check>,
-    /// Since when every check has been `incomplete` with hosts that lack a list.
-    pub lacking_since: Option<Timestamp>,
+    /// Since when no check has been healthy, or has found its hosts switched off.
+    #[serde(alias = "lacking_since")]
+    pub blind_since: Option<Timestamp>,
+    /// Whether hosts that could match were switched off at the last answer.
+    pub has_hosts_off: bool,
+    /// The versions that the last answer was to.
+    pub lists: Vec<ListVersion>,
+    /// Whether some of the no's that count towards recovery were to earlier versions.
+    pub has_older_noes: bool,
+    /// Those of the question's facts that are known to exist.
+    pub facts_shown: BTreeSet<String>,
     /// The revision of the definition that the last check used.
     pub checked_revision: Revision,
     /// How many checks there have been, which is also the next check's number.
@@ -88,6 +107,7 @@ impl State {
         let period_s = match self.clearing_since {
             _ if is_owed => every_s.min(CONFIRM_WITHIN_S),
             Some(_) => every_s.min(CLEARING_EVERY_S),
+            None if self.has_hosts_off => every_s.min(CLOSED_EVERY_S),
             None => every_s,
         };
         let period = |time: Timestamp| time.as_second() / i64::from(period_s);
@@ -109,9 +129,7 @@ impl State {
     /// Takes in a check, and returns the events that it causes. A monitor that is firing fires again
     /// unless it `has_told` of that.
     pub fn update(&mut self, mut check: Check, above: u32, has_told: bool) -> Vec<EventType> {
-        self.lacking_since =
-            check.awaits_list.then(|| self.lacking_since.map_or(check.at, |it| it.min(check.at)));
-        self.limit_wait_for_list(&mut check);
+        let is_too_long = self.note_blindness(&mut check);
         let mut events = self.update_alarm(&check, above, has_told);
         let before = self.last_check.as_ref().filter(|it| !is_routine(it));
 
@@ -121,6 +139,7 @@ impl State {
             Health::Verified => before.health() != Health::Verified,
             _ => before.health() == check.health(),
         });
+        let is_confirmed = is_confirmed || is_too_long && self.health == Health::Verified;
         let is_owed = self.owes_health && self.health != Health::Verified;
         if is_confirmed && !is_routine(&check) && (check.health() != self.health || is_owed) {
             (self.health, self.owes_health) = (check.health(), false);
@@ -137,15 +156,27 @@ impl State {
         events
     }
 
-    fn limit_wait_for_list(&self, check: &mut Check) {
-        let is_recent = |since| check.at.duration_since(since) < LIST_ARRIVES_WITHIN;
-        check.awaits_list &= self.lacking_since.is_some_and(is_recent);
+    /// Returns whether the monitor has been blind for too long. No list is then on its way.
+    fn note_blindness(&mut self, check: &mut Check) -> bool {
+        let is_blind = check.health() != Health::Verified && !check.all_switched_off;
+        self.blind_since =
+            is_blind.then(|| self.blind_since.map_or(check.at, |it| it.min(check.at)));
+        let is_too_long =
+            self.blind_since.is_some_and(|it| check.at.duration_since(it) >= LONGEST_BLIND);
+        check.awaits_list &= !is_too_long;
+        is_too_long
+    }
+
+    /// Whether the no's so far count beside those to these versions of the question's lists.
+    pub fn keeps_noes(&self, lists: &[ListVersion], at: Timestamp) -> bool {
+        self.lists == lists
+            || self.clearing_since.is_some_and(|it| at.duration_since(it) >= VERSIONS_COUNT_FOR)
     }
 
     /// Takes the last check again, with what late verdicts add. That can raise an alarm, but it is
     /// not a second check, and so confirms nothing.
     pub fn amend(&mut self, mut check: Check, above: u32, has_told: bool) -> Vec<EventType> {
-        self.limit_wait_for_list(&mut check);
+        self.note_blindness(&mut check);
         self.last_check = None;
         let events = self.update_alarm(&check, above, has_told);
         self.last_check = Some(check);
@@ -209,9 +240,6 @@ pub fn answered(at: Timestamp, answer: &Answer, unconfirmed: u64) -> Check {
         unconfirmed,
         // The answer may be older than a match's entry in the registry.
         at_most: count.map(|count| most.max(count + unconfirmed)),
-        awaits_list: answer.status == Status::Incomplete && answer.lacking_count > 0,
-        all_switched_off: answer.reason.as_deref() == Some(ALL_SWITCHED_OFF)
-            && answer.in_scope.is_some_and(|it| it.switched_off > 0),
         ..Check::default()
     }
 }
@@ -240,7 +268,6 @@ fn is_clear(check: &Check, above: u32) -> bool {
 mod tests {
     use EventType::*;
     use rand::{RngExt, SeedableRng, rngs::StdRng};
-    use tallyproof_sketch::HostCounts;
 
     use super::*;
 
@@ -275,18 +302,12 @@ mod tests {
                 state.update(Check { at, status, awaits_list, ..Check::default() }, 0, true);
             (events, state.is_due(86_400, 0, at + SignedDuration::from_secs(30)))
         };
-        for (second, awaits_list) in [
-            (0, false),
-            (10, true),
-            (300, true),
-            (310, false),
-            (320, true),
-            (619, true),
-            (620, true),
-        ] {
+        for (second, awaits_list) in
+            [(0, false), (10, true), (300, true), (310, false), (320, true), (619, true)]
+        {
             assert_eq!(check(second, awaits_list), (vec![], awaits_list), "{second}");
         }
-        assert_eq!(check(650, true).0, [Stopped]);
+        assert_eq!(check(620, true).0, [Stopped]);
     }
 
     #[test]
@@ -433,17 +454,11 @@ mod tests {
 
     #[test]
     fn a_store_that_closes_for_the_night_neither_stops_its_monitor_nor_ends_its_alarm() {
-        let night = |switched_off| {
-            let answer = Answer {
-                status: Status::Incomplete,
-                reason: Some(ALL_SWITCHED_OFF.into()),
-                in_scope: Some(HostCounts { switched_off, ..HostCounts::default() }),
-                ..Answer::default()
-            };
-            vec![Check { awaited: Some(0), ..answered(Timestamp::UNIX_EPOCH, &answer, 0) }; 3]
+        let night = |all_switched_off| {
+            vec![Check { all_switched_off, ..check(Status::Incomplete, 0, 0) }; 3]
         };
-        assert_eq!(events(0, [vec![verified(1)], night(20)].concat()), [(0, Firing)]);
-        assert_eq!(events(0, night(0)), [(1, Stopped)], "its hosts are all dormant");
+        assert_eq!(events(0, [vec![verified(1)], night(true)].concat()), [(0, Firing)]);
+        assert_eq!(events(0, night(false)), [(1, Stopped)], "its hosts are all dormant");
     }
 
     fn at(second: i64) -> Timestamp {

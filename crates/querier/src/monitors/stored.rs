@@ -194,6 +194,13 @@ impl Stored {
         }))
     }
 
+    pub fn is_due(&self, now: Timestamp) -> bool {
+        let Self { definition, state, revision, .. } = self;
+        state.checked_revision != *revision
+            || state.has_new_waivers
+            || state.is_due(definition.every_s, definition.above, now)
+    }
+
     /// Whether a check is so late that the schedule's own queue and rests do not explain it.
     pub fn is_overdue(&self, now: Timestamp) -> bool {
         let Self { definition: Definition { every_s, above, set_at, .. }, state, .. } = self;
@@ -231,6 +238,7 @@ impl Stored {
             secret: None,
             set_by: definition.set_by,
             set_at: definition.set_at,
+            revision: self.revision,
             state: state.alarm(),
             firing_since: state.firing_since,
             clearing_since: state.clearing_since,

@@ -1,7 +1,9 @@
 //! What one answer's evidence says of each host, in terms of the newest registry.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
+use tallyproof_question::{Prospect, Question};
 use tallyproof_registry::{AgentEntry, AgentId, Registry};
 use tallyproof_sketch::{Evidence, Statement, Verdict};
 
@@ -9,6 +11,9 @@ use crate::refusal::Refusal;
 
 /// The most hosts that a monitor names in one list.
 pub const MAX_NAMED: usize = 100;
+
+/// For ruling hosts out by their labels, in one check. The rest are awaited until a later one.
+const SCOPE_STEPS: usize = 200_000_000;
 
 pub struct Verdicts {
     pub statement: Statement,
@@ -36,6 +41,24 @@ impl Verdicts {
     pub fn has_left(&self, agent: AgentId) -> bool {
         let until = self.entry(agent).and_then(|it| it.until);
         until.is_some_and(|it| it <= self.statement.registry_version)
+    }
+
+    /// Tells whether a host's labels rule out a match. Evidence does not list the hosts in scope.
+    pub fn ruling_out(&self) -> impl FnMut(AgentId) -> bool {
+        let (question, registry) =
+            (Question::compile(&self.statement.expression).ok(), &self.registry);
+        let (mut steps, mut known) = (SCOPE_STEPS, HashMap::new());
+        move |agent| {
+            let (Some(question), Some(host)) = (&question, self.entry(agent)) else {
+                return false;
+            };
+            let labels = [&*host.host, &registry.stores[host.store.index()].name, &host.region];
+            let mut work_out = || question.prospect(labels, &mut steps) == Prospect::RuledOut;
+            match question.reads_label("host") {
+                true => work_out(),
+                false => *known.entry((host.store.index(), labels[2])).or_insert_with(work_out),
+            }
+        }
     }
 
     pub fn names(&self, agents: &[AgentId]) -> Vec<String> {

@@ -51,7 +51,7 @@ pub fn grant(
     owners::check_owner(by, definition)?;
     if state.firing_since.is_none() {
         return Err(Refusal::conflict(format!(
-            "{name} has no open alarm, so it waits for no host"
+            "the monitor {name} has no open alarm, so it waits for no host"
         )));
     }
     let earlier: AgentSet = tables::get(ledger, WAIVED, name)?.unwrap_or_default();

@@ -35,6 +35,10 @@ pub struct Particulars {
     pub clearing_since: Option<Timestamp>,
     /// Whether a person has excused any of the hosts that are not waited for.
     pub has_waivers: bool,
+    /// Whether some hosts' no was to an earlier version of a list.
+    pub has_older_noes: bool,
+    /// The check whose late record caused the event, which may be older than the last.
+    pub late_for: Option<Check>,
 }
 
 pub struct Webhooks {
@@ -48,11 +52,15 @@ impl Webhooks {
         Self { outbound, metrics, console_url }
     }
 
+    pub(super) fn config(&self) -> Arc<crate::config::QuerierConfig> {
+        self.outbound.1.clone()
+    }
+
     /// Calls a monitor's webhook once, now.
     pub async fn test(&self, ledger: &Ledger, by: &str, name: &str) -> Result<(), Refusal> {
         let monitor = find(ledger, name).await?;
         let Some(webhook) = &monitor.definition.webhook else {
-            return Err(Refusal::conflict(format!("{name} has no webhook")));
+            return Err(Refusal::conflict(format!("the monitor {name} has no webhook")));
         };
         let check = monitor.state.last_check.as_ref();
         let payload = self.payload(&monitor.definition, EventType::Test, check, &<_>::default());
@@ -120,6 +128,10 @@ impl Webhooks {
             0 => String::new(),
             hosts => format!(". It did not wait for {hosts} {waived}away since before the alarm"),
         };
+        let older = match about.has_older_noes {
+            true => ". Some hosts last said no to an earlier version of its lists",
+            false => "",
+        };
         let hosts = if kind == EventType::Changed { &about.new_hosts } else { &about.hosts };
         let text = match kind {
             EventType::Firing if size <= (*above).into() => {
@@ -138,7 +150,7 @@ impl Webhooks {
                 format!("{name} has {new_matches} new matches: {matching}{more}")
             }
             EventType::Recovered => {
-                format!("{name} has recovered: {matching}{more}{left}{excused}")
+                format!("{name} has recovered: {matching}{more}{left}{excused}{older}")
             }
             EventType::Suspect => {
                 format!("{name} gets answers that may be low: {reason}")
@@ -147,14 +159,15 @@ impl Webhooks {
             EventType::Resumed => format!("{name} gets verified answers again: {matching}"),
             EventType::Test => format!("{name} can reach this webhook. This is only a test"),
         };
+        let cause = about.late_for.as_ref().or(check);
         let data = EventData {
             monitor: name.clone(),
             expression: monitor.expression.clone(),
             since_s: monitor.since_s,
             above: *above,
-            count,
-            status: check.map(|check| check.status),
-            answer_id: check.and_then(|check| check.answer_id.clone()),
+            count: cause.and_then(|check| check.count),
+            status: cause.map(|check| check.status),
+            answer_id: cause.and_then(|check| check.answer_id.clone()),
             hosts: hosts.iter().take(HOSTS_SENT).cloned().collect(),
             new_matches,
             new_hosts: about.new_hosts.clone(),

@@ -12,8 +12,9 @@ use tallyproof_api::explain;
 use tallyproof_api::host_matches::{HostMatches, MatchedAnswer, MatchedMonitor};
 use tallyproof_ledger::{HistoryFilter, Keyed, Ledger};
 use tallyproof_registry::{AgentId, Registry};
-use tallyproof_sketch::{AgentSet, Answer, HostLists};
+use tallyproof_sketch::{AgentSet, Answer, HostLists, LateRecord};
 
+use crate::asking::late::rows::Rows;
 use crate::blocking::run_queued;
 use crate::deadlines::ledger_deadline;
 use crate::fleet::registry::{Fleet, KeptRegistry};
@@ -52,13 +53,18 @@ impl Named {
                 let answer: Answer = serde_json::from_slice(&answer).map_err(unreadable)?;
                 // An answer from a kept store is saved after newer ones.
                 let at = summary.asked_at_ms;
-                let is_same = |it: &MatchedAnswer| it.expression == answer.expression;
+                let is_same = |it: &MatchedAnswer| {
+                    it.expression == answer.expression && it.since_s == answer.since_s
+                };
                 let is_listed = found.iter().any(|(listed_at, it)| is_same(it) && *listed_at >= at);
-                if !is_listed && self.is_in(ledger, &answer).await? {
+                let late = !is_listed && self.was_late_for(ledger, &answer)?;
+                if late || !is_listed && self.is_in(ledger, &answer).await? {
                     found.retain(|(_, it)| !is_same(it));
                     let matched = MatchedAnswer {
                         id: summary.id,
                         expression: summary.expression,
+                        since_s: answer.since_s,
+                        late,
                         asked_at: answer.asked_at.clone(),
                         asked_by: summary.asker,
                         status: answer.status,
@@ -108,6 +114,12 @@ impl Named {
             }
         }
         Ok(monitors)
+    }
+
+    fn was_late_for(&self, ledger: &Ledger, answer: &Answer) -> Result<bool, Refusal> {
+        let Some(json) = Rows::new(ledger.clone()).get(answer.id)? else { return Ok(false) };
+        let record: LateRecord = serde_json::from_slice(&json).map_err(unreadable)?;
+        Ok(record.matched.contains(&self.host))
     }
 
     /// Reads the evidence only if the answer itself does not name every match.

@@ -2,7 +2,7 @@
 
 use tallyproof_registry::{AgentId, Registry};
 
-use super::{MAX_LISTED_HOSTS, Statement, Version, sorted};
+use super::{MAX_LISTED_HOSTS, Shortfall, Statement, Version, sorted};
 use crate::{
     ALL_SWITCHED_OFF, AgentSet, Answer, Coverage, NamedRelay, REGISTRY_INCOMPLETE, Rank, Sample,
     Status, Tally, Verdict,
@@ -21,7 +21,7 @@ impl Statement {
         let has_count = fleet.heard > 0 || fleet.total() == 0;
         let Coverage { dormant, unregistered, registry_incomplete, .. } = self.coverage;
         let counted = |hosts: u64| has_count.then_some(hosts);
-        let (status, reason) = self.status(&tally, has_count);
+        let (status, reason) = self.status(&sample, has_count);
         let is_settled =
             has_count && self.complete && tally.failure.is_none() && !registry_incomplete;
         let name = |agent: AgentId| registry.agents[agent.index()].host.clone();
@@ -102,22 +102,19 @@ impl Statement {
         answer
     }
 
-    fn status(&self, tally: &Tally, has_count: bool) -> (Status, Option<String>) {
+    fn status(&self, sample: &Sample, has_count: bool) -> (Status, Option<String>) {
         let effect = if has_count { "the count may be low" } else { "there is no count" };
-        if let Some(alarm) = tally.alarm {
-            (Status::Suspect, Some(self.reason(alarm, effect)))
-        } else if !self.complete {
-            let cause = "time ran out before the fleet had answered";
-            (Status::Incomplete, Some(format!("{cause}, so {effect}; ask again")))
-        } else if let Some(failure) = tally.failure {
-            (Status::Incomplete, Some(failure.to_string()))
-        } else if self.coverage.registry_incomplete {
-            (Status::Incomplete, Some(REGISTRY_INCOMPLETE.into()))
-        } else if self.version >= Version::V4 && self.coverage.hears_none_in_scope() {
-            (Status::Incomplete, Some(ALL_SWITCHED_OFF.into()))
-        } else {
-            (Status::Verified, None)
-        }
+        let reason = match self.shortfall(sample) {
+            None => return (Status::Verified, None),
+            Some(Shortfall::Alarm(it)) => return (Status::Suspect, Some(self.reason(it, effect))),
+            Some(Shortfall::OutOfTime) => {
+                format!("time ran out before the fleet had answered, so {effect}; ask again")
+            }
+            Some(Shortfall::Failure(failure)) => failure.to_string(),
+            Some(Shortfall::RegistryIncomplete) => REGISTRY_INCOMPLETE.into(),
+            Some(Shortfall::NoneHeardInScope) => ALL_SWITCHED_OFF.into(),
+        };
+        (Status::Incomplete, Some(reason))
     }
 
     /// The matches and the non-matches that signed, each scaled up from the members under its

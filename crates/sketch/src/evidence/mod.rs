@@ -7,24 +7,26 @@ mod hosts;
 mod old;
 mod proof_sketch;
 mod reason;
+mod shortfall;
 mod version;
 
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, Bytes, Registry, SecretKey, Signature};
 
-use self::checks::{Checker, parse_strictly, signed_bytes};
+use self::checks::{Checker, signed_bytes};
 use self::old::OldEvidence;
 pub use self::{
     checks::Rejection,
     host_sets::HostSets,
     hosts::{AgentList, HostList, HostLists, HostState},
+    shortfall::Shortfall,
     version::Version,
 };
 use crate::{
     AgentSet, Answer, Coverage, Cutoff, GroupValue, ListVersion, NamedRelay, Offence, Proof,
     QueryId, Rank, RankKey, Status, Tolerance, Verdict, Wording,
 };
-pub(crate) use checks::signed_as;
+pub(crate) use checks::{parse_strictly, signed_as};
 
 /// The most hosts in an answer's lists of examples, such as `unheard_hosts`.
 pub const MAX_LISTED_HOSTS: usize = 100;

@@ -82,7 +82,7 @@ pub struct Ask {
 }
 
 /// A question, spelt out or by name.
-#[derive(Args)]
+#[derive(Args, Clone)]
 #[group(required = true, multiple = false)]
 pub struct Wording {
     /// A CEL expression over one host's facts and labels
@@ -151,7 +151,7 @@ impl Wording {
     /// Returns what was asked, and the reply. Any failure is a 503 refusal, so that scripts always
     /// get the same JSON shape.
     pub fn ask(
-        &mut self,
+        mut self,
         client: &Client,
         host: Option<&str>,
         options: &AskOptions,
@@ -171,10 +171,7 @@ impl Wording {
                 let latest = self.look_up(client)?;
                 ensure!(self.named.is_none(), "the question may have been reworded: ask again");
                 if latest != wording {
-                    eprintln!(
-                        "It has been reworded. Asking it as it is now: {}",
-                        harmless(&latest)
-                    );
+                    say_reworded(&latest);
                     continue;
                 }
             }
@@ -183,7 +180,8 @@ impl Wording {
         ask().unwrap_or_else(|error| (String::new(), refusal(&error)))
     }
 
-    /// Once a name's wording is known to be current, it takes the place of the name.
+    /// Once a name's wording is known to be current, it takes the place of the name. That holds for
+    /// one question, which is why [`Self::ask`] uses the wording up.
     pub fn look_up(&mut self, client: &Client) -> Result<String> {
         let Some(name) = &self.named else {
             return Ok(self.expression.clone().unwrap_or_default());
@@ -203,6 +201,10 @@ impl Wording {
         }
         Ok(expression.into())
     }
+}
+
+pub fn say_reworded(wording: &str) {
+    eprintln!("It has been reworded. Asking it as it is now: {}", harmless(wording));
 }
 
 /// Shows the figures so far, if a person is watching.

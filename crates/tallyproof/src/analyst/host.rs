@@ -208,13 +208,15 @@ fn matched(HostMatches { monitors, answers, searched_from, next }: HostMatches) 
         [(BOLD, format!("monitor {}", it.name)), (state.0, state.1.into()), (PLAIN, it.expression)]
     });
     let answers = answers.into_iter().map(|it| {
-        let count = format!("1 of {}", it.figure);
+        let count = format!("{} {}", if it.late { "late, besides" } else { "1 of" }, it.figure);
+        let since =
+            it.since_s.map(|it| format!("  --since {}", tallyproof_api::period::as_typed(it)));
         [
             (DIM, time(it.asked_at)),
             (DIM, it.id),
             (PLAIN, it.asked_by),
             (BOLD, count),
-            (PLAIN, it.expression),
+            (PLAIN, it.expression + &since.unwrap_or_default()),
         ]
     });
     let mut lines = table(&monitors.collect::<Vec<_>>());

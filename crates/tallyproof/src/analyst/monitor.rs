@@ -127,6 +127,7 @@ impl Monitor {
                     secret,
                     headers: (!header.is_empty()).then(|| headers(&header)).transpose()?,
                     owner,
+                    if_revision: None,
                 };
                 let reply = client.put(&path(&name), &new)?.success()?;
                 let monitor: monitor::Monitor = reply.json()?;

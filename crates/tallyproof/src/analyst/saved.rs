@@ -146,7 +146,7 @@ impl History {
                 (DIM, answer.id.to_string()),
                 (PLAIN, local_time(&answer.asked_at, "%F %R")),
                 (PLAIN, answer.asked_by.clone().unwrap_or_default()),
-                (display::tone(&answer), explain::status(&answer).into()),
+                (display::tone(&answer), explain::listed_status(&answer)),
                 (BOLD, format!("{:>7}", explain::figure(&answer))),
                 (PLAIN, format!("{:>7}", percent(answer.silent_share))),
                 (PLAIN, format!("{:>6}", percent(explain::switched_off_share(&answer)))),

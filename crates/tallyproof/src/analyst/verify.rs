@@ -135,8 +135,7 @@ fn check_late(
     answer: &Answer,
     registry: &Registry,
 ) -> Result<LateRecord> {
-    let record: LateRecord =
-        serde_json::from_slice(&files::read(file)?).context("this is not a late record")?;
+    let record = LateRecord::from_json(&files::read(file)?).context("this is not a late record")?;
     ensure!(record.id == answer.id, "this is the late record of another answer, {}", record.id);
     ensure!(record.closed, "this record was still open: download it again");
     ensure!(record.signature.is_some(), "this record has no signature");

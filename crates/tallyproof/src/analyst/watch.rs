@@ -46,21 +46,21 @@ pub struct Watch {
 }
 
 impl Watch {
-    pub fn run(mut self) -> Result<ExitCode> {
+    pub fn run(self) -> Result<ExitCode> {
         let client = self.connection.client()?;
-        if let Err(error) = self.wording.look_up(&client.for_one_question()) {
+        if let Err(error) = self.wording.clone().look_up(&client.for_one_question()) {
             return ask::refuse(&error, self.json);
         }
         let period = Duration::from_secs(self.every.max(1).into());
         let (mut due, mut trend, mut code) = (Instant::now(), Trend::default(), REFUSED);
-        let (mut first, mut earlier_lists) = (true, [false; 4]);
+        let (mut asked, mut earlier_lists) = (None, [false; 4]);
         let options = AskOptions { since_s: self.since, ..AskOptions::default() };
         let mut earlier_warnings = Vec::new();
         for _ in 0..self.times.unwrap_or(u64::MAX) {
             thread::sleep(due.saturating_duration_since(Instant::now()));
             due = Instant::now() + period;
             let client = client.for_one_question();
-            let (expression, reply) = self.wording.ask(&client, None, &options);
+            let (expression, reply) = self.wording.clone().ask(&client, None, &options);
             let worth_repeating = matches!(reply.status, 429 | 500..);
             if self.json {
                 print_json(&reply.body)?;
@@ -69,11 +69,17 @@ impl Watch {
                 code = REFUSED;
                 if worth_repeating { continue } else { break }
             };
+            let earlier = asked.replace(expression.clone());
+            let is_new = earlier.as_ref() != Some(&expression);
+            if is_new && earlier.is_some() {
+                ask::say_reworded(&expression);
+                trend = Trend::default();
+            }
             let warnings = display::warnings(&answer.warnings);
             let new = warnings.iter().filter(|line| !earlier_warnings.contains(*line));
             new.for_each(|line| eprintln!("{line}"));
             earlier_warnings = warnings;
-            if std::mem::take(&mut first) {
+            if is_new {
                 display::likely_mistakes(&client, &answer)
                     .iter()
                     .for_each(|line| eprintln!("{line}"));

@@ -116,3 +116,19 @@ fn a_webhook_that_is_added_to_a_firing_monitor_is_called() {
         event["type"] == "monitor.firing" && event["delivery"]["state"] == "delivered"
     });
 }
+
+#[test]
+fn a_querier_does_not_start_with_a_proxy_that_its_calls_would_go_round() {
+    let mut rig = Rig::start(3, 0, 0);
+    for (at, proxy) in
+        ["socks5://127.0.0.1:1", r"http://CORP\tp:hunter2@127.0.0.1:1"].iter().enumerate()
+    {
+        rig.stop("q1", Signal::KILL);
+        rig.launch_under("q1", &["/usr/bin/env", "-i", &format!("HTTPS_PROXY={proxy}")]);
+        let log = || fs::read_to_string(rig.path("q1.log")).unwrap();
+        eventually("it refuses", || {
+            log().matches("cannot use the proxy in HTTPS_PROXY").count() > at
+        });
+        assert!(!log().contains("hunter2"));
+    }
+}

@@ -16,6 +16,8 @@ use tallyproof_question::Question;
 use utoipa::IntoParams;
 
 use super::extract::{Analyst, Body, Path, Query, Reader, check_name};
+use super::questions::NamedQuestion;
+use crate::access::sensitive;
 use crate::deadlines::ledger_deadline;
 use crate::monitors::owners;
 use crate::monitors::stored::{DEFINITIONS, Definition};
@@ -67,7 +69,8 @@ pub async fn show(
 ///
 /// Every host fetches it, and questions read it as `VALUE in lists.NAME`. From now on they are asked
 /// with this version, and a host that does not have it yet fails. Needs the analyst role. While a
-/// monitor that the caller may not change reads the list, the caller must be the list's `owner`.
+/// monitor or a named question that the caller may not change reads the list, the caller must be the
+/// list's `owner`. If one also reads a sensitive fact, the caller needs the right to see those.
 #[utoipa::path(put, path = "/v1/lists/{name}", tag = "lists", operation_id = "publish_list",
     params(("name" = String, Path)), request_body = NewList,
     responses((status = 201, description = "Published, as a new version.", body = ShownList),
@@ -164,21 +167,30 @@ async fn withdraw_all(
     Ok(StatusCode::NO_CONTENT)
 }
 
-/// Whoever can change a list can silence the monitors that read it, or make them fire.
+/// Changing a list changes each monitor and named question that reads it. That can silence them, or
+/// make them spell out a sensitive fact, so it takes the rights that rewording them does. A list's
+/// owner needs only the right to the facts.
 fn check_change(ledger: &Ledger, by: &Token, list: &PublishedList) -> Result<(), Refusal> {
-    if by.role == Role::Admin || by.name == list.owner {
-        return Ok(());
+    let PublishedList { name, owner, .. } = list;
+    let monitors = tables::all(ledger, DEFINITIONS)?.into_iter().map(|it: Definition| {
+        (format!("the monitor {}", it.name), owners::check_change(by, &it).is_ok(), it.expression)
+    });
+    let named = tables::all(ledger, tables::QUESTIONS)?.into_iter().map(|it: NamedQuestion| {
+        (format!("the question {}", it.name), by.may_act_for(&it.named_by), it.expression)
+    });
+    for (reader, may_reword, expression) in monitors.chain(named) {
+        let question = expression.contains("lists").then(|| Question::compile(&expression).ok());
+        let Some(question) = question.flatten().filter(|it| it.lists().contains(name)) else {
+            continue;
+        };
+        if !may_reword && !by.is(owner) {
+            return Err(Refusal::forbidden(format!(
+                "{reader} reads the list {name}, so only its owner, {owner}, or an admin can change it"
+            )));
+        }
+        sensitive::check_question(ledger, by, &question).map_err(|it| {
+            Refusal::new(it.code, format!("{reader} reads the list {name}, and {}", it.reason))
+        })?;
     }
-    let is_in_the_way = |it: &Definition| {
-        it.expression.contains(&list.name)
-            && owners::check_change(by, it).is_err()
-            && Question::compile(&it.expression).is_ok_and(|it| it.lists().contains(&list.name))
-    };
-    match tables::all(ledger, DEFINITIONS)?.into_iter().find(is_in_the_way) {
-        None => Ok(()),
-        Some(monitor) => Err(Refusal::forbidden(format!(
-            "the monitor {} reads this list, so only its owner, {}, or an admin can change it",
-            monitor.name, list.owner
-        ))),
-    }
+    Ok(())
 }

@@ -9,11 +9,12 @@ use axum::http::{HeaderMap, StatusCode};
 use serde::Deserialize;
 use tallyproof_api::monitor::{Excuse, Monitor, MonitorHistory, Monitors, NewMonitor};
 use tallyproof_ledger::Ledger;
+use tallyproof_sketch::Status;
 use utoipa::IntoParams;
 
 use super::extract::{Admin, Analyst, Body, Path, Query, Reader, bearer, check_name};
-use super::question_help::FactNames;
 use crate::access::tokens::TokenStore;
+use crate::asking::fact_names::FactNames;
 use crate::fleet::registry::Fleet;
 use crate::monitors;
 use crate::monitors::stored::KEPT_CHECKS;
@@ -76,10 +77,9 @@ pub async fn set(
     Ok(Json(with_doubts(monitor, &names).await))
 }
 
-/// Adds what is probably wrong with the monitor's question, until a check has gone well. That
-/// shows that its facts exist, and brings the other warnings.
+/// Adds what is probably wrong with the monitor's question, until an answer brings its own warnings.
 async fn with_doubts(mut monitor: Monitor, names: &FactNames) -> Monitor {
-    if monitor.last_check.as_ref().is_none_or(|check| check.reason.is_some()) {
+    if monitor.last_check.as_ref().is_none_or(|check| check.status == Status::Refused) {
         let mut doubts = names.doubts_about(&monitor.expression).await;
         doubts.retain(|doubt| !monitor.warnings.contains(doubt));
         monitor.warnings.extend(doubts);

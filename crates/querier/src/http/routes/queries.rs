@@ -1,5 +1,6 @@
 //! Asking, and reading what was saved.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -38,6 +39,8 @@ use crate::refusal::Refusal;
 const MAX_KEY_BYTES: usize = 255;
 const MAX_PATIENCE_MS: u64 = 5000;
 const LEAST_TIMEOUT: Duration = Duration::from_millis(500);
+/// Enough for a search to hold a whole question.
+const MAX_WORDS: usize = 128;
 
 #[derive(Deserialize, ToSchema)]
 pub struct Ask {
@@ -74,7 +77,8 @@ pub struct Ask {
 #[into_params(parameter_in = Query)]
 pub struct Search {
     /// Words that must all be in the expression, ignoring case. A word may also be the start of the
-    /// answer's ID, of four digits or more, or the day on which it was asked, such as 2027-01-31.
+    /// answer's ID, of four digits or more, or the day on which it was asked, such as 2027-01-31,
+    /// or a time on that day. There may be 128 different words.
     text: Option<String>,
     /// How many minutes the days in `text` are ahead of UTC.
     #[serde(default)]
@@ -249,9 +253,10 @@ pub async fn history(
     Query(explain): Query<Explain>,
 ) -> Result<Json<History>, Refusal> {
     let given = |text: Option<String>| text.filter(|text| !text.is_empty());
+    let text = distinct_words(&search.text.unwrap_or_default())?;
     let filter = HistoryFilter {
-        periods: days_in(search.text.as_deref().unwrap_or_default(), search.utc_offset_min),
-        text: given(search.text),
+        periods: days_in(&text, search.utc_offset_min),
+        text: given(Some(text)),
         per_question: search.per_question,
         expression: given(search.expression),
         asker: given(search.asked_by),
@@ -270,15 +275,30 @@ pub async fn history(
     Ok(Json(History { answers: answers.await?, next: page.next }))
 }
 
-/// The words of `text` that are dates, each with the Unix milliseconds of its day.
+/// Each word once. A search looks for every one in thousands of answers.
+fn distinct_words(text: &str) -> Result<String, Refusal> {
+    let words = Vec::from_iter(BTreeSet::from_iter(text.split_whitespace()));
+    if words.len() > MAX_WORDS {
+        return Err(Refusal::bad_request(format!("search for at most {MAX_WORDS} words")));
+    }
+    Ok(words.join(" "))
+}
+
+/// The words of `text` that are a date, or a time on that date, each with its Unix milliseconds.
 fn days_in(text: &str, utc_offset_min: i16) -> Vec<(String, Range<u64>)> {
-    const DAY_MS: u64 = 24 * 3600 * 1000;
-    let day = |word: &str| {
-        let midnight = Offset::UTC.to_timestamp(word.parse::<Date>().ok()?.into()).ok()?;
-        let start = midnight.as_millisecond() - i64::from(utc_offset_min) * 60_000;
-        u64::try_from(start).ok().map(|start| (word.to_lowercase(), start..start + DAY_MS))
+    let day = text.split_whitespace().find_map(|it| it.parse::<Date>().ok());
+    let period = |word: &str| {
+        let (start, length_s) = match (word.parse::<Date>(), word.matches(':').count()) {
+            (Ok(day), _) => (day.into(), 24 * 3600),
+            (_, 1) => (day?.to_datetime(word.parse().ok()?), 60),
+            (_, 2) => (day?.to_datetime(word.parse().ok()?), 1),
+            _ => return None,
+        };
+        let start = Offset::UTC.to_timestamp(start).ok()?.as_millisecond();
+        let start = u64::try_from(start - i64::from(utc_offset_min) * 60_000).ok()?;
+        Some((word.to_lowercase(), start..start + length_s * 1000))
     };
-    text.split_whitespace().filter_map(day).collect()
+    text.split_whitespace().filter_map(period).collect()
 }
 
 impl Explain {

@@ -1,30 +1,17 @@
 //! Help with writing a question: which facts there are, and whether an expression would run.
-//!
-//! Agents never tell a querier which facts they have, so it knows only those in its config and
-//! those in questions that worked.
-
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{FromRef, State};
 use serde::{Deserialize, Serialize};
-use tallyproof_api::explain;
-use tallyproof_ledger::{HistoryFilter, Ledger};
-use tallyproof_question::{Host, Lint, Question, lint, nearest};
-use tallyproof_sketch::Answer;
+use tallyproof_question::{Lint, Question, lint};
 use utoipa::ToSchema;
 
 use super::extract::{Body, Reader};
-use crate::blocking::run_blocking;
-use crate::config::QuerierConfig;
+use crate::asking::fact_names::{FactNames, Unknown};
 use crate::http::state::AppState;
 use crate::indicators;
 use crate::lists;
 use crate::refusal::Refusal;
-
-/// How many recent answers are searched for fact names.
-const ANSWERS_LEARNED_FROM: usize = 100;
 
 #[derive(Serialize, ToSchema)]
 pub struct Facts {
@@ -55,44 +42,9 @@ pub struct Checked {
     fixed: Option<String>,
 }
 
-#[derive(Serialize, ToSchema)]
-pub struct Unknown {
-    name: String,
-    /// The closest known name, in case this one is misspelt.
-    nearest: Option<String>,
-    /// That, in words.
-    warning: String,
-}
-
-/// What tells which facts the hosts have.
-pub struct FactNames {
-    ledger: Ledger,
-    config: Arc<QuerierConfig>,
-}
-
 impl FromRef<AppState> for FactNames {
     fn from_ref(state: &AppState) -> Self {
         Self { ledger: FromRef::from_ref(state), config: FromRef::from_ref(state) }
-    }
-}
-
-impl FactNames {
-    async fn unknown_in(&self, question: &Question) -> Vec<Unknown> {
-        let known = known(self).await;
-        let unknown = question.names().iter().filter(|name| !known.contains_key(*name));
-        let describe = |name: &String| {
-            let nearest = nearest(name, known.keys().map(String::as_str));
-            let warning = explain::unknown_fact(name, nearest);
-            Unknown { name: name.clone(), nearest: nearest.map(Into::into), warning }
-        };
-        unknown.map(describe).collect()
-    }
-
-    /// What `/v1/check` says of a valid expression, in sentences.
-    pub async fn doubts_about(&self, expression: &str) -> Vec<String> {
-        let Ok(question) = Question::compile(expression) else { return Vec::new() };
-        let unknown = self.unknown_in(&question).await.into_iter().map(|it| it.warning);
-        unknown.chain(lint(expression).warnings).collect()
     }
 }
 
@@ -101,7 +53,7 @@ impl FactNames {
     responses((status = 200, description = "Facts from the config and recent answers.",
         body = Facts)))]
 pub async fn facts(State(names): State<FactNames>, _: Reader) -> Json<Facts> {
-    let facts = known(&names).await.into_iter();
+    let facts = names.known().await.into_iter();
     Json(Facts { facts: facts.map(|(name, description)| Fact { name, description }).collect() })
 }
 
@@ -118,44 +70,8 @@ pub async fn check(
 ) -> Result<Json<Checked>, Refusal> {
     let question = Question::compile(&draft.expression)?;
     indicators::check(&names.ledger, &question).await?;
-    let unknown = names.unknown_in(&question).await;
+    let unknown = names.unknown_among(question.names()).await;
     let Lint { mut warnings, fixed } = lint(&draft.expression);
     warnings.extend(lists::check(&names.ledger, &question).await?.warnings);
     Ok(Json(Checked { unknown, warnings, fixed }))
-}
-
-async fn known(FactNames { ledger, config }: &FactNames) -> BTreeMap<String, String> {
-    let learned = learned(ledger).await.into_iter();
-    let mut known: BTreeMap<_, _> =
-        learned.map(|name| (name, "it worked in a recent question".into())).collect();
-    if config.facts.is_empty() {
-        known.extend(tallyproof_facts::KNOWN.map(|(name, what)| (name.into(), what.into())));
-    }
-    if indicators::any_was_published(ledger) {
-        let about_scans =
-            tallyproof_facts::KNOWN.into_iter().filter(|it| it.0.starts_with("indicator"));
-        known.extend(about_scans.map(|(name, what)| (name.into(), what.into())));
-    }
-    known.extend(config.facts.clone());
-    known.extend(Host::LABELS.map(|name| (name.into(), "a label from the registry".into())));
-    known
-}
-
-async fn learned(ledger: &Ledger) -> Vec<String> {
-    let filter = HistoryFilter { limit: ANSWERS_LEARNED_FROM, ..HistoryFilter::default() };
-    let saved = ledger.history(filter).await.map(|page| page.items).unwrap_or_default();
-    let read_names = move || {
-        let answers = saved.iter().flat_map(|item| serde_json::from_slice::<Answer>(&item.answer));
-        let expressions: BTreeSet<_> =
-            answers.filter(proves_its_names).map(|answer| answer.expression).collect();
-        let questions = expressions.iter().flat_map(|expression| Question::compile(expression));
-        questions.flat_map(|question| question.names().to_vec()).collect()
-    };
-    run_blocking(read_names).await
-}
-
-/// Whether the answer shows that every name in its expression exists. `false && typo` and `true ||
-/// typo` never fail, so some hosts must have matched and some not.
-fn proves_its_names(answer: &Answer) -> bool {
-    answer.error_share == 0.0 && answer.count > Some(0) && answer.complement > Some(0)
 }

@@ -5,12 +5,13 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use tallyproof_api::token::{Role, Token};
+use tallyproof_api::token::Token;
 use tallyproof_ledger::{Change, Ledger};
 use tallyproof_question::Question;
 use utoipa::ToSchema;
 
 use super::extract::{Analyst, Body, Path, Reader, check_name};
+use crate::access::sensitive;
 use crate::deadlines::ledger_deadline;
 use crate::indicators;
 use crate::lists;
@@ -30,11 +31,11 @@ pub struct Wording {
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct NamedQuestion {
-    name: String,
+    pub name: String,
     #[serde(rename = "where")]
-    expression: String,
+    pub expression: String,
     description: String,
-    named_by: String,
+    pub named_by: String,
     #[schema(value_type = String, format = DateTime)]
     named_at: Timestamp,
 }
@@ -68,6 +69,7 @@ pub async fn name(
     indicators::check(&ledger, &question).await?;
     lists::check(&ledger, &question).await?;
     let (_, change) = change_by(&ledger, &token, "question.name", &name).await?;
+    sensitive::check_question(&ledger, &token, &question)?;
     let others = ledger.scan(QUESTIONS, Default::default())?;
     if others.iter().filter(|row| row.key != name).count() >= MAX_QUESTIONS {
         return Err(Refusal::conflict(format!(
@@ -117,7 +119,7 @@ async fn change_by(
     ledger.sync(ledger_deadline()).await?;
     let row = ledger.get(QUESTIONS, name)?;
     let old: Option<NamedQuestion> = row.as_ref().map(tables::decode).transpose()?;
-    if let Some(old) = old.filter(|it| it.named_by != by.name && by.role != Role::Admin) {
+    if let Some(old) = old.filter(|it| !by.may_act_for(&it.named_by)) {
         return Err(Refusal::forbidden(format!(
             "{} named {name}, so only they or an admin can change it",
             old.named_by

@@ -1,0 +1,233 @@
+//! Monitors through long histories on a clock of the test's own. Each check is read from a real ledger
+//! and saved to it, with nothing kept in between, as if every one had a new leader.
+
+use std::sync::Arc;
+
+use jiff::{SignedDuration, Timestamp};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use serde_json::json;
+use tallyproof_api::monitor::{AlarmState, EventType, Health};
+use tallyproof_api::token::{Role, Token};
+use tallyproof_ledger::Change;
+use tallyproof_registry::{AgentId, Bytes, Registry, SecretKey, Settings};
+use tallyproof_sketch::{AgentSet, Coverage, Cutoff, HostCounts, HostSets, ListVersion, Statement};
+
+use self::Says::*;
+use super::draft::Draft;
+use super::memory::{Memory, Sighting};
+use super::state::{self, LONGEST_BLIND, State};
+use super::stored::read;
+use super::verdicts::Verdicts;
+use super::webhook::Webhooks;
+use crate::access::tokens::TokenStore;
+use crate::asking::fact_names::FactNames;
+use crate::config::QuerierConfig;
+use crate::fleet::{keys::KeyFiles, registry::Fleet};
+use crate::{metrics::Metrics, outbound::Outbound, tables::tests::lone_ledger};
+
+const HOSTS: usize = 100;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Says {
+    Yes,
+    No,
+    Fails,
+    Lacks,
+    Off,
+    Nothing,
+}
+
+struct World {
+    _directory: tempfile::TempDir,
+    names: FactNames,
+    fleet: Fleet,
+    webhooks: Webhooks,
+    now: Timestamp,
+    list_version: u32,
+}
+
+fn key() -> SecretKey {
+    SecretKey::from_seed([1; 32])
+}
+
+/// The first hosts say these things, and all the others `rest`.
+fn fleet_where(first: &[Says], rest: Says) -> Option<[Says; HOSTS]> {
+    Some(std::array::from_fn(|at| *first.get(at).unwrap_or(&rest)))
+}
+
+impl World {
+    async fn new() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let ledger = lone_ledger(directory.path(), Change::new()).await;
+        let mut registry = Registry::new(key().public(), Settings::default());
+        let store = registry.add_store("s0".into());
+        for n in 0..HOSTS {
+            registry.add_agent(format!("h{n}"), "west".into(), store, key().public());
+        }
+        let keys = KeyFiles { first_fleet_key: key(), querier_keys: vec![key()] };
+        let fleet = Fleet::new(ledger.clone(), keys, registry.into(), Default::default());
+        let sample = include_str!("../../../../packaging/config/querier.toml");
+        let config: Arc<QuerierConfig> = Arc::new(toml::from_str(sample).unwrap());
+        let outbound = Outbound::new(&config).unwrap();
+        let webhooks = Webhooks::new(outbound, Metrics::new().into(), String::new());
+        let (names, now) = (FactNames { ledger, config }, Timestamp::UNIX_EPOCH);
+        let world = Self { _directory: directory, names, fleet, webhooks, now, list_version: 1 };
+        world.reword(0).await;
+        world
+    }
+
+    async fn reword(&self, port: u32) {
+        let (ledger, by) = (&self.names.ledger, Token::new("ann".into(), Role::Analyst));
+        let new = json!({ "where": format!("{port} in ports"), "every_s": 86_400 });
+        let tokens = TokenStore::new(ledger.clone(), String::new());
+        super::set(ledger, &tokens, &by, "m", serde_json::from_value(new).unwrap()).await.unwrap();
+    }
+
+    fn state(&self) -> State {
+        read(&self.names.ledger, "m").unwrap().unwrap().state
+    }
+
+    /// Checks the monitor this much later. With no `fleet`, its question is refused.
+    async fn check(&mut self, after_s: i64, fleet: Option<[Says; HOSTS]>) -> Vec<EventType> {
+        self.now += SignedDuration::from_secs(after_s);
+        let (ledger, at) = (&self.names.ledger, self.now);
+        let monitor = &read(ledger, "m").unwrap().unwrap();
+        let saved = Memory::read(ledger, "m").unwrap();
+        let draft = match fleet {
+            None => Draft::new(monitor, state::refused(at, "overloaded".into()), saved.clone()),
+            Some(fleet) => {
+                let statement = self.statement(&monitor.definition.expression, &fleet);
+                let (registry, members) = (self.fleet.registry(), (0..HOSTS as u32).map(AgentId));
+                let members = Vec::from_iter(members);
+                let answer = &statement.clone().conclude(&registry, &members, &key()).0;
+                let verdicts = Verdicts { statement, registry };
+                let (turned_away, doubted) = Default::default();
+                let sighting = Sighting { at, monitor, answer, verdicts, turned_away, doubted };
+                let found = saved.clone().take_in(sighting, &self.fleet);
+                Draft::answered(monitor, found, answer, &self.names).await
+            }
+        };
+        let outcome = draft.update(ledger).unwrap();
+        let events = outcome.events.clone();
+        outcome.commit(&saved, ledger, &self.webhooks).await.unwrap();
+        events
+    }
+
+    fn statement(&self, expression: &str, fleet: &[Says]) -> Statement {
+        let set = |kinds: &[Says]| -> AgentSet {
+            (0..).map(AgentId).zip(fleet).filter(|it| kinds.contains(it.1)).map(|it| it.0).collect()
+        };
+        let count = |kinds: &[Says]| set(kinds).len() as u32;
+        let (heard, failed) = (count(&[Yes, No, Fails, Lacks]), count(&[Fails, Lacks]));
+        let scope =
+            HostCounts { heard, unheard: count(&[Nothing]), away: 0, switched_off: count(&[Off]) };
+        let (registry, version) = (self.fleet.registry(), self.list_version);
+        let mut statement: Statement = serde_json::from_value(json!({
+            "version": 4, "id": Bytes([2; 16]), "where": expression, "query": "",
+            "asked_at": self.now, "answered_at": self.now, "registry_version": registry.version,
+            "tolerance": tallyproof_sketch::Tolerance::from(registry.settings),
+            "reads_indicators": false, "complete": true, "rank_key": Bytes([3; 16]),
+            "hosts": HostSets {
+                matched: set(&[Yes]), failed: set(&[Fails, Lacks]), lacking: set(&[Lacks]),
+                unheard: set(&[Nothing]), switched_off: set(&[Off]), ..HostSets::default()
+            },
+            "coverage": Coverage {
+                fleet: scope, scope, matched: count(&[Yes]), failed, failed_in_scope: failed,
+                lacking_in_scope: count(&[Lacks]), ..Coverage::default()
+            },
+            "cutoff": Cutoff::ALL, "complement_cutoff": Cutoff::ALL, "witnesses": [], "withheld": [],
+            "not_awaited": set(&[]), "unheard_examples": [], "silent_matches": set(&[]),
+            "hidden_matches": set(&[]), "switched_off_matches": set(&[]), "unheard_stores": [],
+            "proofs": [], "suspected_relays": [],
+        }))
+        .unwrap();
+        statement.lists =
+            vec![ListVersion { name: "feed".into(), version, digest: Bytes([4; 16]) }];
+        statement
+    }
+}
+
+#[tokio::test]
+async fn a_list_that_never_arrives_stops_a_monitor_whatever_else_goes_wrong_meanwhile() {
+    for other in [fleet_where(&[], Lacks), fleet_where(&[], Nothing), None] {
+        let mut world = World::new().await;
+        world.check(0, fleet_where(&[], No)).await;
+        for fleet in [fleet_where(&[], Lacks), other, fleet_where(&[], Lacks)] {
+            assert_eq!(world.check(100, fleet).await, []);
+        }
+        assert_eq!(world.check(100, fleet_where(&[], Lacks)).await, [EventType::Stopped]);
+        assert!(!world.state().last_check.unwrap().awaits_list);
+    }
+}
+
+#[tokio::test]
+async fn hosts_that_lack_a_list_do_not_excuse_a_question_that_fails_on_the_others() {
+    for lacking in [1, 10] {
+        let (mut world, fleet) = (World::new().await, fleet_where(&vec![Lacks; lacking], Fails));
+        world.check(1, fleet).await;
+        assert_eq!(world.check(1, fleet).await, [EventType::Stopped]);
+    }
+}
+
+#[tokio::test]
+async fn a_daily_monitor_asks_again_within_the_hour_while_stores_are_closed() {
+    let mut world = World::new().await;
+    for (fleet, is_due) in [([No, No], false), ([Off, No], true), ([Off, Off], true)] {
+        world.check(0, fleet_where(&fleet[..1], fleet[1])).await;
+        let later = world.now + SignedDuration::from_hours(1);
+        assert_eq!(world.state().is_due(86_400, 0, later), is_due);
+    }
+}
+
+#[tokio::test]
+async fn an_alarm_ends_although_its_list_changes_before_all_hosts_have_been_heard() {
+    let mut world = World::new().await;
+    world.check(0, fleet_where(&[Yes], No)).await;
+    for hour in 1..30 {
+        world.list_version += 1;
+        world.check(3600, fleet_where(&[[Off, No], [No, Off]][hour % 2], No)).await;
+        assert!(world.state().firing_since.is_some() || hour > 24, "{hour}");
+    }
+    assert_eq!(world.state().alarm(), AlarmState::Ok);
+}
+
+#[tokio::test]
+async fn no_history_leaves_a_blind_monitor_healthy_or_ends_an_alarm_without_the_noes() {
+    let (mut recoveries, mut blind_checks) = (0, 0);
+    for seed in 0..6 {
+        let (mut world, mut rng) = (World::new().await, StdRng::seed_from_u64(seed));
+        let (mut blind_since, mut has_said_no, mut rest) = (None, [false; HOSTS], No);
+        for step in 1..200 {
+            match rng.random_range(0..25) {
+                0 => {
+                    world.reword(step).await;
+                    has_said_no.fill(false);
+                }
+                1 => (world.list_version, has_said_no) = (step + 1, [false; HOSTS]),
+                2..6 => rest = *[No, No, No, Lacks, Lacks, Fails].choose(&mut rng).unwrap(),
+                _ => {}
+            }
+            let moods =
+                [[No; 6], [No, No, Off, Off, Off, Off], [No, No, Yes, Fails, Lacks, Nothing]];
+            let first = [(); 2].map(|()| *moods.as_flattened().choose(&mut rng).unwrap());
+            let fleet = fleet_where(&first, if rng.random_bool(0.1) { Nothing } else { rest });
+            let fleet = fleet.filter(|_| rng.random_bool(0.9));
+            let events = world.check(rng.random_range(1..120), fleet).await;
+
+            for (says, no) in fleet.iter().flatten().zip(&mut has_said_no) {
+                *no = *says == No || *no && *says != Yes;
+            }
+            if events.contains(&EventType::Recovered) {
+                recoveries += 1;
+                assert_eq!(has_said_no, [true; HOSTS], "seed {seed}, step {step}");
+            }
+            let is_blind = fleet.is_none_or(|it| it[HOSTS - 1] != No);
+            blind_since = is_blind.then(|| blind_since.unwrap_or(world.now));
+            if blind_since.is_some_and(|it| world.now.duration_since(it) >= LONGEST_BLIND) {
+                blind_checks += 1;
+                assert_ne!(world.state().health, Health::Verified, "seed {seed}, step {step}");
+            }
+        }
+    }
+    assert!(recoveries > 5 && blind_checks > 50, "{recoveries}, {blind_checks}");
+}

@@ -1,0 +1,15 @@
+# A narrowed monitor never recovers
+
+**State:** fixed
+
+**Found by** a model testing the clients.
+
+**How it showed.** Matches in a slow store stayed unconfirmed after the question excluded that store.
+
+**Cause.** No sweep waits for hosts out of scope, and that was taken for silence.
+
+**Fix.** A known match is dropped once its labels rule it out, by the code that clearing uses.
+
+**Test.** `a_silent_match_outlasts_a_rewording_unless_that_rules_it_out` in `crates/lab/tests/interface/rewording.rs`.
+
+**Cost.** None.
