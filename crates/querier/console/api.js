@@ -48,10 +48,25 @@ let token = sessionStorage.token ?? localStorage.token;
 const signOuts = new BroadcastChannel("sign-outs");
 signOuts.onmessage = ({ data }) => data === token && forget();
 
+/**
+ * The key of a note in `localStorage` that the token is signed in. A tab that is on another page
+ * misses the message above, and finds the note gone when it returns.
+ */
+let note = null;
+addEventListener(
+  "pageshow",
+  ({ persisted }) => persisted && token && !localStorage[note] && forget(),
+);
+
+async function noteFor(secret) {
+  const hash = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(secret));
+  return `signed-in-${new BigUint64Array(hash)[0]}`;
+}
+
 export async function signIn(secret, remember) {
   if (!/^[!-~]+$/.test(secret)) throw new Refusal(401, { reason: "that is not a token" });
-  token = secret;
-  await resume();
+  [note, token] = [await noteFor(secret), secret];
+  await load();
   sessionStorage.removeItem("token");
   (remember ? localStorage : sessionStorage).token = secret;
 }
@@ -59,10 +74,17 @@ export async function signIn(secret, remember) {
 /** Signs in with the token from last time, if there is one. */
 export async function resume() {
   if (!token) return;
+  note = await noteFor(token);
+  if (localStorage[note] || localStorage.token === token) await load();
+  else forget();
+}
+
+async function load() {
   const [user, status] = await Promise.all([get("/v1/whoami"), get("/v1/status")]);
   const configured = status.queriers.map((url) => new URL(url).origin);
   const isWanted = (origin) => origin === location.origin || configured.includes(origin);
   const queriers = [...new Set([...session.queriers.filter(isWanted), ...configured])];
+  localStorage[note] = "yes";
   localStorage.queriers = JSON.stringify(configured);
   change({ user, registered: status.registered, queriers, configured });
 }
@@ -85,6 +107,7 @@ function forget(problem = null) {
     if (store.token === token) store.removeItem("token");
   }
   if (!localStorage.token) localStorage.removeItem("queriers");
+  localStorage.removeItem(note);
   token = null;
   if (session.user) change({ user: null, problem });
 }

@@ -33,6 +33,8 @@ export function withCode(message) {
   return message.split("`").map((part, n) => (n % 2 ? h("code", part) : part));
 }
 
+export const complaint = (error) => withCode(sentence(error.message));
+
 export function link(page, parameters = {}) {
   const given = Object.entries(parameters).filter(([, value]) => value);
   return `#/${page}${given.length ? `?${new URLSearchParams(given)}` : ""}`;
@@ -57,7 +59,7 @@ export function button(selector, label, action) {
     try {
       await action(element);
     } catch (error) {
-      element.after(fill(failure, error.message));
+      element.after(fill(failure, withCode(error.message)));
     }
     element.ariaBusy = "false";
   };
@@ -91,8 +93,7 @@ export function sleep(ms, signal) {
 
 /** Calls `refresh` now, and then every `ms` while the page is seen. `status` says how it went. */
 export async function keepFresh(refresh, ms, status, left) {
-  const complain = (error) =>
-    fill(status, h("span.problem", `Out of date. ${sentence(error.message)}`));
+  const complain = (error) => fill(status, h("span.problem", "Out of date. ", complaint(error)));
   let isShown = false;
   while (!left.aborted) {
     if (!isShown || !document.hidden) await refresh().then(() => (isShown = true), complain);

@@ -5,8 +5,11 @@ export const roughly = (value) => number(Number(value.toPrecision(3)));
 
 export const plural = (count, noun) => `${number(count)} ${noun}${count === 1 ? "" : "s"}`;
 
+/** A first word with a digit or a sign in it is a name, and keeps its case. */
 export const sentence = (text) =>
-  text.charAt(0).toUpperCase() + text.slice(1).replace(/(?<![.?])$/, ".");
+  text
+    .replace(/^\p{Ll}(?=\p{L}*[,:]?(\s|$))/u, (it) => it.toUpperCase())
+    .replace(/(?<![.?])$/, ".");
 
 /** Never rounds some down to none, or most up to all. */
 export function percent(share) {
@@ -21,6 +24,9 @@ export function moment(time) {
   const day = new Date(time).toLocaleDateString([], { dateStyle: "medium" });
   return `${day}, ${clock(time)}`;
 }
+
+/** A local day and time as a search takes them, such as 2027-01-31 09:05:00. */
+export const searchable = (time) => new Date(time).toLocaleString("sv-SE");
 
 /** A spreadsheet would run a cell that starts like a formula, so such a cell gets an apostrophe. */
 export function csv(rows) {

@@ -4,7 +4,7 @@
 // that fires when the user leaves.
 
 import { resume, session, signOut } from "./api.js";
-import { button, fill, h, link } from "./dom.js";
+import { button, fill, h, link, sleep } from "./dom.js";
 import { plural } from "./format.js";
 import { askPage } from "./pages/ask.js";
 import { fleetPage } from "./pages/fleet.js";
@@ -32,6 +32,16 @@ const PAGES = new Map([
   ["host", { title: "Host", render: hostPage, hasTab: false }],
 ]);
 const THEMES = ["auto", "light", "dark"];
+const RETRY_MS = 2000;
+/** Why some of a page's buttons are missing, by role and page. */
+const LIMITS = {
+  analyst: {
+    indicators: "Publishing and withdrawing indicators needs the admin role.",
+    fleet: "Changing keys, quarantines and sensitive facts needs the admin role.",
+    outages: "Confirming an outage needs the admin role.",
+  },
+  reader: "Asking and changing anything needs the analyst or admin role.",
+};
 
 const main = document.querySelector("main");
 let visit = new AbortController();
@@ -51,7 +61,12 @@ function showPage(problem) {
 
   document.title = `${page.title} · Tallyproof`;
   fill(document.querySelector("nav"), shownTo && [...PAGES].map(tab));
-  fill(main, page.render(Object.fromEntries(new URLSearchParams(query)), visit.signal));
+  const limit = shownTo?.role === "reader" ? LIMITS.reader : LIMITS[shownTo?.role]?.[name];
+  fill(
+    main,
+    limit && h("p.quiet.role", `Your role is ${shownTo.role}. ${limit}`),
+    page.render(Object.fromEntries(new URLSearchParams(query)), visit.signal),
+  );
   (main.querySelector("[autofocus]") ?? main).focus({ preventScroll: true });
   scrollTo(0, 0);
 }
@@ -97,10 +112,25 @@ async function keepACopy() {
   await navigator.serviceWorker.register(url.createScriptURL(""), { scope: "/" });
 }
 
+const isCut = (error) => error?.code === 0 || error?.code >= 500;
+
+/** A reload while no querier serves must neither sign the tab out nor end its watch. */
+async function resumeAfterCut() {
+  let problem;
+  do {
+    await sleep(RETRY_MS, new AbortController().signal);
+    if (session.user) return forgetWatch();
+    problem = await resume().catch((error) => error);
+  } while (isCut(problem));
+  if (session.user) resumeWatch();
+  else forgetWatch();
+}
+
 keepACopy().catch(() => {});
 document.documentElement.dataset.theme = localStorage.theme ?? THEMES[0];
 const problem = await (finishSignOn() ?? resume()).catch((error) => error);
 if (session.user) resumeWatch();
+else if (isCut(problem)) resumeAfterCut();
 else forgetWatch();
 let watched = watcher.running;
 watcher.addEventListener("change", () => {

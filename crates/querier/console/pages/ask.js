@@ -33,7 +33,7 @@ export function askPage({ where, by, since_s, answer: id }, left) {
     if (awaited !== request) return;
     [awaited, submit.ariaBusy] = [null, "false"];
     if (refusal?.line) box.markMistake(refusal);
-    fill(result, refusal ? refusalView(refusal) : answerView(answer, box.set, regroup));
+    fill(result, refusal ? refusalView(refusal) : answerView(answer, box.set, regroup, askBy));
     then(answer);
   }
 
@@ -53,6 +53,11 @@ export function askPage({ where, by, since_s, answer: id }, left) {
   function regroup(by) {
     byInput.value = by;
     byInput.focus();
+  }
+
+  function askBy(answer, group_by) {
+    showQuestion({ ...answer, group_by });
+    askNow(answer.where);
   }
 
   function showQuestion({ where, group_by = "", since_s }) {

@@ -145,6 +145,7 @@ function figures(fleet, queriers) {
       unheard,
       `of ${number(fleet.store.size)}, with ${plural(hosts, "host")}`,
     ),
+    figure("down", "Relays down", having("relay", "down"), `of ${number(fleet.relay.size)}`),
     figure("accused", "Relays accused", accused, `of ${number(fleet.relay.size)}, without proof`),
     figure(
       "quarantined",

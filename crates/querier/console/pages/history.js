@@ -1,8 +1,8 @@
 // Saved answers, newest first.
 
 import { get } from "../api.js";
-import { button, fill, form, h, link, table } from "../dom.js";
-import { moment, percent, sentence } from "../format.js";
+import { button, complaint, fill, form, h, link, table } from "../dom.js";
+import { percent, searchable } from "../format.js";
 import { bar, optionBadges, statusBadge } from "../parts/answer.js";
 import { questionsView } from "../parts/questions.js";
 import { count, switchedOffShare } from "../explain.js";
@@ -56,7 +56,7 @@ export function historyPage({ text = "", asked_by = "", status = "", where = "" 
       );
     else fill(footer, rows.rows.length === 0 && "No saved answer fits.");
   }
-  load().catch((error) => fill(footer, h("span.problem", sentence(error.message))));
+  load().catch((error) => fill(footer, h("span.problem", complaint(error))));
 
   const option = (value) => h("option", { value, selected: value === status }, value || "any");
   const filters = form(
@@ -97,12 +97,15 @@ function search(fields) {
   dispatchEvent(new PopStateEvent("popstate"));
 }
 
+const warned = ({ warnings, explanation }) =>
+  h("span.badge.warn", { title: warnings.join(" ") }, explanation.listed_status);
+
 /** `all` is a link to the earlier answers that are left out. */
 function row(answer, all) {
   const share = (value) => h(`td.figure.${value ? "notable" : "quiet"}`, percent(value));
   return h(
     "tr",
-    h("td.quiet", moment(answer.asked_at)),
+    h("td.quiet", searchable(answer.asked_at)),
     h("td", answer.asked_by),
     h(
       "td.wide",
@@ -110,7 +113,7 @@ function row(answer, all) {
       optionBadges(answer),
       all && h("div.small", h("a", { href: all }, "All answers to this question")),
     ),
-    h("td", statusBadge(answer)),
+    h("td", answer.warnings?.length ? warned(answer) : statusBadge(answer)),
     h("td.figure", h("strong", count(answer))),
     share(answer.silent_share),
     h("td.figure.quiet", percent(switchedOffShare(answer))),

@@ -1,15 +1,15 @@
 // One host: its state and paths, what it found and matched, and a question for it alone.
 
 import { get, mayAsk, post } from "../api.js";
-import { button, fill, form, h, keepFresh, link, table, withCode } from "../dom.js";
+import { button, complaint, fill, form, h, keepFresh, link, table, withCode } from "../dom.js";
 import { ask } from "../failover.js";
-import { moment, sentence } from "../format.js";
+import { moment } from "../format.js";
 import { failsTooOften, tone } from "../explain.js";
 import { likelyMistakes, refusalView, statusBadge, warningsView } from "../parts/answer.js";
 import { findingsView } from "../parts/findings.js";
 import { pairs, TONES } from "../parts/fleet-detail.js";
 import { label } from "../parts/groups.js";
-import { periodField } from "../parts/period.js";
+import { periodBadge, periodField } from "../parts/period.js";
 import sentences from "../sentences.js";
 
 const REFRESH_MS = 10_000;
@@ -107,7 +107,12 @@ function matchesView(path) {
   const row = (answer) =>
     h(
       "tr",
-      h("td.wide", h("a", { href: link("ask", { answer: answer.id }) }, h("code", answer.where))),
+      h(
+        "td.wide",
+        h("a", { href: link("ask", { answer: answer.id }) }, h("code", answer.where)),
+        periodBadge(answer.since_s),
+        answer.late && [" ", h("span.badge.warn", "matched late")],
+      ),
       h("td.figure", answer.status !== "verified" && [statusBadge(answer), " "], answer.figure),
       h("td.quiet", moment(answer.asked_at)),
       h("td.quiet", answer.asked_by),
@@ -125,7 +130,7 @@ function matchesView(path) {
       next != null && [`Searched back to ${moment(searched_from)}. `, further],
     );
   }
-  load().catch((error) => fill(footer, h("span.problem", sentence(error.message))));
+  load().catch((error) => fill(footer, h("span.problem", complaint(error))));
 
   return h("section.card.matches", h("h2", "Matched lately"), monitorList, answersTable, footer);
 }
@@ -138,6 +143,8 @@ function askView(name, path) {
   let latest;
 
   async function submit({ where, by }) {
+    if (!where.trim() && !by.trim())
+      return fill(result, h("p.card.problem", "Give a question, or a fact to show."));
     fill(result, h("p.card.waiting", "Asking the host…"));
     const options = { host: name, group_by: by.trim() || null, since_s: period.get() };
     const question = where.trim() ? where : "true";

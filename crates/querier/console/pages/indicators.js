@@ -1,8 +1,9 @@
 // What every host scans for, and how far the fleet has got.
 
 import { get, mayAsk, post, put, remove, session } from "../api.js";
-import { button, fill, form, h, withCode } from "../dom.js";
-import { moment, number, plural, sentence } from "../format.js";
+import { button, complaint, fill, form, h, withCode } from "../dom.js";
+import { moment, number, plural } from "../format.js";
+import { confirmWithdrawal } from "../parts/readers.js";
 import { scanProgress } from "../parts/scan-progress.js";
 
 const path = (name) => `/v1/indicators/${encodeURIComponent(name)}`;
@@ -28,7 +29,7 @@ export function indicatorsPage(_, left) {
       withdrawn.length > 0 && withdrawnView(withdrawn),
     );
   }
-  load().catch((error) => fill(list, h("p.card.problem", sentence(error.message))));
+  load().catch((error) => fill(list, h("p.card.problem", complaint(error))));
   return [h("h1.unseen", "Indicators"), isAdmin() && publishing(load), list];
 }
 
@@ -54,7 +55,7 @@ function publishing(onPublished) {
         await onPublished(name);
       }
     } catch (error) {
-      fill(failure, withCode(sentence(error.message)));
+      fill(failure, complaint(error));
     }
     submit.ariaBusy = "false";
   }
@@ -93,8 +94,8 @@ function card(indicator, isNew, gone, onWithdrawn) {
   const { name, description, published, where, covers } = indicator;
   const progress = scanProgress(where, gone);
   if (isNew) progress.follow();
-  const withdraw = () =>
-    confirm(`Stop every host from scanning for ${name}?`) &&
+  const withdraw = async () =>
+    (await confirmWithdrawal(`Stop every host from scanning for ${name}?`, name)) &&
     remove(path(name)).then(() => onWithdrawn());
   return h(
     "section.card.indicator",
@@ -121,7 +122,7 @@ function definition(indicator, remark) {
   const show = ({ definition: { yara, hashes, paths } }) =>
     fill(text, [yara.replaceAll("\r", "").trim(), ...hashes, ...paths].join("\n").trim());
   const ontoggle = () =>
-    get(path(indicator.name)).then(show, (error) => fill(text, sentence(error.message)));
+    get(path(indicator.name)).then(show, (error) => fill(text, complaint(error)));
   const summary = `${contents(indicator)} · ${remark}`;
   return h("details.definition", { ontoggle }, h("summary.quiet.small", summary), text);
 }

@@ -2,8 +2,9 @@
 // The published lists, and a form that turns an advisory's file into some.
 
 import { get, mayAsk, post, put, remove } from "../api.js";
-import { button, fill, form, h, link, withCode } from "../dom.js";
-import { moment, number, sentence } from "../format.js";
+import { button, complaint, fill, form, h, link } from "../dom.js";
+import { moment, number } from "../format.js";
+import { confirmWithdrawal, monitorsNaming } from "../parts/readers.js";
 
 const KINDS = ["addresses", "domains", "hashes", "text"];
 const WEEK_S = 604_800;
@@ -25,8 +26,6 @@ const ENTRIES_SHOWN = 1000;
 const path = (name) => `/v1/lists/${encodeURIComponent(name)}`;
 /** @type {() => Promise<List[]>} */
 const inForce = async () => (await get("/v1/lists")).lists;
-/** @type {(error: unknown) => unknown} */
-const complaint = (error) => withCode(sentence(/** @type {Error} */ (error).message));
 
 /** @returns {unknown[]} */
 export function listsPage() {
@@ -65,9 +64,10 @@ function publishing(onPublished) {
         column: column || null,
         skip_damaged: Boolean(skip),
       });
-      const lists = withNames(name.trim(), feed.lists, await inForce());
-      const sizes = lists.map((it) => `${it.name}: ${number(it.entries.length)}`).join("\n");
-      if (confirm(["Hand these lists to every host?", sizes, ...feed.remarks].join("\n\n"))) {
+      const earlier = family(name.trim(), await inForce());
+      const lists = withNames(name.trim(), feed.lists, earlier);
+      const effects = await effectsOf(lists, earlier);
+      if (confirm(["Hand these lists to every host?", ...effects, ...feed.remarks].join("\n\n"))) {
         const named = lists.map(({ name, ...list }) => ({
           name,
           list: { ...list, description: description || null },
@@ -133,18 +133,52 @@ function textOf(file) {
 }
 
 /**
+ * The lists that files have given under this name.
+ *
+ * @type {(name: string, published: List[]) => List[]}
+ */
+const family = (name, published) =>
+  published.filter((it) => [name, `${name}_${it.kind}`].includes(it.name));
+
+/**
+ * What publishing would replace, and what it would leave, in paragraphs.
+ *
+ * @param {{name: string, kind: string, entries: string[]}[]} lists
+ * @param {List[]} earlier
+ * @returns {Promise<string[]>}
+ */
+async function effectsOf(lists, earlier) {
+  const replaced = earlier.filter(({ name }) => lists.some((it) => it.name === name));
+  const sizes = lists.map(({ name, entries }) => {
+    const old = replaced.find((it) => it.name === name);
+    const replaces = old
+      ? `, which replaces the ${number(old.size)} of version ${old.version}, by ${old.publisher}`
+      : "";
+    return `${name}: ${number(entries.length)}${replaces}`;
+  });
+  const left = earlier
+    .filter((it) => !replaced.includes(it))
+    .map((it) => `No ${it.kind} are published, so ${it.name} stays as it was.`);
+  return [sizes.join("\n"), ...left, ...(await monitorsNaming(replaced.map((it) => it.name)))];
+}
+
+/**
  * Names a file's lists as `tallyproof list publish` does.
  *
  * @param {string} name
  * @param {{kind: string, entries: string[]}[]} lists
- * @param {List[]} published
+ * @param {List[]} earlier
  * @returns {{name: string, kind: string, entries: string[]}[]}
  */
-function withNames(name, lists, published) {
-  const earlier = published.filter((it) => [name, `${name}_${it.kind}`].includes(it.name));
+function withNames(name, lists, earlier) {
+  const member = earlier.find((it) => it.name === name && name.endsWith(`_${it.kind}`));
   const isAlone = lists.length === 1 && earlier.length === 0;
   return lists.map((list) => {
     const kept = earlier.find((it) => it.kind === list.kind);
+    if (member && !kept) {
+      const stem = name.slice(0, name.lastIndexOf("_"));
+      throw new Error(`publish this file as \`${stem}\`, or take only its ${member.kind}`);
+    }
     return { ...list, name: kept?.name ?? (isAlone ? name : `${name}_${list.kind}`) };
   });
 }
@@ -156,9 +190,8 @@ function withNames(name, lists, published) {
  */
 function card(list, onWithdrawn) {
   const { name, description, where } = list;
-  const withdraw = () =>
-    confirm(`Withdraw ${name}? Monitors that read it will stop.`) &&
-    remove(path(name)).then(onWithdrawn);
+  const withdraw = async () =>
+    (await confirmWithdrawal(`Withdraw ${name}?`, name)) && remove(path(name)).then(onWithdrawn);
   const href = link("ask", { where, by: `hits(${where})`, since_s: WEEK_S });
   const actions = [
     where && h("a.button", { href }, "Check the fleet"),

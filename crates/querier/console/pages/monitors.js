@@ -1,7 +1,7 @@
 // Questions that the queriers keep asking, whether or not anybody is looking.
 
 import { get, mayAsk, remove, session, submit, trigger } from "../api.js";
-import { button, fill, h, link, sleep, table, withCode } from "../dom.js";
+import { button, complaint, fill, h, link, sleep, table, withCode } from "../dom.js";
 import { clock, moment, number, plural, sentence } from "../format.js";
 import { statusBadge } from "../parts/answer.js";
 import { chart } from "../parts/chart.js";
@@ -26,7 +26,7 @@ const EVENTS = {
 export function monitorsPage({ name, edit, create, where, since_s, every_s }, left) {
   const body = h("div.stack");
   const failure = h("p.problem", { role: "alert" });
-  const complain = (error) => fill(failure, sentence(error.message));
+  const complain = (error) => fill(failure, complaint(error));
 
   /** Draws again only when something has changed, so that focus and tooltips stay. */
   async function follow(load, view) {
@@ -38,6 +38,7 @@ export function monitorsPage({ name, edit, create, where, since_s, every_s }, le
         drawn = JSON.stringify(data);
         fill(failure);
       } catch (error) {
+        if (error.code === 404) fill(body, (drawn = null));
         complain(error);
       }
       await sleep(REFRESH_MS, left);
@@ -101,6 +102,7 @@ function listView({ monitors }) {
 /** The buttons are made once, so that the result of a webhook test survives the next redraw. */
 function actionsFor(name) {
   const outcome = h("span", { role: "status" });
+  const excused = h("span.quiet", { role: "status" });
   const test = async () => {
     fill(outcome);
     await trigger(`${monitorPath(name)}/test`);
@@ -116,9 +118,12 @@ function actionsFor(name) {
     const which = plural(hosts.length, "host");
     if (!confirm(`Let ${name} recover without a no from ${which}? They may still match.`)) return;
     await submit(`${monitorPath(name)}/excuse`, { hosts });
+    fill(excused, `Excused ${which}. The next check will show it.`);
+    setTimeout(() => fill(excused), 5 * REFRESH_MS);
   };
   return {
     excuse,
+    excused,
     test: h("span.row", button("", "Test the webhook", test), outcome),
     edit: h("a.button", { href: link("monitors", { name, edit: 1 }) }, "Edit"),
     erase: h("span.row.end", button(".danger", "Delete", erase)),
@@ -128,8 +133,8 @@ function actionsFor(name) {
 function detailView(monitor, { checks, events }, actions) {
   const { name, owner, where, above, webhook, webhook_error, last_check, firing_since } = monitor;
   const isAdmin = session.user.role === "admin";
-  const mayChange = isAdmin || (!webhook && mayAsk() && owner === session.user.name);
-  const mayExcuse = isAdmin || (mayAsk() && owner === session.user.name);
+  const isOwner = mayAsk() && owner.toLowerCase() === session.user.name.toLowerCase();
+  const [mayChange, mayExcuse] = [isAdmin || (isOwner && !webhook), isAdmin || isOwner];
   const open = firing_since ? [...monitor.unconfirmed_hosts, ...monitor.awaited_hosts] : [];
   const key = (kind, label) => h("li", h(`span.swatch.${kind}`), label);
   const points = checks.toReversed().map((check) => ({
@@ -171,7 +176,7 @@ function detailView(monitor, { checks, events }, actions) {
         monitor.awaited_hosts,
         monitor.awaited_count,
       ),
-      last_check?.reason && h("p.notable", sentence(last_check.reason)),
+      last_check?.reason && h("p.notable", withCode(sentence(last_check.reason))),
       webhook_error && h("p.problem", `${sentence(webhook_error)} ${waiting}`),
       points.length > 0 && [
         chart(points, {
@@ -193,7 +198,10 @@ function detailView(monitor, { checks, events }, actions) {
         mayExcuse &&
           open.length > 0 &&
           button("", "Excuse these hosts", () => actions.excuse(open)),
-        mayChange && [actions.edit, webhook && actions.test, actions.erase],
+        actions.excused,
+        mayChange
+          ? [actions.edit, webhook && actions.test, actions.erase]
+          : h("span.quiet", `Only ${webhook ? "" : "its owner or "}an admin can change it.`),
       ),
     ),
     h("section.card.events", h("h2", "Events"), eventsView(events)),
@@ -236,7 +244,7 @@ function eventsView(events) {
       h("td", h(`span.badge.${EVENTS[type][0]}`, EVENTS[type][1])),
       h(
         "td.wide",
-        `${data.text}.`,
+        withCode(`${data.text}.`),
         data.hosts.length > 0 && nameList(data.hosts.map(hostLink), Infinity),
       ),
       h("td", { title: delivery?.error }, deliveryView(delivery)),

@@ -1,12 +1,11 @@
 import { get, signIn } from "../api.js";
-import { button, fill, form, h, withCode } from "../dom.js";
-import { sentence } from "../format.js";
+import { button, complaint, fill, form, h } from "../dom.js";
 import { beginSignOn } from "../sign-on.js";
 
 /** `problem` is why the last token, session or sign-on did not work. */
 export function signInPage(problem) {
   const failure = h("p.problem", { role: "alert" });
-  const fail = (error) => fill(failure, withCode(sentence(error.message)));
+  const fail = (error) => fill(failure, complaint(error));
   const submit = ({ token, remember }) => signIn(token.trim(), remember).catch(fail);
   const [signOn, withToken] = [h("div.stack"), h("button.primary", "Sign in")];
 

@@ -1,8 +1,8 @@
 // Asks a question on a timer. Every point is a saved answer, so earlier watches of the question are
 // shown too.
 
-import { mayAsk } from "../api.js";
-import { button, fill, h, link, table } from "../dom.js";
+import { mayAsk, post } from "../api.js";
+import { button, fill, h, link, table, withCode } from "../dom.js";
 import { clock, moment, number, percent, sentence } from "../format.js";
 import { accountView, statusBadge, warningsView } from "../parts/answer.js";
 import { chart } from "../parts/chart.js";
@@ -63,12 +63,19 @@ export function watchPage({ where, since_s }, left) {
   }
 
   async function watch(question) {
+    const { running } = watcher;
+    if (running && running !== question) {
+      const checked = await post("/v1/check", { where: question }).catch((refusal) => refusal);
+      if (checked.line) return box.markMistake(checked);
+      if (!confirm(`A tab runs one watch. End that of ${running}?`)) return;
+    }
     [where, sinceS] = [question, since.get()];
     history.replaceState(null, "", link("watch", { where, since_s: sinceS }));
     const mistake = await startWatch(where, sinceS);
     if (mistake) box.markMistake(mistake);
   }
 
+  since.element.addEventListener("change", () => stop.hidden || watch(where));
   watcher.addEventListener("change", show, { signal: left });
   show();
   if (where && (where !== watcher.running || sinceS !== watcher.sinceS)) {
@@ -150,7 +157,7 @@ function row(point) {
     h(
       "td.wide.quiet",
       point.saved === false && "Not saved. ",
-      point.reason && sentence(point.reason),
+      point.reason && withCode(sentence(point.reason)),
     ),
   );
 }

@@ -1,7 +1,7 @@
 // Shows one answer. It leads with what is known, and never presents an unheard host as a "no".
 
 import { file, liveLink, mayAsk, post, session } from "../api.js";
-import { button, download, fill, h, link, withCode } from "../dom.js";
+import { button, complaint, download, fill, h, link, withCode } from "../dom.js";
 import { moment, number, percent, plural, roughly, sentence } from "../format.js";
 import * as explain from "../explain.js";
 import sentences from "../sentences.js";
@@ -16,8 +16,11 @@ import { namingForm } from "./questions.js";
 
 const NAMES_SHOWN = 12;
 
-/** `reword` puts another expression in the box, and `regroup` in the one for groups. */
-export function answerView(answer, reword, regroup) {
+/**
+ * `reword` puts another expression in the box, and `regroup` in the one for groups. `askBy` asks the
+ * same question with other groups.
+ */
+export function answerView(answer, reword, regroup, askBy) {
   const advice = [answer.reason && withCode(`${sentence(answer.reason)} `), explain.advice(answer)];
   return [
     h(
@@ -44,7 +47,7 @@ export function answerView(answer, reword, regroup) {
     groupsView(answer),
     hitsView(answer),
     trouble(answer),
-    answer.hosts.length > 0 && hostsView(answer),
+    answer.hosts.length > 0 && hostsView(answer, askBy),
     hasLists(answer) && listsView(answer),
   ];
 }
@@ -65,11 +68,7 @@ export function refusalView(refusal) {
     "article.card.answer.bad",
     h("div.row", h("span.badge.bad", refusal.code ? "refused" : "unreachable")),
     h("h2.headline", refusal.line ? "Not asked: the expression has a mistake" : "No answer"),
-    h(
-      "p.advice",
-      withCode(sentence(refusal.message)),
-      " This says nothing about whether any host matches.",
-    ),
+    h("p.advice", complaint(refusal), " This says nothing about whether any host matches."),
     refusal.code === 0 && unreachable,
   );
 }
@@ -195,10 +194,16 @@ function actions(answer) {
   return h(
     "div.row.actions",
     saved && [
-      h("a.button", { href: permanent }, "Permanent link"),
+      h("a.button", { href: `${session.queriers[0]}/${permanent}` }, "Permanent link"),
       button("", "Copy link", copyLink),
     ],
     button("", "Download CSV", () => exportMatches(answer)),
+    !saved &&
+      explain.listsOnlySome(answer) &&
+      h(
+        "span.problem",
+        `It has only the ${number(answer.hosts.length)} of ${number(answer.count)} matches that signed.`,
+      ),
     saved && [
       button("", "Download evidence", save(evidence, `/v1/queries/${id}/evidence`)),
       button("", "Download registry", save(registry, `/v1/fleet?answer=${id}`)),

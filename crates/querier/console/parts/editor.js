@@ -1,7 +1,7 @@
 // The expression box. The querier checks each draft, so there is no second parser here.
 
 import { get, mayAsk, post } from "../api.js";
-import { button, fill, form, h, withCode } from "../dom.js";
+import { button, complaint, fill, form, h, withCode } from "../dom.js";
 import { sentence } from "../format.js";
 
 const CHECK_AFTER_MS = 450;
@@ -33,7 +33,7 @@ export function editor({ where, controls, options, onSubmit }) {
   const submit = () => mayAsk() && onSubmit(box.input.value);
   const element = form(".editor", submit, box.element, options);
   const help = h("div.help");
-  const complain = (error) => fill(help, h("p.problem", sentence(error.message)));
+  const complain = (error) => fill(help, h("p.problem", complaint(error)));
   fillHelp(help, box.set, box.insert).catch(complain);
   return { ...box, element, help };
 }

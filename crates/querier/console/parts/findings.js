@@ -1,8 +1,8 @@
 // Which rule matched which file on one host.
 
 import { get, trigger } from "../api.js";
-import { button, fill, h, sleep } from "../dom.js";
-import { moment, sentence } from "../format.js";
+import { button, complaint, fill, h, sleep } from "../dom.js";
+import { moment } from "../format.js";
 import sentences from "../sentences.js";
 
 const LOOK_EVERY_MS = 1000;
@@ -13,7 +13,7 @@ const TONES = { found: "bad", clean: "good" };
 export function findingsView(hostPath, { canAsk, isOn }, left) {
   const [reported, list] = [h("span.quiet.small"), h("div")];
   const [status, problem] = [h("p", { role: "status" }), h("p.problem", { role: "alert" })];
-  const complain = (error) => fill(problem, sentence(error.message));
+  const complain = (error) => fill(problem, complaint(error));
   let shown;
 
   /** Shows the last report, and each new one while a request is under way. */

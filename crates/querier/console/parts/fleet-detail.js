@@ -1,8 +1,8 @@
 // Beside the map: who is in trouble, and all about the chosen relay or store.
 
 import { get, remove, session } from "../api.js";
-import { button, download, fill, h, withCode } from "../dom.js";
-import { moment, number, plural, sentence } from "../format.js";
+import { button, complaint, download, fill, h, withCode } from "../dom.js";
+import { moment, number, plural } from "../format.js";
 import { OFFENCES } from "../explain.js";
 import { flowFacts } from "./flows.js";
 import { reach } from "./fleet-map.js";
@@ -120,7 +120,7 @@ function proofView({ name }, changed) {
       ),
     );
   };
-  get(path).then(show, (error) => fill(element, h("p.problem", sentence(error.message))));
+  get(path).then(show, (error) => fill(element, h("p.problem", complaint(error))));
   return element;
 }
 

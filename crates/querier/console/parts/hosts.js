@@ -17,7 +17,7 @@ export async function placesOf(hosts) {
   return hosts.map((host) => found.get(host) ?? { host, store: "unknown", region: "unknown" });
 }
 
-export function hostsView(answer) {
+export function hostsView(answer, askBy) {
   const { hosts, count } = answer;
   const sampled = listsOnlySome(answer) && hosts.length;
   const regions = h("div.regions");
@@ -57,9 +57,10 @@ export function hostsView(answer) {
     ),
     sampled &&
       h(
-        "a",
-        { href: link("ask", { where: answer.where, by: "region", since_s: answer.since_s }) },
-        "For each region’s count, group by region",
+        "div.row",
+        button(".plain", "For each region’s count, ask again by region", () =>
+          askBy(answer, "region"),
+        ),
       ),
     regions,
   );

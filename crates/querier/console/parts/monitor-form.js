@@ -1,8 +1,7 @@
 // Makes a monitor, or changes one.
 
 import { get, mayAsk, put, session } from "../api.js";
-import { fill, form, h, link, withCode } from "../dom.js";
-import { sentence } from "../format.js";
+import { complaint, fill, form, h, link } from "../dom.js";
 import { expressionBox } from "./editor.js";
 import { period, periodField } from "./period.js";
 
@@ -34,13 +33,14 @@ export function monitorForm(monitor) {
       if (url && headers !== keptHeaders) hook.headers = parseHeaders(headers);
       const body = { where, every_s: Number(every_s), above: Number(above), owner, ...hook };
       body.since_s = since.get();
+      body.if_revision = (taken || monitor).revision ?? 0;
       if (question.value !== untouched) body.where = question.value;
       const { secret } = await put(monitorPath(name), body);
       if (secret && !webhook) element.replaceWith(secretView(name, secret));
       else location.hash = link("monitors", { name });
     } catch (error) {
       if (error.line) box.markMistake(error);
-      fill(failure, withCode(sentence(error.message)));
+      fill(failure, complaint(error));
     }
   }
 

@@ -1,6 +1,7 @@
 // @ts-check
 // How far a question has got. Nothing here may pass for an answer, and least of all for a no.
 
+import { session } from "../api.js";
 import { fill, h } from "../dom.js";
 import { number } from "../format.js";
 
@@ -10,6 +11,7 @@ import { number } from "../format.js";
  * @param {import("../events.js").Progress} progress
  */
 export function showProgress(card, { heard, matched, pending }) {
+  const others = session.registered - heard - pending;
   const parts = Object.entries({ matched, notMatched: heard - matched, pending });
   const bar = parts
     .filter(([, hosts]) => hosts > 0)
@@ -24,6 +26,7 @@ export function showProgress(card, { heard, matched, pending }) {
       "p",
       matched > 0 && [h("strong", `${number(matched)} matching so far`), " · "],
       `${number(heard)} heard · ${number(pending)} to come`,
+      others > 0 && ` · ${number(others)} not waited for`,
     ),
     h("p.small", "This is not the answer yet."),
   );

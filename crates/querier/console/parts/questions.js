@@ -1,8 +1,7 @@
 // Questions that have names. Everyone sees the same ones, here and with `tallyproof ask --named`.
 
 import { get, mayAsk, put, remove } from "../api.js";
-import { button, fill, form, h, link, table } from "../dom.js";
-import { sentence } from "../format.js";
+import { button, complaint, fill, form, h, link, table } from "../dom.js";
 
 const path = (name) => `/v1/questions/${encodeURIComponent(name)}`;
 
@@ -16,7 +15,7 @@ export function namingForm(where) {
       await put(path(name), { where });
       element.replaceWith(h("span.badge.good.verbatim", { role: "status" }, `Named ${name}`));
     } catch (error) {
-      fill(failure, sentence(error.message));
+      fill(failure, complaint(error));
     }
   }
   const name = h("input", {
@@ -52,6 +51,6 @@ export function questionsView() {
     const none = h("p.quiet", "None yet. Ask one, and choose “Name this question”.");
     fill(list, questions.length ? table(columns, h("tbody", questions.map(row))) : none);
   }
-  load().catch((error) => fill(list, h("p.problem", sentence(error.message))));
+  load().catch((error) => fill(list, h("p.problem", complaint(error))));
   return h("section.card.questions", h("h2", "Named questions"), list);
 }

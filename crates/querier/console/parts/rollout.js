@@ -1,8 +1,8 @@
 // How far enrolment has come through the list of stores, and what the agents are.
 
 import { get, put, session } from "../api.js";
-import { fill, h, keepFresh, table, withCode } from "../dom.js";
-import { number, sentence } from "../format.js";
+import { complaint, fill, h, keepFresh, table, withCode } from "../dom.js";
+import { number } from "../format.js";
 
 const REFRESH_MS = 30_000;
 const SHOWN = 12;
@@ -30,7 +30,7 @@ export function rolloutView(left) {
       fill(outcome, "Imported.");
       await refresh();
     } catch (error) {
-      fill(outcome, h("span.problem", withCode(sentence(error.message))));
+      fill(outcome, h("span.problem", complaint(error)));
     }
   }
 

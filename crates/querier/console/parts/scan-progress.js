@@ -3,9 +3,9 @@
 // ask the fleet.
 
 import { get } from "../api.js";
-import { fill, h, link, sleep } from "../dom.js";
+import { complaint, fill, h, link, sleep } from "../dom.js";
 import { ask } from "../failover.js";
-import { moment, number, percent, sentence } from "../format.js";
+import { moment, number, percent } from "../format.js";
 import { split } from "../explain.js";
 import { bar, statusBadge } from "./answer.js";
 import { hostLink } from "./hosts.js";
@@ -39,7 +39,7 @@ export function scanProgress(where, gone) {
         show(answer);
       } catch (refusal) {
         isFollowing &&= [0, 429, 503].includes(refusal.code);
-        fill(failure, sentence(refusal.message));
+        fill(failure, complaint(refusal));
       }
       if (isFollowing) await sleep(ASK_EVERY_MS, gone);
     }
@@ -51,7 +51,7 @@ export function scanProgress(where, gone) {
       if (saved) show(saved);
       else fill(figures, h("p.quiet", "Nobody has asked about it lately."));
     },
-    (error) => fill(failure, sentence(error.message)),
+    (error) => fill(failure, complaint(error)),
   );
   return { element: h("div.stack.progress", figures, failure), follow };
 }

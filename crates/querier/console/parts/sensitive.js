@@ -1,8 +1,7 @@
 // The facts that need a right of their own to group by. Admins mark and unmark them here.
 
 import { get, put, remove, session } from "../api.js";
-import { button, fill, form, h, withCode } from "../dom.js";
-import { sentence } from "../format.js";
+import { button, complaint, fill, form, h } from "../dom.js";
 
 const PATH = "/v1/sensitive-facts";
 const pathOf = (fact) => `${PATH}/${encodeURIComponent(fact)}`;
@@ -10,7 +9,7 @@ const pathOf = (fact) => `${PATH}/${encodeURIComponent(fact)}`;
 export function sensitiveView() {
   const isAdmin = session.user.role === "admin";
   const [list, problem] = [h("div.stack"), h("p.problem", { role: "alert" })];
-  const complain = (error) => fill(problem, withCode(sentence(error.message)));
+  const complain = (error) => fill(problem, complaint(error));
   const input = h("input", {
     name: "fact",
     required: true,

@@ -140,7 +140,7 @@ test("an offline store's earlier matches are all counted, and its region has a r
   await lab.fault("offline", "s0");
   await ask(page, "n < 140");
   await see(page, ".trouble h2", /^Earlier matches that are now unheard130$/);
-  await see(page, ".account", "130 matched before");
+  await see(page, ".account", "130 matched this or another question");
   await see(page, ".groups div", /^north0\+/);
   await photograph(page, "offline-region");
   const { stdout } = await lab.tallyproof("answer", "show", page.url().slice(-32));

@@ -107,9 +107,9 @@ test("groups are a bar chart, in which an estimate never looks like a count", as
 
 test("an answer says what rests on the querier, and finds and exports any host", async () => {
   await ask("n >= 100 || missing");
-  await page.getByRole("link", { name: "group by region" }).click();
-  await page.locator(".answer").waitFor({ state: "detached" });
-  assert.equal(await ask("n >= 100 || missing"), "At least 1,100 hosts match");
+  await page.getByRole("button", { name: "ask again by region" }).click();
+  await page.locator(".groups").waitFor();
+  assert.equal(await page.locator(".headline").textContent(), "At least 1,100 hosts match");
   assert.deepEqual(await page.locator(".groups .figure").allTextContents(), ["552+", "548+"]);
   await see(
     ".lists",
@@ -489,7 +489,7 @@ test("hosts that are switched off or unplugged are counted apart, and earlier ma
   await lab.stopHosts("switch-off", HOSTS.slice(700, 1001));
   await lab.stopHosts("unplug", [HOSTS[1001], HOSTS[1150]]);
   const line =
-    "Not in the count: 2 hosts unheard (1 matched before), 301 hosts switched off (1 matched before).";
+    "Not in the count: 2 hosts unheard (1 matched this or another question), 301 hosts switched off (1 matched this or another question).";
   await until(async () => (await ask(question)) && (await figures())[4] === "301");
   assert.equal(await account(), line);
   assert.deepEqual(await figures(), ["98", "799", "0", "2", "301"]);

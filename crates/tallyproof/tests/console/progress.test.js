@@ -66,6 +66,17 @@ test("an earlier question's progress is dropped, and a stream that breaks off is
   assert.match(await page.locator(".headline").textContent(), /300 hosts match$/);
 });
 
+test("progress counts the hosts that are not waited for", async (t) => {
+  const page = await signedIn(t, browser, lab, "ask");
+  const shown = await page.evaluate(async () => {
+    const { showProgress } = await import("/console/parts/progress.js");
+    const card = document.createElement("div");
+    showProgress(card, { heard: 1000, matched: 0, pending: 0 });
+    return card.textContent;
+  });
+  assert.match(shown, /0 to come · 200 not waited for/);
+});
+
 async function submit(page, expression) {
   await page.locator("#where").fill(expression);
   await page.keyboard.press("Enter");

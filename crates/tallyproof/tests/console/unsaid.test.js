@@ -1,0 +1,162 @@
+// Nothing is replaced, left out or ended without a word.
+
+import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { signedIn, startBrowser, startLab } from "./lab.js";
+
+const HASHES = ["a", "b"].map((digit) => digit.repeat(64));
+const hosts = Array.from({ length: 600 }, (_, n) => ({
+  host: `till-${n}`,
+  store: `s${n % 12}`,
+  region: "west",
+  facts: { n, patch: "7.2", ran: HASHES.slice(n) },
+}));
+
+let lab, browser;
+
+before(async () => {
+  [lab, browser] = await Promise.all([startLab(hosts), startBrowser()]);
+});
+
+after(() => Promise.all([browser?.close(), lab?.stop()]));
+
+test("publishing and withdrawing lists say first what they replace, leave and stop", async (t) => {
+  await publish("aa27", ["192.0.2.1", "evil.example", HASHES[0]]);
+  await lab.tallyproof("monitor", "set", "hashes", "patch in lists.aa27_hashes");
+  const page = await open(t, "lists", "analyst");
+  await page.getByText("Publish a list").click();
+  await page.getByLabel("Or paste entries").fill(`192.0.2.2\n${HASHES[1]}`);
+  await page.getByLabel("Name").fill("aa27_addresses");
+  await press(page, "Publish");
+  await see(page, ".problem code", /^aa27$/);
+  await page.getByLabel("Name").fill("aa27");
+  const asked = await confirming(page, "Publish");
+  assert.match(asked, /aa27_addresses: 1, which replaces[^]*aa27_domains stays[^]*affects: hashes/);
+  await see(page, ".problem", "reads the list aa27_hashes");
+  assert.match(
+    (await lab.tallyproof("list", "show", "aa27_addresses", "--entries")).stdout,
+    /2\.1/,
+  );
+
+  const admin = await open(t, "lists");
+  const card = admin.getByRole("region", { name: "aa27_hashes" });
+  assert.match(await confirming(admin, "Withdraw", card), /hashes\. They will stop/);
+  await card.waitFor({ state: "detached" });
+  await see(await open(t, "monitors?name=hashes"), ".headline", "The question was not asked");
+});
+
+test("a stale form neither overwrites a monitor nor brings it back", async (t) => {
+  await lab.tallyproof("monitor", "set", "m", "n < 1");
+  const [form, shown] = [await open(t, "monitors?name=m&edit=1"), await open(t, "monitors?name=m")];
+  await form.getByLabel("Fire above").fill("5");
+  await lab.tallyproof("monitor", "set", "m", "n < 2");
+  await press(form, "Save");
+  await see(form, ".problem", "has been set by admin since you read it");
+  await see(shown, ".badge", "Firing");
+  await lab.tallyproof("monitor", "delete", "m");
+  await press(form, "Save");
+  await see(form, ".problem", "has been deleted");
+  await shown.locator(".answer").waitFor({ state: "detached" });
+});
+
+test("a host's entries that are cut short lead to the rest", async (t) => {
+  await publish("ran", HASHES);
+  const where = "ran.exists(it, it in lists.ran)";
+  let reply;
+  while (!reply)
+    reply = await lab.tallyproof("ask", where, "--hits", "--certain", "--json").catch(() => {});
+  const page = await open(t, `ask?answer=${JSON.parse(reply.stdout).id}`);
+  const asked = page.waitForRequest("**/till-0/why");
+  await press(page.getByRole("row", { name: "till-0" }), "Ask it for all its entries");
+  assert.equal((await asked).postDataJSON().where, where);
+});
+
+test("a tab that was on another page when its user signed out is signed out", async (t) => {
+  const other = await open(t, "ask");
+  const tab = await other.context().newPage();
+  await other.evaluate(() => localStorage.removeItem("token"));
+  await tab.goto(lab.queriers[0].url);
+  await tab.getByLabel("Token").fill(lab.token);
+  await press(tab, "Sign in");
+  await see(tab, "#session", "Sign out");
+  await tab.goto(`${lab.queriers[1].url}/readyz`);
+  await press(other, "Sign out");
+  await other.getByLabel("Token").waitFor();
+  await tab.goBack();
+  await tab.getByLabel("Token").waitFor();
+});
+
+test("a watch takes a new period, and outlasts a slip and a reload in a cut", async (t) => {
+  const page = await open(t, "watch?where=true");
+  await press(page, "Start");
+  await see(page, ".headline", "600 hosts match");
+  await page.getByLabel("Period").selectOption("3600");
+  await see(page, ".answer .period", "hour");
+  await page.locator("#where").fill("n <");
+  await page.keyboard.press("Enter");
+  await page.locator("[data-flaw=mistake]").waitFor();
+  await page.locator("#where").fill("n < 3");
+  const asked = page.waitForEvent("dialog").then((it) => it.dismiss());
+  await page.keyboard.press("Enter");
+  await asked;
+
+  await page.route("**/v1/**", (route) => route.abort());
+  await page.reload();
+  await see(page, ".problem", "No querier can be reached");
+  await page.unrouteAll();
+  await see(page, "#session", "A watch is running");
+  await see(page, ".headline", "600 hosts match");
+});
+
+test("a reader is told why buttons are missing", async (t) => {
+  await see(await open(t, "monitors", "reader"), ".role", "needs the analyst or admin role");
+});
+
+test("a host that was asked no question is not said to match", async (t) => {
+  const page = await open(t, "host?name=till-1");
+  await press(page, "Ask");
+  await see(page, ".problem", "Give a question");
+  await page.getByLabel("Show the value of").fill("missing");
+  await press(page, "Ask");
+  await see(page, "article h2", "It answered, and has no such value");
+});
+
+test("history keeps an answer's warning, and finds it by what its row shows", async (t) => {
+  await lab.tallyproof("ask", 'region == "West" && patch == "7.2"');
+  const page = await open(t, "history?text=West");
+  await see(page, ".saved .badge.warn", "verified, with a warning");
+  const when = await page.locator(".saved td").first().textContent();
+  const search = new URLSearchParams({ text: `${when} patch=="7.2"`, asked_by: "Admin " });
+  await see(await open(t, `history?${search}`), ".saved td", "West");
+});
+
+test("the download of an unsaved answer says how many matches it lacks", async (t) => {
+  const page = await open(t, "ask?where=true");
+  await lab.fault("kill", "q3", "q4", "q5");
+  await press(page, "Ask");
+  await see(page, ".actions .problem", /only the \d+ of 600 matches/);
+});
+
+let tokens = 0;
+
+async function open(t, path, role) {
+  const made = role && (await lab.tallyproof("token", "create", `t${tokens++}`, "--role", role));
+  return signedIn(t, browser, { ...lab, token: made ? made.stdout.trim() : lab.token }, path);
+}
+
+function publish(name, entries) {
+  writeFileSync(join(lab.dir, "feed.txt"), entries.join("\n"));
+  return lab.tallyproof("list", "publish", name, "--from", "feed.txt");
+}
+
+/** Presses a button, accepts what it asks, and returns that. */
+async function confirming(page, name, within = page) {
+  const asked = page.waitForEvent("dialog").then((it) => it.accept().then(() => it.message()));
+  await press(within, name);
+  return asked;
+}
+
+const press = (within, name) => within.getByRole("button", { name, exact: true }).click();
+const see = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
