@@ -3,7 +3,6 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::process::Command;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use jiff::Timestamp;
 use proptest::prelude::*;
@@ -173,19 +172,11 @@ fn a_row_does_not_outlive_its_epoch() {
 
 #[test]
 fn a_run_that_is_still_being_logged_denies_none_of_its_rows() {
-    let (logs, is_over) = (Logs::new(), AtomicBool::new(false));
+    let logs = Logs::new();
     logs.row("q", 0, (0, 0), "first");
-    std::thread::scope(|scope| {
-        scope.spawn(|| {
-            while !is_over.load(Relaxed) {
-                logs.row("q", 0, (0, 0), "next");
-                std::thread::sleep(std::time::Duration::from_millis(5));
-            }
-        });
-        let said = logs.says(&has_row("q", "last"));
-        is_over.store(true, Relaxed);
-        assert_eq!(said, None);
-    });
+    // However long the agent waits, this log has only just been written.
+    logs.run("touch -d '1 hour' $l");
+    assert_eq!(logs.says(&has_row("q", "last")), None);
 }
 
 const SHIFT: &str = "for n in 8 7 6 5 4 3 2 1; do for z in '' .gz; do \
@@ -197,7 +188,9 @@ const HARMLESS: [&str; 5] = [
     "SHIFT; mv $l $l.1; gzip $l.1",
     "[ ! -e $l.2 ] || { gzip -c $l.2 >$l.2.gz; rm $l.2; }",
 ];
-const HARMFUL: [&str; 4] = [
+const HARMFUL: [&str; 6] = [
+    "n=$(tail -n 1 $l | wc -c); truncate -s -$n $l; truncate -s +$n $l",
+    "SHIFT; mv $l $l.1; n=$(tail -n 1 $l.1 | wc -c); truncate -s -$n $l.1; truncate -s +$n $l.1",
     "rm $l",
     "SHIFT; mv $l $l.1; truncate -s -40 $l.1",
     "truncate -s -20 $l; truncate -s +20 $l",

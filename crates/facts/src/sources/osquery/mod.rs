@@ -58,8 +58,8 @@ impl Osquery {
     /// Reads one log to its end. Returns the query whose run may have more lines to come.
     fn catch_up(&mut self, number: usize) -> Result<Option<String>> {
         let (log, mut waits) = (&mut self.logs[number], 0..MAX_WAITS);
+        let mut mid_run = None;
         loop {
-            let mut mid_run = None;
             let read = log.read(SystemTime::now(), |entry| {
                 match entry {
                     Entry::Line(line) if line.trim_ascii().is_empty() => return,
