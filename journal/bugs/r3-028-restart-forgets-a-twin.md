@@ -13,3 +13,5 @@
 **Test.** `a_host_doubts_itself_through_restarts_until_its_copy_has_missed_its_greetings`, `a_host_that_was_cut_off_does_not_take_its_copy_to_be_gone` and `a_host_that_starts_beside_a_copy_that_it_has_never_met_does_not_wait_to_be_greeted` in `crates/protocol/tests/fleet/runs.rs`. `a_host_that_has_met_its_copy_does_not_say_no_after_a_restart` has real processes.
 
 **Cost.** Two greetings to each relay when an agent starts or comes back, which is 18 small datagrams. A host that restarts just after its copy has gone fails questions for another 100 s. The replay window has a new kind of slot, which earlier programs pass over.
+
+**Checked.** A tester started the copy while the original was unplugged for 16 s, and got a false no for 15 s after that. A copy that nobody knows of now greets every 2 s: `a_copy_that_starts_during_a_short_cut_of_its_original_is_found_soon_after_it`.

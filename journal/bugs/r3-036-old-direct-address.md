@@ -8,8 +8,8 @@
 
 **Cause.** The address from its own disk beat the leader's, and passed for a working path.
 
-**Fix.** The leader's address replaces any that has had no knock. An answer says that the path was down if an unheard host's address was not confirmed before the sweep.
+**Fix.** Where the leader has another address, the host is asked at both. Taking only the leader's was tried first, and a tester showed that it loses hosts whose NAT has a port for each querier. An answer says that the path was down if an unheard host's address was not confirmed before the sweep.
 
-**Test.** `the_leaders_address_for_a_host_replaces_one_that_was_only_saved` in `crates/protocol/tests/fleet/direct_faults.rs`.
+**Test.** `a_restarted_querier_reaches_a_hidden_host_if_its_own_address_or_the_leaders_is_right` in `crates/protocol/tests/fleet/direct_faults.rs`.
 
 **Cost.** After a querier restarts, a host that was already dead brings that warning until it is listed as away.

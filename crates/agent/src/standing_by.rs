@@ -102,6 +102,7 @@ pub fn stand_by(
             }
         }
         leave_by = leave_by.or(should_leave.then(|| Instant::now() + Duration::from_secs(1)));
+        agent.set_unreported_copy(!is_noted);
         let until = Some(Instant::now() + LOOK_EVERY);
         driver
             .run_once_until(&mut Silent(&mut agent), until)

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use futures_util::future::{join_all, try_join_all};
 use tallyproof_ledger::*;
 use tokio::sync::{Barrier, Notify};
@@ -237,7 +238,14 @@ async fn open_calls(
         }
         let strays = calls.iter().filter(|it| served_by.get(it.0).is_some_and(|&id| id != leader));
         strays.for_each(|(_, call)| call.abort());
-        calls.retain(|_, call| !call.is_finished());
+        for (_, ended) in calls.extract_if(|_, call| call.is_finished()) {
+            use CallError::{IsLeader, Lost, NoLeader};
+            let result = ended.now_or_never().and_then(Result::ok);
+            assert!(
+                matches!(result, None | Some(Err(NoLeader | IsLeader | Lost(_)))),
+                "{result:?}"
+            );
+        }
         let running = calls.keys().filter(|it| served_by.get(*it) == Some(&leader)).count();
         // They begin ten at a time, since all their handshakes at once can cost the leader its place.
         for request in requests.by_ref().take(wanted.min(running + 10).saturating_sub(calls.len()))

@@ -85,6 +85,11 @@ impl Agent {
         self.set_timer();
     }
 
+    /// Whether this run knows that it is a copy, and has yet to tell the queriers.
+    pub fn set_unreported_copy(&mut self, is_unreported: bool) {
+        self.twins().is_unreported_copy = is_unreported;
+    }
+
     /// Opens its links, as a new agent would, after it has been [`Silent`].
     pub fn end_silence(&mut self, now: Time) {
         self.uplinks.clear();

@@ -18,6 +18,8 @@ use crate::{
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 /// The pause doubles up to this, or to the keepalive if that is shorter.
 const LONGEST_PAUSE: Duration = Duration::from_secs(20);
+/// For a copy of which neither the queriers nor its original know, since answers rule it out meanwhile.
+const PAUSE_WHILE_UNKNOWN: Duration = Duration::from_secs(2);
 /// A twin is taken to be gone once it has missed this many greetings.
 const MISSED_WHEN_GONE: u32 = 5;
 /// Recordings get no more than one reply through each relay in this time.
@@ -29,6 +31,7 @@ pub struct Twins {
     /// How many challenges have been accepted. Each is derived from this and the run.
     accepted: u32,
     pub greet_at: Option<Time>,
+    pub is_unreported_copy: bool,
     pause: Duration,
     longest_pause: Duration,
     /// The other run, and until when it is taken to be there.
@@ -49,6 +52,7 @@ impl Twins {
             run,
             accepted: 0,
             greet_at: None,
+            is_unreported_copy: false,
             pause: FIRST_PAUSE,
             longest_pause: Duration::from_secs(keepalive_s.max(1).into()).min(LONGEST_PAUSE),
             twin: None,
@@ -97,6 +101,9 @@ impl Twins {
             self.doubt = self.doubt.saturating_sub(elapsed.min(self.longest_pause));
         }
         self.pause = self.longest_pause.min(self.pause * 2);
+        if self.is_unreported_copy && self.twin(now).is_none() {
+            self.pause = self.pause.min(PAUSE_WHILE_UNKNOWN);
+        }
         let ends_sooner = has_a_link && self.is_in_doubt() && self.doubt < self.pause;
         self.greet_at = Some(now + if ends_sooner { self.doubt } else { self.pause });
         Some(self.opening())

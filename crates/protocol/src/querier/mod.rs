@@ -544,6 +544,7 @@ impl Querier {
         let sweep =
             self.sweeps.iter_mut().chain(&mut self.closed).find(|it| it.signed.id() == id)?;
         sweep.receipts.topology.direct_key(agent).filter(|it| it.verifies(frame))?;
+        self.paths.take_reply(agent, from);
         sweep.take_direct(now, agent, &message, &mut self.paths, &mut self.fleet)?;
         self.events.extend(sweep.close_records(now));
         Some(())

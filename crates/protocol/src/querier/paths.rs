@@ -17,7 +17,7 @@ use crate::{
     Outbox, Time,
     relay::{Budget, Contact},
     tuning::TUNING,
-    wire::{DIRECT, Kind, Knock, LinkKey, Request, Stamp, ToAgent, knock_every},
+    wire::{DIRECT, Kind, Knock, LinkKey, Request, SignedSweep, Stamp, ToAgent, knock_every},
 };
 
 /// A host that has missed this many sweeps on every path is *down*. No answer waits for it here, and it is
@@ -41,6 +41,9 @@ const KNOCKS_WHEN_ONE_WAY: u8 = 3;
 pub struct Paths {
     /// By agent ID.
     hosts: Vec<Option<Path>>,
+    /// Where another querier reaches hosts that have yet to knock here, if not at the saved address. Either
+    /// may be the right one: the host may have restarted, or its NAT may have a port for each querier.
+    second_guesses: HashMap<AgentId, Contact>,
     /// The hosts that are down, and some that no longer are, each with the last sweep that called it.
     down: BTreeMap<AgentId, Option<Time>>,
     /// When the last sweep began that called them.
@@ -67,6 +70,8 @@ struct Path {
     /// How many times the address has changed. Each spoils all earlier cookies.
     changes: u16,
     misses: u8,
+    /// When the first of those was.
+    missed_at: Time,
 }
 
 impl Path {
@@ -79,6 +84,7 @@ impl Path {
             known_since: Time::NEVER,
             changes: 0,
             misses: 0,
+            missed_at: Time::default(),
         }
     }
 }
@@ -96,8 +102,16 @@ pub enum PathState {
 
 impl Paths {
     pub fn new(secret: u64) -> Self {
-        let (down, called_at) = Default::default();
-        Self { hosts: Vec::new(), down, called_at, budgets: HashMap::new(), secret, changes: 0 }
+        let (second_guesses, down, called_at) = Default::default();
+        Self {
+            hosts: Vec::new(),
+            second_guesses,
+            down,
+            called_at,
+            budgets: HashMap::new(),
+            secret,
+            changes: 0,
+        }
     }
 
     /// Anyone who can record a knock can send it again. So one from a new address must first come again
@@ -127,9 +141,22 @@ impl Paths {
         let unanswered = round_trip_ms.map_or(path.unanswered.saturating_add(1), |_| 0);
         let known_since = path.known_since.min(now);
         *path = Path { changes: path.changes, unanswered, known_since, ..new };
+        self.second_guesses.remove(&agent);
         self.changes += u64::from(known != Some(contact));
         if wants_reply {
             reply(None);
+        }
+    }
+
+    pub fn second_guess(&self, agent: AgentId) -> Option<Contact> {
+        self.second_guesses.get(&agent).copied()
+    }
+
+    /// Takes the address of a host's reply, which settles between two guesses.
+    pub fn take_reply(&mut self, agent: AgentId, from: SocketAddr) {
+        if let Some(contact) = self.second_guess(agent).filter(|it| it.address == from) {
+            self.second_guesses.remove(&agent);
+            (*self.slot(agent), self.changes) = (Some(Path::to(contact)), self.changes + 1);
         }
     }
 
@@ -138,7 +165,7 @@ impl Paths {
         self.of(agent).filter(|it| it.misses < MISSES_WHEN_DOWN).map(|it| it.contact)
     }
 
-    /// Whether a request could reach the host if that still ran, going by when it was last known to. If
+    /// Whether a request could reach the host if that still ran, going by when it may last have. If
     /// not, its silence here is no sign that it has stopped.
     pub fn could_reach(
         &self,
@@ -146,7 +173,9 @@ impl Paths {
         agent: AgentId,
         topology: &Topology,
     ) -> bool {
-        self.in_use(running_at, agent, topology)
+        let missed_at =
+            self.of(agent).filter(|it| it.misses > 0).map_or(asked_at, |it| it.missed_at);
+        self.in_use(running_at.max(missed_at), agent, topology)
             .is_some_and(|it| it.known_since <= asked_at && it.unanswered < KNOCKS_WHEN_ONE_WAY)
     }
 
@@ -167,8 +196,9 @@ impl Paths {
     }
 
     /// Takes a host that a sweep has asked here, and whether any path brought it.
-    pub fn note(&mut self, agent: AgentId, was_heard: bool) {
+    pub fn note(&mut self, now: Time, agent: AgentId, was_heard: bool) {
         if let Some(Some(path)) = self.hosts.get_mut(agent.index()) {
+            path.missed_at = if path.misses == 0 { now } else { path.missed_at };
             path.misses = if was_heard { 0 } else { path.misses.saturating_add(1) };
             self.down.extend((path.misses >= MISSES_WHEN_DOWN).then_some((agent, None)));
         }
@@ -187,20 +217,15 @@ impl Paths {
         let is_unheard = |it: &(&AgentId, _)| receipts.presence(*it.0) == Some(Presence::Unheard);
         let mut in_turn = Vec::from_iter(self.down.iter_mut().filter(is_unheard));
         in_turn.sort_by_key(|it| *it.1);
-        let (stamp, copies, request) =
-            (Stamp::at(sweep.started_at), TUNING.copies, Request::Receipt);
-        let ask = ToAgent::Ask { relay: DIRECT, sweep: signed.id(), stamp, copies, request };
         let (topology, mut sent) = (&receipts.topology, HashMap::new());
         let has_room = |(agent, _): &(&AgentId, _)| {
             let sent = sent.entry(topology.registry.agents[agent.index()].store).or_insert(0);
-            *sent += usize::from(copies) * signed.bytes.len();
+            *sent += usize::from(TUNING.copies) * signed.bytes.len();
             *sent <= CALL_BYTES_PER_STORE
         };
         for (&agent, called_at) in in_turn.into_iter().filter(has_room).take(MAX_CALLED) {
-            if let Some((path, key)) = hosts[agent.index()].zip(topology.direct_key(agent)) {
-                out.write(path.contact.address, copies, |to| {
-                    key.write(to, Kind::ToAgent, agent.0, &ask, &signed.bytes)
-                });
+            if let Some(path) = hosts[agent.index()] {
+                topology.call(sweep.started_at, (agent, path.contact), signed, out);
             }
             *called_at = self.called_at;
         }
@@ -219,6 +244,22 @@ impl Paths {
 }
 
 impl Topology {
+    /// Asks a host for its receipt, once.
+    pub(super) fn call(
+        &self,
+        now: Time,
+        (agent, at): (AgentId, Contact),
+        sweep: &SignedSweep,
+        out: &mut Outbox,
+    ) {
+        let Some(key) = self.direct_key(agent) else { return };
+        let (stamp, copies, request) = (Stamp::at(now), TUNING.copies, Request::Receipt);
+        let ask = ToAgent::Ask { relay: DIRECT, sweep: sweep.id(), stamp, copies, request };
+        out.write(at.address, copies, |to| {
+            key.write(to, Kind::ToAgent, agent.0, &ask, &sweep.bytes)
+        });
+    }
+
     /// The key of a member's direct paths. It is cheaper to derive than to keep.
     pub(super) fn direct_key(&self, agent: AgentId) -> Option<LinkKey> {
         self.place(agent)?;
@@ -249,9 +290,9 @@ impl Querier {
     pub fn restore_paths(&mut self, known: Vec<Option<Contact>>) {
         self.paths.changes += 1;
         for (agent, contact) in (0..).zip(known).filter_map(|(n, it)| Some((AgentId(n), it?))) {
-            let slot = self.paths.slot(agent);
-            if slot.is_none_or(|it| it.knocked_at.is_none() && it.contact != contact) {
-                *slot = Some(Path::to(contact));
+            let own = *self.paths.slot(agent).get_or_insert(Path::to(contact));
+            if own.knocked_at.is_none() && own.contact.address != contact.address {
+                self.paths.second_guesses.insert(agent, contact);
             }
         }
     }

@@ -136,7 +136,9 @@ impl Stores {
 impl Part {
     /// For a querier's own jobs, which link only the hosts that they ask.
     pub fn add(&mut self, seat: u8, agent: AgentId, contact: Contact, key: LinkKey) {
-        if !self.seats.contains(seat) {
+        if let Some(link) = self.link_mut(seat) {
+            link.contact = Some(contact);
+        } else {
             let link =
                 AgentLink { key: Some(key), contact: Some(contact), ..AgentLink::new(agent) };
             self.links.insert(self.seats.position(seat), link);

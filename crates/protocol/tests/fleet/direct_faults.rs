@@ -60,8 +60,9 @@ fn an_answer_says_that_the_path_was_down_if_a_firewall_has_closed_one_hosts() {
         world.drop_if(move |it| {
             is_direct(it) && (it.to() == host || it.from == host && !is_one_way)
         });
-        world.wait(280);
+        world.wait(140);
         assert_exactly(&world.ask("n == 0"), 1);
+        world.wait(140);
         hide(&mut world, |n| n == 7);
         let answer = world.ask("n == 7");
         assert!(says_it_was_down(&answer), "{answer:?}");
@@ -79,15 +80,26 @@ fn a_host_whose_path_was_open_until_it_crashed_is_no_sign_that_the_path_is_down(
 }
 
 #[test]
-fn the_leaders_address_for_a_host_replaces_one_that_was_only_saved() {
+fn a_restarted_querier_reaches_a_hidden_host_if_its_own_address_or_the_leaders_is_right() {
+    for wrong in 0..2 {
+        let mut world = lossless_fleet(5);
+        let mut known = [(); 2].map(|()| world.querier.known_paths());
+        known[wrong][7].as_mut().unwrap().address.set_port(60_000);
+        world.restart_querier(2);
+        known.into_iter().for_each(|it| world.querier.restore_paths(it));
+        hide(&mut world, |n| n == 7);
+        assert_exactly(&world.ask("n == 7"), 1);
+    }
+}
+
+#[test]
+fn an_answer_says_that_the_path_was_down_if_a_hosts_address_was_only_a_saved_one() {
     let mut world = lossless_fleet(5);
-    let (current, mut saved) = (world.querier.known_paths(), world.querier.known_paths());
+    let mut saved = world.querier.known_paths();
     saved[7].as_mut().unwrap().address.set_port(60_000);
     world.restart_querier(2);
     world.querier.restore_paths(saved);
     hide(&mut world, |n| n == 7);
     let answer = world.ask("n == 7");
     assert!(says_it_was_down(&answer), "{answer:?}");
-    world.querier.restore_paths(current);
-    assert_exactly(&world.ask("n == 7"), 1);
 }

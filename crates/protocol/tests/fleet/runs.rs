@@ -218,6 +218,18 @@ fn a_copy_whose_first_greeting_got_no_reply_is_found_by_its_second() {
     assert_eq!(nobody(&mut world), (Some([0, 1]), 1));
 }
 
+#[test]
+fn a_copy_that_starts_during_a_short_cut_of_its_original_is_found_soon_after_it() {
+    let mut world = World::new(24, 3, 3, 4);
+    let mut copy = new_run(&world, 0, 7);
+    world.loss = 0.0;
+    copy.set_unreported_copy(true);
+    world.unplug(|n| n == 0);
+    run_beside(&mut world, &mut copy, 16);
+    run_beside(&mut world, &mut copy, 3);
+    assert_eq!(nobody(&mut world), (Some([0, 1]), 1));
+}
+
 /// Host 0 has met its copy, whose next greeting is over 10 s away.
 fn met_copy() -> (World, Agent) {
     let mut world = World::new(24, 3, 3, 4);

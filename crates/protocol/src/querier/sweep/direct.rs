@@ -216,7 +216,7 @@ impl OpenSweep {
         if self.is_answered() {
             return;
         }
-        self.choose_hosts(now, paths, rng);
+        self.choose_hosts(now, paths, rng, out);
         self.choose_witnesses(now, paths);
         if self.direct.canaries.is_none() && !self.direct.asked.is_empty() {
             self.direct.canaries = Some(self.send_canaries(now, paths, rng, out));
@@ -261,7 +261,7 @@ impl OpenSweep {
 
     /// Hosts are asked once their relays have gone quiet, while that costs little of the bound. The rest
     /// are asked when the relays are given up, or at the latest time.
-    fn choose_hosts(&mut self, now: Time, paths: &Paths, rng: &mut impl Rng) {
+    fn choose_hosts(&mut self, now: Time, paths: &Paths, rng: &mut impl Rng, out: &mut Outbox) {
         let (direct, receipts) = (&mut self.direct, &*self.receipts);
         let topology = &*receipts.topology;
         let is_final = direct.latest_at <= now || self.awaited.is_empty();
@@ -315,6 +315,10 @@ impl OpenSweep {
                 // A job makes its plan once.
                 asked.receipts = Chore { seats: asked.receipts.seats | taken, ..Chore::default() };
                 asked.asked_at = now;
+                let guesses = topology
+                    .agents(part, taken)
+                    .filter_map(|it| Some((it, paths.second_guess(it)?)));
+                guesses.for_each(|guess| topology.call(now, guess, &self.signed, out));
             }
         }
     }
@@ -387,7 +391,7 @@ impl OpenSweep {
         let Place { part, seat } = topology.place(agent)?;
         if paths.contact(agent).is_none() {
             // It was taken to be down.
-            paths.note(agent, true);
+            paths.note(now, agent, true);
             self.direct.reachable[part as usize] = None;
         }
         let (part, asked) = (part as usize, self.direct.asked.get_mut(&(part as usize))?);
@@ -494,7 +498,7 @@ impl OpenSweep {
             for agent in topology.agents(part, asked.receipts.seats) {
                 let was_heard = receipts.presence(agent) == Some(Presence::Heard);
                 if was_heard || asked.has_had_its_tries {
-                    paths.note(agent, was_heard);
+                    paths.note(now, agent, was_heard);
                 }
             }
         }
