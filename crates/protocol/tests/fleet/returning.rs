@@ -126,3 +126,20 @@ fn a_small_far_store_that_this_querier_has_never_heard_is_counted_as_soon_as_it_
     world.slow_down(0..1, 650);
     assert_eq!(world.ask("n < 0").unheard_count, 0, "the store is back, and was not waited for");
 }
+
+#[test]
+fn a_slow_store_that_missed_a_few_sweeps_is_waited_for_again_once_it_has_replied() {
+    let mut world = World::with_stores(2000, 100, 12, 3, 1);
+    world.loss = 0.0;
+    world.warm_up();
+    world.unplug(|n| n % 100 == 7);
+    (0..3).for_each(|_| _ = world.ask("true"));
+    world.heal();
+    let first = world.agent_port(0);
+    world.hold_back(move |port| port.checked_sub(first).is_some_and(|n| n % 100 == 7), 1600);
+    for _ in 0..2 {
+        world.ask("true");
+        world.wait(3);
+    }
+    assert_exactly(&world.ask("n % 100 == 7 && n < 800"), 8);
+}

@@ -74,7 +74,8 @@ impl OpenSweep {
         replies.retain(|reply| matches!(reply.content, Content::Receipts { .. }));
         self.take(at, top, replies);
         for (part, arrivals) in std::mem::take(&mut self.arrivals) {
-            let teaches = at - self.started_at < TEACHES_FOR && self.flows[part].has_stragglers();
+            let is_in_reach = at - self.started_at < TEACHES_FOR;
+            let teaches = is_in_reach && self.flows[part].has_stragglers();
             for (arrival, new) in
                 open(arrivals, (part, &mut self.flows[part]), &self.receipts, &self.signed)
             {
@@ -82,6 +83,10 @@ impl OpenSweep {
                 if self.late_replies.take_missed(new.seats.len(), hosts) {
                     // What has been sent since is in the same queue.
                     fleet.queued_until = fleet.queued_until.max(at + (at - self.started_at));
+                }
+                if is_in_reach {
+                    let topology = &self.receipts.topology;
+                    topology.agents(part, new.seats).for_each(|it| fleet.expect(at, topology, it));
                 }
                 match teaches {
                     true => self.hear(&arrival, &new, fleet),
