@@ -38,12 +38,14 @@ pub fn changing(method: &str, path: &str) -> Option<Changing> {
     let steps = Vec::from_iter(steps.iter().map(|it| &**it));
     let (name, repeat) = match (method, &steps[..]) {
         ("POST", ["tokens"]) => return Some(Changing { subject: None, repeat: Replayed }),
+        ("DELETE", ["hosts" | "relays", _]) => {
+            return Some(Changing { subject: None, repeat: Resumed });
+        }
         ("PUT" | "DELETE", ["lists", name] | ["lists", name, "family"]) => {
             (crate::lists::stem(name), Replayed)
         }
         ("PUT", ["monitors", name] | ["stores", name, _] | ["queriers", name, _])
-        | ("POST", ["monitors", name, "excuse"])
-        | ("DELETE", ["hosts" | "relays", name]) => (*name, Resumed),
+        | ("POST", ["monitors", name, "excuse"]) => (*name, Resumed),
         ("PUT" | "DELETE", ["indicators" | "questions" | "holidays" | "sensitive-facts", name])
         | ("DELETE", ["monitors" | "tokens" | "clones", name])
         | ("POST", ["tokens", name, "rotate"]) => (*name, Replayed),

@@ -14,6 +14,8 @@ use crate::changes::{CHANGE_HEADER, CHANGE_ID_PATH, NewChangeId};
 /// How often every querier is asked what became of a change. That outlasts an election.
 const ROUNDS: u32 = 3;
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(1);
+/// A change that is overtaken this soon, at its first querier, only ran at the same time as the other.
+const SAME_TIME: Duration = Duration::from_secs(5);
 const UNKNOWN: &str = "the change may have been made, or may yet be";
 
 /// The ID of the change that a client is making, once it has one.
@@ -23,6 +25,7 @@ pub(super) fn send(client: &Client, method: Method, path: &str, body: &[u8]) -> 
     let held = client.change.clone().unwrap_or_default();
     let mut held = held.lock().expect("no panic under this lock");
     let (began, mut rounds) = (Instant::now(), 0);
+    let mut tried = began;
     loop {
         let id = match &*held {
             Some(id) => id,
@@ -35,13 +38,17 @@ pub(super) fn send(client: &Client, method: Method, path: &str, body: &[u8]) -> 
                 refusal => return Ok(refusal),
             },
         };
+        let first = client.in_order().next();
         match client.send_in_turn(method.clone(), path, body, Some((CHANGE_HEADER, id))) {
-            // Nothing will ever be made under that ID, and this caller still wants the change.
-            Ok(Reply { status: 412, .. }) => {
+            // Nothing will ever be made under that ID. If this change was held up, the later one stands.
+            Ok(Reply { status: 412, .. })
+                if tried.elapsed() < SAME_TIME && client.in_order().next() == first =>
+            {
                 *held = None;
                 let waited = began.elapsed();
                 ensure!(waited < CHANGE_TIMEOUT, "others keep changing this: try again");
                 thread::sleep(waited.min(BETWEEN_ROUNDS).mul_f64(rand::random()));
+                tried = Instant::now();
             }
             Ok(reply) if reply.is_final() => return Ok(reply),
             outcome if rounds + 1 == ROUNDS => return outcome.context(UNKNOWN).map(with_doubt),

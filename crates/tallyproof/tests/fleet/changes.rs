@@ -176,6 +176,7 @@ fn at_every_route_a_repeat_gets_the_first_result_and_a_delayed_request_changes_n
         let refusal = match first.0 {
             404 if request.contains("sessions") => 404,
             _ if request == "POST /v1/tokens" => 409,
+            _ if ["DELETE /v1/hosts/h1", "DELETE /v1/relays/r0"].contains(&&*request) => 204,
             _ => 412,
         };
         assert_eq!(caller.until_done(2, &request, Some(&delayed), &body).0, refusal, "{request}");
@@ -233,6 +234,7 @@ fn the_lists_of_one_file_are_all_published_or_none_is() {
 fn a_repeated_or_delayed_revocation_spares_the_host_that_has_taken_the_name() {
     let mut rig = Rig::start(3, 1, 1);
     let (caller, request, none) = (Caller::of(&rig), "DELETE /v1/hosts/h0", &Value::Null);
+    let held_up = new_id(&rig);
     // The second caller finds the revocation already under way.
     let ids = [(); 2].map(|()| {
         let id = new_id(&rig);
@@ -246,7 +248,7 @@ fn a_repeated_or_delayed_revocation_spares_the_host_that_has_taken_the_name() {
     rig.add(&["h0".into()]);
 
     let before = done_by_admin(&rig);
-    for id in ids {
+    for id in ids.into_iter().chain([held_up]) {
         assert_eq!(caller.until_done(1, request, Some(&id), none).0, 204);
     }
     assert_eq!(caller.until_done(1, &format!("{request}?repeat=true"), None, none).0, 204);

@@ -51,16 +51,33 @@ fn a_command_whose_reply_is_lost_still_prints_the_secret_of_the_token_that_it_ma
     rig.client_with(&printed(command)).get("/v1/whoami").unwrap().success().unwrap();
 }
 
-#[test]
-fn an_upload_that_was_given_up_does_not_replace_a_later_version_when_it_arrives() {
-    let rig = Rig::start(3, 0, 0);
+/// Like [`intercept`], for a `list publish` of `old.txt` that has got stuck in its upload. The thread
+/// ends once the querier replies to a command that has gone.
+fn stuck_upload(rig: &Rig) -> (Child, TcpStream, TcpStream, thread::JoinHandle<()>) {
     let old = String::from_iter((0..500).map(|n| format!("10.1.{}.{}\n", n / 100, n % 100)));
     fs::write(rig.path("old.txt"), &old).unwrap();
     fs::write(rig.path("new.txt"), old + "192.0.2.7\n").unwrap();
-    let (command, mut caller, mut querier) =
-        intercept(&rig, &["list", "publish", "bad", "--from", "old.txt"]);
+    let (command, caller, mut querier) =
+        intercept(rig, &["list", "publish", "bad", "--from", "old.txt"]);
     let replies = forward(&querier, &caller);
     io::copy(&mut (&caller).take(4000), &mut querier).unwrap();
+    (command, caller, querier, replies)
+}
+
+#[test]
+fn a_command_that_was_held_up_gives_way_to_a_later_one() {
+    let rig = Rig::start(3, 0, 0);
+    let (mut command, caller, ..) = stuck_upload(&rig);
+    rig.run(&["list", "publish", "bad", "--from", "new.txt"]);
+    caller.shutdown(Shutdown::Both).unwrap();
+    command.wait().unwrap();
+    assert_eq!(rig.get("/v1/lists/bad")["size"], 501);
+}
+
+#[test]
+fn an_upload_that_was_given_up_does_not_replace_a_later_version_when_it_arrives() {
+    let rig = Rig::start(3, 0, 0);
+    let (command, mut caller, mut querier, replies) = stuck_upload(&rig);
     caller.shutdown(Shutdown::Write).unwrap();
     let mut held = Vec::new();
     caller.read_to_end(&mut held).unwrap();

@@ -182,6 +182,13 @@ pub async fn revoke_host(
             |id: &&AgentId| latest_with(key_of(**id)).is_some_and(|it| it.1.until.is_some());
         // A repeat is about the host that has left, and not one that has taken its name since.
         let left = known.agents.iter().rfind(has_left).filter(|_| repeat);
+        // So is a first attempt that was held up while that host left.
+        let ended_since = |id: &&AgentId| {
+            let agent = &registry.agents[id.index()];
+            !once::began_before(agent.since) && agent.until.is_some_and(once::began_before)
+        };
+        let left = known.agents.iter().rfind(ended_since).filter(has_left).or(left);
+        let repeat = repeat || left.is_some();
         let named = left.or(known.agents.last()).copied();
         let key = named.map(key_of).or(host.parse().ok().map(PublicKey));
         let latest = key.and_then(latest_with);

@@ -206,12 +206,15 @@ pub fn meant() -> Option<String> {
     present()?.state().outcome.meant.clone()
 }
 
+/// Whether the caller began this change before this version of the registry was made.
+pub fn began_before(version: u32) -> bool {
+    let id = present().and_then(|it| Some(it.id.as_ref()?.0));
+    id.is_some_and(|id| id.registry_version < version.into())
+}
+
 /// Refuses to begin on something that joined in this registry version, if its caller began before.
 pub fn check_older(since: u32) -> Result<(), Refusal> {
-    match present().and_then(|it| Some(it.id.as_ref()?.0)) {
-        Some(id) if !is_saved() && id.registry_version < since.into() => Err(overtaken()),
-        _ => Ok(()),
-    }
+    if began_before(since) && !is_saved() { Err(overtaken()) } else { Ok(()) }
 }
 
 /// See [`Attempt::check_body`].
@@ -229,6 +232,6 @@ fn present() -> Option<Arc<Attempt>> {
 }
 
 fn overtaken() -> Refusal {
-    let reason = "this was changed after the ID was issued, so nothing was done: get a new ID";
+    let reason = "a later change came first, so this one was not made: begin again if you want it";
     Refusal::new(StatusCode::PRECONDITION_FAILED, reason)
 }
