@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 
 use crate::config::STORE;
 use crate::consensus::{self, Membership, Vote};
+use crate::locked::Locked;
 use crate::peers::{ADDRESSES, AddressBook};
 use crate::store::{CopyReceiver, Fault, Head, Lineage, Piece, Store};
 use crate::{FORMAT, Newer, NodeId, Scan, Unavailable, format};
@@ -107,6 +108,7 @@ pub(crate) struct BackupWriter {
     path: PathBuf,
     partial: PathBuf,
     file: BufWriter<File>,
+    _locked: Locked,
 }
 
 impl BackupWriter {
@@ -117,10 +119,11 @@ impl BackupWriter {
         let partial = path.with_added_extension("partial");
         let file =
             File::options().write(true).create(true).truncate(false).mode(0o600).open(&partial);
-        let mut file = BufWriter::new(lock(file, &partial)?);
+        let (file, _locked) = lock(file, &partial)?;
+        let mut file = BufWriter::new(file);
         file.get_ref().set_len(0).map_err(at(&partial))?;
         writeln!(file, "{MAGIC}{FORMAT}").map_err(at(&partial))?;
-        Ok(BackupWriter { path: path.into(), partial, file })
+        Ok(BackupWriter { path: path.into(), partial, file, _locked })
     }
 
     pub fn write(&mut self, part: &impl Serialize) -> Result<(), BackupError> {
@@ -154,13 +157,13 @@ impl Drop for BackupWriter {
     }
 }
 
-/// Locks what was just opened at `path`, for as long as it stays open.
-fn lock(opened: io::Result<File>, path: &Path) -> Result<File, BackupError> {
+/// Locks what was just opened at `path`, until the guard is dropped.
+fn lock(opened: io::Result<File>, path: &Path) -> Result<(File, Locked), BackupError> {
     let file = opened.map_err(at(path))?;
-    match file.try_lock() {
+    match Locked::new(&file) {
         // Its last holder may have renamed it since it was opened.
-        Ok(()) if is_at(&file, path) => Ok(file),
-        Ok(()) | Err(TryLockError::WouldBlock) => Err(BackupError::InUse(path.into())),
+        Ok(locked) if is_at(&file, path) => Ok((file, locked)),
+        Ok(_) | Err(TryLockError::WouldBlock) => Err(BackupError::InUse(path.into())),
         Err(TryLockError::Error(error)) => Err(at(path)(error)),
     }
 }

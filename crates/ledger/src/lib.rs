@@ -23,6 +23,7 @@ mod leader;
 mod ledger;
 #[cfg(feature = "test-hooks")]
 mod link_filter;
+mod locked;
 mod maintenance;
 mod node;
 mod operator;

@@ -17,8 +17,8 @@ const TRAILER_BYTES: usize = 38;
 
 pub fn check(store: &Path) -> Result<(), Fault> {
     // Another process that has the store open may change the files while they are being read.
-    let lock = File::open(store.join("lock"));
-    if let Ok(Err(TryLockError::WouldBlock)) = lock.as_ref().map(File::try_lock) {
+    let lock = File::open(store.join("lock")).map(|file| crate::locked::Locked::new(&file));
+    if let Ok(Err(TryLockError::WouldBlock)) = lock {
         return Err(Fault::Locked);
     }
     forget_if_half_made(store).map_err(fjall::Error::Io)?;
