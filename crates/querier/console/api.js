@@ -184,6 +184,7 @@ async function json(method, path, options) {
  */
 async function makeOnce(method, path, body) {
   for (let tries = 1; ; tries++) {
+    const began = performance.now();
     const { id } = await get("/v1/change-id");
     try {
       return await json(method, path, { body, headers: { "Tallyproof-Change": id } });
@@ -191,8 +192,10 @@ async function makeOnce(method, path, body) {
       if (!(error instanceof Refusal)) throw error;
       if (error.code === 0 || error.code >= 500)
         error.message = `the change may have been made, or may yet be: ${error.message}`;
-      // Another change came first, and nothing will ever be made under that ID.
-      if (error.code !== 412 || tries === MAX_CHANGE_IDS) throw error;
+      // Another change came first, and nothing will ever be made under that ID. If this one was
+      // held up, the later one stands.
+      const wasHeldUp = performance.now() - began > PROBE_WITHIN_MS;
+      if (error.code !== 412 || wasHeldUp || tries === MAX_CHANGE_IDS) throw error;
     }
   }
 }

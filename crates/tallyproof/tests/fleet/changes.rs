@@ -255,4 +255,9 @@ fn a_repeated_or_delayed_revocation_spares_the_host_that_has_taken_the_name() {
     assert_eq!(caller.until_done(1, request, Some(&delayed), none).0, 412);
     assert_eq!(done_by_admin(&rig), before);
     rig.await_hosts(0, 1);
+
+    // After two minutes it can no longer be a repeat of that revocation.
+    std::thread::sleep(std::time::Duration::from_secs(90));
+    let late = format!("{request}?repeat=true");
+    eventually("it revokes the new host", || caller.send(1, &late, None, none).0 == 202);
 }

@@ -34,6 +34,8 @@ use crate::tables;
 use crate::tables::once;
 
 const MAX_EXPIRED_AT_ONCE: usize = 10_000;
+/// How long a client goes on repeating a revocation. Versions of the registry are Unix seconds.
+const REPEATED_FOR_S: u32 = 120;
 
 #[derive(Serialize, ToSchema)]
 pub struct Host {
@@ -100,8 +102,9 @@ pub struct Move {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Revocation {
-    /// Set it when you repeat a request that got a 202. After a restore, revoking a host that is
-    /// already revoked otherwise bars its name to every key that the restore has forgotten.
+    /// Set it only when you repeat a request that got a 202. For two minutes, that spares a host which
+    /// has taken the name since. After a restore, revoking a host that is already revoked
+    /// otherwise bars its name to every key that the restore has forgotten.
     #[serde(default)]
     repeat: bool,
 }
@@ -180,8 +183,13 @@ pub async fn revoke_host(
         let key_of = |id: AgentId| registry.agents[id.index()].key;
         let has_left =
             |id: &&AgentId| latest_with(key_of(**id)).is_some_and(|it| it.1.until.is_some());
-        // A repeat is about the host that has left, and not one that has taken its name since.
-        let left = known.agents.iter().rfind(has_left).filter(|_| repeat);
+        // A repeat is about the host that has just left, and not one that has taken its name since.
+        let lately = Some(edits.present_version().saturating_sub(REPEATED_FOR_S));
+        let left = known
+            .agents
+            .iter()
+            .rfind(has_left)
+            .filter(|id| repeat && registry.agents[id.index()].until > lately);
         // So is a first attempt that was held up while that host left.
         let ended_since = |id: &&AgentId| {
             let agent = &registry.agents[id.index()];
