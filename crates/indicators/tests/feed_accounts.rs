@@ -250,6 +250,20 @@ fn hxxp_is_changed_only_in_a_scheme() {
     assert_eq!(refang("see Hxxps[://]a[.]example/hxxp"), "see https://a.example/hxxp");
 }
 
+#[test]
+fn a_stix_object_is_revoked_in_all_its_versions() {
+    let version = |id, name, revoked| {
+        let pattern = format!("[domain-name:value = '{name}']");
+        json!({"type": "indicator", "id": id, "pattern": pattern, "revoked": revoked})
+    };
+    let objects = [
+        version("indicator--1", "good.example", false),
+        version("indicator--2", "beacon.example", false),
+        version("indicator--1", "good.example", true),
+    ];
+    all_give("beacon.example", &[&json!({"objects": objects}).to_string()]);
+}
+
 /// An indicator, and one of the ways in which a feed writes it.
 #[derive(Clone, Debug)]
 struct Planted {

@@ -75,7 +75,16 @@ fn collect(value: &Value, key: &str, entries: &mut Vec<Entry>) {
         }
         Value::Array(all) => {
             let mut found = Vec::new();
-            all.iter().for_each(|it| collect(it, key, &mut found));
+            // A bundle may hold several versions of an object, and STIX revokes it for good.
+            let revoked = all.iter().filter(|it| it["revoked"] == true);
+            let revoked = HashSet::<_>::from_iter(revoked.filter_map(|it| it["id"].as_str()));
+            for item in all {
+                let first = found.len();
+                collect(item, key, &mut found);
+                if item["id"].as_str().is_some_and(|it| revoked.contains(it)) {
+                    withdraw(&mut found[first..]);
+                }
+            }
             if all.iter().all(|it| scalar(it).is_some()) {
                 ranges::join(&mut found, std::iter::empty());
             }
@@ -92,11 +101,15 @@ fn collect(value: &Value, key: &str, entries: &mut Vec<Entry>) {
             }
             entries.append(&mut found);
             if is_withdrawn(object) {
-                entries[first..].iter_mut().for_each(|it| it.kind = Kind::Withdrawn);
+                withdraw(&mut entries[first..]);
             }
         }
         _ => {}
     }
+}
+
+fn withdraw(entries: &mut [Entry]) {
+    entries.iter_mut().for_each(|it| it.kind = Kind::Withdrawn);
 }
 
 fn scalar(value: &Value) -> Option<Cow<'_, str>> {
@@ -170,7 +183,7 @@ fn collect_member((key, value): (&String, &Value), above: &str, entries: &mut Ve
         named.extend(found_in(key, None, Habit::Plain));
     }
     if value.as_object().is_some_and(is_withdrawn) {
-        named.iter_mut().for_each(|it| it.kind = Kind::Withdrawn);
+        withdraw(&mut named);
     }
     // The words in an entry say nothing of what is known of it.
     let label = match &**key {
