@@ -85,9 +85,12 @@ pub struct Name {
 }
 
 /// An account on the host.
+#[derive(Clone)]
 pub struct Account {
     pub name: String,
     pub home: String,
+    /// Its home may then be a place such as `/bin` or `/dev`.
+    pub is_a_services: bool,
 }
 
 /// Every path that `written` may mean on a host with these accounts.
@@ -220,8 +223,12 @@ mod tests {
     use super::*;
 
     fn fits(written: &str, path: &str) -> bool {
-        let accounts = [("postgres", "/var/lib/postgresql"), ("nobody", "/")]
-            .map(|(name, home)| Account { name: name.into(), home: home.into() });
+        let accounts =
+            [("postgres", "/var/lib/postgresql"), ("nobody", "/")].map(|(name, home)| Account {
+                name: name.into(),
+                home: home.into(),
+                is_a_services: true,
+            });
         let (top, rest) = path.split_at(if has_drive(path) { 3 } else { 1 });
         let names = Vec::from_iter(rest.split(if has_drive(path) { '\\' } else { '/' }));
         meanings(written, &accounts).unwrap().iter().any(|it| {

@@ -264,6 +264,26 @@ fn a_stix_object_is_revoked_in_all_its_versions() {
     all_give("beacon.example", &[&json!({"objects": objects}).to_string()]);
 }
 
+#[test]
+fn a_word_that_suggests_a_source_a_range_or_an_error_misleads_no_reader() {
+    all_give(
+        "beacon.example",
+        &[
+            r#"{"IoCs": ["beacon.example"]}"#,
+            r#"{"sources": [{"domains": ["beacon.example"], "url": "https://a.example/feed"}]}"#,
+            r#"[{"type": "domain", "value": "beacon.example", "targeted_domain": "good.example"}]"#,
+            r#"[{"domain": "beacon.example", "sensor_ip": "10.0.0.5"}]"#,
+            r#"{"url": "http://beacon.example/a", "status_code": 403}"#,
+            "References:\nhttps://a.example/a\n\nC2: http://beacon.example/a",
+            "http://beacon.example/rate-limit/a",
+            "2027-01-01 09:00 beacon.example invalid auth",
+        ],
+    );
+    all_give("198.18.0.0/15", &["IPs and URLs,tag\n198.18.0.0/15,x", "198.18.0.1/15"]);
+    let text = Wanted { kind: Some(ListKind::Text), ..Wanted::default() };
+    assert_eq!(read("express-rate-limit", &text).0, "express-rate-limit");
+}
+
 /// An indicator, and one of the ways in which a feed writes it.
 #[derive(Clone, Debug)]
 struct Planted {

@@ -163,8 +163,11 @@ fn collect_object(object: &Map<String, Value>, above: &str, entries: &mut Vec<En
     for member @ (key, value) in object {
         let mut found = Vec::new();
         collect_member(member, "", &mut found);
-        // A link beside an entry is usually to the page about it.
-        if !found.is_empty() && !value.is_object() && Place::under(key) == Some(Place::Labelled) {
+        // A link beside an entry is usually to the page about it, and `our_ip` is not the attacker's.
+        if !found.is_empty()
+            && !value.is_object()
+            && Place::after_cell(key) == Some(Place::Labelled)
+        {
             entries.extend(found.extract_if(.., |it| it.kind != Kind::Hash));
         }
         found.retain(|it| it.kind == Kind::Hash && !own.contains(&it.value));
@@ -196,8 +199,13 @@ fn collect_member((key, value): (&String, &Value), above: &str, entries: &mut Ve
     entries.append(&mut named);
     let mut found = Vec::new();
     collect(value, label, &mut found);
-    let lists_sources = !found.is_empty() && value.is_array() && is_of_sources(key);
-    entries.extend(if lists_sources { in_passing(found) } else { found });
+    if !found.is_empty() && value.is_array() && is_of_sources(key) {
+        // `sources` may also be where attacks came from, or the feeds that this one joins.
+        let are_references = key.to_lowercase().contains("ref");
+        let links = found.extract_if(.., |it| are_references || it.kind == Kind::HostOfLink);
+        entries.extend(in_passing(links.collect()));
+    }
+    entries.append(&mut found);
 }
 
 /// Whether a key says no more of its value than that it is to be looked for.

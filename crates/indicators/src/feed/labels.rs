@@ -23,6 +23,13 @@ static ASIDE: LazyLock<Regex> = LazyLock::new(|| {
         (?:user)?agent|file ?(?:name|path)|package|whois)|version|^(?:sources?|file|path)$",
     )
 });
+/// Those who saw or suffered an attack have addresses and domains too.
+static OF_BYSTANDERS: LazyLock<Regex> = LazyLock::new(|| {
+    regex(
+        "(?:^| )(?:sensor|victim|targeted|honeypot|reporter|observer|submitter|resolver|legitimate|\
+        impersonated|spoofed)s?(?: |$)",
+    )
+});
 static ASIDE_TYPE: LazyLock<Regex> =
     LazyLock::new(|| regex("file|mail|whois|version|user ?agent|package"));
 /// Such as `reported_ip` and `download_link`.
@@ -62,12 +69,15 @@ pub enum Place {
 impl Place {
     pub fn under(label: &str) -> Option<Self> {
         let words = words_of(label);
-        if ASIDE.is_match(&words) && !NOT_ASIDE.is_match(&words) {
+        if OF_BYSTANDERS.is_match(&words) || ASIDE.is_match(&words) && !NOT_ASIDE.is_match(&words) {
             return Some(Self::Aside);
         }
         let end = |label: &Regex| label.find_iter(&words).last().map(|it| it.end());
         // The last word decides, as in `c2_url` and `url_host`, unless they are alternatives.
-        let has_both = label.contains(['/', ',']) || words.contains(" or ");
+        let has_both = label.contains(['/', ',', '+'])
+            || label.contains(" & ")
+            || words.contains(" or ")
+            || words.contains(" and ");
         match (end(&OF_NETWORK), end(&OF_LINKS)) {
             (None, None) => None,
             (Some(network), link) if has_both || Some(network) > link => Some(Self::Labelled),
@@ -106,7 +116,7 @@ pub fn is_of_sources(label: &str) -> bool {
 /// `domainName` and `DOMAIN_NAME` as `domain name`.
 pub fn words_of(label: &str) -> String {
     let (mut words, mut last) = (String::new(), ' ');
-    for letter in label.chars() {
+    for letter in label.replace("IoC", "Ioc").replace("CnC", "Cnc").chars() {
         let starts_word = !last.is_alphanumeric() || letter.is_uppercase() && !last.is_uppercase();
         if letter.is_alphanumeric() {
             words.extend((starts_word && !words.is_empty()).then_some(' '));

@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use regex::Regex;
 use serde_json::{Map, Value};
 
+use super::labels::Place;
 use super::signs::{signs_in, tidy};
 use super::table::{Row, delimiter_of};
 use super::text::{digests_in, is_comment, lines};
@@ -27,9 +28,11 @@ static PAGE: LazyLock<Regex> = LazyLock::new(|| {
 });
 static ERROR: LazyLock<Regex> = LazyLock::new(|| {
     regex(
-        r"(?im)^\W*(?:error\s*(?::|code|[0-9]|$)|(?:HTTP\S* )?[45][0-9]{2}:? [a-z]|(?:forbidden|unauthori[sz]ed)\W*$)|not found|access denied|too many requests|rate.limit|(?:quota|limit) exceeded|try again|(?:for|under|scheduled) maintenance|(?:service|temporarily) unavailable|bad gateway|gateway time|server error|(?:invalid|missing|expired) (?:api.?key|auth|token)",
+        r"(?im)^\W*(?:error\s*(?::|code|[0-9]|$)|(?:HTTP\S* )?[45][0-9]{2}:? [a-z]|(?:forbidden|unauthori[sz]ed)\W*$)|not found|access denied|too many requests|rate limit|(?:quota|limit) exceeded|try again|(?:for|under|scheduled) maintenance|(?:service|temporarily) unavailable|bad gateway|gateway time|server error|(?:invalid|missing|expired) (?:api.?key|auth|token)",
     )
 });
+static DATE_OR_TIME: LazyLock<Regex> =
+    LazyLock::new(|| regex(r"^\W?(?:[0-9]+[-/]\w+[-/][0-9]|[0-9]{2}:[0-9]{2})"));
 static SENTENCE: LazyLock<Regex> =
     LazyLock::new(|| regex(r"^\s*<|(?:^|\s)[^\W\d]+[,:]? [^\W\d]+(?:$|[,:.!]?\s|[.!]$)"));
 
@@ -75,7 +78,7 @@ fn content(text: &str) -> impl Iterator<Item = &str> {
 }
 
 fn starts_with_entry(line: &str) -> bool {
-    let mut words = line.split_whitespace();
+    let mut words = line.split_whitespace().skip_while(|it| DATE_OR_TIME.is_match(it));
     let word = words.find(|it| it.contains(char::is_alphanumeric)).unwrap_or_default();
     let is_entry = !signs_in(word).is_empty() || !digests_in(word, None).is_empty();
     is_entry && !word.contains("://")
@@ -94,6 +97,9 @@ fn has_list(value: &Value) -> bool {
 }
 
 fn tells_of_failure(object: &Map<String, Value>) -> bool {
+    // A record may give the status that its link answered with.
+    let is_record = object.keys().any(|it| Place::after_cell(it).is_some_and(Place::is_labelled))
+        && !object.contains_key("message");
     object.iter().any(|(key, value)| {
         let said = value.as_str().map_or_else(|| value.to_string(), str::to_lowercase);
         match &*key.to_lowercase().replace('_', "") {
@@ -101,7 +107,7 @@ fn tells_of_failure(object: &Map<String, Value>) -> bool {
                 !["", "null", "false", "0", "[]", "{}", "none", "ok"].contains(&&*said)
             }
             "success" | "ok" => said == "false",
-            "status" | "statuscode" | "code" | "querystatus" => {
+            "status" | "statuscode" | "code" | "querystatus" if !is_record => {
                 said.parse().is_ok_and(|it: u16| (400..600).contains(&it))
                     || ["error", "fail"].iter().any(|it| said.starts_with(it))
             }

@@ -15,8 +15,10 @@ use super::labels::Place;
 use super::signs::{signs_in, tidy};
 use super::{Entry, Kind, ranges, regex, sites};
 
-/// With no label, `198.51.100.9/8` is likelier to be a link than a prefix wider than this.
-const WIDEST_ROUND_A_HOST: u128 = 1 << 16;
+/// With no label, `198.51.100.9/7` is likelier to be a link than a prefix wider than this.
+const WIDEST_ROUND_A_HOST: u128 = 1 << 24;
+/// Reports that defang often leave out a link's scheme.
+const WIDEST_ROUND_A_DEFANGED_HOST: u128 = 1 << 16;
 const VERSION_WORDS: [&str; 5] = ["version", "versions", "ver", "build", "firmware"];
 
 /// A link runs on through the marks that part other words.
@@ -192,7 +194,9 @@ impl Word<'_> {
     }
 
     fn address(self, written: &str, range: &Addresses) -> Option<Entry> {
-        let is_too_wide = ranges::span(range) >= WIDEST_ROUND_A_HOST && range.first.is_ipv4();
+        let widest =
+            if self.is_defanged() { WIDEST_ROUND_A_DEFANGED_HOST } else { WIDEST_ROUND_A_HOST };
+        let is_too_wide = ranges::span(range) >= widest && range.first.is_ipv4();
         let is_link = self.place == Place::Link
             || self.place != Place::Labelled && is_too_wide && ranges::has_host_bits(written);
         let written = written.split_once('/').filter(|_| is_link).map_or(written, |it| it.0);

@@ -40,10 +40,11 @@ pub fn entries(text: &str, alone: Option<Place>) -> Vec<Entry> {
             let label = line.split_once(':').map_or(line, |it| it.0);
             let is_link = line.contains("http://") || line.contains("https://");
             let is_heading = || !line[label.len()..].contains(char::is_alphanumeric);
-            is_among_sources = is_among_sources && is_link
-                || is_of_sources(label)
-                    && !is_comment_of_feed(line, habit)
-                    && (is_link || is_heading());
+            is_among_sources =
+                is_among_sources && is_link && !Place::under(label).is_some_and(Place::is_labelled)
+                    || is_of_sources(label)
+                        && !is_comment_of_feed(line, habit)
+                        && (is_link || is_heading());
         }
         let found = match row {
             _ if is_comment => withdrawn(found_in(line, None, habit)),

@@ -31,7 +31,13 @@ impl Exclusions {
         accounts: &[Account],
     ) -> Result<Self> {
         let mut tracer = Tracer { root, mounts, patterns: BTreeSet::new() };
-        for pattern in written.iter().flat_map(|it| with_start_filled_in(it, accounts)) {
+        let people = Vec::from_iter(accounts.iter().filter(|it| !it.is_a_services).cloned());
+        let filled_in = |written: &String| {
+            let pattern = format!("{written}/");
+            let names_one = pattern.starts_with('~') && !pattern.starts_with("~/");
+            with_start_filled_in(&pattern, if names_one { accounts } else { &people })
+        };
+        for pattern in written.iter().filter(|it| !it.is_empty()).flat_map(filled_in) {
             let pattern = tidy(&pattern);
             match pattern.ancestors().last().filter(|it| it.has_root()) {
                 Some(top) => tracer.add(&platform::locate(root, top), pattern.strip_prefix(top)?),
@@ -39,7 +45,24 @@ impl Exclusions {
                 None => _ = tracer.patterns.insert(Path::new(ANY_DEPTH).join(pattern)),
             }
         }
-        let with_contents = tracer.patterns.into_iter().flat_map(|it| [it.join(ANY_DEPTH), it]);
+        let named = Self::of(&tracer.patterns)?;
+        // A mount may be excluded just so that it is not read twice.
+        let is_secret = |it: &PathBuf| {
+            named.cover(&platform::on_host(root, it))
+                && mounts
+                    .holding(it)
+                    .is_some_and(|it| !named.cover(&platform::on_host(root, &it.path)))
+        };
+        for mount in mounts.all().filter(|it| !named.is_empty() && it.path != root) {
+            if mounts.sources_of(&mount.path).iter().any(is_secret) {
+                tracer.add(&mount.path, "".as_ref());
+            }
+        }
+        Self::of(&tracer.patterns)
+    }
+
+    fn of(patterns: &BTreeSet<PathBuf>) -> Result<Self> {
+        let with_contents = patterns.iter().flat_map(|it| [it.join(ANY_DEPTH), it.clone()]);
         let patterns = with_contents.map(|it| Pattern::new(&it.to_string_lossy()));
         Ok(Self(patterns.collect::<Result<_, _>>()?))
     }
@@ -78,13 +101,9 @@ impl Tracer<'_> {
     }
 
     fn trace(&mut self, place: &Path, rest: &Path) {
-        for other in self.mounts.of_directory(place) {
-            self.add(&other, rest);
-        }
         let mut names = rest.iter();
-        // A mount may be excluded just so that it is not read twice, so its source is still read.
         let Some(name) = names.next().and_then(|it| it.to_str()) else { return };
-        for other in self.mounts.sources_of(place) {
+        for other in [self.mounts.of_directory(place), self.mounts.sources_of(place)].concat() {
             self.add(&other, rest);
         }
         // A share may be excluded because it hangs.
@@ -95,7 +114,7 @@ impl Tracer<'_> {
         let paths = match is_plain {
             true => vec![place.join(name)],
             // The links among a directory's contents exclude nothing outside it.
-            false if rest.as_os_str().is_empty() => Vec::new(),
+            false if name == "*" && rest.as_os_str().is_empty() => Vec::new(),
             false => matching(place, name),
         };
         for path in paths {

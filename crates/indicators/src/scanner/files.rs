@@ -15,6 +15,7 @@ use crate::paths::Account;
 use crate::{Limits, platform};
 
 const MAX_SHOWN_BYTES: usize = 256;
+const PEOPLES_UIDS: std::ops::Range<u32> = 1000..60_000;
 
 pub enum Contents {
     Whole(Vec<u8>),
@@ -124,7 +125,10 @@ impl Scope {
 fn accounts(root: &Path) -> Vec<Account> {
     let table = fs::read(platform::locate(root, "/etc/passwd".as_ref())).unwrap_or_default();
     let account = |line: &str| match Vec::from_iter(line.split(':'))[..] {
-        [name, _, _, _, _, home, ..] => Some(Account { name: name.into(), home: home.into() }),
+        [name, _, uid, _, _, home, ..] => {
+            let is_a_services = !uid.parse().is_ok_and(|it| it == 0 || PEOPLES_UIDS.contains(&it));
+            Some(Account { name: name.into(), home: home.into(), is_a_services })
+        }
         _ => None,
     };
     String::from_utf8_lossy(&table).lines().filter_map(account).collect()

@@ -30,7 +30,7 @@ fn a_directory_is_excluded_however_its_pattern_is_written() {
     ] {
         let host = host_that_excludes(pattern);
         host.plant("usr/local/bin/keys/a.pem", "abc");
-        host.plant("etc/passwd", "deploy:x:1:1::/usr/local/bin:/bin/sh");
+        host.plant("etc/passwd", "deploy:x:1000:1000::/usr/local/bin:/bin/sh");
         assert_eq!(finds(&host, "/usr/local/bin/keys/a.pem"), [is_found; 3], "{pattern}");
     }
 }
@@ -48,6 +48,8 @@ fn a_directory_with_two_names_is_excluded_by_either() {
     for (pattern, set_up) in [
         ("/tmp/keys", "mkdir -p tmp; mount --bind data/tmp tmp"),
         ("/data/tmp/keys", "mkdir -p tmp; mount --bind data/tmp tmp"),
+        ("/data", "mkdir -p tmp; mount --bind data/tmp tmp"),
+        ("dat*", "mkdir -p tmp; mount --bind data/tmp tmp"),
         ("/data/tmp/keys", "mkdir -p tmp/keys; mount --bind data/tmp/keys tmp/keys"),
     ] {
         let host = host_that_excludes(pattern);
@@ -67,4 +69,40 @@ fn a_users_link_in_an_excluded_place_excludes_nothing_else() {
         return eprintln!("skipped: only root can give a link away");
     }
     assert_eq!(finds(&host, "/tmp/skimmer"), [true; 3]);
+}
+
+#[test]
+fn homes_are_those_of_people_and_of_root() {
+    for (pattern, path, is_found) in [
+        ("~", "/opt/clerk/a", false),
+        ("~clerk", "/opt/clerk/a", false),
+        ("~/", "/dev/shm/a", true),
+        ("~sys", "/dev/shm/a", false),
+    ] {
+        let host = host_that_excludes(pattern);
+        host.plant(
+            "etc/passwd",
+            "sys:x:3:3::/dev:/bin/false\nclerk:x:1000:1000::/opt/clerk:/bin/sh",
+        );
+        host.plant(&path[1..], "abc");
+        assert_eq!(finds(&host, path), [is_found; 3], "{pattern}");
+    }
+}
+
+fn finds_behind_a_link(pattern: &str) -> [bool; 3] {
+    let host = host_that_excludes(pattern);
+    host.plant("opt/vault/a", "abc");
+    symlink("../vault", host.path("opt/till/keys")).unwrap();
+    finds(&host, "/opt/vault/a")
+}
+
+#[test]
+fn a_link_is_followed_if_a_wildcard_names_it_and_not_if_it_is_among_all_contents() {
+    assert_eq!(["/opt/till/key*", "/opt/till/*"].map(finds_behind_a_link), [[false; 3], [true; 3]]);
+}
+
+#[test]
+#[should_panic(expected = "its target is read")]
+fn a_link_that_is_excluded_at_any_depth_excludes_its_target() {
+    assert_eq!(finds_behind_a_link("keys"), [false; 3], "its target is read");
 }
