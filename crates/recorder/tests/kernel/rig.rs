@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tallyproof_history::{Cause, Kind, Moment, Reading, Sighting, Tally};
+use tallyproof_indicators::stamps::Writes;
 use tempfile::TempDir;
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -34,7 +35,11 @@ pub struct Rig {
 impl Rig {
     /// `None`, having said so, where this kernel or this user cannot run a recorder.
     pub fn new() -> Option<Self> {
-        let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        // In memory, a program that has ended may have been changed unseen.
+        let shows_writes =
+            |it: &&str| fs::File::open(it).is_ok_and(|it| Writes::to(&it) != Writes::MayHide);
+        let place = Some(env!("CARGO_TARGET_TMPDIR")).filter(shows_writes).unwrap_or("/var/tmp");
+        let dir = tempfile::tempdir_in(place).unwrap();
         let cgroup = own_cgroup(&dir).inspect_err(|why| say_skipped(why));
         Some(Self { recorder: None, cgroup: cgroup.ok()?, dir })
     }
