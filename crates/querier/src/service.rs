@@ -297,7 +297,7 @@ impl Core {
         tokio::spawn(leases.clone().compact());
         tokio::spawn(leases.clone().follow_sweeps(self.overlay(), findings.back_on));
         tokio::spawn(quarantine::record(self.ledger(), self.fleet(), self.name(), findings.proofs));
-        tokio::spawn(quarantine::enforce(self.ledger(), self.overlay()));
+        tokio::spawn(quarantine::enforce(self.ledger(), self.fleet(), self.overlay()));
         tokio::spawn(strangers::judge(self.ledger(), self.fleet(), self.overlay()));
         tokio::spawn(opening.clone().follow());
         opening

@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::{AgentId, Registry, RelayId, RelayView, SecretKey, Signature, TopologyIndex};
+use crate::{AgentId, Registry, RelayId, RelayView, Rotation, SecretKey, Signature, TopologyIndex};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RelayViewDelta {
@@ -42,6 +42,12 @@ impl RelayViewDelta {
         Self { from: Some(old.version), view, gone: only_in(old, new, relay) }
     }
 
+    /// A finished rotation never changes, and there are more of them every day.
+    pub fn without_old_rotations(mut self) -> Self {
+        self.view.rotations.retain(|it| it.finished.is_none() || it.finished > self.from);
+        self
+    }
+
     pub fn to_signed_bytes(&self, fleet: &SecretKey) -> Vec<u8> {
         let body = postcard::to_stdvec(self).expect("a delta always encodes");
         [&fleet.sign(&signed_bytes(&body)).0[..], &body].concat()
@@ -55,6 +61,11 @@ impl RelayView {
         let signature: Signature = crate::Bytes(*signature);
         let RelayViewDelta { from, mut view, gone } =
             postcard::from_bytes(body).map_err(|_| DeltaError::Malformed)?;
+        if from.is_some() {
+            let first_sent = view.rotations.first().map_or(u32::MAX, |it| it.staged);
+            let left_out = |it: &&Rotation| it.finished.is_some() && it.staged < first_sent;
+            view.rotations.splice(..0, self.rotations.iter().take_while(left_out).copied());
+        }
         // The relay may have missed any number of rotations, so it checks the chain of endorsements
         // from the first key. The chain may be shorter than its own, or fork from it, because a
         // restored backup forgets later rotations. No signature can tell that from a thief with a
@@ -196,6 +207,30 @@ mod tests {
         };
         assert_eq!(key_after(rotated), Err(DeltaError::BadSignature));
         assert_eq!(key_after(backup), Ok(fleet().public()));
+    }
+
+    #[test]
+    fn a_delta_does_not_grow_with_the_rotations_before_it() {
+        let (mut registry, _) = history().pop().unwrap();
+        let (mut in_force, mut sizes) = (fleet(), Vec::new());
+        for seed in 2..12 {
+            let new = SecretKey::from_seed([seed; 32]);
+            let key = new.public();
+            for step in [RotationStep::stage(&in_force, key), Switch(key), Retire(key)] {
+                let old = TopologyIndex::new(&registry);
+                let view = old.view(&registry, RelayId(0));
+                registry.amend(registry.amendment(&[Edit::Rotate(step)]));
+                if step == Switch(key) {
+                    in_force = new.clone();
+                }
+                let index = TopologyIndex::new(&registry);
+                let delta = RelayViewDelta::new(&registry, &index, Some(&old), RelayId(0));
+                let signed = delta.without_old_rotations().to_signed_bytes(&in_force);
+                assert_eq!(view.updated(&signed), Ok(index.view(&registry, RelayId(0))));
+                sizes.push(signed.len());
+            }
+        }
+        assert_eq!(sizes.last_chunk::<3>(), sizes.first_chunk());
     }
 
     #[test]

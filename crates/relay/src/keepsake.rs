@@ -15,6 +15,8 @@ use tallyproof_files as files;
 
 /// Queriers that have all restarted wait for this relay's call before they serve.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// A new client reads the certificate authorities again, which may have been replaced.
+const RECONNECT_EVERY: Duration = Duration::from_secs(60);
 /// How long one thread has a download to itself, unless it is done sooner.
 const FETCH_ALONE_FOR: Duration = Duration::from_secs(2);
 
@@ -92,12 +94,16 @@ impl Held {
 
 impl Shelf {
     fn watch(&self, duty: &Weak<Caller>, caller: &Caller) {
-        let mut client = None;
         while duty.strong_count() > 0 {
-            client = client.or_else(|| caller.client().ok());
-            let outcome = client.as_ref().map(|client| self.call(client));
-            if !matches!(outcome, Some(Ok(()))) {
-                tracing::debug!(?outcome, "cannot keep the keepsake current");
+            let began = Instant::now();
+            let outcome = caller.client().and_then(|client| {
+                while duty.strong_count() > 0 && began.elapsed() < RECONNECT_EVERY {
+                    self.call(&client)?;
+                }
+                Ok(())
+            });
+            if let Err(error) = outcome {
+                tracing::debug!("cannot keep the keepsake current: {error:#}");
                 thread::sleep(RETRY_AFTER);
             }
         }

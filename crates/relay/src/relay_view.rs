@@ -40,7 +40,7 @@ pub struct RelayViewUpdater {
     /// `None` for a relay that was enrolled by the first release.
     readmission: Option<Readmission<RelayApplication>>,
     keeper: Keeper,
-    /// When a querier last replied. A restored ledger learns from that how long the lost one lived.
+    /// When a ready querier last replied. A restored ledger learns from that how long the lost one lived.
     in_touch_at: Option<Instant>,
     path: PathBuf,
     saver: Saver,
@@ -104,7 +104,7 @@ impl RelayViewUpdater {
             self.fetcher.expedite(SPREAD, RETRY_AT_MOST);
         }
         let request = |_: &Caller| {
-            let mut path = format!("/v1/chart?have={}", relay.view().version);
+            let mut path = format!("/v1/chart?have={}&has_rotations=true", relay.view().version);
             if let Some(at) = self.in_touch_at {
                 path += &format!("&in_touch_ago_s={}", at.elapsed().as_secs());
             }
@@ -117,7 +117,8 @@ impl RelayViewUpdater {
             move |client: &Client| get_or_ask_back_in(client, &path, readmission)
         };
         let Some(fetched) = self.fetcher.poll(request) else { return };
-        self.in_touch_at = fetched.is_ok().then(Instant::now).or(self.in_touch_at);
+        let is_current = matches!(&fetched, Ok(Fetched::Got(reply)) if !reply.is_out_of_date);
+        self.in_touch_at = is_current.then(Instant::now).or(self.in_touch_at);
         if fetched.as_ref().err().is_none_or(|error| error.is::<ShutOut>()) {
             relay.set_removed(fetched.is_err());
             if fetched.is_err() {

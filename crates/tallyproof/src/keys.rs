@@ -117,6 +117,9 @@ fn print(status: &KeyStatus) {
         println!("{}", activity(status));
     }
     match status.revoked_with_secret {
+        0 if status.rotation_due.is_some() => {
+            println!("A barred host may be able to read questions.")
+        }
         0 => println!("No revoked host can read questions."),
         hosts => println!("Revoked hosts that can read questions until the next rotation: {hosts}"),
     }

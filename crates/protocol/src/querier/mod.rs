@@ -278,8 +278,13 @@ impl Querier {
 
     /// No order is routed through these relays.
     pub fn set_quarantine(&mut self, proofs: Vec<Proof>) {
+        self.set_quarantine_of(proofs.into_iter().map(|proof| (proof.relay(), proof)));
+    }
+
+    /// The same, for relays that may have had other IDs when they were convicted.
+    pub fn set_quarantine_of(&mut self, relays: impl IntoIterator<Item = (RelayId, Proof)>) {
         self.fleet.quarantined.keys().for_each(|&relay| self.fleet.droppers.forget(relay));
-        self.fleet.quarantined = proofs.into_iter().map(|proof| (proof.relay(), proof)).collect();
+        self.fleet.quarantined = relays.into_iter().collect();
     }
 
     /// The reports that only a current registry can judge, since relays may have a newer one.

@@ -58,9 +58,7 @@ pub async fn mark(ledger: &Ledger, by: &str, path: &str, searchable: bool) -> Re
         true => change.put(SEARCHABLE, path, Vec::new()),
         false => change.delete(SEARCHABLE, path),
     };
-    tables::commit(ledger, change, "try again").await?;
-    tokio::time::sleep(super::tokens::PASSED_ON).await;
-    Ok(())
+    tables::commit(ledger, change, "try again").await
 }
 
 pub async fn unmark(ledger: &Ledger, by: &str, path: &str) -> Result<(), Refusal> {

@@ -27,8 +27,7 @@ const SECOND_LOOK: Duration = Duration::from_millis(1000);
 const LEAST_OWN_OVERLAP_S: u32 = 300;
 /// How many admins' tokens, each made by the next, can lie between a voucher and a backup.
 const MAX_WARRANTS: usize = 8;
-/// How long the relays that keep a keepsake take to learn that a secret has ended. The admin is told
-/// only after that, so that a restore cannot undo what was reported as done.
+/// How long the relays that keep a keepsake usually take to learn of a change.
 pub const PASSED_ON: Duration = Duration::from_millis(300);
 const RACED: &str = "this token has just been changed by someone else: try again";
 
@@ -278,7 +277,7 @@ impl TokenStore {
         let rotated =
             RotatedToken { new: CreatedToken { token: secret, details: token }, old_expires_at };
         once::will_reply(StatusCode::OK, &rotated);
-        self.commit_ending(change).await?;
+        tables::commit(&self.ledger, change, RACED).await?;
         Ok(rotated)
     }
 
@@ -296,13 +295,7 @@ impl TokenStore {
         let change = edited(tables::audited(by, "token.revoke", name), secrets, |token| {
             token.revoked_at = Some(tables::now());
         });
-        self.commit_ending(change).await
-    }
-
-    async fn commit_ending(&self, change: Change) -> Result<(), Refusal> {
-        tables::commit(&self.ledger, change, RACED).await?;
-        tokio::time::sleep(PASSED_ON).await;
-        Ok(())
+        tables::commit(&self.ledger, change, RACED).await
     }
 
     pub fn exists(&self, name: &str) -> Result<bool, Refusal> {

@@ -46,8 +46,14 @@ impl Barred<'_> {
             Self::Key(key) | Self::RelayKey(key) => ("key.bar", key.0.to_string()),
         };
         let change = tables::audited(by, action, &subject);
-        let change = change.put(BARS, &self.row_key(), tables::encode(&version));
-        tables::commit(ledger, change, "try again").await.map(|()| true)
+        tables::commit(ledger, self.write(ledger, change, version), "try again")
+            .await
+            .map(|()| true)
+    }
+
+    pub fn write(self, ledger: &Ledger, change: Change, version: u32) -> Change {
+        let version = version.max((ledger.agreed_time_ms() / 1000) as u32);
+        change.put(BARS, &self.row_key(), tables::encode(&version))
     }
 
     /// Whether it keeps out a certificate of this version. A host's name that was barred before the

@@ -8,6 +8,7 @@ use axum::http::StatusCode;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tallyproof_ledger::{Change, Ledger};
+use tallyproof_registry::{Registry, RelayId};
 use tallyproof_sketch::Proof;
 use tokio::sync::mpsc;
 use utoipa::ToSchema;
@@ -17,7 +18,7 @@ use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::overlay::Overlay;
 use crate::refusal::Refusal;
-use crate::tables::{self, QUARANTINE, once};
+use crate::tables::{self, AMENDMENTS, QUARANTINE, once};
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
@@ -65,21 +66,25 @@ pub async fn record(
     }
 }
 
-/// Passes the ledger's quarantine list to the protocol whenever it changes.
-pub async fn enforce(ledger: Ledger, overlay: Arc<Overlay>) {
-    let mut revisions = ledger.watch(QUARANTINE);
+/// Passes the ledger's quarantine list to the protocol whenever it or the registry changes.
+pub async fn enforce(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>) {
+    let [mut revisions, mut versions] = [QUARANTINE, AMENDMENTS].map(|it| ledger.watch(it));
+    let mut enforced = None;
     loop {
-        revisions.mark_unchanged();
-        let reader = ledger.clone();
-        match run_blocking(move || proofs(&reader)).await {
-            Ok(proofs) => overlay.tell(|querier, _, _| querier.set_quarantine(proofs)).await,
-            Err(_) => {
-                tokio::time::sleep(RETRY_AFTER).await;
-                continue;
-            }
+        let revision = *revisions.borrow_and_update();
+        let (reader, registry) = (ledger.clone(), fleet.current().await);
+        let Ok(proofs) = run_blocking(move || proofs(&reader, &registry)).await else {
+            tokio::time::sleep(RETRY_AFTER).await;
+            continue;
+        };
+        let list = Some((revision, proofs.len()));
+        if std::mem::replace(&mut enforced, list) != list {
+            overlay.tell(|querier, _, _| querier.set_quarantine_of(proofs)).await;
         }
-        if revisions.changed().await.is_err() {
-            return;
+        tokio::select! {
+            Ok(()) = revisions.changed() => {}
+            Ok(()) = versions.changed() => {}
+            else => return,
         }
     }
 }
@@ -124,7 +129,11 @@ async fn impose(ledger: &Ledger, rows: impl Iterator<Item = &Quarantined>) -> Re
     Ok(())
 }
 
-fn proofs(ledger: &Ledger) -> Result<Vec<Proof>, Refusal> {
+/// They go by name, since a restore may have given a relay another ID than its proof has.
+fn proofs(ledger: &Ledger, registry: &Registry) -> Result<BTreeMap<RelayId, Proof>, Refusal> {
     let rows: Vec<Quarantined> = tables::all(ledger, QUARANTINE)?;
-    Ok(rows.into_iter().map(|row| row.proof).collect())
+    Ok(rows
+        .into_iter()
+        .filter_map(|row| Some((registry.relay_named(&row.relay)?, row.proof)))
+        .collect())
 }

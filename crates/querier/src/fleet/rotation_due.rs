@@ -5,7 +5,7 @@
 use std::collections::HashSet;
 
 use jiff::Timestamp;
-use tallyproof_ledger::{Ledger, Scan};
+use tallyproof_ledger::{Ledger, Row, Scan};
 use tallyproof_registry::{AgentId, FleetKey, Registry};
 
 use super::bars::Barred;
@@ -13,7 +13,7 @@ use super::keys::row_key;
 use super::registry::Fleet;
 use super::restore::mark::Mark;
 use crate::refusal::Refusal;
-use crate::tables::{BARS, KEYS};
+use crate::tables::{self, BARS, KEYS};
 
 /// Why somebody outside the fleet may hold a secret. The most urgent is last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,8 +64,13 @@ fn has_barred_since(ledger: &Ledger, key: FleetKey) -> Result<bool, Refusal> {
     let made = ledger.get(KEYS, &row_key(&key.key))?.map(|row| row.revision);
     let harmless = [Barred::Token("").row_key(), Barred::Relay("").row_key()];
     let mut bars = ledger.scan(BARS, Scan::default())?.into_iter();
-    Ok(bars
-        .any(|bar| Some(bar.revision) > made && !harmless.iter().any(|it| bar.key.starts_with(it))))
+    // Each step of a rotation writes the key's row again, so a bar also goes by the version that it holds.
+    let since_staged = u64::from(key.staged)..=ledger.agreed_time_ms() / 1000;
+    let is_later = |bar: &Row| {
+        Some(bar.revision) > made
+            || tables::decode(bar).is_ok_and(|it: u64| since_staged.contains(&it))
+    };
+    Ok(bars.any(|bar| is_later(&bar) && !harmless.iter().any(|it| bar.key.starts_with(it))))
 }
 
 /// A version's number is the time at which it was made. One that is far ahead, because the clocks

@@ -32,6 +32,9 @@ pub struct Applicant {
     #[serde(default)]
     pub region: String,
     pub key: PublicKey,
+    /// The version of its certificate. A bar on its name may be older, and meant for another machine.
+    #[serde(default)]
+    pub certified: u32,
     /// Whether the registry has never had its key. [`missing`] works that out.
     #[serde(skip)]
     pub is_forgotten: bool,
@@ -39,7 +42,7 @@ pub struct Applicant {
 
 impl Applicant {
     pub fn new(host: String, store: String, region: String, key: PublicKey) -> Self {
-        Self { host, store, region, key, is_forgotten: false }
+        Self { host, store, region, key, certified: 0, is_forgotten: false }
     }
 
     pub fn of(registry: &Registry, agent: AgentId) -> Self {
@@ -61,7 +64,7 @@ impl Applicant {
     ) -> Result<Option<Self>, Refusal> {
         let entry = fleet.latest_with_key(&fleet.registry(), &self.key);
         let is_missing = entry.is_none_or(|id| expired.contains(id))
-            && !Barred::Host(&self.host).refuses(ledger, 0)?
+            && !Barred::Host(&self.host).refuses(ledger, self.certified)?
             && !Barred::Key(self.key).refuses(ledger, 0)?;
         Ok(is_missing.then_some(Self { is_forgotten: entry.is_none(), ..self }))
     }

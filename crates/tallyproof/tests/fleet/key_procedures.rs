@@ -75,6 +75,7 @@ fn the_certificate_authority_is_replaced() {
     // Every node has to fetch the new keys over HTTPS.
     rig.run(&["keys", "rotate"]);
     rig.await_hosts(0, 1);
+    crate::recovery::await_keepsakes(&rig, &["r0"]);
 }
 
 /// Here the queriers run from `fleet/`, and `kept/` stands for the operator's copy of `fleet/q2`.

@@ -35,6 +35,7 @@ mod relay_addresses;
 mod releases;
 mod replay;
 mod restore;
+mod restored_access;
 mod revocation;
 mod rig;
 mod rollbacks;

@@ -19,7 +19,7 @@ pub fn pass_all_on(rig: &Rig, relays: &[&str]) {
     await_keepsakes(rig, relays);
 }
 
-fn restore_whole(rig: &mut Rig) {
+pub fn restore_whole(rig: &mut Rig) {
     pass_all_on(rig, &["r0"]);
     restart_from_backup(rig);
     await_whole(rig);
@@ -194,15 +194,19 @@ fn a_host_that_an_earlier_release_expired_since_the_backup_is_expired_and_not_re
     let mut rig = Rig::start(3, 1, 0);
     rig.enrol_all(&["h0".into()]);
     ledger(&rig, "backup");
+    expire_as_of_old(&rig);
+    restore_whole(&mut rig);
+    eventually("it is expired again", || rig.get("/v1/hosts/h0")["state"] == "expired");
+}
+
+/// Ends the key of `h0`, as an expiry did up to release 0.2.0.
+pub fn expire_as_of_old(rig: &Rig) {
     let edit = Edit::RemoveAgent(AgentId(0));
     let row = json!({ "edit": edit, "by": "admin", "action": "host.expire", "subject": "h0" });
-    let (operator, runtime) = operator(&rig);
+    let (operator, runtime) = operator(rig);
     let expiry = Change::new().put(Table::named("pending-edits"), "host/h0", row.to_string());
     runtime.block_on(operator.change(expiry)).unwrap();
-    let is_expired = |rig: &Rig| rig.get("/v1/hosts/h0")["state"] == "expired";
-    eventually("it has expired", || is_expired(&rig));
-    restore_whole(&mut rig);
-    eventually("it is expired again", || is_expired(&rig));
+    eventually("it has expired", || rig.get("/v1/hosts/h0")["state"] == "expired");
 }
 
 #[test]

@@ -171,7 +171,9 @@ impl<'a> Accusations<'a> {
         let registry = &topology.registry;
         let serving = |relay: RelayId| registry.relays.get(relay.index()).filter(|it| !it.removed);
         let mut proven = BTreeSet::new();
-        let proofs = (fresh.iter().chain(fleet.quarantined.values()))
+        // After a restore, the ID in a proof may be another relay's.
+        let standing = fleet.quarantined.iter().filter(|(id, proof)| **id == proof.relay());
+        let proofs = (fresh.iter().chain(standing.map(|it| it.1)))
             .filter(|proof| serving(proof.relay()).is_some() && proven.insert(proof.relay()))
             .collect();
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::select_all;
 use tallyproof_api::restore::{Keepsake, Label};
 use tallyproof_ledger::{Ledger, Revision};
-use tallyproof_registry::RelayId;
+use tallyproof_registry::{PublicKey, RelayId};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -118,6 +118,13 @@ fn make(ledger: &Ledger, fleet: &Fleet, expired: &Expired) -> Option<Keepsake> {
     contents
         .expired
         .extend(expired.agents().iter().filter_map(|&id| newest.registry.agent_key(id)));
+    let successor = |key: PublicKey| {
+        let id =
+            fleet.successor(&newest.registry, fleet.latest_with_key(&newest.registry, &key)?)?;
+        Some((key, newest.registry.agent_key(id)?))
+    };
+    let ended = contents.hosts.iter().filter(|it| it.until.is_some());
+    contents.reimaged = ended.filter_map(|it| successor(it.key)).collect();
     let amended_at = ledger.snapshot(Vec::new(), vec![AMENDMENTS]).ok()?.revision;
     (amended_at <= newest.revision).then(|| contents.seal(&fleet.files.querier_keys[0]))
 }

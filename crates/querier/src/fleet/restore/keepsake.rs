@@ -43,9 +43,11 @@ pub struct Contents {
     pub layout: Option<Layout>,
     /// The keys that ended without being revoked. See [`crate::fleet::expired`].
     pub expired: HashSet<PublicKey>,
+    /// Each key whose host was reimaged, oldest first, and the key that stands for that host now.
+    pub reimaged: Vec<(PublicKey, PublicKey)>,
 }
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct KeptHost {
     pub host: String,
     pub store: String,

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use tallyproof_ledger::{Change, Ledger};
-use tallyproof_registry::{AgentId, Edit, Registry, RelayId, StoreId};
+use tallyproof_registry::{AgentEntry, AgentId, Edit, PublicKey, Registry, RelayId, StoreId};
 
 use super::keepsake::{Contents, KeptHost, Layout, MovedStore};
 use crate::fleet::bars::Barred;
@@ -34,11 +34,21 @@ impl Members<'_> {
                 change = Applicant::new(host, store, region, it.key).note(change);
             }
         }
-        for key in
-            ended.map(|it| it.key).chain(kept_bars().filter_map(|it| Barred::key_in(&it.key)))
-        {
-            match fleet.latest_with_key(registry, &key).map(|id| (id, &registry.agents[id.index()]))
-            {
+        // An entry that had only expired may have been let back in, and then revoked.
+        let reimaged: HashSet<_> = kept.reimaged.iter().map(|it| it.0).collect();
+        let has_ended_again = |it: &&KeptHost| {
+            let until = self.entry_of(&it.key).and_then(|(_, entry)| entry.until);
+            until.is_some()
+                && until < it.until
+                && !kept.expired.contains(&it.key)
+                && !reimaged.contains(&it.key)
+        };
+        bars.extend(ended.clone().filter(has_ended_again).map(|it| Barred::Key(it.key)));
+        let to_reimage: HashSet<_> =
+            self.to_reimage(&self.behind()?).into_values().flatten().collect();
+        let revoked = ended.map(|it| it.key).filter(|key| !to_reimage.contains(key));
+        for key in revoked.chain(kept_bars().filter_map(|it| Barred::key_in(&it.key))) {
+            match self.entry_of(&key) {
                 None if kept.expired.contains(&key) => {}
                 None => bars.push(Barred::Key(key)),
                 Some((id, agent)) if agent.until.is_none() => {
@@ -65,7 +75,7 @@ impl Members<'_> {
         }
         for bar in bars {
             if !bar.refuses(ledger, 0)? {
-                change = change.put(BARS, &bar.row_key(), tables::encode(&0));
+                change = bar.write(ledger, change, registry.version);
             }
         }
         Ok(change)
@@ -75,12 +85,55 @@ impl Members<'_> {
     pub fn wanted(&self) -> Result<Vec<Queued>, Refusal> {
         let behind = self.behind()?;
         let names: HashSet<_> = behind.iter().map(|(kept, _)| &kept.host).collect();
+        let to_reimage = self.to_reimage(&behind);
         let mut edits =
-            Vec::from_iter(behind.iter().map(|&(kept, id)| self.placing(kept, id, &names)));
+            Vec::from_iter(behind.iter().map(|&(kept, id)| match to_reimage.get(&kept.key) {
+                Some(earlier) => self.reimaging(kept, earlier, &names),
+                None => self.placing(kept, id, &names),
+            }));
         if let Some(layout) = &self.kept.layout {
             edits.extend(self.relays(layout)?);
         }
         Ok(edits)
+    }
+
+    /// For each key that has yet to be enrolled, the earlier keys of its host, oldest first.
+    fn to_reimage(
+        &self,
+        behind: &[(&KeptHost, Option<AgentId>)],
+    ) -> HashMap<PublicKey, Vec<PublicKey>> {
+        let new: HashSet<_> =
+            behind.iter().filter(|it| it.1.is_none()).map(|it| it.0.key).collect();
+        let mut earlier = HashMap::<_, Vec<_>>::new();
+        for (old, successor) in self.kept.reimaged.iter().filter(|it| new.contains(&it.1)) {
+            if self.entry_of(old).is_none_or(|(_, entry)| entry.until.is_none()) {
+                earlier.entry(*successor).or_default().push(*old);
+            }
+        }
+        earlier
+    }
+
+    /// Each key takes the name over from the one before it. Only so is an old machine known for a clone.
+    fn reimaging(
+        &self,
+        kept: &KeptHost,
+        earlier: &[PublicKey],
+        wanted: &HashSet<&String>,
+    ) -> Queued {
+        let with_key = |key| KeptHost { key, ..kept.clone() };
+        match self.entry_of(&earlier[0]) {
+            Some((id, entry)) if entry.host == kept.host => {
+                let grant = Some(Grant { max_uses: None, takes_over: Some(id), hardware: None });
+                let next = with_key(*earlier.get(1).unwrap_or(&kept.key));
+                Queued { grant, ..self.placing(&next, None, wanted) }
+            }
+            first => self.placing(&with_key(earlier[0]), first.map(|it| it.0), wanted),
+        }
+    }
+
+    fn entry_of(&self, key: &PublicKey) -> Option<(AgentId, &AgentEntry)> {
+        let id = self.fleet.latest_with_key(self.registry, key)?;
+        Some((id, &self.registry.agents[id.index()]))
     }
 
     /// The hosts that the registry lacks, or has an earlier entry for.

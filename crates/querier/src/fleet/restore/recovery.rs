@@ -31,11 +31,11 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 const LISTEN_FOR: Duration = Duration::from_secs(15);
 /// The kind of subject of the edits that are made again.
 const AGAIN: &str = "regained";
-/// How many versions may be spent on one keepsake's edits. A ring of renames needs two, and its stores
-/// a third.
-const MAX_ROUNDS: u8 = 4;
+/// How many times a keepsake's edits are tried. Each key that a host has had takes a version.
+const MAX_ROUNDS: u8 = 12;
 const FINISH: &str = "restore.finish";
-const EVERY_ANSWER: &str = "every saved answer, since the queriers started on empty disks";
+const EVERY_ANSWER: &str =
+    "every saved answer, since the queriers started on empty disks or another fleet's";
 const THE_LATEST: &str =
     "the latest changes, which no keepsake has, and which may have been revocations";
 const A_ROTATION: &str = "a rotation of the fleet key";
@@ -381,7 +381,11 @@ impl Recovery {
                 mark.regained_version = mark.regained_version.max(kept.made_at.0);
             }
             let parted_at = last_restore(&self.ledger)?.unwrap_or(0);
-            let (merged, lost) = Merge::new(&self.ledger, kept, parted_at)?.add_to(change)?;
+            let (merged, mut lost) = Merge::new(&self.ledger, kept, parted_at)?.add_to(change)?;
+            let is_foreign = kept.moment().is_some()
+                && knowledge.reach_in(&kept.terms).is_none()
+                && kept.knowledge().reach_in(&self.ledger.terms()?).is_none();
+            lost.extend(is_foreign.then(|| Loss::of(EVERY_ANSWER.into())));
             mark.lost.retain(|it| !lost.contains(it));
             mark.lost.extend(lost);
             change = merged;
@@ -400,6 +404,10 @@ impl Recovery {
         kept: &Contents,
     ) -> Result<Change, Refusal> {
         let members = self.members(registry, kept);
+        // A removed relay may have got back in just before its bar.
+        if mark.rounds == 0 {
+            change = members.removing(change)?;
+        }
         let (mut wanted, mut in_doubt) = (members.wanted()?, Vec::new());
         // In a registry that went on by itself, any of the choices may be the later one.
         if kept.made_at.0 > mark.backup_version {
@@ -422,7 +430,8 @@ impl Recovery {
                 Edit::AddAgent { host, store, region, key }
                     if self.fleet.latest_with_key(registry, &key).is_none() =>
                 {
-                    change = Applicant::new(host, store, region, key).note(change);
+                    let applicant = Applicant::new(host, store, region, key);
+                    change = Applicant { certified: kept.made_at.0, ..applicant }.note(change);
                 }
                 _ => mark.lost.push(Loss::of(format!("{action} {subject}"))),
             }

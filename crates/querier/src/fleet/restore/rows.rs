@@ -5,14 +5,16 @@
 
 use std::collections::{BTreeMap, HashSet};
 
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tallyproof_api::token::Token;
 use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan, Table};
 
 use super::keepsake::{Contents, KeptRow};
 use super::knowledge::{Knowledge, Regained};
+use crate::fleet::bars::Barred;
 use crate::refusal::Refusal;
-use crate::tables::{self, DECLARED, InRestore, REGAINED, TOKENS};
+use crate::tables::{self, BARS, DECLARED, InRestore, REGAINED, TOKEN_NAMES, TOKENS};
 
 /// A change that cannot come back.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -117,18 +119,35 @@ impl<'a> Merge<'a> {
     }
 
     fn with_tokens(&self, mut change: Change) -> Result<Change, Refusal> {
-        for (key, sides) in self.sides(TOKENS)? {
-            match &sides {
-                (None, _) => change = replace(change, TOKENS, &key, &sides),
-                (Some(held), Some(kept)) => {
-                    let (old, new) =
-                        (tables::decode(held)?, serde_json::from_slice(kept.value.bytes()));
-                    if let Some(token) = new.ok().and_then(|new| ended_sooner(old, &new)) {
-                        change = change.expect(TOKENS, &key, Some(held.revision));
-                        change = change.put(TOKENS, &key, tables::encode(&token));
+        let sides = self.sides(TOKENS)?;
+        let mut revoked = HashSet::new();
+        for held in sides.values().filter_map(|it| it.0.as_ref()) {
+            let Token { name, revoked_at, .. } = tables::decode(held)?;
+            revoked.extend(revoked_at.map(|_| name));
+        }
+        let is_new_here = |table, key: &str| {
+            self.ledger.get(table, key).map(|row| row.is_some_and(|it| !self.is_known_there(&it)))
+        };
+        for (key, (held, kept)) in sides {
+            let kept = kept.and_then(|it| serde_json::from_slice::<Token>(it.value.bytes()).ok());
+            let token = match (&held, kept) {
+                (_, None) => None,
+                (Some(held), Some(kept)) => ended_sooner(tables::decode(held)?, &kept),
+                // What was done to its name meanwhile was meant for this secret too.
+                (None, Some(mut kept)) => {
+                    if revoked.contains(&kept.name)
+                        || is_new_here(BARS, &Barred::Token(&kept.name).row_key())?
+                    {
+                        kept.revoked_at.get_or_insert_with(tables::now);
+                    } else if is_new_here(TOKEN_NAMES, &kept.name)? {
+                        kept.expires_at = Some(Timestamp::UNIX_EPOCH);
                     }
+                    Some(kept)
                 }
-                (Some(_), None) => {}
+            };
+            if let Some(token) = token {
+                change = change.expect(TOKENS, &key, held.map(|it| it.revision));
+                change = change.put(TOKENS, &key, tables::encode(&token));
             }
         }
         Ok(change)
@@ -159,14 +178,15 @@ impl<'a> Merge<'a> {
     }
 
     fn is_behind(&self, table: Table, (held, kept): &Sides) -> bool {
-        let is_known_there = |it: &Row| {
-            it.revision <= self.known_there || self.also_known_there.contains(&it.revision)
-        };
         let is_news = match kept {
             Some(kept) => kept.revision > self.known_here,
             None => self.kept.tables.iter().any(|it| it == table.name()),
         };
-        is_news && held.as_ref().is_none_or(is_known_there)
+        is_news && held.as_ref().is_none_or(|it| self.is_known_there(it))
+    }
+
+    fn is_known_there(&self, held: &Row) -> bool {
+        held.revision <= self.known_there || self.also_known_there.contains(&held.revision)
     }
 }
 

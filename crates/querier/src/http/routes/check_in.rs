@@ -44,9 +44,12 @@ pub struct Have {
     /// The address and the certificate of its latest enrolment, in case a restore has forgotten that.
     address: Option<String>,
     certificate: Option<String>,
-    /// How long ago a querier last replied to this request, if any has since the relay started.
+    /// How long ago a ready querier last replied to this request, if any has since the relay started.
     #[param(maximum = 4294967295u32)]
     in_touch_ago_s: Option<u32>,
+    /// Whether a delta may leave out the rotations that were finished in that view.
+    #[serde(default)]
+    has_rotations: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -90,7 +93,7 @@ pub async fn relay_view(
     State(recovery): State<Arc<Recovery>>,
     State(downloads): State<Arc<Downloads>>,
     Enrolled(member, _): Enrolled,
-    Query(Have { have, address, certificate, in_touch_ago_s }): Query<Have>,
+    Query(Have { have, address, certificate, in_touch_ago_s, has_rotations }): Query<Have>,
 ) -> Result<Response, Refusal> {
     let Member::Relay(relay) = member else { return Err(not_yours()) };
     let download = downloads.begin(member)?;
@@ -115,12 +118,14 @@ pub async fn relay_view(
             .find(|topology_index| topology_index.version == have)
             .map(AsRef::as_ref);
         let delta = RelayViewDelta::new(&newest.registry, &newest.topology_indexes[0], old, relay);
+        let delta = if has_rotations { delta.without_old_rotations() } else { delta };
         delta.to_signed_bytes(&newest.secrets.in_force)
     };
     let signed_delta = if have < version { Some(run_queued(draw).await) } else { None };
     let news = postcard::to_stdvec(&RelayViewUpdate { signed_delta, again_in_s, is_keeper });
     let format = [(header::CONTENT_TYPE, "application/octet-stream")];
-    Ok((format, download.of(news.expect("news always encodes"))).into_response())
+    let doubt = (!ledger.status().ready).then_some([(tallyproof_api::OUT_OF_DATE_HEADER, "true")]);
+    Ok((format, doubt, download.of(news.expect("news always encodes"))).into_response())
 }
 
 /// Check in, and fetch the caller's store config

@@ -116,7 +116,10 @@ pub async fn readmit_agent(
     let was_signed = signer.is_ok();
     let AgentApplication { host, store, region, .. } = application.clone();
     let turn_away = async || {
-        let applicant = Applicant::new(host.clone(), store, region, key);
+        let applicant = Applicant {
+            certified: certificate.version,
+            ..Applicant::new(host.clone(), store, region, key)
+        };
         turned_away::record(&ledger, &fleet, expired, applicant).await
     };
     let accepted = signer.and_then(|signer| check_accepted(&fleet, signer));

@@ -23,6 +23,7 @@ mod monitors;
 mod notices;
 mod one_host;
 mod outages;
+mod passing_on;
 mod places;
 mod progress;
 mod queries;
@@ -83,6 +84,7 @@ pub fn router(state: AppState) -> Router {
             with_conditions(next.run(request)).await
         }))
         .layer(from_fn_with_state(state.tokens.clone(), extract::confirm_caller))
+        .layer(from_fn_with_state(state.keepsakes.clone(), passing_on::await_keepers))
         .route("/openapi.json", get(async || json_bytes(document)))
         .merge(console::routes(&state.config.peers))
         .fallback(async || Refusal::not_found("there is no such route: see /openapi.json"))

@@ -19,6 +19,7 @@ use crate::blocking::run_queued;
 use crate::fleet::outsiders::Outsiders;
 use crate::fleet::restore::handing_out::Keepsakes;
 use crate::fleet::restore::keepsake::keepers;
+use crate::fleet::restore::mark::Mark;
 use crate::fleet::restore::recovery::Recovery;
 use crate::fleet::restore::roll_call::RollCall;
 use crate::fleet::turned_away::Applicant;
@@ -58,7 +59,14 @@ pub async fn keepsake(
         (Err(refusal), _) if refusal.is_temporary() => None,
         (_, stamp) => recovery.forgotten(stamp.as_deref().unwrap_or_default()).await?,
     };
-    let keeper = if forgotten.is_some() { keeper.ok() } else { Some(keeper?) };
+    let keeper = match keeper {
+        Err(_) if forgotten.is_some() => None,
+        // A relay that is dismissed may delete its keepsake.
+        Err(_) if stamp.is_some() && Mark::read(&recovery.ledger)?.is_some() => {
+            return Err(Refusal::not_ready(Some("it is finishing a restore".into())));
+        }
+        keeper => Some(keeper?),
+    };
     // The body may be large, so it is read only now.
     let Body(call) = Body::from_request(request, &()).await?;
     let (label, fetches) = match call {

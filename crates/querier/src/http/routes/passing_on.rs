@@ -1,0 +1,38 @@
+//! A person's change is reported as made only once the keepers have it, so that no restore can undo it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::middleware::Next;
+use axum::response::Response;
+use tallyproof_api::changes::changing;
+use tallyproof_api::signed_request::SIGNATURE_HEADER;
+use tokio::time::{Instant, timeout_at};
+
+use crate::deadlines::REPLY_WITHIN;
+use crate::fleet::restore::handing_out::Keepsakes;
+
+/// Relays are not trusted, and must not be able to hold up a revocation.
+const WAIT_AT_MOST: Duration = Duration::from_secs(2);
+
+pub async fn await_keepers(
+    State(keepsakes): State<Arc<Keepsakes>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let is_by_a_node = request.headers().contains_key(SIGNATURE_HEADER);
+    if is_by_a_node || changing(request.method().as_str(), request.uri().path()).is_none() {
+        return next.run(request).await;
+    }
+    let due = Instant::now() + REPLY_WITHIN;
+    let response = next.run(request).await;
+    let (status, revision) = (response.status(), keepsakes.revision());
+    if status.is_success() && status != StatusCode::ACCEPTED {
+        timeout_at(due.min(Instant::now() + WAIT_AT_MOST), keepsakes.passed_on(revision))
+            .await
+            .ok();
+    }
+    response
+}

@@ -1,0 +1,130 @@
+//! Whoever was shut out before a restore, or during it, stays out.
+
+use rustix::process::Signal;
+
+use crate::recovery::{await_whole, status};
+use crate::regaining::{expire_as_of_old, pass_all_on, restore_whole};
+use crate::restore::{QUERIERS, ledger, restart_from_backup};
+use crate::rig::{Rig, eventually};
+use crate::rollbacks::await_unconfirmed;
+
+#[test]
+fn a_revocation_is_on_the_keepers_disks_before_it_is_reported_though_queriers_are_frozen() {
+    let rig = Rig::start(5, 1, 0);
+    rig.run(&["token", "create", "fired", "--role", "admin"]);
+    pass_all_on(&rig, &["r0"]);
+    let kept = || std::fs::read(rig.path("r0/data/keepsake.json")).unwrap();
+    let leader = rig.get("/v1/status")["leader"].take();
+    let followers = ["q2", "q3", "q4"].into_iter().filter(|it| leader != *it);
+    followers.take(2).for_each(|querier| rig.signal(querier, Signal::STOP));
+    // By then a keeper that called each querier in turn would be waiting for a frozen one.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    let before = kept();
+    rig.client.prefer(0);
+    rig.client.until_done(|client| client.delete("/v1/tokens/fired")).unwrap();
+    assert!(kept() != before, "no keeper has the revocation");
+}
+
+#[test]
+fn a_keepsake_that_comes_late_gives_no_secret_back_to_a_name_that_was_revoked_meanwhile() {
+    let mut rig = Rig::start(3, 1, 0);
+    let create = |rig: &Rig, name| rig.run(&["token", "create", name, "--role", "admin"]);
+    ["ann", "cat"].iter().for_each(|name| _ = create(&rig, name));
+    ledger(&rig, "backup");
+    let [ann, cat] = ["ann", "cat"].map(|name| rig.run(&["token", "rotate", name]));
+    let bob = create(&rig, "bob");
+    pass_all_on(&rig, &["r0"]);
+    rig.signal("r0", Signal::STOP);
+    restart_from_backup(&mut rig);
+    await_unconfirmed(&rig);
+    rig.run(&["token", "revoke", "ann"]);
+    rig.refusal(&["token", "revoke", "bob"]);
+    let newest = rig.run(&["token", "rotate", "cat"]);
+    rig.signal("r0", Signal::CONT);
+    await_whole(&rig);
+    (0..QUERIERS.len()).for_each(|querier| rig.await_ready(querier));
+    assert_eq!([ann, bob, cat, newest].map(|it| status(&rig, &it)), [401, 401, 401, 200]);
+}
+
+#[test]
+fn machines_that_were_reimaged_since_the_backup_are_still_told_that_they_were_replaced() {
+    let mut rig = Rig::start(3, 1, 0);
+    let token =
+        rig.run(&["token", "create", "image", "--role", "agent", "--reimage", "any-hardware"]);
+    rig.add(&["h0".into()]);
+    rig.await_hosts(0, 1);
+    rig.stop("h0", Signal::TERM);
+    ledger(&rig, "backup");
+    let mut enrol =
+        rig.command(&["enrol", "agent", "--host", "h0", "--store", "s0", "--dir", "new"]);
+    assert!(enrol.env("TALLYPROOF_TOKEN", token).output().unwrap().status.success());
+    rig.run(&["enrol", "agent", "--move", "--dir", "new", "--host", "till", "--store", "s1"]);
+    restore_whole(&mut rig);
+    assert_eq!(rig.client_as("h0").get("/v1/card").unwrap().status, 423);
+    assert_eq!(rig.get("/v1/hosts/till")["key"], rig.key("new/agent.key").public().0.to_string());
+}
+
+#[test]
+fn an_expired_host_that_was_readmitted_and_then_revoked_since_the_backup_is_revoked() {
+    let mut rig = Rig::start(3, 1, 0);
+    rig.enrol_all(&["h0".into()]);
+    expire_as_of_old(&rig);
+    ledger(&rig, "backup");
+    rig.run(&["host", "readmit", "h0"]);
+    eventually("it is a member", || rig.get("/v1/hosts/h0")["until"].is_null());
+    rig.run(&["host", "revoke", "h0"]);
+    restore_whole(&mut rig);
+    assert!(rig.refusal(&["host", "readmit", "h0"]).contains("neither expired nor"));
+}
+
+#[test]
+fn a_rotation_that_is_finished_again_does_not_pass_for_one_that_shut_out_a_later_host() {
+    let mut rig = Rig::start(3, 1, 1);
+    let first = rig.get("/v1/keys")["fleet_key"].take();
+    rig.run(&["keys", "rotate", "--no-wait"]);
+    eventually("the new key is in force", || rig.get("/v1/keys")["fleet_key"] != first);
+    ledger(&rig, "backup");
+    rig.enrol_all(&["h1".into()]);
+    rig.run(&["host", "revoke", "h1"]);
+    restore_whole(&mut rig);
+    eventually("the old key is retired", || rig.get("/v1/keys")["state"] == "settled");
+    assert!(rig.get("/v1/keys")["rotation_due"].is_string());
+}
+
+#[test]
+fn a_restore_finishes_though_half_of_the_backups_keepers_were_removed() {
+    let mut rig = Rig::start(3, 2, 0);
+    ledger(&rig, "backup");
+    rig.run(&["relay", "remove", "r1"]);
+    rig.stop("r1", Signal::KILL);
+    restore_whole(&mut rig);
+}
+
+#[test]
+fn a_querier_that_outlived_the_others_does_not_count_as_the_lost_ledgers_end() {
+    let mut rig = Rig::start(3, 1, 0);
+    let relay = rig.client_with("relay_0").signing(&rig.key("r0/relay.key"));
+    ["q2", "q3"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    eventually("it tells relays that it may be out of date", || {
+        relay.get("/v1/chart?have=1").is_ok_and(|it| it.status == 200 && it.is_out_of_date)
+    });
+}
+
+#[test]
+fn another_fleets_backup_leaves_the_keepsakes_for_the_right_one() {
+    let (mut rig, other) = (Rig::start(3, 1, 0), Rig::start(3, 1, 0));
+    let fired = rig.run(&["token", "create", "fired", "--role", "admin"]);
+    [&rig, &other].iter().for_each(|it| ledger(it, "backup"));
+    std::fs::rename(rig.path("backup"), rig.path("own")).unwrap();
+    std::fs::copy(other.path("backup"), rig.path("backup")).unwrap();
+    drop(other);
+    rig.run(&["token", "revoke", "fired"]);
+    pass_all_on(&rig, &["r0"]);
+    restart_from_backup(&mut rig);
+    eventually("it says so", || await_unconfirmed(&rig).to_string().contains("another fleet's"));
+
+    std::fs::rename(rig.path("own"), rig.path("backup")).unwrap();
+    restart_from_backup(&mut rig);
+    await_whole(&rig);
+    eventually("the token is refused", || status(&rig, &fired) == 401);
+}
