@@ -28,6 +28,6 @@ A *keepsake* has every row about tokens and bars, the removed relays, and the pr
 
 - One current keepsake is enough, and the mark ends only when most keepers have returned one. So a stale one wins only if every keeper that replies is hostile or was out of reach when the change was made. [The second is mostly noticed](bugs/new-every-keeper-is-stale.md).
 - [Lists and indicators are only named](bugs/r3-012-restore-forgets-lists-monitors-keys.md), and the hardware of later hosts is not kept.
-- Changes that are made while a restore is unfinished reach no keepsake.
+- Changes that are made while too few keepsakes are back reach none.
 
 **Tests.** `crates/tallyproof/tests/fleet/recovery.rs`. Those in `restore.rs` lose the keepsakes first, and so cover the last resort.

@@ -12,4 +12,4 @@
 
 **Test.** `queriers_that_start_on_empty_disks_wait_for_a_restore_and_leave_the_keepsakes_alone` in `crates/tallyproof/tests/fleet/rollbacks.rs`.
 
-**Cost.** Keepsakes have new fields, and those of earlier releases still open. A relay shows stamps only once it is upgraded. Starting again on empty disks with no backup takes `restore confirm`.
+**Cost.** Keepsakes have new fields, and those of earlier releases still open. A relay of an earlier release drops the stamp, so it sends its whole keepsake to each querier that starts. Starting again on empty disks with no backup takes `restore confirm`.

@@ -27,8 +27,6 @@ const SECOND_LOOK: Duration = Duration::from_millis(1000);
 const LEAST_OWN_OVERLAP_S: u32 = 300;
 /// How many admins' tokens, each made by the next, can lie between a voucher and a backup.
 const MAX_WARRANTS: usize = 8;
-/// How long the relays that keep a keepsake usually take to learn of a change.
-pub const PASSED_ON: Duration = Duration::from_millis(300);
 const RACED: &str = "this token has just been changed by someone else: try again";
 
 pub struct TokenStore {

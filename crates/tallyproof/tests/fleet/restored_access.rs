@@ -128,3 +128,25 @@ fn another_fleets_backup_leaves_the_keepsakes_for_the_right_one() {
     await_whole(&rig);
     eventually("the token is refused", || status(&rig, &fired) == 401);
 }
+
+#[test]
+fn a_revocation_while_a_restore_waits_for_a_list_outlasts_the_next_restores() {
+    let mut rig = Rig::start(3, 1, 0);
+    let fired = rig.run(&["token", "create", "fired", "--role", "admin"]);
+    ledger(&rig, "backup");
+    let list = serde_json::json!({ "kind": "text", "entries": ["a"] });
+    rig.client.put("/v1/lists/feed", &list).unwrap().success().unwrap();
+    rig.enrol_all(&["h0".into()]);
+    rig.run(&["ledger", "backup", "newer", "--config", "fleet/q1/querier.toml"]);
+    for _ in 0..2 {
+        pass_all_on(&rig, &["r0"]);
+        restart_from_backup(&mut rig);
+        assert_eq!(await_unconfirmed(&rig), serde_json::json!(["a change to the list feed"]));
+        rig.run(&["token", "revoke", "fired"]);
+    }
+    pass_all_on(&rig, &["r0"]);
+    std::fs::rename(rig.path("newer"), rig.path("backup")).unwrap();
+    restart_from_backup(&mut rig);
+    await_whole(&rig);
+    eventually("the token is refused", || status(&rig, &fired) == 401);
+}

@@ -194,3 +194,18 @@ fn a_confirmed_restore_allows_for_hosts_that_nothing_records() {
     rig.run(&["restore", "confirm"]);
     assert_both_are_inside_the_interval(&rig);
 }
+
+#[test]
+fn a_keeper_of_an_earlier_release_shows_a_rollback_though_it_drops_the_stamp() {
+    let (mut rig, fired) = with_changes_after(snapshot_every_disk);
+    rig.stop("r0", Signal::KILL);
+    let path = rig.path("r0/data/keepsake.json");
+    let mut keepsake: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    keepsake.as_object_mut().unwrap().remove("stamp");
+    fs::write(path, keepsake.to_string()).unwrap();
+    roll_every_disk_back(&mut rig);
+    rig.launch("r0");
+    await_unconfirmed(&rig);
+    rig.run(&["restore", "confirm"]);
+    eventually("the token is refused", || status(&rig, &fired) == 401);
+}

@@ -1,5 +1,5 @@
-//! The keepsake that this querier hands out. There is none while the ledger bears a mark, since it would
-//! replace those that the ledger needs.
+//! The keepsake that this querier hands out. There is none while it could replace one that the ledger
+//! needs.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use super::mark::Mark;
 use crate::blocking::run_blocking;
 use crate::fleet::expired::Expired;
 use crate::fleet::registry::Fleet;
-use crate::tables::{AMENDMENTS, RESTORE_MARK};
+use crate::tables::AMENDMENTS;
 
 const LOOK_AT_LEAST_EVERY: Duration = Duration::from_millis(500);
 /// A keeper calls each querier every second.
@@ -87,11 +87,11 @@ impl Keepsakes {
 
     async fn follow(self: Arc<Self>, ledger: Ledger, fleet: Arc<Fleet>, expired: Arc<Expired>) {
         fleet.settled().await;
-        let mut watches = [&self.sources[..], &[ledger.watch(RESTORE_MARK)]].concat();
+        let mut watches = self.sources.clone();
         loop {
             watches.iter_mut().for_each(watch::Receiver::mark_unchanged);
             let made = self.own.borrow().as_ref().map(|it| it.label.revision);
-            if !matches!(Mark::read(&ledger), Ok(None)) {
+            if !may_hand_out(&ledger) {
                 self.own.send_replace(None);
             } else if made < Some(self.revision()) {
                 let began = Instant::now();
@@ -110,11 +110,20 @@ impl Keepsakes {
     }
 }
 
+pub fn may_hand_out(ledger: &Ledger) -> bool {
+    Mark::read(ledger).is_ok_and(|mark| mark.is_none_or(|it| it.0.may_replace_keepsakes()))
+}
+
 /// `None` if the registry has changed meanwhile, and so is older than the rows.
 fn make(ledger: &Ledger, fleet: &Fleet, expired: &Expired) -> Option<Keepsake> {
     let newest = fleet.newest();
     expired.refresh(ledger, fleet).ok()?;
     let mut contents = Contents::gather(ledger, &newest.registry).ok()?;
+    let mark = Mark::read(ledger).ok()?.map(|(mark, _)| (mark.owed(ledger), mark.rotated_in));
+    if let Some((owed, rotated_in)) = mark {
+        contents.owed = owed;
+        contents.layout.iter_mut().for_each(|it| it.rotated_in = it.rotated_in.max(rotated_in));
+    }
     contents
         .expired
         .extend(expired.agents().iter().filter_map(|&id| newest.registry.agent_key(id)));

@@ -15,8 +15,9 @@ use tallyproof_registry::{
 };
 
 use super::knowledge::{Knowledge, MadeAt, Moment, learned_from};
+use super::loss::Loss;
 use crate::refusal::Refusal;
-use crate::tables::{self, AMENDMENTS, DECLARED, InRestore, REGAINED};
+use crate::tables::{self, AMENDMENTS, DECLARED, InRestore, REGAINED, RESTORE_MARK};
 
 /// How many relays hold one. Each fetches it whole at every change.
 pub(super) const KEEPERS: usize = 16;
@@ -45,6 +46,8 @@ pub struct Contents {
     pub expired: HashSet<PublicKey>,
     /// Each key whose host was reimaged, oldest first, and the key that stands for that host now.
     pub reimaged: Vec<(PublicKey, PublicKey)>,
+    /// What the ledger that made it was still waiting for, after a restore.
+    pub owed: Vec<Loss>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -105,7 +108,7 @@ pub fn tables_in_it() -> impl Iterator<Item = Table> {
 
 /// A change to one of these makes a new keepsake too. So a rollback shows even if it loses only a term,
 /// whose sweeps would outrank the present ones.
-pub const DATED_BY: [Table; 3] = [AMENDMENTS, TERMS, REGAINED];
+pub const DATED_BY: [Table; 4] = [AMENDMENTS, TERMS, REGAINED, RESTORE_MARK];
 
 impl Contents {
     pub(super) fn gather(ledger: &Ledger, registry: &Registry) -> Result<Self, Refusal> {

@@ -7,7 +7,7 @@ use tallyproof_ledger::{Change, Ledger, Revision, Scan};
 use tallyproof_registry::Registry;
 
 use super::knowledge::MadeAt;
-use super::rows::Loss;
+use super::loss::{EVERY_ANSWER, Loss, THE_LATEST};
 use crate::refusal::Refusal;
 use crate::tables::{self, RESTORE_MARK, RESTORES};
 
@@ -97,6 +97,21 @@ impl Mark {
 
     pub fn lacks_rotation(&self, registry: &Registry) -> bool {
         registry.keys().newest().staged < self.rotated_in
+    }
+
+    /// Whether the ledger has all that the relays' keepsakes have, and nothing of another fleet's. It may
+    /// wait long for an admin, so its own changes must then be kept.
+    pub fn may_replace_keepsakes(&self) -> bool {
+        let is_foreign =
+            self.found_version > 1 && self.lost.iter().any(|it| it.what == EVERY_ANSWER);
+        self.stage == Stage::Unconfirmed && self.tokens_known && !is_foreign
+    }
+
+    /// What would still be lost after a restore of the same backup.
+    pub fn owed(&self, ledger: &Ledger) -> Vec<Loss> {
+        let lost =
+            self.lost.iter().filter(|it| it.what != EVERY_ANSWER && !it.is_made_good(ledger));
+        lost.cloned().chain(self.lacks_the_latest().then(|| Loss::of(THE_LATEST.into()))).collect()
     }
 
     pub fn whole_until(&self) -> u32 {

@@ -142,7 +142,10 @@ impl Members<'_> {
         for kept in self.kept.hosts.iter().filter(|it| it.until.is_none()) {
             let id = self.fleet.latest_with_key(self.registry, &kept.key);
             let is_behind = id.map(|id| &self.registry.agents[id.index()]).is_none_or(|it| {
-                it.until.unwrap_or(it.since) < kept.since
+                let store = &self.registry.stores[it.store.index()].name;
+                let is_alike = (it.until, &it.host, store, &it.region)
+                    == (None, &kept.host, &kept.store, &kept.region);
+                (it.until.unwrap_or(it.since) < kept.since && !is_alike)
                     || (it.until.is_none() && it.host == stopgap_name(kept) && it.host != kept.host)
             });
             // A bar of the same second came first, or the keepsake would have the host as revoked.

@@ -9,6 +9,7 @@ pub mod handing_out;
 pub mod keepsake;
 mod knowledge;
 mod last_touch;
+mod loss;
 pub mod mark;
 mod members;
 pub mod recovery;

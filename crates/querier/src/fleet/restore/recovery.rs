@@ -10,9 +10,10 @@ use tallyproof_registry::{Edit, Registry, RelayId};
 
 use super::keepsake::{Contents, keepers, read_stamp};
 use super::knowledge::{Knowledge, Moment, Regained};
+use super::loss::{A_ROTATION, EVERY_ANSWER, Loss, THE_LATEST};
 use super::mark::{self, Mark, unrecorded_restore};
 use super::members::Members;
-use super::rows::{Loss, Merge};
+use super::rows::Merge;
 use super::{last_touch, renewal};
 use crate::blocking::{run_blocking, run_queued};
 use crate::deadlines::ledger_deadline;
@@ -34,11 +35,6 @@ const AGAIN: &str = "regained";
 /// How many times a keepsake's edits are tried. Each key that a host has had takes a version.
 const MAX_ROUNDS: u8 = 12;
 const FINISH: &str = "restore.finish";
-const EVERY_ANSWER: &str =
-    "every saved answer, since the queriers started on empty disks or another fleet's";
-const THE_LATEST: &str =
-    "the latest changes, which no keepsake has, and which may have been revocations";
-const A_ROTATION: &str = "a rotation of the fleet key";
 
 pub struct Recovery {
     pub ledger: Ledger,
@@ -163,9 +159,11 @@ impl Recovery {
 
     /// The moment of the keepsake with this stamp, if the ledger has forgotten it.
     pub async fn forgotten(&self, stamp: &str) -> Result<Option<Moment>, Refusal> {
-        let Some(moment) = read_stamp(stamp, &self.fleet.files.querier_keys) else {
-            return Ok(None);
-        };
+        self.if_forgotten(read_stamp(stamp, &self.fleet.files.querier_keys)).await
+    }
+
+    async fn if_forgotten(&self, moment: Option<Moment>) -> Result<Option<Moment>, Refusal> {
+        let Some(moment) = moment else { return Ok(None) };
         let is_known = || {
             let ledger = self.ledger.clone();
             run_blocking(move || Knowledge::of(&ledger).map(|it| it.has(moment)))
@@ -184,11 +182,10 @@ impl Recovery {
             && self.ledger.get(KEEPSAKES, &relay.0.to_string())?.is_none())
     }
 
-    /// Takes a keeper's word, or any relay's keepsake of a `forgotten` moment. Returns whether it is sound.
+    /// Takes a keeper's word, or any relay's keepsake of a forgotten moment. Returns whether it is sound.
     pub async fn take(
         &self,
         keeper: Option<RelayId>,
-        forgotten: Option<Moment>,
         keepsake: Option<Keepsake>,
         current_ago_s: Option<u32>,
     ) -> Result<bool, Refusal> {
@@ -197,8 +194,14 @@ impl Recovery {
             Some((Contents::open(&it.sealed, &fleet.files.querier_keys)?, it.sealed))
         };
         let (kept, sealed) = run_queued(|| keepsake.and_then(open)).await.unzip();
-        let news = forgotten.filter(|_| kept.as_ref().and_then(Contents::moment) == forgotten);
-        if news.is_some() {
+        let news = self.if_forgotten(kept.as_ref().and_then(Contents::moment)).await?;
+        // An earlier release's has no moment, so only its version can show that it is later.
+        let mut is_later = false;
+        if let Some(kept) = kept.as_ref().filter(|it| it.moment().is_none()) {
+            self.ledger.sync(ledger_deadline()).await?;
+            is_later = kept.made_at.0 > self.fleet.current().await.version;
+        }
+        if news.is_some() || is_later {
             self.notice_loss("a relay holds a keepsake of later changes", kept.as_ref()).await?;
         }
         let is_sound = sealed.is_some();
@@ -386,7 +389,7 @@ impl Recovery {
                 && knowledge.reach_in(&kept.terms).is_none()
                 && kept.knowledge().reach_in(&self.ledger.terms()?).is_none();
             lost.extend(is_foreign.then(|| Loss::of(EVERY_ANSWER.into())));
-            mark.lost.retain(|it| !lost.contains(it));
+            mark.lost.retain(|old| lost.iter().all(|it| it.what != old.what));
             mark.lost.extend(lost);
             change = merged;
         }

@@ -31,9 +31,13 @@ impl RollCall {
         roll_call
     }
 
-    /// The keeper holds nothing that the ledger lacks.
+    /// The keeper holds nothing that the ledger lacks, or the ledger has been marked for it.
     pub fn note(&self, keeper: RelayId) {
         self.present().insert(keeper);
+    }
+
+    pub fn has(&self, keeper: RelayId) -> bool {
+        self.present().contains(&keeper)
     }
 
     async fn follow(self: Arc<Self>, ledger: Ledger, fleet: Arc<Fleet>, on_disk: Revision) {

@@ -6,36 +6,15 @@
 use std::collections::{BTreeMap, HashSet};
 
 use jiff::Timestamp;
-use serde::{Deserialize, Serialize};
 use tallyproof_api::token::Token;
 use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan, Table};
 
 use super::keepsake::{Contents, KeptRow};
-use super::knowledge::{Knowledge, Regained};
+use super::knowledge::{Knowledge, Moment, Regained};
+use super::loss::Loss;
 use crate::fleet::bars::Barred;
 use crate::refusal::Refusal;
 use crate::tables::{self, BARS, DECLARED, InRestore, REGAINED, TOKEN_NAMES, TOKENS};
-
-/// A change that cannot come back.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Loss {
-    pub what: String,
-    /// The table, the key and the revision of the row that is out of date, if it is one.
-    row: Option<(String, String, Option<Revision>)>,
-}
-
-impl Loss {
-    pub fn of(what: String) -> Self {
-        Self { what, row: None }
-    }
-
-    pub fn is_made_good(&self, ledger: &Ledger) -> bool {
-        self.row.as_ref().is_some_and(|(table, key, revision)| {
-            let row = tables::declared(table).and_then(|it| ledger.get(it.table, key).ok());
-            row.is_some_and(|row| row.map(|it| it.revision) != *revision)
-        })
-    }
-}
 
 pub struct Merge<'a> {
     ledger: &'a Ledger,
@@ -79,24 +58,45 @@ impl<'a> Merge<'a> {
 
     /// Also returns what cannot come back.
     pub fn add_to(self, mut change: Change) -> Result<(Change, Vec<Loss>), Refusal> {
-        let mut lost = Vec::new();
+        let mut lost = Vec::from_iter(self.kept.owed.iter().filter(|it| it.row.is_none()).cloned());
         for declared in DECLARED {
             let table = declared.table;
             match declared.in_restore {
                 InRestore::Kept if table == TOKENS => change = self.with_tokens(change)?,
                 InRestore::Kept => change = self.with_table(change, table)?,
-                InRestore::Named(noun) => {
-                    let rows =
-                        self.sides(table)?.into_iter().filter(|it| self.is_behind(table, &it.1));
-                    lost.extend(rows.map(|(key, (held, _))| Loss {
-                        what: format!("a change to the {noun} {key}"),
-                        row: Some((table.name().into(), key, held.map(|it| it.revision))),
-                    }));
-                }
+                InRestore::Named(noun) => lost.extend(self.lost_in(table, noun)?),
                 _ => {}
             }
         }
         Ok((change.append(REGAINED, tables::encode(&self.regained)), lost))
+    }
+
+    fn lost_in(&self, table: Table, noun: &str) -> Result<Vec<Loss>, Refusal> {
+        let (mut all, mut owed) = (self.sides(table)?, BTreeMap::new());
+        for loss in &self.kept.owed {
+            if let Some((_, key, _)) = loss.row.as_ref().filter(|it| it.0 == table.name()) {
+                all.entry(key.clone()).or_default();
+                owed.insert(key, loss.made_at);
+            }
+        }
+        let own_past = Knowledge::new(&self.ledger.terms()?, &[]);
+        let lose = |(key, sides): (String, Sides)| {
+            let made_at = match owed.get(&key) {
+                Some(&at) => at.is_none_or(|it| !own_past.has(it)).then_some(at)?,
+                None => self.is_behind(table, &sides).then(|| {
+                    let revision = sides.1.map_or(self.kept.made_at.1, |it| it.revision);
+                    let term = self.kept.terms.iter().rfind(|it| it.first <= revision)?;
+                    Some(Moment { term: term.id, revision })
+                })?,
+            };
+            let what = format!("a change to the {noun} {key}");
+            Some(Loss {
+                what,
+                row: Some((table.name().into(), key, sides.0.map(|it| it.revision))),
+                made_at,
+            })
+        };
+        Ok(all.into_iter().filter_map(lose).collect())
     }
 
     fn with_table(&self, mut change: Change, table: Table) -> Result<Change, Refusal> {

@@ -14,7 +14,6 @@ use tallyproof_api::changes::{CHANGE_HEADER, NewChangeId, changing};
 
 use super::extract::{admit, bearer};
 use super::replies::json_bytes;
-use crate::access::tokens::PASSED_ON;
 use crate::deadlines::ledger_deadline;
 use crate::http::state::AppState;
 use crate::refusal::Refusal;
@@ -56,7 +55,7 @@ pub async fn make_once(
     if let Some(earlier) = attempt.earlier_reply().await.transpose() {
         // A client that is still sending would not see the reply.
         attempt.check_body(hash(body).await?)?;
-        return Ok(replay(earlier?).await);
+        return Ok(replay(earlier?));
     }
     let response = attempt.run(next.run(Request::from_parts(parts, body))).await;
     let response = finish(&attempt, response).await.into_response();
@@ -64,7 +63,7 @@ pub async fn make_once(
     if response.status() == StatusCode::SERVICE_UNAVAILABLE
         && let Ok(Some(earlier)) = attempt.earlier_reply().await
     {
-        return Ok(replay(earlier).await);
+        return Ok(replay(earlier));
     }
     Ok(response)
 }
@@ -81,8 +80,7 @@ async fn finish(attempt: &Attempt, response: Response) -> Result<Response, Refus
     Ok(Response::from_parts(head, body.into()))
 }
 
-async fn replay((status, body): (u16, Vec<u8>)) -> Response {
-    tokio::time::sleep(PASSED_ON).await;
+fn replay((status, body): (u16, Vec<u8>)) -> Response {
     let status = StatusCode::from_u16(status).unwrap_or(StatusCode::OK);
     match body.is_empty() {
         true => status.into_response(),

@@ -17,7 +17,7 @@ use super::replies::pending;
 use super::signed::Enrolled;
 use crate::blocking::run_queued;
 use crate::fleet::outsiders::Outsiders;
-use crate::fleet::restore::handing_out::Keepsakes;
+use crate::fleet::restore::handing_out::{Keepsakes, may_hand_out};
 use crate::fleet::restore::keepsake::keepers;
 use crate::fleet::restore::mark::Mark;
 use crate::fleet::restore::recovery::Recovery;
@@ -71,18 +71,23 @@ pub async fn keepsake(
     let Body(call) = Body::from_request(request, &()).await?;
     let (label, fetches) = match call {
         KeeperCall::Returning { keepsake, current_ago_s } => {
-            let is_sound = recovery.take(keeper, forgotten, keepsake, current_ago_s).await?;
+            let is_sound = recovery.take(keeper, keepsake, current_ago_s).await?;
+            keeper.into_iter().for_each(|it| roll_call.note(it));
             return Ok(Json(if is_sound { KeeperReply::Unchanged } else { KeeperReply::Newer }));
         }
         KeeperCall::Watching { label } => (label, false),
         KeeperCall::Holding { label } => (label, true),
     };
-    if keeper.map_or(Ok(false), |it| recovery.wants(it))?
+    // A keepsake with no stamp has to be opened, once.
+    let lacks_stamp = label.is_some() && stamp.as_ref().is_none_or(String::is_empty);
+    if keeper.is_some_and(|it| lacks_stamp && !roll_call.has(it))
+        || keeper.map_or(Ok(false), |it| recovery.wants(it))?
         || !forgotten.map_or(Ok(true), |it| recovery.has_taken(it))?
     {
         return Ok(Json(KeeperReply::Wanted));
     }
-    let Some(keeper) = keeper.filter(|_| forgotten.is_none()) else {
+    let Some(keeper) = keeper.filter(|_| forgotten.is_none() && may_hand_out(&recovery.ledger))
+    else {
         tokio::time::sleep(HOLD_FOR).await;
         return Ok(Json(KeeperReply::Unchanged));
     };
