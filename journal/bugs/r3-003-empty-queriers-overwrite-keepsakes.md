@@ -13,3 +13,5 @@
 **Test.** `queriers_that_start_on_empty_disks_wait_for_a_restore_and_leave_the_keepsakes_alone` in `crates/tallyproof/tests/fleet/rollbacks.rs`.
 
 **Cost.** Keepsakes have new fields, and those of earlier releases still open. A relay of an earlier release drops the stamp, so it sends its whole keepsake to each querier that starts. Starting again on empty disks with no backup takes `restore confirm`.
+
+**Still open.** Until the first node calls, empty disks look like a fleet's first start, and give the first admin token a `verified` 0 of 0 hosts. `empty_queriers_that_no_node_has_called_yet_rule_out_no_host` is expected to fail.

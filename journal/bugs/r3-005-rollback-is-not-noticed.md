@@ -14,4 +14,4 @@
 
 **Cost.** After a restart of every querier, serving waits for the keepers, who call four times a second. If most are down, it waits 3 s.
 
-**Still open.** If no keeper calls in those 3 s, the old disks are served until one does, or a later node shows its certificate. Waiting longer would make every restart depend on 16 untrusted machines.
+**Still open.** If no keeper calls in those 3 s, the old disks are served until one does, or a later node shows its certificate. Waiting longer would make every restart depend on 16 untrusted machines. A rollback that loses only answers and check-ins, and no term, session or kept change, is not noticed.

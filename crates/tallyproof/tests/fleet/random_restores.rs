@@ -109,7 +109,8 @@ impl Scene {
         let stores = String::from_utf8(rig.client.get("/v1/store-list").unwrap().body).unwrap();
         state
             .insert("secrets", self.secrets.iter().map(|it| status(rig, it).to_string()).collect());
-        state.insert("others", vec![stores, retention(rig, &[])]);
+        state.insert("store-list", vec![stores]);
+        state.insert("retention", vec![retention(rig, &[])]);
         state
     }
 }
@@ -180,6 +181,9 @@ fn play(seed: u64, disaster: Disaster) {
             let name = item.split('"').nth(1).unwrap();
             assert!(lost.contains(&format!("the {noun} {name}")), "{item} is not named in {lost}");
         }
+    }
+    if lost.contains("retention_ms") {
+        [&mut before, &mut after].iter_mut().for_each(|it| _ = it.remove("retention"));
     }
     assert_eq!(after, before);
 }

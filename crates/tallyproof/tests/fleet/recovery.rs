@@ -286,7 +286,7 @@ fn facts_that_were_made_sensitive_since_the_backup_are_never_open_after_the_rest
 }
 
 /// Saves a session as a sign-on does, by joining the ledger in the place of q3.
-fn begin_session(rig: &mut Rig) -> String {
+pub fn begin_session(rig: &mut Rig) -> String {
     rig.stop("q3", Signal::TERM);
     let config = QuerierConfig::load(&rig.path("fleet/q3/querier.toml")).unwrap();
     let config = QuerierConfig { data_dir: rig.path("data/q3"), ..config };

@@ -227,3 +227,36 @@ fn a_clone_and_a_host_that_was_turned_away_are_still_listed_after_a_restore() {
     assert_eq!(rig.get("/v1/clones")["clones"][0]["machine"], "copy");
     assert_eq!(rig.get("/v1/restore")["turned_away"][0]["host"], "h1");
 }
+
+#[test]
+fn a_late_keepsake_neither_undoes_a_deletion_nor_shortens_the_retention() {
+    let mut rig = Rig::start(3, 1, 0);
+    rig.run(&["monitor", "set", "m", "false", "--every", "1h"]);
+    ledger(&rig, "backup");
+    rig.run(&["monitor", "set", "m", "false", "--every", "2h"]);
+    rig.run(&["ledger", "retention", "1h", "--config", "fleet/q1/querier.toml"]);
+    pass_all_on(&rig, &["r0"]);
+    rig.signal("r0", Signal::STOP);
+    restart_from_backup(&mut rig);
+    await_unconfirmed(&rig);
+    rig.run(&["restore", "confirm"]);
+    rig.run(&["monitor", "delete", "m"]);
+    rig.signal("r0", Signal::CONT);
+    assert!(await_unconfirmed(&rig).to_string().contains("retention"));
+    assert_eq!(rig.client.get("/v1/monitors/m").unwrap().status, 404);
+    let (operator, runtime) = operator(&rig);
+    assert_eq!(runtime.block_on(operator.retention()).unwrap(), None);
+}
+
+#[test]
+fn named_questions_that_are_too_large_to_keep_are_named_as_lost() {
+    let mut rig = Rig::start(3, 1, 0);
+    ledger(&rig, "backup");
+    let question = json!({ "where": "true", "description": "x".repeat(16_000) });
+    for number in 0..70 {
+        rig.client.put(&format!("/v1/questions/q{number}"), &question).unwrap().success().unwrap();
+    }
+    pass_all_on(&rig, &["r0"]);
+    restart_from_backup(&mut rig);
+    assert!(await_unconfirmed(&rig).to_string().contains("the named question q69"));
+}

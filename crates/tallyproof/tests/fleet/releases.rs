@@ -15,15 +15,18 @@ use crate::rig::{Rig, eventually};
 
 const QUERIERS: [&str; 3] = ["q1", "q2", "q3"];
 /// These fields of the lists tell of the present, and not of what was stored.
-const PASSING: [&str; 11] = [
+const PASSING: [&str; 14] = [
     "checked_in_at",
     "current",
+    "figure",
+    "headline",
     "health",
     "last_check",
     "last_heard_at",
     "off_until",
     "overdue",
     "revoked_with_secret",
+    "rotation_due",
     "silent_since",
     "state",
     "unconfirmed_count",

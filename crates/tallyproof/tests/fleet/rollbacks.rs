@@ -209,3 +209,29 @@ fn a_keeper_of_an_earlier_release_shows_a_rollback_though_it_drops_the_stamp() {
     rig.run(&["restore", "confirm"]);
     eventually("the token is refused", || status(&rig, &fired) == 401);
 }
+
+/// A snapshot of running queriers is followed by no new term, so nothing else would show its return.
+#[test]
+fn the_end_of_a_session_makes_a_new_keepsake() {
+    let mut rig = Rig::start(3, 1, 0);
+    let secret = crate::recovery::begin_session(&mut rig);
+    crate::regaining::pass_all_on(&rig, &["r0"]);
+    let kept = || fs::read(rig.path("r0/data/keepsake.json")).unwrap();
+    let before = kept();
+    rig.run(&["session", "end", "ann"]);
+    eventually("it has ended", || status(&rig, &secret) == 401);
+    eventually("the relay has a later stamp", || kept() != before);
+}
+
+#[test]
+#[should_panic(expected = "a host is ruled out")]
+fn empty_queriers_that_no_node_has_called_yet_rule_out_no_host() {
+    let mut rig = Rig::start(3, 0, 0);
+    rig.enrol_all(&["h0".into()]);
+    while_all_are_stopped(&mut rig, |rig| fs::remove_dir_all(rig.path("data")).unwrap());
+    eventually("an answer is saved", || {
+        let answer: Value = rig.client.ask(QUESTION).and_then(|it| it.json()).unwrap_or_default();
+        assert!(answer["status"] != "verified", "a host is ruled out");
+        answer["saved"] == true
+    });
+}

@@ -17,12 +17,16 @@ use tallyproof_registry::{
 use super::knowledge::{Knowledge, MadeAt, Moment, learned_from};
 use super::loss::Loss;
 use crate::refusal::Refusal;
-use crate::tables::{self, AMENDMENTS, DECLARED, InRestore, REGAINED, RESTORE_MARK};
+use crate::tables::{
+    self, AMENDMENTS, DECLARED, InRestore, QUESTIONS, REGAINED, RESTORE_MARK, SESSIONS,
+};
 
 /// How many relays hold one. Each fetches it whole at every change.
 pub(super) const KEEPERS: usize = 16;
 /// The most enrolments, moves and revocations of hosts in one.
 const MAX_CHANGES: usize = 16_384;
+/// Any analyst can name questions. Beyond this a keepsake has only their names, so that it can be returned.
+const MAX_QUESTION_BYTES: usize = 1 << 20;
 
 /// One that an earlier release made has only the first five fields.
 #[derive(Default, Serialize, Deserialize)]
@@ -48,6 +52,7 @@ pub struct Contents {
     pub reimaged: Vec<(PublicKey, PublicKey)>,
     /// What the ledger that made it was still waiting for, after a restore.
     pub owed: Vec<Loss>,
+    pub lacks_questions: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -107,8 +112,8 @@ pub fn tables_in_it() -> impl Iterator<Item = Table> {
 }
 
 /// A change to one of these makes a new keepsake too. So a rollback shows even if it loses only a term,
-/// whose sweeps would outrank the present ones.
-pub const DATED_BY: [Table; 4] = [AMENDMENTS, TERMS, REGAINED, RESTORE_MARK];
+/// whose sweeps would outrank the present ones, or the end of a session.
+pub const DATED_BY: [Table; 5] = [AMENDMENTS, TERMS, SESSIONS, REGAINED, RESTORE_MARK];
 
 impl Contents {
     pub(super) fn gather(ledger: &Ledger, registry: &Registry) -> Result<Self, Refusal> {
@@ -126,7 +131,13 @@ impl Contents {
             layout: Some(Layout::of(registry)),
             ..Self::default()
         };
-        for (table, rows) in tables {
+        for (table, mut rows) in tables {
+            if table == QUESTIONS
+                && rows.iter().map(|it| it.value.len()).sum::<usize>() > MAX_QUESTION_BYTES
+            {
+                rows.iter_mut().for_each(|row| row.value.clear());
+                contents.lacks_questions = true;
+            }
             if table == REGAINED {
                 contents.learned = learned_from(&rows)?;
             } else {

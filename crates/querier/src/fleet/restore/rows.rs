@@ -14,7 +14,19 @@ use super::knowledge::{Knowledge, Moment, Regained};
 use super::loss::Loss;
 use crate::fleet::bars::Barred;
 use crate::refusal::Refusal;
-use crate::tables::{self, BARS, DECLARED, InRestore, REGAINED, TOKEN_NAMES, TOKENS};
+use crate::tables::{
+    self, AUDIT, AuditEntry, BARS, DECLARED, DEFINITIONS, HOLIDAYS, InRestore, MARKS, QUARANTINE,
+    QUESTIONS, REGAINED, RETENTION, TOKEN_NAMES, TOKENS,
+};
+
+/// The actions in the audit log that delete the row whose key is their subject.
+const DELETIONS: [(Table, &str); 5] = [
+    (DEFINITIONS, "monitor.delete"),
+    (QUESTIONS, "question.forget"),
+    (HOLIDAYS, "holiday.cancel"),
+    (MARKS, "fact.unmark"),
+    (QUARANTINE, "quarantine.lift"),
+];
 
 pub struct Merge<'a> {
     ledger: &'a Ledger,
@@ -63,6 +75,13 @@ impl<'a> Merge<'a> {
             let table = declared.table;
             match declared.in_restore {
                 InRestore::Kept if table == TOKENS => change = self.with_tokens(change)?,
+                InRestore::Kept if table == QUESTIONS && self.kept.lacks_questions => {
+                    lost.extend(self.lost_in(table, "named question")?)
+                }
+                // The restore may be meant to undo just that.
+                InRestore::Kept if table == RETENTION && self.shortens_retention()? => {
+                    lost.extend(self.lost_in(table, "ledger's setting")?)
+                }
                 InRestore::Kept => change = self.with_table(change, table)?,
                 InRestore::Named(noun) => lost.extend(self.lost_in(table, noun)?),
                 _ => {}
@@ -103,7 +122,9 @@ impl<'a> Merge<'a> {
         let companions: Vec<_> = tables::with_fate(InRestore::KeptWith(table))
             .map(|it| self.sides(it).map(|sides| (it, sides)))
             .collect::<Result<_, _>>()?;
-        for (key, sides) in self.sides(table)?.iter().filter(|it| self.is_behind(table, it.1)) {
+        let (mut all, deleted) = (self.sides(table)?, self.deleted_here(table)?);
+        all.retain(|key, sides| self.is_behind(table, sides) && !deleted.contains(key));
+        for (key, sides) in &all {
             change = replace(change, table, key, sides);
             for (companion, rows) in &companions {
                 change = rows
@@ -116,6 +137,33 @@ impl<'a> Merge<'a> {
             }
         }
         Ok(change)
+    }
+
+    /// The keys that people have deleted since the histories parted. Only the audit log shows those.
+    fn deleted_here(&self, table: Table) -> Result<HashSet<String>, Refusal> {
+        let (mut keys, mut after) = (HashSet::new(), None);
+        let Some((_, deletion)) = DELETIONS.iter().find(|it| it.0 == table) else {
+            return Ok(keys);
+        };
+        loop {
+            let mut rows = self
+                .ledger
+                .scan(AUDIT, Scan { after, reverse: true, limit: 1000, ..Scan::default() })?;
+            rows.retain(|row| row.revision > self.known_there);
+            let entries = rows.iter().flat_map(tables::decode::<AuditEntry>);
+            keys.extend(entries.filter(|it| it.action == *deletion).map(|it| it.subject));
+            let Some(last) = rows.pop() else { return Ok(keys) };
+            after = Some(last.key);
+        }
+    }
+
+    fn shortens_retention(&self) -> Result<bool, Refusal> {
+        let period = |row: Option<&[u8]>| {
+            row.and_then(|it| serde_json::from_slice(it).ok()).unwrap_or(u64::MAX)
+        };
+        Ok(self.sides(RETENTION)?.values().any(|(held, kept)| {
+            period(kept.map(|it| it.value.bytes())) < period(held.as_ref().map(|it| &it.value[..]))
+        }))
     }
 
     fn with_tokens(&self, mut change: Change) -> Result<Change, Refusal> {
