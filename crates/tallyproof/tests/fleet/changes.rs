@@ -251,7 +251,7 @@ fn a_repeated_or_delayed_revocation_spares_the_host_that_has_taken_the_name() {
     for id in ids.into_iter().chain([held_up]) {
         assert_eq!(caller.until_done(1, request, Some(&id), none).0, 204);
     }
-    assert_eq!(caller.until_done(1, &format!("{request}?repeat=true"), None, none).0, 204);
+    assert_eq!(caller.until_done(1, &format!("{request}?repeat=true"), None, none).0, 409);
     assert_eq!(caller.until_done(1, request, Some(&delayed), none).0, 412);
     assert_eq!(done_by_admin(&rig), before);
     rig.await_hosts(0, 1);

@@ -102,7 +102,7 @@ pub struct Move {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Revocation {
-    /// Set it only when you repeat a request that got a 202. For two minutes, that spares a host which
+    /// Set it only when you repeat a request that got a 202. For two minutes, it gets a 409 if a host
     /// has taken the name since. After a restore, revoking a host that is already revoked
     /// otherwise bars its name to every key that the restore has forgotten.
     #[serde(default)]
@@ -183,19 +183,12 @@ pub async fn revoke_host(
         let key_of = |id: AgentId| registry.agents[id.index()].key;
         let has_left =
             |id: &&AgentId| latest_with(key_of(**id)).is_some_and(|it| it.1.until.is_some());
-        // A repeat is about the host that has just left, and not one that has taken its name since.
-        let lately = Some(edits.present_version().saturating_sub(REPEATED_FOR_S));
-        let left = known
-            .agents
-            .iter()
-            .rfind(has_left)
-            .filter(|id| repeat && registry.agents[id.index()].until > lately);
-        // So is a first attempt that was held up while that host left.
+        // A first attempt that was held up while its host left is about that host.
         let ended_since = |id: &&AgentId| {
             let agent = &registry.agents[id.index()];
             !once::began_before(agent.since) && agent.until.is_some_and(once::began_before)
         };
-        let left = known.agents.iter().rfind(ended_since).filter(has_left).or(left);
+        let left = known.agents.iter().rfind(ended_since).filter(has_left);
         let repeat = repeat || left.is_some();
         let named = left.or(known.agents.last()).copied();
         let key = named.map(key_of).or(host.parse().ok().map(PublicKey));
@@ -205,6 +198,16 @@ pub async fn revoke_host(
                 return Err(Refusal::conflict(format!(
                     "{host} was renamed: revoke {} instead, or its key, {}",
                     agent.host, agent.key.0
+                )));
+            }
+            // With no ID, a repeat may be about this host, or the one that has just left.
+            let lately = Some(edits.present_version().saturating_sub(REPEATED_FOR_S));
+            let mut earlier = known.agents.iter().filter(has_left);
+            if repeat && earlier.any(|it| registry.agents[it.index()].until > lately) {
+                return Err(Refusal::conflict(format!(
+                    "{host} has just left, and another machine has taken its name: to revoke that \
+                     too, give its key, {}",
+                    agent.key.0
                 )));
             }
             once::check_older(agent.since)?;
