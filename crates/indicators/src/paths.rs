@@ -53,7 +53,7 @@ static PLACEHOLDER: LazyLock<Regex> = LazyLock::new(|| {
     let forms = [
         r"<[^<>/\\]+>|«[^»]+»",
         r"\$?\{[^{}/\\]*\}|\$\([^()]+\)|\$(?i:env):\w+",
-        r"%[A-Za-z_]{3}\w*%|%[0-9]*l?[sdux]\b",
+        r"%[A-Za-z_]{3}\w*%|%(?:0[1-8])?l?[sdux]\b",
         &format!(r"\[[^\]/]*{word}[^\]/]*\]|\([^)/]*{word}[^)/]*\)"),
         r"\[[^\]/]+\]\+|\\[dw]\+|\([\w.-]*(?:\|[\w.-]*)+\)|X{6,}|…",
     ];
@@ -62,11 +62,11 @@ static PLACEHOLDER: LazyLock<Regex> = LazyLock::new(|| {
 /// It is a real name.
 static GUID: LazyLock<Regex> =
     LazyLock::new(|| regex(r"^\{[[:xdigit:]]{4,}(?:-[[:xdigit:]]{4,})+\}$"));
-/// A capital after a small letter starts a Java class's name.
+/// Within a word or after `~`, a dollar is real, as in the files of Java and Office.
 static SHELL_VARIABLE: LazyLock<Regex> =
-    LazyLock::new(|| regex(r"\B\$[\w$]+|\$(?:[a-z_$]\w*|[A-Z_]{2,}\b)"));
+    LazyLock::new(|| regex(r"[/._-](\$[a-z_]\w*|\$[A-Z][A-Z_]+\b)|(\$\$)(?:$|[/.-])"));
 /// Most are real names there, such as `$RECYCLE.BIN`.
-static POWERSHELL_VARIABLE: LazyLock<Regex> = LazyLock::new(|| regex(r"\$[a-z_]+\b"));
+static POWERSHELL_VARIABLE: LazyLock<Regex> = LazyLock::new(|| regex(r"\B\$[a-z_]+\b"));
 const REAL_ON_WINDOWS: [&str; 2] = ["$recycle", "$windows"];
 
 static STARS: LazyLock<Regex> = LazyLock::new(|| regex(r"\*+"));
@@ -115,7 +115,7 @@ pub fn meanings(written: &str, accounts: &[Account]) -> Result<Vec<Sought>> {
             true => POWERSHELL_VARIABLE.find_iter(path).find(|it| {
                 !REAL_ON_WINDOWS.contains(&it.as_str()) && !path[..it.start()].ends_with('~')
             }),
-            false => SHELL_VARIABLE.find(path),
+            false => SHELL_VARIABLE.captures(path).and_then(|it| it.get(1).or(it.get(2))),
         };
         if let Some(found) =
             PLACEHOLDER.find_iter(path).find(|it| !GUID.is_match(it.as_str())).or(variable)
@@ -267,6 +267,10 @@ mod tests {
             ("/dev/shm/[a-c]x", "/dev/shm/bx"),
             ("/tmp/.. \r\n", "/tmp/.. "),
             ("/tmp/*$USER*", "/tmp/.ann-1"),
+            ("/home/a/~$report.docx", "/home/a/~$report.docx"),
+            ("/mnt/$Recycle.Bin/a%20d.sh", "/mnt/$Recycle.Bin/a%20d.sh"),
+            ("/opt/Shell$$Lambda/B$b.class", "/opt/Shell$$Lambda/B$b.class"),
+            (r"C:\B$b.class", r"C:\B$b.class"),
             ("/usr/bin/[", "/usr/bin/["),
             ("/tmp/?name>", "/tmp/<name>"),
         ] {
