@@ -2081,7 +2081,7 @@ def faults_of_late_record(a: Audit, answer: Answer, record: dict[str, Any]) -> I
     for host, verdict in verdicts:
         held = a.world.facts_of(host, answer.t - answer.facts_age_s, period.b)
         truth = {questions.verdict(answer.where, facts) for facts in answer.with_lists(held)}
-        if answer.states.get(host) not in ("unheard", "away"):
+        if answer.states.get(host) not in ("unheard", "away", "dormant"):
             yield f"the answer has {host} as {answer.states.get(host)}"
         elif verdict not in truth and not (verdict == ERROR and may_rightly_fail(answer, host, answer.states)):
             yield f"the facts of {host} rule out {verdict}"

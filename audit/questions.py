@@ -1,6 +1,7 @@
 """The questions that we ask, and what they mean, without CEL. Each is some tests joined by `&&`."""
 
 import functools
+import hashlib
 import json
 import re
 
@@ -102,10 +103,17 @@ def group_value(group_by, facts):
     """As a witness gives it: JSON, or empty if `group_by` fails."""
     try:
         if group_by in HOSTILE_GROUPS:
-            return as_shown(compact(HOSTILE_GROUPS[group_by](facts)).encode()[:64].decode(errors="ignore"))
+            return as_shown(as_signed(compact(HOSTILE_GROUPS[group_by](facts)).encode()))
         return json.dumps(GROUPS[group_by](facts))
     except KeyError:
         return ""
+
+
+def as_signed(whole: bytes) -> str:
+    """The text that a host signs for this JSON, which holds no SHA-256."""
+    if 64 < len(whole) <= 16 << 10:
+        return whole[:51].decode(errors="ignore") + "\x03" + hashlib.sha256(whole).hexdigest()[:12]
+    return whole[:64].decode(errors="ignore")
 
 
 def compact(value):
@@ -129,7 +137,8 @@ def value_of_group(group_by, group):
     if group.get("failed"):
         return ""
     if group_by in HOSTILE_GROUPS:
-        return "cut " + group["value"] if group.get("cut") else compact(group["value"])
+        digest = "\x03" + group["digest"] if "digest" in group else ""
+        return "cut " + group["value"] + digest if group.get("cut") else compact(group["value"])
     return json.dumps(group["value"])
 
 

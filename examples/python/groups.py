@@ -1,6 +1,8 @@
 """The groups of a question that has them."""
 
 import json
+import re
+from base64 import b64decode
 from collections import Counter
 from contextlib import suppress
 
@@ -26,12 +28,21 @@ def group_counts(evidence, registry):
 
 def spelling(text):
     """One spelling for each value, since an agent may sign any. That of a cut value is not JSON."""
+    text, has_digest, digest = text.partition("\x03")
+    if has_digest:
+        return f"{spelling(text)} #{digest}"
+    text = re.sub("[\x01\x02][A-Za-z0-9+/]{43}", in_hexadecimal, text)
     with suppress(ValueError):
         return read(text)
     for less in range(6):  # The cut may have split an escape.
         with suppress(ValueError):
             return "cut " + read(text.encode()[: -less or None].decode() + '"')
     return text and "cut " + json.dumps(text, ensure_ascii=False)
+
+
+def in_hexadecimal(packed: re.Match[str]) -> str:
+    digits = b64decode(packed[0][1:] + "=").hex()
+    return digits.upper() if packed[0].startswith("\x02") else digits
 
 
 def read(text):

@@ -17,4 +17,6 @@ A row for each host would have meant 400,000 writes whenever the leader lost its
 
 **Cost.** One more write before each answer, beside the making of its evidence. At 400,000 hosts it has under 20 KB if 1% are absent, and under 200 KB if a random half are. A virtual machine that was off during a restore fails what it does not match for ten minutes after its next start.
 
-**Still open.** Answers since the backup are lost in a restore, and their dates with them. A copy from that time is believed after its ten minutes.
+**Checked.** Another model found that a leader which had been paused for over a minute saved its old dates, and that those passed for a clock that was set back. A date now goes back only if it lies in the future. It also found that an old leader in a rolling upgrade left a gap. Saved answers that are newer than every date now give theirs.
+
+**Still open.** Answers since the backup are lost in a restore, and their dates with them. A copy from that time is believed after its ten minutes. A querier that sweeps without a majority, and restarts before it rejoins, loses those dates too.

@@ -173,6 +173,14 @@ impl Silences {
         unheard.filter(|(agent, _)| is_down(**agent)).map(|(_, it)| it.state = State::Away).count()
     }
 
+    /// Keeps these hosts from being away for as long as they check in, from wherever that is. Their
+    /// relays are not answerable for them.
+    pub fn keep_cut_off(&mut self, now_s: u32, period: Period, is_meant: impl Fn(AgentId) -> bool) {
+        let since_s = now_s.saturating_sub(period.away_after_s());
+        let running = self.hosts.iter_mut().filter(|(_, it)| it.checked_in_s > Some(since_s));
+        running.filter(|(agent, _)| is_meant(**agent)).for_each(|(_, it)| it.state = State::CutOff);
+    }
+
     pub fn get(&self, agent: AgentId) -> Option<&Silence> {
         self.hosts.get(&agent)
     }

@@ -398,3 +398,15 @@ fn a_host_that_dies_after_the_clock_is_set_back_is_not_taken_to_be_cut_off() {
     fleet.run(10, |n| n == 0, |_| false);
     assert_eq!([fleet.hosts(State::Unheard), fleet.hosts(State::CutOff)], [vec![0], vec![]]);
 }
+
+#[test]
+fn an_agent_of_another_release_is_cut_off_only_while_it_checks_in() {
+    let mut fleet = small();
+    fleet.run(2, |n| n < 5, |_| false);
+    fleet.check_in(0..5, Kind::Outside);
+    for (later_s, cut_off) in [(3 * PERIOD, vec![]), (0, vec![0, 1])] {
+        let period = tallyproof_presence::Period(PERIOD);
+        fleet.silences.keep_cut_off(fleet.now_s + later_s, period, |it| it.0 < 2);
+        assert_eq!(fleet.hosts(State::CutOff), cut_off);
+    }
+}

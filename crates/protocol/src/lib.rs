@@ -25,5 +25,5 @@ pub use querier::{
     Scoping, Strangers, Terms, Ticket, TooCostly, Topology,
 };
 pub use relay::{Contact, Relay};
-pub use replay_window::{is_same_run, next_date};
+pub use replay_window::{CLOCKS_APART_S, is_same_run};
 pub use wire::{Errand, Prompt, addressee};

@@ -23,10 +23,10 @@ const DATE: QuerierId = QuerierId(u8::MAX);
 const TWIN: QuerierId = QuerierId(u8::MAX - 1);
 
 /// The queriers' clocks differ by less than this, unless one has been set.
-const CLOCKS_APART_S: u32 = 60;
+pub const CLOCKS_APART_S: u32 = 60;
 
 /// The date that a host has once it has answered a sweep that began at `began_s`. It only grows,
-/// unless a clock has been set back. A host's disk and the queriers both keep it by this rule.
+/// unless a clock has been set back.
 pub fn next_date(known_s: Option<u32>, began_s: u32) -> u32 {
     known_s.filter(|it| it.wrapping_sub(began_s) <= CLOCKS_APART_S).unwrap_or(began_s)
 }

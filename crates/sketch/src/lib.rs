@@ -27,8 +27,8 @@ pub use answer::{
 pub use ask_options::{AskOptions, ListVersion, Wording};
 pub use coverage::{Coverage, DirectPath, HostCounts, Tolerance, chance_of_at_least};
 pub use evidence::{
-    AgentList, Evidence, HostList, HostLists, HostSets, HostState, MAX_LISTED_HOSTS, OpenedWitness,
-    Rejection, Shortfall, Statement, Version, verify,
+    Absence, AgentList, Evidence, HostList, HostLists, HostOutcome, HostSets, HostState,
+    MAX_LISTED_HOSTS, OpenedWitness, Rejection, Shortfall, Statement, Version, verify,
 };
 pub use groups::{Group, GroupValue, MAX_GROUPS, OtherGroups};
 pub use late::LateRecord;

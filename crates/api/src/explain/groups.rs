@@ -46,11 +46,15 @@ pub fn about_groups(answer: &Answer) -> Option<String> {
         let more = plural(others.values as u64, "more value");
         remarks.push(format!("Only the largest {} are listed, and not {more}.", groups.len()));
     }
-    if groups.iter().any(|it| it.cut) {
+    if groups.iter().any(|it| it.cut && it.digest.is_none()) {
         remarks.push("A value with … was cut off, and stands for all that start so.".into());
     }
+    if groups.iter().any(|it| it.digest.is_some()) {
+        remarks.push("The digits after # tell long values apart that start alike.".into());
+    }
     if groups.iter().any(|it| it.failed) {
-        remarks.push("Where it failed, a fact was missing or of the wrong type.".into());
+        let or_list = if answer.lists.is_empty() { "" } else { ", or a list had yet to arrive" };
+        remarks.push(format!("Where it failed, a fact was missing or of the wrong type{or_list}."));
     }
     Some(remarks.join(" "))
 }

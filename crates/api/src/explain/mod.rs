@@ -165,6 +165,15 @@ mod tests {
     }
 
     #[test]
+    fn only_hosts_in_scope_are_said_to_be_missing_from_the_count() {
+        let cases: Value = serde_json::from_str(include_str!("cases.json")).unwrap();
+        let usual: Answer = serde_json::from_value(cases["usual"].clone()).unwrap();
+        let scope = tallyproof_sketch::HostCounts { heard: 5, switched_off: 1, ..<_>::default() };
+        let answer = Answer { switched_off: 10, in_scope: Some(scope), ..usual };
+        assert_eq!(account(&answer), "Not in the count: 1 host switched off.");
+    }
+
+    #[test]
     fn one_host_is_said_to_match_or_not_only_on_its_own_word() {
         let cases: Value = serde_json::from_str(include_str!("cases.json")).unwrap();
         let said = |count: u64, hosts: &[&str], warnings: &[&str]| {

@@ -169,6 +169,13 @@ fn gaps(answer: &Answer) -> Vec<String> {
 
 fn all_gaps(answer: &Answer) -> Vec<String> {
     let Split { failed, unheard, switched_off, .. } = split(answer);
+    // Hosts that their labels rule out are missing from no count.
+    let (unheard, away, switched_off) =
+        answer.in_scope.map_or((unheard, answer.away, switched_off), |it| {
+            (it.silent(), it.away.into(), it.switched_off.into())
+        });
+    // Only the whole fleet's figure is known.
+    let cut_off = if unheard >= answer.unheard_count { answer.cut_off } else { 0 };
     let hosts = |hosts| match has_receipts(answer) {
         true => plural(hosts, "host"),
         false => format!("about {} hosts", roughly(hosts)),
@@ -178,7 +185,7 @@ fn all_gaps(answer: &Answer) -> Vec<String> {
     });
     let stores = answer.unheard_stores.len() as u64;
     let stores = (stores > 0).then(|| plural(stores, "whole store"));
-    let [away, cut_off] = [(answer.away, "away"), (answer.cut_off, "cut off")]
+    let [away, cut_off] = [(away, "away"), (cut_off, "cut off")]
         .map(|(hosts, state)| (hosts > 0).then(|| format!("{} {state}", number(hosts))));
     let part = |count, what, details: &[Option<String>]| {
         let details = details.iter().flatten().cloned().collect::<Vec<_>>().join(", ");

@@ -89,7 +89,14 @@ fn groups_are_charted_and_a_key_or_a_bad_expression_never_gives_another_kind_of_
     let chart = run(&rig, &["ask", "n >= 680", "--by", "low"]);
     let rows: Vec<_> = chart.lines().skip_while(|line| *line != "By low").skip(1).take(3).collect();
     let words = |row: &str| row.replace('█', "").split_whitespace().collect::<Vec<_>>().join(" ");
-    assert!(rows.into_iter().map(words).eq(["false 200", "(failed) 100", "true 20"]), "{chart}");
+    assert!(
+        rows.into_iter().map(words).eq([
+            "false 200+ 200 to 300",
+            "(failed) 100",
+            "true 20+ 20 to 120"
+        ]),
+        "{chart}"
+    );
     let chart = run(&rig, &["ask", "true", "--by", "low"]);
     let says = |size| chart.contains(&format!("Estimated from a random {size}"));
     assert!(FULL_SAMPLE.into_iter().any(says), "{chart}");

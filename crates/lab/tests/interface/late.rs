@@ -1,6 +1,7 @@
 //! The record of the hosts that answer after their answer.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 
@@ -109,4 +110,21 @@ fn a_record_outlives_its_sweeper_and_so_does_the_memory_of_a_late_match() {
     assert!(verify(&rig, &orphan, |_| ()));
     assert_eq!(closed(&rig, &first, &others), record);
     assert_eq!(rig.ask("n == 6").1["silent_hosts"], json!(["h6"]));
+}
+
+#[test]
+fn a_late_match_outlives_a_sweeper_that_dies_before_the_record_closes() {
+    let rig = Rig::with_inventory(&[]);
+    slow_down(&rig, &[7]);
+    let file = rig.dir.path().join("slow.jsonl");
+    rig.fault(&["unplug", file.to_str().unwrap()]);
+    slow_down(&rig, &[6]);
+    let (sweeper, others) = leader(&rig);
+    let asked = Instant::now();
+    let answer = rig.ask("n == 6").1;
+    // An open record shows nothing. Its match comes after 7 s, and it would close after 12.5 s.
+    std::thread::sleep(Duration::from_secs(11).saturating_sub(asked.elapsed()));
+    rig.fault(&["kill", &sweeper]);
+    assert_eq!(closed(&rig, &answer, &others)["matched"], json!(["h6"]));
+    assert!(verify(&rig, &answer, |_| ()));
 }

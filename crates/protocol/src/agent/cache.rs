@@ -118,7 +118,8 @@ impl OpenedSweep {
         self.groupings.iter().any(Option::is_some)
     }
 
-    /// `None` if the question has no groups, or its `group_by` fails on this host.
+    /// `None` if the question has no groups, or its `group_by` fails on this host. It does if the host
+    /// lacks one of its lists, since the value would pass for the whole.
     pub fn group_value(
         &self,
         query: usize,
@@ -129,7 +130,12 @@ impl OpenedSweep {
         let grouping = self.groupings[query].as_ref()?;
         let host = grouping.during(host, self.texts[query].prompt.options.since_s);
         let lists = open_lists(&self.texts[query].prompt.options.lists, |id| content.get(id));
-        let json = grouping.value_as_json_with(&host, &lists, GroupValue::BYTES);
-        Some(GroupValue::new(&json.ok()?))
+        grouping.lists().iter().all(|name| lists.iter().any(|it| it.0 == name)).then_some(())?;
+        let json = grouping.value_as_json_with(
+            &host,
+            &lists,
+            GroupValue::MAX_JSON_BYTES + char::MAX_LEN_UTF8,
+        );
+        Some(GroupValue::of(&json.ok()?))
     }
 }

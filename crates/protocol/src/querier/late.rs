@@ -9,11 +9,16 @@ use tallyproof_registry::{AgentId, Registry};
 use tallyproof_sketch::{QueryId, Verdict};
 
 use super::{
-    Event,
+    Event, Querier,
+    fleet_state::FleetState,
     scope::Scope,
     sweep::{OpenQuery, OpenSweep, Presence, Receipts},
 };
-use crate::{Time, tuning::TUNING, wire::Seats};
+use crate::{
+    Time,
+    tuning::TUNING,
+    wire::{Route, Seats},
+};
 
 /// The hosts that an answer lists as unheard, and whose verdict on that very query came after it.
 #[derive(Clone)]
@@ -27,7 +32,7 @@ pub struct Late {
     pub not_matched: Vec<AgentId>,
     /// Those that were listened for in vain.
     pub silent: Vec<AgentId>,
-    /// False if the querier was frozen, and so may have missed some.
+    /// False if the querier was frozen or cut off, or a store was too slow to be asked in full.
     pub is_complete: bool,
 }
 
@@ -38,11 +43,19 @@ pub struct Listener {
     scope: Arc<Scope>,
     /// Each part that has any, with their seats.
     unheard: Vec<(usize, Seats)>,
+    /// The number of the last ping before it began.
+    first_ping: u64,
+    was_frozen: bool,
 }
 
 impl Listener {
     /// In the parts that were `not_awaited`, an answer lists only the hosts in its scope.
-    pub fn new(query: &OpenQuery, receipts: &Receipts, not_awaited: &[usize]) -> Self {
+    pub fn new(
+        query: &OpenQuery,
+        receipts: &Receipts,
+        not_awaited: &[usize],
+        first_ping: u64,
+    ) -> Self {
         let scope = Arc::clone(&query.request.scope);
         let listed = |part: usize| {
             let unheard = receipts.seats(part, Presence::Unheard);
@@ -53,7 +66,7 @@ impl Listener {
         let unheard = (0..scope.seats.len()).map(listed).filter(|it| !it.1.is_empty()).collect();
         let callers = 0..query.request.callers.len() as u8;
         let answers = callers.map(|caller| query.query.answer_id(caller)).collect();
-        Self { answers, index: query.index, scope, unheard }
+        Self { answers, index: query.index, scope, unheard, first_ping, was_frozen: false }
     }
 
     fn has_heard_all(&self, receipts: &Receipts) -> bool {
@@ -61,8 +74,22 @@ impl Listener {
         self.unheard.iter().all(is_heard)
     }
 
-    /// One for each answer.
-    fn close(self, receipts: &Receipts, is_complete: bool) -> impl Iterator<Item = Late> + use<> {
+    /// Whether each host that it still lacks has had a route to this querier all along, and was asked.
+    /// Relays ask only a few hosts of a store that is far behind. So if a few of a part come late and
+    /// most do not, the rest may never have had the question.
+    fn could_have_heard_all(&self, receipts: &Receipts, fleet: &FleetState) -> bool {
+        let has_held = |route: &Route| fleet.pings.has_stayed_in_reach(route[0], self.first_ping);
+        self.unheard.iter().all(|&(part, seats)| {
+            let [heard, unheard] =
+                [Presence::Heard, Presence::Unheard].map(|it| receipts.seats(part, it));
+            let was_only_probed = !(seats & heard).is_empty()
+                && (seats & unheard).len() > heard.len().max(TUNING.few_hosts);
+            (seats - heard).is_empty()
+                || (!was_only_probed && receipts.topology.routes(part).iter().any(has_held))
+        })
+    }
+
+    fn so_far(&self, receipts: &Receipts) -> Late {
         let hosts = |verdict: Option<Verdict>| {
             let of_part = |&(part, seats): &(usize, Seats)| {
                 let said = |verdict| receipts.said(part, self.index, verdict) & seats;
@@ -79,16 +106,42 @@ impl Listener {
             hosts.sort_unstable();
             hosts
         };
-        let late = Late {
+        Late {
             answer: QueryId::default(),
             registry: Arc::clone(&receipts.topology.registry),
             matched: hosts(Some(Verdict::Match)),
             failed: hosts(Some(Verdict::Error)),
             not_matched: hosts(Some(Verdict::NoMatch)),
             silent: hosts(None),
-            is_complete,
-        };
-        self.answers.into_iter().map(move |answer| Late { answer, ..late.clone() })
+            is_complete: false,
+        }
+    }
+}
+
+impl Querier {
+    /// Call it several times a second. A querier that has been frozen may have lost receipts.
+    pub fn note_awake(&mut self, now: Time) {
+        if self.awake_at.replace(now).is_some_and(|at| now - at >= TUNING.longest_outage) {
+            let sweeps = self.sweeps.iter_mut().chain(&mut self.closed);
+            sweeps.flat_map(|it| &mut it.listeners).for_each(|it| it.was_frozen = true);
+        }
+    }
+
+    /// What has come for an answer whose record is open, if that has more than `known` matches.
+    pub fn late_so_far(&self, answer: QueryId, known: usize) -> Option<Late> {
+        self.sweeps.iter().chain(&self.closed).find_map(
+            |OpenSweep { listeners, receipts, .. }| {
+                let listener = listeners.iter().find(|it| it.answers.contains(&answer))?;
+                let matches = |&(part, seats): &(usize, Seats)| {
+                    (receipts.said(part, listener.index, Verdict::Match)
+                        & seats
+                        & listener.scope.could_match[part])
+                        .len()
+                };
+                let has_news = listener.unheard.iter().map(matches).sum::<usize>() > known;
+                has_news.then(|| Late { answer, ..listener.so_far(receipts) })
+            },
+        )
     }
 }
 
@@ -98,15 +151,17 @@ impl OpenSweep {
     }
 
     /// Closes the late records that lack nobody, or all of them once the time is up.
-    pub(super) fn close_records(&mut self, now: Time) -> Vec<Event> {
+    pub(super) fn close_records(&mut self, now: Time, fleet: &FleetState) -> Vec<Event> {
         let is_time = self.listens_until() <= now;
         // A querier that wakes so late has been frozen, and its socket may have overflowed.
         let was_awake = !self.is_cut_short && now - self.listens_until() < TUNING.longest_outage;
         let receipts = &*self.receipts;
         let done = self.listeners.extract_if(.., |it| is_time || it.has_heard_all(receipts));
         let close = |it: Listener| {
-            let is_complete = was_awake || it.has_heard_all(receipts);
-            it.close(receipts, is_complete)
+            let is_complete = it.has_heard_all(receipts)
+                || (was_awake && !it.was_frozen && it.could_have_heard_all(receipts, fleet));
+            let late = it.so_far(receipts);
+            it.answers.into_iter().map(move |answer| Late { answer, is_complete, ..late.clone() })
         };
         done.flat_map(close).map(|it| Event::Late(Box::new(it))).collect()
     }

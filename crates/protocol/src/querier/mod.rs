@@ -79,6 +79,8 @@ pub struct Querier {
     idle_sweep: Option<(Time, (Time, u64))>,
     /// The same for a querier that is not watching, but whose last sweeps heard nobody.
     recheck: Option<(Time, (Time, u64))>,
+    /// See [`Self::note_awake`].
+    awake_at: Option<Time>,
     events: VecDeque<Event>,
     cores: Cores,
     rng: StdRng,
@@ -122,6 +124,7 @@ impl Querier {
             )),
             idle_sweep: None,
             recheck: None,
+            awake_at: None,
             events: VecDeque::new(),
             cores: Cores::default(),
             rng,
@@ -364,8 +367,7 @@ impl Querier {
         let is_whole = saved.complete && saved.hosts.not_asked.is_empty();
         if self.fleet.last_heard.swept_at < Some(unix_ms) && is_whole {
             self.fleet.own_sweep = None;
-            let absent = saved.hosts.silent().chain(saved.hosts.switched_off.iter());
-            let absent = absent.chain(saved.hosts.dormant.iter());
+            let absent = saved.hosts.absent(|_| true);
             self.fleet.last_heard.update(unix_ms, saved.registry_version, absent);
             let unheard = self.topology.seats_of(saved.hosts.unheard.iter());
             self.fleet.miss(&self.topology, unheard.into_iter());
@@ -409,7 +411,7 @@ impl Querier {
         }
         sweep.shortfall.take_if(|_| sweep.queries.iter().all(|it| it.is_answered));
         self.schedule.follow(now, sweep, &mut self.fleet.pace);
-        self.events.extend(sweep.close_records(now));
+        self.events.extend(sweep.close_records(now, &self.fleet));
         if !sweep.is_over(now) {
             return true;
         }
@@ -434,9 +436,14 @@ impl Querier {
         }
         // Relays could stall another query, and hide from this query the matches that the stalled
         // one has revealed. So remember the matches of all open queries first.
-        for OpenSweep { queries, receipts, .. } in &mut self.sweeps {
+        for OpenSweep { queries, receipts, unix_ms, .. } in &mut self.sweeps {
             for open in queries.iter_mut().filter(|it| it.has_shown_more) {
-                self.earlier.remember_open(open, Vec::new(), receipts);
+                self.earlier.remember_open(
+                    open,
+                    Vec::new(),
+                    (receipts, *unix_ms),
+                    &self.fleet.runs.doubted,
+                );
             }
         }
         let (query, topology) = (&sweep.queries[index], &sweep.receipts.topology);
@@ -488,13 +495,19 @@ impl Querier {
         }
         // No relay is then to blame for the witnesses that are missing.
         let withheld = if is_refused { Vec::new() } else { withheld };
-        self.earlier.remember_open(&mut sweep.queries[index], withheld, &sweep.receipts);
+        self.earlier.remember_open(
+            &mut sweep.queries[index],
+            withheld,
+            (&sweep.receipts, sweep.unix_ms),
+            &self.fleet.runs.doubted,
+        );
         let query = &sweep.queries[index];
         if !is_refused && query.request.prompt.errand.is_none() {
             sweep.listeners.push(Listener::new(
                 query,
                 &sweep.receipts,
                 &collected.parts_not_awaited,
+                self.fleet.pings.latest(),
             ));
         }
         for (caller, &(ticket, asked_ms)) in (0..).zip(&sweep.queries[index].request.callers) {
@@ -522,7 +535,7 @@ impl Querier {
         sweep.seen.insert((top, frame.mac));
         if is_closed {
             sweep.take_late(now, (top, replies.into_owned()), &mut self.fleet);
-            self.events.extend(sweep.close_records(now));
+            self.events.extend(sweep.close_records(now, &self.fleet));
             return Some(());
         }
         sweep.take(now, top, replies.into_owned());
@@ -551,7 +564,7 @@ impl Querier {
         sweep.receipts.topology.direct_key(agent).filter(|it| it.verifies(frame))?;
         self.paths.take_reply(agent, from);
         sweep.take_direct(now, agent, &message, &mut self.paths, &mut self.fleet)?;
-        self.events.extend(sweep.close_records(now));
+        self.events.extend(sweep.close_records(now, &self.fleet));
         Some(())
     }
 }
@@ -587,7 +600,7 @@ impl Node for Querier {
             }
             for mut over in self.closed.extract_if(.., |it| it.listens_until() <= now) {
                 self.fleet.runs.date(&mut over);
-                self.events.extend(over.close_records(now));
+                self.events.extend(over.close_records(now, &self.fleet));
             }
         }
     }

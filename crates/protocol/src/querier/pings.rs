@@ -32,6 +32,8 @@ const PINGS_WHILE_SILENT: u32 = 10;
 const TO_LOWER_RELAYS: u64 = 100;
 const WHILE_IN_DOUBT: u64 = 5;
 const MISSES_WHEN_DOWN: u64 = 12;
+/// A busy relay may be behind by this many.
+const PONGS_ON_THEIR_WAY: u64 = 15;
 const COPIES: u8 = 2;
 const YOUNG_SWEEP: Duration = Duration::from_millis(400);
 
@@ -131,6 +133,8 @@ struct Link {
     /// The value of `sent` when the relay was last heard.
     heard_after: u64,
     has_answered: bool,
+    /// The number of the ping that ended its latest spell out of reach. Pongs that are only late make none.
+    back_at: u64,
     /// How many pings the relay has been sent since it was last heard.
     missed: u64,
 }
@@ -143,6 +147,16 @@ impl Pings {
 
     pub fn is_in_reach(&self, top: RelayId) -> bool {
         self.was_heard_within(top, MISSES)
+    }
+
+    pub fn latest(&self) -> u64 {
+        self.sent
+    }
+
+    /// Whether the relay has been in reach from this ping on, as far as pongs have had time to show.
+    pub fn has_stayed_in_reach(&self, top: RelayId, since: u64) -> bool {
+        self.was_heard_within(top, PONGS_ON_THEIR_WAY)
+            && self.links.get(&top).is_none_or(|link| link.back_at <= since)
     }
 
     fn was_heard_within(&self, top: RelayId, pings: u64) -> bool {
@@ -186,7 +200,14 @@ impl Pings {
         let link = self.links.get_mut(&top)?;
         let is_new = link.answered < number && number <= self.sent;
         (is_new && topology.relay_key(top)?.verifies(frame)).then_some(())?;
-        *link = Link { answered: number, heard_after: self.sent, has_answered: true, missed: 0 };
+        let back_at = if number - link.answered > MISSES + 1 { number } else { link.back_at };
+        *link = Link {
+            answered: number,
+            heard_after: self.sent,
+            has_answered: true,
+            back_at,
+            missed: 0,
+        };
         Some(())
     }
 }
@@ -235,6 +256,7 @@ impl Querier {
                 answered: before,
                 heard_after: before,
                 has_answered: false,
+                back_at: 0,
                 missed: 0,
             });
             link.missed += 1;

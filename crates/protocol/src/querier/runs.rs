@@ -8,13 +8,15 @@ use super::{
     Querier,
     sweep::{OpenSweep, Presence},
 };
-use crate::next_date;
+use crate::replay_window::next_date;
 
 #[derive(Default)]
 pub struct Runs {
     /// By agent ID. It is 0, or left out, for a host that has given no notice.
     pub with_leave: Arc<Vec<u32>>,
     pub of_backup: Option<Arc<Vec<Option<u32>>>>,
+    /// See [`Querier::set_doubted`].
+    pub doubted: BTreeSet<AgentId>,
     /// See [`Querier::take_dates`].
     dates: Vec<Option<u32>>,
     /// The hosts that the latest sweep heard, but from a run without leave.
@@ -50,6 +52,11 @@ impl Querier {
             }
         }
         self.fleet.runs.with_leave = with_leave;
+    }
+
+    /// Takes the hosts that may have another machine. Their no's cure no earlier match.
+    pub fn set_doubted(&mut self, agents: BTreeSet<AgentId>) {
+        self.fleet.runs.doubted = agents;
     }
 
     /// For a while after a restore, takes the run that the backup names for each host, unless that has

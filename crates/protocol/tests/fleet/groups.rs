@@ -3,8 +3,12 @@
 use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
+use tallyproof_protocol::Prompt;
 use tallyproof_protocol::wire::{Content, FromAgent, Kind};
-use tallyproof_sketch::{Answer, GroupValue, MAX_GROUPS, Offence, Rejection, Verdict};
+use tallyproof_registry::Bytes;
+use tallyproof_sketch::{
+    Answer, AskOptions, GroupValue, ListVersion, MAX_GROUPS, Offence, Rejection, Verdict,
+};
 
 use crate::{
     interception::report,
@@ -23,7 +27,15 @@ fn a_few_matches_are_grouped_exactly_even_if_one_store_has_them_all() {
     assert_exactly(&answer, 160);
     assert_eq!(counts(&answer), json!([["low", 100], [2, 50], [null, 10]]));
     let groups = answer.groups.unwrap();
-    assert!(groups[2].failed && groups.iter().all(|it| it.interval == [it.count; 2]));
+    assert!(groups[2].failed);
+    assert_eq!(
+        Vec::from_iter(groups.iter().map(|it| it.interval)),
+        [[100, 110], [50, 60], [10, 10]]
+    );
+
+    let answer = world.ask_by("n % 12 == 0 && n < 1800", group_by);
+    assert_eq!(counts(&answer), json!([["low", 100], [2, 50]]));
+    assert!(answer.groups.unwrap().iter().all(|it| it.interval == [it.count; 2]));
     assert_eq!((answer.groups_exact, answer.other_groups), (Some(true), None));
 }
 
@@ -54,9 +66,37 @@ fn the_answer_says_when_values_are_too_many_or_too_long() {
     assert_eq!((answer.groups.unwrap().len(), others.values), (MAX_GROUPS, 30));
     assert_eq!((others.count, others.interval), (30, [30, 30]));
 
-    let answer = world.ask_by("n < 130", &format!("'{}' + host", "x".repeat(70)));
-    assert_eq!(counts(&answer), json!([["x".repeat(63), 130]]));
-    assert!(answer.groups.unwrap()[0].cut);
+    let answer = world.ask_by("n < 130", &format!("'{}' + string(n / 100)", "x".repeat(70)));
+    assert_eq!(counts(&answer), json!([["x".repeat(50), 100], ["x".repeat(50), 30]]));
+    let groups = answer.groups.unwrap();
+    assert!(groups[0].cut && groups[0].digest != groups[1].digest);
+}
+
+#[test]
+fn hashes_that_differ_in_their_last_digit_are_two_groups_and_are_shown_whole() {
+    let start = "a".repeat(63);
+    let answer = World::new(120, 3, 3, 3).ask_by("n < 6", &format!("'{start}' + string(n / 4)"));
+    assert_eq!(counts(&answer), json!([[format!("{start}0"), 4], [format!("{start}1"), 2]]));
+    assert_eq!(answer.groups_exact, Some(true));
+}
+
+#[test]
+fn a_match_that_lacks_a_list_is_in_no_group_but_may_be_in_any() {
+    let mut world = World::new(120, 3, 3, 4);
+    let lists = vec![ListVersion { name: "bad".into(), version: 1, digest: Bytes([1; 16]) }];
+    let options = AskOptions {
+        lists,
+        ..AskOptions::grouped_by(Some("hits(n < 6 || host in lists.bad)".into()))
+    };
+    let answer = world.put(Prompt::new("n < 6", options));
+    assert!(answer.has_no_group_value() && answer.groups_exact == Some(false), "{answer:?}");
+
+    let answer = world.ask_by("n < 6", "n < 4 || missing");
+    assert_eq!(
+        Vec::from_iter(answer.groups.unwrap().iter().map(|it| it.interval)),
+        [[4, 6], [2, 2]]
+    );
+    assert_eq!(answer.groups_exact, Some(false));
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! What comes before an answer, and after it.
 
-use tallyproof_protocol::{LATE_WITHIN, Late};
+use std::ops::Range;
+
+use tallyproof_protocol::{LATE_WITHIN, Late, Outbox};
 use tallyproof_registry::AgentId;
 
 use crate::world::{World, assert_exactly, ms};
@@ -68,4 +70,73 @@ fn progress_only_grows_and_ends_with_the_answer() {
     }
     assert!(seen.is_sorted() && world.replies.contains_key(&ticket));
     assert_eq!([seen[0], seen[seen.len() - 1]], [(0, 0), (1199, 299)]);
+}
+
+/// Whether the record of an answer that lacks a dead host is complete. Ten times a second, `is_awake`
+/// is given the number of that tick.
+fn is_complete(mut is_awake: impl FnMut(&mut World, u32) -> bool) -> bool {
+    let mut world = World::new(120, 3, 3, 3);
+    world.unplug(|n| n == 0);
+    let answer = world.ask("n < 30");
+    for tick in 0..130 {
+        if is_awake(&mut world, tick) {
+            let mut out = Outbox::default();
+            world.querier.note_awake(world.now);
+            world.querier.ping(&mut out);
+            world.send(0, &mut out);
+        }
+        world.pass(ms(100));
+    }
+    world.late.iter().find(|it| it.answer == answer.id).unwrap().is_complete
+}
+
+#[test]
+fn a_querier_that_was_cut_off_or_frozen_meanwhile_calls_no_record_complete() {
+    let cut_off = |ticks: Range<u32>| {
+        is_complete(|world, tick| {
+            world.loss = if ticks.contains(&tick) { 1.0 } else { 0.2 };
+            true
+        })
+    };
+    assert_eq!([0..0, 20..40, 60..130].map(cut_off), [true, false, false]);
+    assert!(!is_complete(|_, tick| !(20..70).contains(&tick)));
+}
+
+#[test]
+fn a_record_that_lacks_most_of_a_slow_store_is_not_complete() {
+    let mut world = World::with_stores(1200, 12, 12, 3, 4);
+    world.warm_up();
+    let slow = world.registry.members().filter(|(_, it)| it.store.index() == 0);
+    let slow = Vec::from_iter(slow.map(|(agent, _)| world.agent_port(agent.index())));
+    world.hold_back(move |port| slow.contains(&port), 5000);
+    world.late.clear();
+    (0..10).for_each(|_| _ = world.ask("true"));
+    world.wait(13);
+    let records = Vec::from_iter(world.late.iter().map(|it| (it.is_complete, it.silent.len())));
+    assert!(
+        records.iter().all(|&(is_complete, silent)| !is_complete || silent <= 50),
+        "{records:?}"
+    );
+}
+
+/// See journal/bugs/r3-041-complete-record-lacks-a-host-that-woke.md.
+#[test]
+#[should_panic(expected = "a complete record lacks the host that woke")]
+fn a_host_that_was_long_frozen_and_wakes_in_time_is_in_a_complete_record() {
+    let mut world = World::new(120, 3, 3, 5);
+    world.warm_up();
+    let (frozen, wakes_at) = (world.agent_port(0), world.now + ms(600_000));
+    world.queue = Box::new(move |it| {
+        let is_held = it.from == frozen || usize::from(it.datagram.to.port()) == frozen;
+        Some(if is_held { wakes_at - it.now } else { ms(0) })
+    });
+    (0..3).for_each(|_| _ = world.ask("true"));
+    world.pass(wakes_at - world.now - ms(5000));
+    let answer = world.ask("n == 0");
+    world.wait(13);
+    let record = world.late.iter().find(|it| it.answer == answer.id).unwrap();
+    assert!(
+        !record.is_complete || !record.matched.is_empty(),
+        "a complete record lacks the host that woke"
+    );
 }

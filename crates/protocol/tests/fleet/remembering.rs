@@ -6,7 +6,7 @@ use tallyproof_protocol::{Prompt, Topology};
 use tallyproof_registry::{AgentId, Bytes, Edit};
 use tallyproof_sketch::{Answer, AskOptions, ListVersion, Status};
 
-use crate::world::{World, assert_exactly, key};
+use crate::world::{World, assert_exactly, key, ms};
 
 const QUESTION: &str = "n < 20";
 
@@ -43,6 +43,7 @@ fn a_no_cures_only_the_period_and_the_lists_that_it_answered() {
             assert_eq!((answer.status, answer.silent_hosts_count), (Status::Verified, Some(0)));
         }
         world.unplug(|n| n < 20);
+        assert_eq!(ask(&mut world, &second).status, Status::Verified);
         assert_all_are_missed(&ask(&mut world, &first));
     }
 }
@@ -99,4 +100,44 @@ fn asking_before_the_saved_matches_are_read_loses_none_of_them() {
     assert_eq!(world.ask("n < 40").count, Some(20));
     world.querier.restore_matches(saved);
     assert_all_are_missed(&world.ask("n < 40"));
+}
+
+#[test]
+fn the_noes_of_a_sweep_that_ends_last_cure_no_match_of_a_later_one() {
+    let mut world = World::new(2400, 12, 3, 5);
+    world.warm_up();
+    world.set_fact(0..20, 99);
+    // A small count waits longer for this host than a large one does.
+    world.unplug(|n| n == 500);
+    let earlier = world.submit(QUESTION).unwrap();
+    world.pass(ms(300));
+    world.set_fact(0..20, 1);
+    assert_eq!(world.ask(QUESTION).count, Some(20));
+    assert!(!world.replies.contains_key(&earlier));
+    assert_eq!(world.answer(earlier, |_| {}).count, Some(0));
+    world.unplug(|n| n < 20);
+    assert_all_are_missed(&world.ask(QUESTION));
+}
+
+#[test]
+fn a_no_that_may_be_another_machines_cures_nothing() {
+    let mut world = World::new(2400, 12, 3, 6);
+    assert_exactly(&world.ask(QUESTION), 20);
+    world.querier.set_doubted((0..20).map(AgentId).collect());
+    world.set_fact(0..20, 99);
+    world.ask(QUESTION);
+    world.unplug(|n| n < 20);
+    assert_all_are_missed(&world.ask(QUESTION));
+}
+
+#[test]
+fn hosts_that_are_cured_while_a_list_stays_are_cured_for_its_earlier_versions_too() {
+    let mut world = World::new(2400, 12, 3, 7);
+    (1..3).for_each(|version| assert_exactly(&ask(&mut world, &with_list(version)), 20));
+    world.set_fact(0..20, 99);
+    assert_exactly(&ask(&mut world, &with_list(2)), 0);
+    world.unplug(|n| n < 20);
+    for version in [2, 3] {
+        assert_eq!(ask(&mut world, &with_list(version)).status, Status::Verified);
+    }
 }

@@ -66,14 +66,14 @@ export function groupsView(answer) {
   );
 }
 
-export function label({ value, cut, failed }) {
+export function label({ value, cut, digest, failed }) {
   if (failed) return h("em", "failed");
-  return h("code", text({ value, cut }));
+  return h("code", text({ value, cut, digest }));
 }
 
 /** A value is shown as JSON unless it is a string that starts with a letter or digit. */
-function text({ value, cut }) {
-  if (cut) return `${value}…`;
+function text({ value, cut, digest }) {
+  if (cut) return digest ? `${value}… #${digest}` : `${value}…`;
   return typeof value === "string" && /^[\p{L}\p{N}]/u.test(value) ? value : JSON.stringify(value);
 }
 

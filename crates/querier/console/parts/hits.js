@@ -51,10 +51,23 @@ export function hitsView({ id, saved, exact, hosts, where, since_s, group_by: by
 }
 
 /**
- * @param {string} json The start of a list.
+ * @param {string} packed A mark, and a SHA-256 in base64.
  * @returns {string}
  */
-function entries(json) {
+function inHexadecimal(packed) {
+  const bytes = [...atob(packed.slice(1))];
+  const digits = bytes.map((it) => it.charCodeAt(0).toString(16).padStart(2, "0")).join("");
+  return packed.startsWith("\x02") ? digits.toUpperCase() : digits;
+}
+
+/**
+ * @param {string} value A list, or its start, as docs/evidence.md has it under Groups.
+ * @returns {string}
+ */
+function entries(value) {
+  if (value === "") return "(failed)";
+  const [start = ""] = value.split("\x03");
+  const json = start.replace(/\p{Cc}[A-Za-z0-9+/]{43}/gu, inHexadecimal);
   try {
     return JSON.parse(json).join(", ");
   } catch {

@@ -253,8 +253,9 @@ mod tests {
         };
         let outbreak = || asked("infected".into(), NOON_MS + 20_000, 0..12);
         let before: EarlierMatches = [outbreak()].into_iter().collect();
-        let mut after = before.clone();
-        after.take_in(&(0..150_000).map(rare).collect());
+        let mut after = EarlierMatches::default();
+        let in_order = (0..20_000).map(rare).chain([outbreak()]).chain((20_000..150_000).map(rare));
+        after.take_in(&in_order.collect());
         let now_ms = NOON_MS + 150_000;
 
         let directory = tempfile::tempdir().unwrap();

@@ -144,7 +144,11 @@ impl Handover {
     pub async fn ping(self: Arc<Self>) {
         let leaders = self.ledger.watch_leader();
         loop {
-            self.overlay.tell(|querier, _, out| querier.ping(out)).await;
+            let ping = |querier: &mut Querier, now, out: &mut _| {
+                querier.note_awake(now);
+                querier.ping(out);
+            };
+            self.overlay.tell(ping).await;
             tokio::time::sleep(PING_EVERY).await;
             let count = |it: &Querier| match it.stores_in_reach() {
                 0 => (0, it.stores_with_a_route()),

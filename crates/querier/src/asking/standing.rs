@@ -147,11 +147,14 @@ impl Standing {
         }
     }
 
-    /// Has a new leader catch up. Returns its term if it leads, and has done so.
+    /// Has a new leader catch up, and tells the protocol who is in doubt. Returns the term if this
+    /// querier leads, and has caught up.
     pub async fn prepare(&self, by: Instant) -> Option<u64> {
         if self.ledger.is_leader() && self.term_led().is_none() {
             timeout_at(by.into(), self.catch_up(by)).await.ok();
         }
+        let doubted = self.clones.doubts(Instant::now()).hosts().collect();
+        self.overlay.tell(|querier, _, _| querier.set_doubted(doubted)).await;
         self.term_led()
     }
 

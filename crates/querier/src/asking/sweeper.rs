@@ -543,9 +543,11 @@ impl Sweeper {
         if let Some(json) = cut_short
             && let Ok(Evidence { statement, .. }) =
                 run_blocking(move || serde_json::from_slice(&json)).await
+            && let Ok(asked_at) = statement.asked_at.parse::<jiff::Timestamp>()
         {
+            let asked_ms = unix_ms().min(asked_at.as_millisecond() as u64);
             self.overlay
-                .tell(move |querier, _, _| querier.learn_matches(unix_ms(), &statement))
+                .tell(move |querier, _, _| querier.learn_matches(asked_ms, &statement))
                 .await;
         }
         let recalled = recall(&self.ledger, &self.overlay, &prompt).await;

@@ -21,7 +21,7 @@ use super::turned_away::{self, Applicant};
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::refusal::Refusal;
-use crate::tables::{self, BARS, PENDING, TURNED_AWAY, once};
+use crate::tables::{self, BARS, PENDING, TURNED_AWAY, TURNED_AWAY_UNLISTED, once};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const NAMED_IN_A_WARNING: usize = 5;
@@ -52,7 +52,7 @@ pub struct Known {
 
 #[derive(Clone, Copy, PartialEq)]
 struct Sources {
-    revisions: [Revision; 2],
+    revisions: [Revision; 3],
     registry_version: u32,
     is_restore_unfinished: bool,
 }
@@ -80,7 +80,8 @@ impl Outsiders {
 
     /// As this querier's copy of the ledger has them now.
     pub async fn refresh(self: &Arc<Self>) -> Result<Known, Refusal> {
-        let revisions = [TURNED_AWAY, BARS].map(|it| *self.ledger.watch(it).borrow());
+        let revisions =
+            [TURNED_AWAY, TURNED_AWAY_UNLISTED, BARS].map(|it| *self.ledger.watch(it).borrow());
         let (registry_version, shared) = (self.fleet.current().await.version, self.clone());
         let read = move || {
             let Self { ledger, fleet, expired, known } = &*shared;

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::AgentId;
 
+use self::Absence::{Away, Dormant, NotAsked, SwitchedOff, Unheard};
 use super::{Checker, Rejection};
 use crate::{AgentSet, Coverage, Verdict};
 
@@ -30,31 +31,92 @@ pub struct HostSets {
     pub dormant: AgentSet,
 }
 
+/// What became of one member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HostOutcome {
+    Heard(Verdict),
+    Absent(Absence),
+}
+
+/// Why a member has no verdict. Match it with no wildcard, so that each reader must decide about a new kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Absence {
+    Unheard,
+    Away,
+    SwitchedOff,
+    NotAsked,
+    Dormant,
+}
+
 impl HostSets {
+    fn absences(&self) -> [(Absence, &AgentSet); 5] {
+        let Self {
+            matched: _,
+            failed: _,
+            lacking: _,
+            cut_off: _,
+            unheard,
+            away,
+            switched_off,
+            not_asked,
+            dormant,
+        } = self;
+        [
+            (Unheard, unheard),
+            (Away, away),
+            (SwitchedOff, switched_off),
+            (NotAsked, not_asked),
+            (Dormant, dormant),
+        ]
+    }
+
+    pub fn outcome(&self, member: AgentId) -> HostOutcome {
+        let said = [
+            (Verdict::Match, &self.matched),
+            (Verdict::Lacking, &self.lacking),
+            (Verdict::Error, &self.failed),
+        ];
+        let said = said.map(|(verdict, set)| (HostOutcome::Heard(verdict), set));
+        let absent = self.absences().map(|(absence, set)| (HostOutcome::Absent(absence), set));
+        let listed = said.into_iter().chain(absent).find(|(_, set)| set.contains(member));
+        listed.map_or(HostOutcome::Heard(Verdict::NoMatch), |(outcome, _)| outcome)
+    }
+
     /// What a member's receipt said. `None` if it was not heard.
     pub fn verdict(&self, agent: AgentId) -> Option<Verdict> {
-        let absent =
-            [&self.unheard, &self.away, &self.switched_off, &self.not_asked, &self.dormant];
-        if self.matched.contains(agent) {
-            Some(Verdict::Match)
-        } else if self.lacking.contains(agent) {
-            Some(Verdict::Lacking)
-        } else if self.failed.contains(agent) {
-            Some(Verdict::Error)
-        } else {
-            absent.iter().all(|set| !set.contains(agent)).then_some(Verdict::NoMatch)
+        match self.outcome(agent) {
+            HostOutcome::Heard(verdict) => Some(verdict),
+            HostOutcome::Absent(_) => None,
         }
+    }
+
+    /// The hosts whose absence is `wanted`, kind by kind.
+    pub fn absent(&self, wanted: fn(Absence) -> bool) -> impl Iterator<Item = AgentId> {
+        self.absences().into_iter().filter(move |it| wanted(it.0)).flat_map(|it| it.1.iter())
     }
 
     /// The hosts that were not heard and gave no notice: the unheard, and then the away.
     pub fn silent(&self) -> impl Iterator<Item = AgentId> {
-        self.unheard.iter().chain(self.away.iter())
+        self.absent(|absence| match absence {
+            Unheard | Away => true,
+            SwitchedOff | NotAsked | Dormant => false,
+        })
+    }
+
+    /// The hosts that the answer's late record is about.
+    pub fn listened_for(&self) -> impl Iterator<Item = AgentId> {
+        self.absent(|absence| match absence {
+            Unheard | Away | Dormant => true,
+            SwitchedOff | NotAsked => false,
+        })
     }
 
     /// The hosts that were asked, or would have been, and said neither yes nor no.
     pub fn unknown(&self) -> impl Iterator<Item = AgentId> {
-        let others = [&self.switched_off, &self.failed, &self.dormant];
-        self.silent().chain(others.into_iter().flat_map(AgentSet::iter))
+        self.failed.iter().chain(self.absent(|absence| match absence {
+            Unheard | Away | SwitchedOff | Dormant => true,
+            NotAsked => false,
+        }))
     }
 
     /// Checks that no host has two states, and that the sets have the sizes in `coverage`.

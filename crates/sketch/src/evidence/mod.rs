@@ -17,7 +17,7 @@ use self::checks::{Checker, signed_bytes};
 use self::old::OldEvidence;
 pub use self::{
     checks::Rejection,
-    host_sets::HostSets,
+    host_sets::{Absence, HostOutcome, HostSets},
     hosts::{AgentList, HostList, HostLists, HostState},
     shortfall::Shortfall,
     version::Version,

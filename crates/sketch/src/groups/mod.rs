@@ -1,5 +1,6 @@
 //! The matches, broken down by the value of an expression.
 
+mod hashes;
 mod interval;
 mod value;
 
@@ -26,12 +27,15 @@ pub struct Group {
     pub count: u64,
     /// Holds the true count at least 95% of the time.
     pub interval: [u64; 2],
-    /// The value's JSON is longer than 64 bytes. `value` is how it starts, as a string, and the
-    /// group has every value that starts so. A value with a key that starts with
+    /// The value's JSON is longer than 64 bytes. `value` is how it starts, as a string. With no
+    /// `digest`, the group has every value that starts so. A value with a key that starts with
     /// `$serde_json::private::` is given in the same way, whole.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cut: bool,
-    /// `group_by` failed on these hosts, so `value` is null.
+    /// Tells a value that was cut from others with the same start: how the SHA-256 of its JSON begins.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub digest: Option<String>,
+    /// `group_by` failed on these hosts, so `value` is null. Every other group's interval allows for them.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub failed: bool,
 }
@@ -64,11 +68,16 @@ impl Breakdown {
         count: u64,
         most_missed: impl Fn(u64) -> u64,
     ) -> Self {
-        let mut seen = BTreeMap::new();
-        for shown in values.map(|value| value.shown()) {
-            let key = (shown.failed, shown.cut, shown.value.to_string());
+        let (mut seen, mut are_distinct) = (BTreeMap::new(), true);
+        for value in values {
+            let shown = value.shown();
+            are_distinct &= value.is_distinct();
+            let key = (shown.failed, shown.cut, shown.value.to_string(), shown.digest.clone());
             seen.entry(key).or_insert((shown, 0)).1 += 1;
         }
+        let failed = seen.values().find(|(it, _)| it.failed).map(|&(_, hosts)| hosts);
+        let most_failed = failed.map_or(0, |hosts| draw.interval(hosts)[1]);
+        let with_failed = |[low, high]: [u64; 2]| [low, draw.matches.min(high + most_failed)];
         let mut seen: Vec<(Shown, u64)> = seen.into_values().collect();
         seen.sort_by_key(|&(_, hosts)| Reverse(hosts));
         let rest = seen.split_off(seen.len().min(MAX_GROUPS));
@@ -79,9 +88,10 @@ impl Breakdown {
             (count, [low.min(count), count.max(high + most_missed(high))])
         };
         let groups: Vec<_> = (seen.into_iter())
-            .map(|(Shown { value, cut, failed }, seen)| {
-                let (count, interval) = estimate(seen, draw.interval(seen));
-                Group { value, count, interval, cut, failed }
+            .map(|(Shown { value, cut, digest, failed }, seen)| {
+                let own = draw.interval(seen);
+                let (count, interval) = estimate(seen, if failed { own } else { with_failed(own) });
+                Group { value, count, interval, cut, digest, failed }
             })
             .collect();
         let others = (!rest.is_empty()).then(|| {
@@ -89,10 +99,15 @@ impl Breakdown {
             let seen = rest.iter().map(|(_, hosts)| hosts).sum();
             let listed: u64 = groups.iter().map(|group| group.interval[0]).sum();
             let range = [draw.interval(seen)[0], draw.matches.saturating_sub(listed)];
-            let (count, interval) = estimate(seen, range);
+            let (count, interval) = estimate(seen, with_failed(range));
             OtherGroups { values: rest.len(), count, interval }
         });
-        Self { groups, others, unheard: Vec::new(), exact: draw.matches == witnessed }
+        Self {
+            groups,
+            others,
+            unheard: Vec::new(),
+            exact: are_distinct && draw.matches == witnessed,
+        }
     }
 
     /// Exact groups, if `group_by` is a label that the registry has for every host. A group's
@@ -115,7 +130,14 @@ impl Breakdown {
         let (mut groups, mut unheard): (Vec<_>, Vec<_>) = (labels.into_iter())
             .map(|(label, (count, unknown))| {
                 let interval = [count, count + unknown.min(most_missing)];
-                Group { value: label.into(), count, interval, cut: false, failed: false }
+                Group {
+                    value: label.into(),
+                    count,
+                    interval,
+                    cut: false,
+                    digest: None,
+                    failed: false,
+                }
             })
             .filter(|group| group.interval[1] > 0)
             .partition(|group| group.count > 0);

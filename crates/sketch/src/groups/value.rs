@@ -2,8 +2,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
+use sha2::{Digest, Sha256};
 
-/// The value of `group_by` on one host: up to 64 bytes of its JSON, or empty if evaluation failed.
+use super::hashes;
+
+/// The value of `group_by` on one host: its JSON, made to fit 64 bytes, or empty if evaluation failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct GroupValue([u8; GroupValue::BYTES]);
@@ -12,6 +15,7 @@ pub struct GroupValue([u8; GroupValue::BYTES]);
 pub(super) struct Shown {
     pub value: Value,
     pub cut: bool,
+    pub digest: Option<String>,
     pub failed: bool,
 }
 
@@ -30,12 +34,37 @@ const RESERVED_KEYS: &str = "$serde_json::private::";
 /// The longest escape in JSON, `\u0000`, which a cut may have split.
 const ESCAPE_BYTES: usize = 6;
 
+/// Comes between the start of a long value and its digest.
+const CUT: char = '\u{3}';
+const DIGEST_BYTES: usize = 6;
+
 impl GroupValue {
+    /// A value with more JSON than this has no digest.
+    pub const MAX_JSON_BYTES: usize = 16 << 10;
     /// Every value is padded to this size, so that its length tells a relay nothing.
     pub const BYTES: usize = 64;
     pub const EMPTY: Self = Self([0; Self::BYTES]);
 
-    /// Cuts `json` off between two characters if it is too long.
+    /// The value with this JSON: whole if it fits, or does with its hashes packed. Otherwise it is the
+    /// start, and a digest that tells it from other values with that start.
+    pub fn of(json: &str) -> Self {
+        if json.len() <= Self::BYTES || json.len() > Self::MAX_JSON_BYTES {
+            return Self::new(json);
+        }
+        let packed = (json.len() < 2 * Self::BYTES).then(|| hashes::pack(json));
+        Self::new(&packed.filter(|it| it.len() <= Self::BYTES).unwrap_or_else(|| {
+            let end = format!("{CUT}{}", hex::encode(&Sha256::digest(json)[..DIGEST_BYTES]));
+            json[..json.floor_char_boundary(Self::BYTES - end.len())].to_owned() + &end
+        }))
+    }
+
+    /// Its JSON, or as much of the start as it has. That is empty if it failed.
+    pub fn json(&self) -> String {
+        let start = self.text().split_once(CUT).map_or(self.text(), |(start, _)| start);
+        hashes::unpack(start).unwrap_or_else(|| start.into())
+    }
+
+    /// The value with this text, which is cut off between two characters if it is too long.
     pub fn new(json: &str) -> Self {
         let (kept, mut padded) = (json.floor_char_boundary(Self::BYTES), Self::EMPTY);
         padded.0[..kept].copy_from_slice(&json.as_bytes()[..kept]);
@@ -56,21 +85,31 @@ impl GroupValue {
         str::from_utf8(&self.0).expect("it is made only from text").trim_end_matches('\0')
     }
 
+    /// Whether two hosts that have it have the same value.
+    pub(super) fn is_distinct(&self) -> bool {
+        self.text().contains(CUT) || serde_json::from_str::<Literal>(&self.json()).is_ok()
+    }
+
     /// Decodes the value. Text that is not valid JSON is a string, list or map that was truncated.
     pub(super) fn shown(&self) -> Shown {
-        let text = self.text();
-        if let Ok(literal) = serde_json::from_str::<Literal>(text) {
-            return Shown { value: literal.to_value(), cut: literal.is_reserved(), failed: false };
+        let (text, digest) = (&*self.json(), self.text().split_once(CUT).map(|it| it.1.to_owned()));
+        if let (Ok(literal), None) = (serde_json::from_str::<Literal>(text), &digest) {
+            return Shown {
+                value: literal.to_value(),
+                cut: literal.is_reserved(),
+                digest,
+                failed: false,
+            };
         }
-        if text.is_empty() {
-            return Shown { value: Value::Null, cut: false, failed: true };
+        if self.text().is_empty() {
+            return Shown { value: Value::Null, cut: false, digest, failed: true };
         }
         let close = |less| {
             let start = text.get(..text.len().checked_sub(less)?)?;
             serde_json::from_str::<String>(&format!("{start}\"")).ok()
         };
         let start = (0..ESCAPE_BYTES).find_map(close).unwrap_or_else(|| text.into());
-        Shown { value: start.into(), cut: true, failed: false }
+        Shown { value: start.into(), cut: true, digest, failed: false }
     }
 }
 
@@ -144,6 +183,31 @@ mod tests {
             let Shown { value, cut, .. } = GroupValue::new(signed).shown();
             assert_eq!((&value, cut), (&text, true));
             assert_eq!(read(&mut serde_json::Deserializer::from_str(signed)).unwrap(), text);
+        }
+    }
+
+    #[test]
+    fn a_sha_256_is_shown_whole_in_either_case_and_wherever_it_is() {
+        for hash in ["0f", "0F", "12"].map(|it| it.repeat(32)) {
+            for value in
+                [json!(hash), json!([hash]), json!(format!("sha256:{hash}")), json!({ "é": hash })]
+            {
+                let Shown { value: shown, cut, .. } = GroupValue::of(&value.to_string()).shown();
+                assert_eq!((shown, cut), (value, false));
+            }
+        }
+    }
+
+    proptest::proptest! {
+        #[test]
+        fn different_values_are_shown_differently(start in "[0-9a-f]{0,70}.{0,70}", ends: [char; 2]) {
+            let [one, other] = ends.map(|end| {
+                let whole = format!("{start}{end}");
+                let Shown { value, digest, .. } = GroupValue::of(&json!(whole).to_string()).shown();
+                assert!(whole.starts_with(value.as_str().unwrap()));
+                (value, digest)
+            });
+            assert_eq!(one == other, ends[0] == ends[1]);
         }
     }
 

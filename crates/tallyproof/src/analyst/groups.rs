@@ -46,10 +46,12 @@ pub fn chart(answer: &Answer, in_full: bool) -> Vec<String> {
     lines
 }
 
-pub fn label(Group { value, cut, failed, .. }: &Group) -> String {
+pub fn label(Group { value, cut, digest, failed, .. }: &Group) -> String {
     match value {
         _ if *failed => "(failed)".into(),
-        Value::String(text) if *cut => format!("{text}…"),
+        Value::String(text) if *cut => {
+            format!("{text}…{}", digest.as_ref().map(|it| format!(" #{it}")).unwrap_or_default())
+        }
         // Other strings are shown in quotes, so that they cannot be mistaken for a label such as
         // "(failed)".
         Value::String(text) if text.starts_with(|c: char| c.is_alphanumeric()) => text.clone(),

@@ -27,7 +27,9 @@ pub fn by_host(answer: &Answer, client: &Client, in_full: bool) -> Result<Vec<St
     let reply = client.get(&format!("/v1/queries/{}/evidence", answer.id))?.success()?;
     let Evidence { statement, .. } = Evidence::from_json(&reply.body)?;
     let mut hosts = Vec::from_iter(
-        statement.matches().map(|it| (&it.host, entries(&serde_json::json!(it.value)))),
+        statement
+            .matches()
+            .map(|it| (&it.host, entries(&it.value.map(|it| it.json()).unwrap_or_default()))),
     );
     hosts.sort_unstable();
     let more =
@@ -51,10 +53,10 @@ pub fn by_host(answer: &Answer, client: &Client, in_full: bool) -> Result<Vec<St
 }
 
 /// A witness has the start of a JSON list, as text.
-fn entries(value: &serde_json::Value) -> String {
-    let json = value.as_str().unwrap_or_default();
+fn entries(json: &str) -> String {
     match serde_json::from_str::<Vec<String>>(json) {
         Ok(all) => all.join(", "),
+        Err(_) if json.is_empty() => "(failed, as it does while a list is on its way)".into(),
         Err(_) => json.trim_matches(['[', '"', ',']).replace("\",\"", ", ") + "…",
     }
 }

@@ -47,7 +47,7 @@ pub fn settle_and_print(client: &Client, answer: &Answer, as_json: bool, all: bo
 
 pub fn show(record: &LateRecord, answer: &Answer, all: bool) -> io::Result<()> {
     let LateRecord { heard, matched, failed, not_matched, .. } = record;
-    let summary = match answer.unheard_count {
+    let summary = match answer.unheard_count + answer.dormant {
         0 if record.complete => "No host was unheard, so none is late.".into(),
         unheard => format!(
             "Late hosts: {heard} of {unheard} unheard. {} matched, {} did not, and {} failed.",

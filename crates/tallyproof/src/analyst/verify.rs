@@ -147,8 +147,10 @@ fn check_late(
         record.is_signed_by(registry) && !record.registry_version.is_some_and(is_by_an_earlier_key),
         "the fleet key did not sign this record, or the registry is older than the key that did"
     );
-    let unheard = HostLists::from_evidence(evidence)?.get(registry, HostState::Unheard)?;
-    let mut unheard: HashSet<_> = unheard.iter().flat_map(|it| it.named(registry).hosts).collect();
+    let (lists, mut unheard) = (HostLists::from_evidence(evidence)?, HashSet::new());
+    for state in [HostState::Unheard, HostState::Dormant] {
+        unheard.extend(lists.get(registry, state)?.iter().flat_map(|it| it.named(registry).hosts));
+    }
     for host in record.hosts() {
         ensure!(unheard.remove(host), "{host:?} is named twice, or was not unheard in the answer");
     }

@@ -89,7 +89,7 @@ test("groups are a bar chart, in which an estimate never looks like a count", as
   await page.getByLabel("Group by").fill("n < 5 ? host : (n < 50 ? missing : patch)");
   await ask("n < 200");
   assert.deepEqual((await shown("dt")).slice(0, 2), ["7.3", "failed"]);
-  assert.deepEqual((await shown(".figure")).slice(0, 2), ["149", "45"]);
+  assert.deepEqual((await shown(".figure")).slice(0, 2), ["149+", "45"]);
   assert.ok((await shown("dt")).includes("a\\u{202e}b"));
   await see(".breakdown", "Counted host by host");
   await photograph(page, "groups");

@@ -11,7 +11,8 @@ use tallyproof_api::notice::{Notifier, Power};
 
 use self::Doubt::*;
 use crate::population::{Shutout, saved};
-use crate::restore::QUERIERS;
+use crate::recovery::{await_keepsakes, await_whole};
+use crate::restore::{QUERIERS, ledger, restart_from_backup};
 use crate::rig::{Rig, eventually};
 
 const INFECTED: &str = "patch == 'infected'";
@@ -201,6 +202,16 @@ fn an_agents_restart_forgets_no_doubt() {
     });
 }
 
+/// It does forget when the honest host last answered, and so doubts that one's disk for a lease.
+#[test]
+fn a_restore_forgets_no_doubt() {
+    let mut rig = fleet_in_doubt(|rig| ledger(rig, "backup"));
+    await_keepsakes(&rig, &["r0", "r1", "r2"]);
+    restart_from_backup(&mut rig);
+    await_whole(&rig);
+    assert_no_doubt_is_lost(&mut rig);
+}
+
 #[test]
 fn a_match_without_leave_does_not_age_its_hosts_disk_under_the_next_leader() {
     let mut rig = Rig::start(3, 3, 2);
@@ -255,4 +266,29 @@ fn a_notice_that_is_sent_again_does_not_undo_a_dismissal() {
     older.claim(|it| it.hardware = Some((refused - 1).to_string()));
     eventually("its notice is taken", || is_taken(&older));
     assert!(!is_listed());
+}
+
+#[test]
+fn the_run_that_an_older_disk_replaced_is_not_itself_doubted_when_it_turns_up() {
+    let mut rig = Rig::start(3, 1, 1);
+    eventually("the host says no", || rig.ask(INFECTED).1["certain"] == true);
+    rig.stop("h0", Signal::TERM);
+    let agent = rig.identity("h0/credentials.json").credentials.agent;
+    let original = Notifier::new(agent, rig.key("h0/agent.key"));
+    let await_leave = |rig: &Rig| {
+        eventually("the original has leave", || {
+            original.send(&rig.client, 0).is_ok_and(|it| it.status == 200)
+        });
+    };
+    await_leave(&rig);
+    fs::remove_dir_all(rig.path("h0/data")).unwrap();
+    rig.launch("h0");
+    await_match(&rig, "h0", "true");
+    await_clones(&rig, 1);
+    rig.stop("h0", Signal::TERM);
+
+    // It wakes, and asks before any sweep has reached it.
+    original.claim(|it| (it.swept_s, it.lacks_leave) = (Some(1), true));
+    await_leave(&rig);
+    eventually("no disk is listed", || rig.get("/v1/clones")["clones"] == json!([]));
 }

@@ -105,9 +105,25 @@ fn nothing_is_verified_once_more_machines_have_called_than_can_be_listed() {
     };
     await_verified(1001);
     shutout.turn_away(&rig, "unlisted");
+    assert_ne!(saved(&rig, json!({ "where": QUESTION }))["status"], "verified");
     assert!(rig.refusal(&["restore", "confirm"]).contains("can be listed"));
     rig.run(&["host", "revoke", "till0"]);
     assert_ne!(saved(&rig, json!({ "where": QUESTION }))["status"], "verified");
     rig.run(&["restore", "confirm"]);
     await_verified(1000);
+}
+
+/// A scope is worked out from the question's text, without the lists that it reads.
+#[test]
+#[should_panic(expected = "hosts that the list rules out are in scope")]
+fn a_published_list_of_hosts_gives_a_question_its_scope() {
+    let rig = Rig::start(3, 1, 3);
+    rig.client
+        .put("/v1/lists/servers", &json!({ "kind": "text", "entries": ["h0"] }))
+        .unwrap()
+        .success()
+        .unwrap();
+    let scope = saved(&rig, json!({ "where": "host in lists.servers" }))["in_scope"].take();
+    let hosts: u64 = scope.as_object().unwrap().values().filter_map(Value::as_u64).sum();
+    assert_eq!(hosts, 1, "hosts that the list rules out are in scope");
 }

@@ -9,10 +9,14 @@ use std::{
     sync::Arc,
 };
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tallyproof_question::Question;
 use tallyproof_registry::AgentId;
-use tallyproof_sketch::{HostCounts, Sketch, Statement, Tolerance, Verdict, chance_of_at_least};
+use tallyproof_sketch::{
+    Absence, HostCounts,
+    HostOutcome::{Absent, Heard},
+    Sketch, Statement, Tolerance, Verdict, chance_of_at_least,
+};
 
 use super::{Terms, older_matches::OlderMatches};
 use crate::querier::{
@@ -76,8 +80,18 @@ pub struct Asked {
     excused: Vec<AgentId>,
     /// How many matches were cured as those were excused.
     cured: u32,
-    #[serde(deserialize_with = "Terms::if_any")]
+    #[serde(deserialize_with = "if_any")]
     terms: Terms,
+    /// Hosts that matched the same words on other terms, and have said no on these.
+    #[serde(deserialize_with = "if_any")]
+    denied: Vec<AgentId>,
+}
+
+/// For the end of a postcard row, where rows of earlier releases have nothing.
+fn if_any<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    from: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
 }
 
 /// The hosts that one query revealed to the relays, by requesting their witnesses.
@@ -133,12 +147,14 @@ pub struct Missing {
 }
 
 impl EarlierMatches {
-    /// Adds what one of this querier's own queries has revealed so far.
+    /// Adds what one of this querier's own queries has revealed so far. Its sweep began at `began_ms`.
+    /// A no from a host that is `doubted` may be another machine's.
     pub fn remember_open(
         &mut self,
         query: &mut OpenQuery,
         withheld: Vec<AgentId>,
-        receipts: &Receipts,
+        (receipts, began_ms): (&Receipts, u64),
+        doubted: &BTreeSet<AgentId>,
     ) {
         query.has_shown_more = false;
         if query.is_trial() {
@@ -148,14 +164,14 @@ impl EarlierMatches {
         let silence = usual_silence(receipts.counts(), receipts.topology.registry.settings.into());
         let exposure = Exposure { matches, withheld, decoys, matched: query.matched, silence };
         let finding = |agent| match receipts.verdict(agent, query.index) {
-            Some(Verdict::NoMatch) => Finding::NoMatch,
+            Some(Verdict::NoMatch) if !doubted.contains(&agent) => Finding::NoMatch,
             Some(_) => Finding::MayMatch,
             None if receipts.presence(agent) == Some(Presence::Unheard) => Finding::Unheard,
             None if receipts.presence(agent) == Some(Presence::Away) => Finding::Away,
             None => Finding::Unknown,
         };
         let earliest = self.agreed_ms.unwrap_or(0).saturating_sub(CLOCK_SLACK_MS);
-        let unix_ms = query.request.unix_ms.max(earliest);
+        let unix_ms = began_ms.max(earliest);
         let prompt = &query.request.prompt;
         let question = (&*prompt.expression, Terms::from(&prompt.options));
         self.remember((question, unix_ms), exposure, &receipts.topology, finding);
@@ -174,18 +190,17 @@ impl EarlierMatches {
             Exposure { matches, withheld, decoys, matched: saved.coverage.matched, silence };
 
         let question = (&*saved.expression, Terms::from(saved));
-        let is_latest = self.nearest(question).is_none_or(|it| it.unix_ms <= unix_ms);
         let was_member = |agent: AgentId| {
             let entry = topology.registry.agents.get(agent.index());
             entry.is_some_and(|it| it.counts_in(saved.registry_version))
         };
-        let finding = |agent| match hosts.verdict(agent) {
-            _ if !is_latest || !was_member(agent) => Finding::Unknown,
-            Some(Verdict::NoMatch) => Finding::NoMatch,
-            Some(_) => Finding::MayMatch,
-            None if hosts.unheard.contains(agent) => Finding::Unheard,
-            None if hosts.away.contains(agent) => Finding::Away,
-            None => Finding::Unknown,
+        let finding = |agent| match hosts.outcome(agent) {
+            _ if !was_member(agent) => Finding::Unknown,
+            Heard(Verdict::NoMatch) => Finding::NoMatch,
+            Heard(Verdict::Match | Verdict::Error | Verdict::Lacking) => Finding::MayMatch,
+            Absent(Absence::Unheard) => Finding::Unheard,
+            Absent(Absence::Away) => Finding::Away,
+            Absent(Absence::SwitchedOff | Absence::NotAsked | Absence::Dormant) => Finding::Unknown,
         };
         self.remember((question, unix_ms), exposure, topology, finding);
     }
@@ -224,18 +239,32 @@ impl EarlierMatches {
     ) {
         let unix_ms = self.agreed_ms.map_or(unix_ms, |it| unix_ms.min(it + CLOCK_SLACK_MS));
         let old = self.nearest(question).cloned().unwrap_or_default();
-        if old.terms == terms || old.listed().next().is_none() {
+        if old.terms == terms || (old.listed().next().is_none() && old.denied.is_empty()) {
             self.take(old.question());
         }
         let old = old.renumbered(topology);
+        // Sweeps end in any order, and an earlier no says nothing of a later match.
+        let is_latest = old.unix_ms <= unix_ms;
+        let finding = |agent| if is_latest { finding(agent) } else { Finding::Unknown };
+        let matched = if is_latest { matched } else { matched.max(old.matched) };
         if withheld.len() * 10 <= matches.len() {
             withheld.clear();
         }
         let may_match = |&agent: &AgentId| finding(agent) != Finding::NoMatch;
+        let noes = Vec::from_iter(old.listed().filter(|it| !may_match(it)));
+        let has_others = self.worded(expression).next().is_some();
+        let denied = match (has_others, old.terms == terms) {
+            (false, _) => Vec::new(),
+            (true, false) => noes,
+            (true, true) => {
+                self.cure_for_other_lists(question, &noes.iter().copied().collect());
+                latest(noes, old.denied.iter().copied(), MAX_MATCHES)
+            }
+        };
         let is_still_missing = |agent: &AgentId| may_match(agent) && !matches.contains(agent);
         let spoiled =
             latest(withheld, old.spoiled.iter().copied().filter(is_still_missing), MAX_MATCHES);
-        let (newly_excused, newly_cured) = old.to_excuse(silence, &finding);
+        let (newly_excused, newly_cured) = old.to_excuse(silence, finding);
         let excused = latest(
             newly_excused.clone(),
             old.excused.iter().copied().filter(is_still_missing),
@@ -247,8 +276,7 @@ impl EarlierMatches {
         let matches = latest(matches, kept.filter(|it| !newly_excused.contains(it)), MAX_MATCHES);
         let decoys = latest(decoys, old.decoys.iter().copied(), MAX_DECOYS);
         // One with no hosts keeps the next terms from inheriting those that have said no since.
-        let matters =
-            !matches.is_empty() || !excused.is_empty() || self.nearest(question).is_some();
+        let matters = !matches.is_empty() || !excused.is_empty() || has_others;
         // Labels are no secret, so relays learn nothing from a question that reads no fact.
         if matters && Question::compile(expression).is_ok_and(|it| it.reads_facts()) {
             let (expression, unix_ms) = (expression.into(), unix_ms.max(old.unix_ms));
@@ -262,6 +290,7 @@ impl EarlierMatches {
                 excused,
                 cured,
                 terms,
+                denied,
             };
             self.recent.push_back(Arc::new(asked));
         }
@@ -269,6 +298,25 @@ impl EarlierMatches {
         self.recent.retain(is_current);
         self.older.expire(is_current);
         self.make_room();
+    }
+
+    /// A host that matched and then said no with the same lists has changed, and they have not.
+    fn cure_for_other_lists(
+        &mut self,
+        (expression, terms): (&str, Terms),
+        cured: &HashSet<AgentId>,
+    ) {
+        for asked in self.recent.iter_mut().filter(|_| !cured.is_empty()) {
+            if asked.expression == expression
+                && asked.terms.period_s() == terms.period_s()
+                && asked.listed().any(|it| cured.contains(&it))
+            {
+                let Asked { matches, spoiled, excused, .. } = Arc::make_mut(asked);
+                [matches, spoiled, excused]
+                    .into_iter()
+                    .for_each(|it| it.retain(|it| !cured.contains(it)));
+            }
+        }
     }
 
     /// Moves the questions that are no longer recent to the older ones. The silence of a lone
@@ -316,6 +364,8 @@ impl EarlierMatches {
             (self.recent.len() as f64, 10.0 * self.older.len() as f64);
         let (question, left) = (Question::compile(present.expression).ok(), MAX_COMPARISONS.into());
         let same = self.nearest((present.expression, present.terms));
+        let own = same.filter(|it| it.terms == present.terms);
+        let denied = HashSet::<_>::from_iter(own.iter().flat_map(|it| &it.denied));
         for (asked, is_recent) in self.recent.iter().map(|it| (it, true)).chain(older) {
             let [matches, mut excused] =
                 [&asked.matches, &asked.excused].map(|it| presences.count(it));
@@ -324,6 +374,10 @@ impl EarlierMatches {
                 continue;
             }
             let asked = &*asked.renumbered(&receipts.topology);
+            let could_match = |it| {
+                could_match(it)
+                    && (is_same || asked.expression != present.expression || !denied.contains(&it))
+            };
             excused.heard = excused.heard.saturating_add(asked.cured);
             let mut witnesses = presences.count(&asked.decoys);
             witnesses += matches;
@@ -369,7 +423,7 @@ impl EarlierMatches {
                 let mut weight = None;
                 for host in suspects.iter().chain(no_longer_excused).copied().filter(is_missing) {
                     let weight = *weight.get_or_insert_with(|| {
-                        asked.weight((present, &both), (receipts, &presences), &could_match)
+                        asked.weight((present, &both), (receipts, &presences), could_match)
                     });
                     missing.listed.insert(host);
                     missing.hidden.extend(is_same.then_some(host));
@@ -396,8 +450,7 @@ impl Asked {
         let [matches, decoys, spoiled, excused] = lists.map(|hosts| {
             latest(Vec::new(), hosts.iter().map(|it| *moved.get(it).unwrap_or(it)), MAX_MATCHES)
         });
-        let expression = self.expression.clone();
-        Cow::Owned(Self { expression, matches, decoys, spoiled, excused, ..*self })
+        Cow::Owned(Self { matches, decoys, spoiled, excused, ..self.clone() })
     }
 
     /// With the hosts of an `earlier` asking that this one did not know of. They stay until they say no.
@@ -420,11 +473,12 @@ impl Asked {
 
     /// Without the decoys, and with no more matches than one query reveals.
     fn abridged(&self) -> Self {
-        let [mut matches, spoiled, excused] = [&self.matches, &self.spoiled, &self.excused]
-            .map(|it| it[..it.len().min(Sketch::MATCHES)].to_vec());
+        let [mut matches, spoiled, excused, denied] =
+            [&self.matches, &self.spoiled, &self.excused, &self.denied]
+                .map(|it| it[..it.len().min(Sketch::MATCHES)].to_vec());
         matches.sort_unstable();
         let (expression, decoys) = (self.expression.clone(), Vec::new());
-        Self { expression, matches, decoys, spoiled, excused, ..*self }
+        Self { expression, matches, decoys, spoiled, excused, denied, ..*self }
     }
 
     /// Whether `matches` has all that its latest query counted, and is no mere sample.
@@ -439,7 +493,8 @@ impl Asked {
 
     /// About how much memory it takes.
     pub(super) fn bytes(&self) -> usize {
-        let hosts = [&self.matches, &self.decoys, &self.spoiled, &self.excused].map(Vec::len);
+        let hosts =
+            [&self.matches, &self.decoys, &self.spoiled, &self.excused, &self.denied].map(Vec::len);
         size_of::<Self>()
             + self.expression.len()
             + size_of::<AgentId>() * hosts.iter().sum::<usize>()

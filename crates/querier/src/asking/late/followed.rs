@@ -9,18 +9,19 @@ use tallyproof_sketch::{AgentSet, LateRecord, QueryId, Sketch, Statement};
 
 use super::rows::LateMatches;
 
-const INTERRUPTED: &str = "the querier was interrupted while it listened for late hosts";
+const INTERRUPTED: &str = "the querier was interrupted while it listened for late hosts, or a \
+    store was too slow to be asked in full";
 const NOT_FOLLOWED: &str = "some unheard hosts were taken to be off, and were not listened for";
 
 /// What a record needs of its answer.
+#[derive(Clone)]
 pub struct Followed {
     pub(super) id: QueryId,
     expression: String,
     terms: Terms,
     pub(super) asked: Instant,
     matched: u32,
-    /// The hosts that the answer lists as unheard.
-    silent: [AgentSet; 2],
+    silent: AgentSet,
     /// Only a match is taken from these, since another machine may have the same key.
     pub(super) doubted: BTreeSet<AgentId>,
 }
@@ -28,7 +29,7 @@ pub struct Followed {
 impl Followed {
     pub fn new(answer: &Statement, asked: Instant, doubted: BTreeSet<AgentId>) -> Self {
         let Statement { id, expression, hosts, coverage, .. } = answer;
-        let silent = [hosts.unheard.clone(), hosts.away.clone()];
+        let silent = hosts.listened_for().collect();
         let (id, expression, matched) = (*id, expression.clone(), coverage.matched);
         Self { id, expression, terms: answer.into(), asked, matched, silent, doubted }
     }
@@ -40,11 +41,11 @@ impl Followed {
             self.doubted.contains(&agent)
                 || followed.iter().any(|it| it.binary_search(&agent).is_ok())
         };
-        let reason = match self.silent.iter().flat_map(AgentSet::iter).all(is_covered) {
+        let reason = match self.silent.iter().all(is_covered) {
             true => (!late.is_complete).then_some(INTERRUPTED),
             false => Some(NOT_FOLLOWED),
         };
-        let is_listed = |&agent: &AgentId| self.silent.iter().any(|it| it.contains(agent));
+        let is_listed = |&agent: &AgentId| self.silent.contains(agent);
         late.matched.retain(is_listed);
         for hosts in [&mut late.failed, &mut late.not_matched] {
             hosts.retain(|it| is_listed(it) && !self.doubted.contains(it));
@@ -91,7 +92,7 @@ mod tests {
             terms: Terms::default(),
             asked: Instant::now(),
             matched: 0,
-            silent: [ids(unheard), Vec::new()].map(AgentSet::from_iter),
+            silent: ids(unheard).into_iter().collect(),
             doubted: ids(doubted).into_iter().collect(),
         }
     }
@@ -123,6 +124,14 @@ mod tests {
     #[test]
     fn a_record_names_only_hosts_that_its_answer_lists_as_unheard() {
         assert_eq!(lists(&followed(&[1, 3, 5], &[]).record(&mut late(true))), ["h1", "h3", "h5"]);
+    }
+
+    #[test]
+    fn a_dormant_hosts_late_verdict_is_kept_like_an_away_ones() {
+        let [away, dormant] = [&[0], &[1]].map(|it| ids(it).into_iter().collect());
+        let hosts = tallyproof_sketch::HostSets { away, dormant, ..Default::default() };
+        let followed = Followed { silent: hosts.listened_for().collect(), ..followed(&[], &[]) };
+        assert_eq!(followed.record(&mut late(true)).matched, ["h0", "h1"]);
     }
 
     #[test]

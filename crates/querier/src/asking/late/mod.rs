@@ -1,13 +1,14 @@
 //! Late records: the verdicts that come for an answer after it.
 //!
 //! The querier that swept listens on, and then signs and saves the record. If it is lost, the first
-//! querier that is asked for the overdue record closes it instead. The ledger takes only the first
-//! record for an answer, so all queriers show the same one.
+//! querier that is asked for the overdue record closes it instead, with what had come by the last match.
+//! The ledger takes only the first record for an answer, so all queriers show the same one.
 
 mod followed;
 pub mod rows;
 
 use std::collections::HashSet;
+use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -39,6 +40,8 @@ const COMING_FOR: Duration = LATE_WITHIN.saturating_add(Duration::from_millis(15
 const SAVED_WITHIN: Duration = Duration::from_secs(10);
 /// How long a record waits for a ledger that cannot take it.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
+/// How often an open record is searched for new matches.
+const DRAFT_EVERY: Duration = Duration::from_millis(500);
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
@@ -112,7 +115,11 @@ impl LateRecords {
 
     async fn close(&self, mut answer: Followed, late: oneshot::Receiver<Box<Late>>) {
         let (id, answered) = (answer.id, Instant::now());
-        let Ok(mut late) = late.await else { return };
+        let late = tokio::select! {
+            late = late => late,
+            never = self.save_drafts(&answer) => match never {},
+        };
+        let Ok(mut late) = late else { return };
         if !late.not_matched.is_empty() || !late.failed.is_empty() {
             // A clone may have come to light since the answer.
             answer.doubted.extend(self.clones.doubts(answer.asked).hosts());
@@ -153,6 +160,29 @@ impl LateRecords {
         tracing::warn!(%id, "a late record was not saved");
     }
 
+    /// Saves the open record whenever it has gained a match, in case this querier is lost.
+    async fn save_drafts(&self, answer: &Followed) -> Infallible {
+        let (id, mut saved) = (answer.id, 0);
+        loop {
+            sleep(DRAFT_EVERY).await;
+            if let Ok(Some(mut late)) = self.overlay.read(move |it| it.late_so_far(id, saved)).await
+                && let Ok(Some(_)) = self.ledger.summary(&id.to_string()).await
+            {
+                let (mut answer, count) = (answer.clone(), late.matched.len());
+                answer.doubted.extend(self.clones.doubts(answer.asked).hosts());
+                let now_ms = self.ledger.agreed_time_ms();
+                let draft =
+                    move || (answer.record(&mut late), answer.to_remember(late.matched, now_ms));
+                let (record, matches) = run_blocking(draft).await;
+                timeout(LONGEST_PAUSE, self.clones.dates.saves.flush()).await.ok();
+                let record = LateRecord { reason: Some(LOST.into()), ..record };
+                if self.rows.save(Closed::draft(&record, matches)).await.is_ok() {
+                    saved = count;
+                }
+            }
+        }
+    }
+
     pub fn is_listening(&self, answer: QueryId) -> bool {
         self.open().contains(&answer)
     }
@@ -174,7 +204,8 @@ impl LateRecords {
         // Without this, a record that another querier shows as closed could be open here.
         self.ledger.sync(ledger_deadline()).await?;
         if self.is_overdue(id).await? && self.rows.get(id)?.is_none() && !is_coming.await {
-            let record = LateRecord::closed(id, (answer.unheard_count > 0).then_some(LOST));
+            let reason = (answer.unheard_count + answer.dormant > 0).then_some(LOST);
+            let record = self.rows.draft(id)?.unwrap_or_else(|| LateRecord::closed(id, reason));
             let record = match self.fleet.kept_with(&id.to_string()).await? {
                 // Its evidence is checked against that registry, which may lack the present key.
                 Some(KeptRegistry { registry, key: Some(key) }) => {

@@ -29,6 +29,8 @@ const TRIM_EVERY: Duration = Duration::from_secs(2);
 /// A signed record, ready to save.
 pub struct Closed {
     id: QueryId,
+    /// A draft is unsigned, takes the place of an earlier one, and gives way to the record itself.
+    is_draft: bool,
     row: Bytes,
     matches: Option<LateMatches>,
 }
@@ -62,7 +64,16 @@ pub struct Rows {
 
 impl Closed {
     pub fn new(record: &LateRecord, matches: Option<LateMatches>) -> Self {
-        Self { id: record.id, row: tables::pack(&tables::encode(record)).into(), matches }
+        Self {
+            id: record.id,
+            is_draft: false,
+            row: tables::pack(&tables::encode(record)).into(),
+            matches,
+        }
+    }
+
+    pub fn draft(record: &LateRecord, matches: Option<LateMatches>) -> Self {
+        Self { is_draft: true, ..Self::new(record, matches) }
     }
 }
 
@@ -84,6 +95,13 @@ impl Rows {
     pub fn get(&self, answer: QueryId) -> Result<Option<Bytes>, Refusal> {
         let row = self.ledger.get(LATE_RECORDS, &answer.to_string())?;
         row.map(|row| tables::unpack::<Vec<u8>>(&row).map(Bytes::from)).transpose()
+    }
+
+    /// What the querier that listened had saved of a record that it never closed.
+    pub fn draft(&self, answer: QueryId) -> Result<Option<LateRecord>, Refusal> {
+        let row = self.ledger.get(LATE_RECORDS, &draft_key(&answer.to_string()))?;
+        let json = row.as_ref().map(tables::unpack::<Vec<u8>>).transpose()?;
+        Ok(json.and_then(|it| serde_json::from_slice(&it).ok()))
     }
 
     /// Succeeds once the ledger has a record for this answer, which may be an earlier one.
@@ -123,13 +141,22 @@ impl Rows {
 
     async fn commit(&self, records: &[Closed]) -> Result<(), Refusal> {
         let deadline = ledger_deadline();
-        let records = BTreeMap::from_iter(records.iter().rev().map(|it| (it.id.to_string(), it)));
+        let (drafts, closed): (Vec<_>, Vec<_>) = records.iter().partition(|it| it.is_draft);
+        let records = drafts.into_iter().chain(closed.into_iter().rev());
+        let records = BTreeMap::from_iter(records.map(|it| (it.id.to_string(), it)));
         loop {
             let (mut change, mut batch) = (Change::new(), Batch::default());
-            for (key, Closed { id, row, matches }) in &records {
+            for (key, Closed { id, is_draft, row, matches }) in &records {
                 if self.ledger.get(LATE_RECORDS, key)?.is_none() {
                     change = change.expect(LATE_RECORDS, key, None);
-                    change = change.put(LATE_RECORDS, key, row.clone());
+                    change = match is_draft {
+                        true => change.put(LATE_RECORDS, &draft_key(key), row.clone()),
+                        false => change.delete(LATE_RECORDS, &draft_key(key)).put(
+                            LATE_RECORDS,
+                            key,
+                            row.clone(),
+                        ),
+                    };
                     batch.answers.push(*id);
                     batch.matches.extend(matches.clone());
                 }
@@ -148,6 +175,10 @@ impl Rows {
     fn waiting(&self) -> MutexGuard<'_, Option<Waiting>> {
         self.waiting.lock().expect("nothing panics under this lock")
     }
+}
+
+fn draft_key(answer: &str) -> String {
+    format!("{answer}/draft")
 }
 
 /// Learns the late matches that any querier saves, and deletes the records of expired answers.
@@ -204,7 +235,9 @@ async fn trim(ledger: &Ledger) -> Result<(), Refusal> {
             }
         }
         let change = expired.unwrap_or_else(Change::new).delete(LATE_BATCHES, &row.key);
-        expired = Some(keys.iter().fold(change, |change, key| change.delete(LATE_RECORDS, key)));
+        expired = Some(keys.iter().fold(change, |change, key| {
+            change.delete(LATE_RECORDS, key).delete(LATE_RECORDS, &draft_key(key))
+        }));
     }
     if let Some(change) = expired {
         ledger.change(change, ledger_deadline()).await?;

@@ -70,6 +70,8 @@ impl Clones {
         let has_same_cards = hardware::last_run_on(&self.ledger, host.key)? == claim.hardware;
         if let Some((earlier, swept_s)) = earlier.zip(claim.swept_s)
             && !(has_same_cards && claim.is_physical)
+            // It lacks only the answers that an older copy gave in its place.
+            && !self.was_left_behind(&host.key, run)
             && tables::get(&self.ledger, HARDWARE, &departed_row(&host.key))? != Some(earlier.run)
             && let Some(doubt) =
                 Doubt::about(swept_s, claim.lacks_leave, self.dates.of(agents).await?)
@@ -101,7 +103,7 @@ impl Clones {
     ) -> Result<(), Refusal> {
         let (judged_row, case) = (
             format!("disk-judged/{}", key.0),
-            tables::encode(&(earlier.agent, earlier.serial, earlier.run, swept_s)),
+            tables::encode(&(earlier.agent, earlier.serial, swept_s)),
         );
         let judged = self.ledger.get(HARDWARE, &judged_row)?;
         let (held, now) = (self.rows_of(key)?, tables::now());
@@ -129,14 +131,18 @@ impl Clones {
 
     /// Ends the doubt about a run that was left behind, and has been given leave again.
     pub async fn account_for(&self, key: &PublicKey, run: u32) -> Result<(), Refusal> {
-        let (row_key, (rows, leases)) = (row_key(key, run), self.leases());
-        match rows.binary_search_by(|row| row.0.cmp(&row_key)) {
-            Ok(at) if leases[at].report.sign == Sign::OlderDisk => {
-                let change = Change::new().delete(CLONES, &row_key);
-                tables::commit(&self.ledger, change, "try again").await
-            }
-            _ => Ok(()),
+        if !self.was_left_behind(key, run) {
+            return Ok(());
         }
+        tables::commit(&self.ledger, Change::new().delete(CLONES, &row_key(key, run)), "try again")
+            .await
+    }
+
+    /// Whether an older disk is listed as having taken this run's place.
+    fn was_left_behind(&self, key: &PublicKey, run: u32) -> bool {
+        let (row_key, (rows, leases)) = (row_key(key, run), self.leases());
+        let found = rows.binary_search_by(|row| row.0.cmp(&row_key));
+        found.is_ok_and(|at| leases[at].report.sign == Sign::OlderDisk)
     }
 }
 

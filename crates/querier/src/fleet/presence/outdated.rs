@@ -44,11 +44,11 @@ impl Outdated {
         }
     }
 
-    /// Warns of those that a suspect answer lacks. If they are most of its silent hosts, that also
+    /// Warns of those that an answer lacks. If they are most of a suspect one's silent hosts, that also
     /// takes the place of the step with which its reason ends.
     pub fn explain(&self, answer: &mut Answer, hosts: &HostSets) {
         let agents = self.agents();
-        if answer.status != Status::Suspect || agents.is_empty() {
+        if agents.is_empty() {
             return;
         }
         let old = hosts.silent().filter(|&it| agents.contains(it)).count();
@@ -57,7 +57,8 @@ impl Outdated {
                 "At least {old} of the unheard hosts have an agent of another release: {ADVICE}."
             )
         }));
-        if 2 * old > hosts.silent().count()
+        if answer.status == Status::Suspect
+            && 2 * old > hosts.silent().count()
             && let Some((cause, _)) = answer.reason.as_ref().and_then(|it| it.split_once("; "))
         {
             answer.reason = Some(format!("{cause}; {ADVICE}"));
@@ -93,5 +94,20 @@ impl Outdated {
             }
             tokio::time::sleep(LEAST_PAUSE.max(began.elapsed() * PAUSE_PER_READING)).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_verified_answer_says_that_it_lacks_an_agent_of_another_release() {
+        let old = || AgentSet::from_iter([AgentId(3)]);
+        let outdated = Outdated { saved: Arc::new(old()).into(), ..Outdated::default() };
+        let mut answer = Answer { status: Status::Verified, ..Answer::default() };
+        outdated.explain(&mut answer, &HostSets::default());
+        outdated.explain(&mut answer, &HostSets { unheard: old(), ..HostSets::default() });
+        assert!(matches!(&answer.warnings[..], [only] if only.contains(ADVICE)), "{answer:?}");
     }
 }

@@ -173,6 +173,8 @@ impl Presence {
         off.sort_unstable();
         let check_ins = &lock(&self.log).check_ins;
         new.review(now_s(), &self.fleet.registry(), (sweep, &off), check_ins);
+        let outdated = self.outdated.agents();
+        new.keep_cut_off(now_s(), self.period(), |it| outdated.contains(it));
         new
     }
 }

@@ -38,6 +38,8 @@ pub struct Dates {
     read: Mutex<Read>,
     /// A row that the ledger has yet to take.
     unsaved: tokio::sync::Mutex<Option<Vec<u8>>>,
+    /// The term in which this querier last looked for undated answers as the leader, and the newest that it saw.
+    looked: tokio::sync::Mutex<(u64, u32)>,
     pub saves: WriteBehind,
 }
 
@@ -51,8 +53,8 @@ struct Read {
 
 impl Dates {
     pub fn start(ledger: Ledger, fleet: Arc<Fleet>, overlay: Arc<Overlay>) -> Arc<Self> {
-        let (read, unsaved, saves) = Default::default();
-        let dates = Arc::new(Self { ledger, fleet, overlay, read, unsaved, saves });
+        let (read, unsaved, looked, saves) = Default::default();
+        let dates = Arc::new(Self { ledger, fleet, overlay, read, unsaved, looked, saves });
         let shared = dates.clone();
         tokio::spawn(async move {
             shared.fleet.settled().await;
@@ -68,7 +70,7 @@ impl Dates {
         let shared = self.clone();
         let look_up = move || match shared.beginning()? {
             Some(_) => Err(Refusal::unavailable("the hosts' dates are being read: try again")),
-            None => shared.read_new(|read| Ok(read.table.of(&agents))),
+            None => shared.read_new(|read| Ok(read.table.of(&agents, shared.now_s()))),
         };
         // In a task of its own, so that reading everybody's dates is not charged to this caller.
         tokio::spawn(run_queued(look_up)).await.map_err(|_| Refusal::not_ready(None))?
@@ -80,6 +82,7 @@ impl Dates {
         if let Some(change) = run_blocking(move || shared.beginning()).await? {
             self.begin(change).await?;
         }
+        self.date_undated_answers().await?;
         self.append(&mut unsaved).await?;
         let (reply, dates) = oneshot::channel();
         self.overlay.tell(|querier, _, _| _ = reply.send(querier.take_dates())).await;
@@ -96,6 +99,32 @@ impl Dates {
             self.ledger.change(Change::new().append(ANSWER_DATES, row), ledger_deadline()).await?;
         }
         *unsaved = None;
+        Ok(())
+    }
+
+    /// A leader of an earlier release saves answers and no dates, and any may be lost between the two.
+    /// So followers make up for that, and a new leader does before its first row.
+    async fn date_undated_answers(self: &Arc<Self>) -> Result<(), Refusal> {
+        let (mut looked, term) = (self.looked.lock().await, self.ledger.status().term);
+        let leads = self.ledger.is_leader();
+        if leads && looked.0 == term {
+            return Ok(());
+        }
+        let newest = self.ledger.history(HistoryFilter { limit: 1, ..<_>::default() }).await?;
+        let newest_s = newest.items.first().map_or(0, |it| (it.summary.asked_at_ms / 1000) as u32);
+        if newest_s != looked.1 {
+            let shared = self.clone();
+            let latest =
+                |read: &mut Read| Ok(read.table.0.iter().filter_map(|it| it.recorded_s()).max());
+            let dated_s = run_blocking(move || shared.read_new(latest)).await?;
+            if Some(newest_s) > dated_s {
+                let nothing = vec![LastAnswer::Never; self.fleet.current().await.agents.len()];
+                let dates = self.with_saved_answers(nothing, dated_s.max(Some(looked.1))).await?;
+                let row = run_blocking(move || tables::pack(&Stretches::of(&dates))).await;
+                self.append(&mut Some(row)).await?;
+            }
+        }
+        *looked = (if leads { term } else { 0 }, newest_s);
         Ok(())
     }
 
@@ -117,22 +146,24 @@ impl Dates {
         let hosts = self.fleet.current().await.agents.len();
         let mut dates = vec![LastAnswer::Unknown { not_before: None }; hosts];
         if self.ledger.get(ANSWER_DATES_SINCE, SINCE)?.is_none() {
-            dates = self.with_saved_answers(dates).await?;
+            dates = self.with_saved_answers(dates, None).await?;
         }
         let row = run_blocking(move || tables::pack(&Stretches::of(&dates))).await;
         tables::commit(&self.ledger, change.append(ANSWER_DATES, row), "another has begun it").await
     }
 
-    /// A ledger of an earlier release has the dates only in its answers.
+    /// With the dates that the answers since `after_s` give.
     async fn with_saved_answers(
         &self,
         mut dates: Vec<LastAnswer>,
+        after_s: Option<u32>,
     ) -> Result<Vec<LastAnswer>, Refusal> {
         let newest = HistoryFilter { limit: ANSWERS_AT_FIRST, ..HistoryFilter::default() };
         let mut undated = Vec::from_iter((0..dates.len() as u32).map(AgentId));
         for summary in self.ledger.history(newest).await?.items.into_iter().map(|it| it.summary) {
             // In one from a kept store, the hosts may have other numbers.
             if !undated.is_empty()
+                && Some((summary.asked_at_ms / 1000) as u32) > after_s
                 && self.ledger.kept_with(&summary.id)?.is_none()
                 && let Some(json) = self.ledger.evidence(&summary.id, ledger_deadline()).await?
             {
@@ -182,6 +213,10 @@ impl Dates {
         Ok(Some(earlier.fold(all, |change, row| change.delete(ANSWER_DATES, &row.key))))
     }
 
+    fn now_s(&self) -> u32 {
+        (self.ledger.agreed_time_ms() / 1000) as u32
+    }
+
     fn read_new<T>(
         &self,
         then: impl FnOnce(&mut Read) -> Result<T, Refusal>,
@@ -189,7 +224,7 @@ impl Dates {
         let mut read = self.read.lock().expect("nothing panics while holding the dates");
         let new = Scan { after: read.last_key.clone(), ..Scan::default() };
         for row in self.ledger.scan(ANSWER_DATES, new)? {
-            read.table.add(tables::unpack(&row)?);
+            read.table.add(tables::unpack(&row)?, self.now_s());
             (read.last_key, read.rows) = (Some(row.key), read.rows + 1);
         }
         then(&mut read)

@@ -3,7 +3,7 @@
 use std::iter::repeat_n;
 
 use serde::{Deserialize, Serialize};
-use tallyproof_protocol::next_date;
+use tallyproof_protocol::CLOCKS_APART_S;
 use tallyproof_registry::AgentId;
 
 /// When the last sweep began that heard a host with leave, in Unix seconds. Postcard numbers the
@@ -37,11 +37,17 @@ impl LastAnswer {
         }
     }
 
-    /// What is known once `news` has followed this.
-    fn then(self, news: Self) -> Self {
+    /// What is known once `news` has followed this. A querier that was paused saves old news, so only a date
+    /// that has yet to come can be from a clock that has since been set back.
+    fn then(self, news: Self, now_s: u32) -> Self {
         match news {
             Self::Never => self,
-            Self::At(at_s) => Self::At(next_date(self.recorded_s(), at_s)),
+            Self::At(at_s) => Self::At(match self.recorded_s() {
+                Some(known_s) if known_s <= now_s.saturating_add(CLOCKS_APART_S) => {
+                    known_s.max(at_s)
+                }
+                _ => at_s,
+            }),
             Self::Unknown { not_before } => {
                 Self::Unknown { not_before: not_before.or(self.recorded_s()) }
             }
@@ -56,17 +62,17 @@ impl Stretches {
 }
 
 impl Table {
-    pub fn add(&mut self, Stretches(stretches): Stretches) {
+    pub fn add(&mut self, Stretches(stretches): Stretches, now_s: u32) {
         let hosts = stretches.iter().map(|it| it.0).sum();
         self.0.resize(self.0.len().max(hosts), LastAnswer::Never);
         let news = stretches.into_iter().flat_map(|(hosts, news)| repeat_n(news, hosts));
-        self.0.iter_mut().zip(news).for_each(|(known, news)| *known = known.then(news));
+        self.0.iter_mut().zip(news).for_each(|(known, news)| *known = known.then(news, now_s));
     }
 
     /// For a key that has had these IDs, oldest first.
-    pub fn of(&self, agents: &[AgentId]) -> LastAnswer {
+    pub fn of(&self, agents: &[AgentId], now_s: u32) -> LastAnswer {
         let each = agents.iter().filter_map(|it| self.0.get(it.index()).copied());
-        each.fold(LastAnswer::Never, LastAnswer::then)
+        each.fold(LastAnswer::Never, |known, news| known.then(news, now_s))
     }
 }
 
@@ -79,15 +85,18 @@ mod tests {
     fn a_gap_keeps_what_was_known_and_ends_with_the_hosts_next_answer() {
         let (mut table, gap) = (Table::default(), Unknown { not_before: None });
         for row in [&[At(100), At(100)][..], &[gap; 3], &[Never, At(200), Never, Never]] {
-            table.add(Stretches::of(row));
+            table.add(Stretches::of(row), 300);
         }
         assert_eq!(table.0, [Unknown { not_before: Some(100) }, At(200), gap, Never]);
-        assert_eq!(table.of(&[1, 3, 4].map(AgentId)), At(200));
+        assert_eq!(table.of(&[1, 3, 4].map(AgentId), 300), At(200));
     }
 
     #[test]
-    fn a_date_goes_back_with_a_clock_and_not_for_a_late_receipt() {
-        assert_eq!([At(9990), At(6400)].map(|it| At(10_000).then(it)), [At(10_000), At(6400)]);
+    fn a_date_goes_back_with_a_clock_and_not_for_old_news() {
+        assert_eq!(
+            [6400, 9990, 20_000].map(|now_s| At(10_000).then(At(6400), now_s)),
+            [At(6400), At(10_000), At(10_000)]
+        );
     }
 
     #[test]
