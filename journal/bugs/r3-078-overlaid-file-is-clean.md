@@ -13,3 +13,5 @@
 **Test.** `an_overlay_is_hashed_unless_its_layers_are_reached_elsewhere` in `crates/tallyproof/tests/scanner/mounts.rs`.
 
 **Cost.** Such an overlay's files are read again in each scan's spare time, as those in memory are.
+
+**Checked.** Another model found that an excluded layer with a relative path was then read. On a host with any `exclude`, such an overlay is left out as before, so a file that only it shows is still `clean` there.

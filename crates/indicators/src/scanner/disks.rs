@@ -123,6 +123,10 @@ fn has_own_files(scope: &Scope, mount: &Mount, top: &Path) -> bool {
 /// the overlay itself, or have been unmounted or covered since.
 fn are_reached(scope: &Scope, layers: &[PathBuf], top: &Path) -> Option<()> {
     let names_in = |it: &Path| Some(platform::list(it, None).ok()?.into_iter().map(|it| it.name));
+    // Nothing says where a relative layer is, so it may be an excluded directory.
+    if !scope.exclusions.is_empty() && layers.iter().any(|it| it.is_relative()) {
+        return Some(());
+    }
     let mut names = HashSet::<OsString>::new();
     for layer in layers {
         let layer = layer.is_absolute().then(|| scope.mounts.resolve_locally(layer).ok())??;

@@ -29,7 +29,7 @@ pub struct Scope {
     pub accounts: Vec<Account>,
     pub mounts: Mounts,
     pub probes: Probes,
-    exclusions: Exclusions,
+    pub exclusions: Exclusions,
     /// The real place of each start of a walk that the config gives another name.
     real_starts: RefCell<BTreeMap<PathBuf, PathBuf>>,
 }

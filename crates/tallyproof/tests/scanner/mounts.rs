@@ -11,6 +11,10 @@ fn an_overlay_is_hashed_unless_its_layers_are_reached_elsewhere() {
     for (set_up, verdict) in [
         ("mount -t overlay x -o lowerdir=$PWD/opt:$PWD/usr usr", "found /usr/bin/x"),
         (
+            "mkdir -p merged; mount -t overlay x -o lowerdir=opt:keys merged; mount -t tmpfs x usr",
+            "clean",
+        ),
+        (
             "mkdir -p merged; mount -t overlay x -o lowerdir=$PWD/opt:$PWD/usr merged; mount -t tmpfs x usr",
             "found /merged/bin/x",
         ),
