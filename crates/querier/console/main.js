@@ -138,7 +138,7 @@ watcher.addEventListener("change", () => {
   watched = watcher.running;
 });
 session.addEventListener("change", () => {
-  if (!session.user) forgetWatch();
+  if (shownTo && !session.user) forgetWatch();
   showSession();
   showFreshness();
   if (session.user !== shownTo) showPage(session.problem);
