@@ -1,5 +1,7 @@
 //! What the parts of one querier's ledger share.
 
+mod metering;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32};
@@ -171,10 +173,12 @@ impl Node {
         let (store, read) = (self.store()?, Arc::new(read));
         let mut repaired = None;
         loop {
+            // The reader's own limit comes first, so that it cannot hold many of everybody's turns.
+            let own_turn = metering::turn().await;
             let (read, turn) = (read.clone(), self.reads.clone().acquire_owned().await);
             let work = move |store: &Arc<Store>| {
                 let _turn = turn;
-                read(store)
+                metering::run(own_turn, || read(store))
             };
             match store.run(work).await {
                 Err(Fault::Answer { serial, detail }) if repaired == Some(serial) => {

@@ -111,6 +111,7 @@ impl Visit {
         handler: impl Future<Output = T>,
     ) -> (T, Option<Arc<Share>>) {
         let visit = Arc::new(Self { callers, lane, share: OnceLock::new() });
+        let handler = tallyproof_ledger::Ledger::metered(|| Box::pin(turn_to_read()), handler);
         let reply = VISIT.scope(visit.clone(), visit.clone().time(handler)).await;
         (reply, visit.share())
     }
@@ -163,12 +164,22 @@ pub fn charged<T>(work: impl Future<Output = T>) -> impl Future<Output = T> {
 /// Waits until the present caller may have another thread. `work` then holds that for as long as it
 /// runs, even if its request has ended.
 pub async fn with_thread<T>(work: impl FnOnce() -> T) -> impl FnOnce() -> T {
-    let share = present();
-    let thread = match &share {
-        Some(share) => share.threads.clone().acquire_owned().await.ok(),
-        None => None,
-    };
+    let (share, thread) = (present(), thread().await);
     move || (timed(work, || share), thread).0
+}
+
+async fn thread() -> Option<OwnedSemaphorePermit> {
+    present()?.threads.clone().acquire_owned().await.ok()
+}
+
+/// The same for a read on the ledger's threads. Many searches can enter before the first has cost
+/// anything, so each also waits until the earlier ones are paid for.
+async fn turn_to_read() -> Box<dyn FnOnce(&mut dyn FnMut()) + Send> {
+    let (share, thread) = (present(), thread().await);
+    if let Some(share) = share.as_ref().filter(|_| VISIT.with(|it| it.lane == Lane::Other)) {
+        share.paid_up().await;
+    }
+    Box::new(move |read| (timed(read, || share), thread).0)
 }
 
 /// Counts a change to the ledger against the present caller.
@@ -313,6 +324,20 @@ pub mod tests {
         let clock = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
         let until = clock() + PROCESSOR_BURST + Duration::from_millis(50);
         while clock() < until {}
+    }
+
+    #[tokio::test]
+    async fn a_search_of_saved_answers_needs_one_of_its_callers_threads() {
+        let (directory, callers) = (tempfile::tempdir().unwrap(), Arc::default());
+        let ledger = crate::tables::tests::lone_ledger(directory.path(), Default::default()).await;
+        let search = |name| visit(&callers, name, ledger.history(Default::default()));
+        let all = futures_util::future::join_all((0..THREADS).map(|_| thread()));
+        let held = visit(&callers, "script", async { (all.await, present()) }).await;
+        let mut waiting = pin!(search("script"));
+        assert!(timeout(Duration::from_secs(1), &mut waiting).await.is_err());
+        assert!(search("ann").await.unwrap().is_ok());
+        drop(held);
+        assert!(waiting.await.unwrap().is_ok());
     }
 
     #[tokio::test(start_paused = true)]

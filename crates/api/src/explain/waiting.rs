@@ -29,3 +29,18 @@ pub fn waiting(answer: &Answer) -> Option<String> {
         }
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use tallyproof_sketch::{Answer, Status};
+
+    use super::super::sentences::headline;
+
+    #[test]
+    fn a_list_on_its_way_is_not_said_to_be_a_lack_of_time() {
+        let (status, count) = (Status::Incomplete, Some(0));
+        let answer =
+            Answer { status, count, failed_count: 9, lacking_count: 9, ..Answer::default() };
+        assert_eq!(headline(&answer), "A list has yet to reach 9 hosts; no match among the rest");
+    }
+}

@@ -17,6 +17,7 @@ mod links;
 mod lists;
 mod monitor_health;
 mod monitors;
+mod open_bugs;
 mod presence;
 mod progress;
 mod real_agent;

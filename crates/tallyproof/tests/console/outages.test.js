@@ -41,4 +41,9 @@ test("a store that is down is told from one that is hidden, and can be confirmed
   await silent.getByRole("button", { name: "Confirm outage" }).click();
   await row("Down", down).waitFor();
   assert.match((await lab.tallyproof("audit")).stdout, /store\.outage/);
+
+  await lab.fault("kill", ...hidden.relays);
+  await page.getByText("All its relays are down").first().waitFor();
+  await page.getByRole("navigation").getByRole("link", { name: "Fleet" }).click();
+  await page.locator(".tile", { hasText: /Relays down[1-9]/ }).waitFor();
 });

@@ -11,6 +11,8 @@ use tallyproof_sketch::HostCounts;
 
 use super::Presence;
 
+const NO_RELAY: &str = "All its relays are down. Start them, or move the store to other relays.";
+
 impl Presence {
     /// Takes the unheard stores and hosts from the saved states, unless `health` is current.
     pub fn fill_in(&self, health: Health) -> Health {
@@ -38,8 +40,8 @@ impl Presence {
         Health { unheard_stores, unheard_hosts: fleet.unheard, ..health }
     }
 
-    /// The gravest first. `unheard_stores` are those that the latest sweep did not hear.
-    pub fn outages(&self, unheard_stores: &[String]) -> Vec<Outage> {
+    /// The gravest first. `health` is from [`Self::fill_in`].
+    pub fn outages(&self, health: &Health) -> Vec<Outage> {
         let (fleet, silences) = (self.fleet.newest(), self.silences());
         let (registry, sizes) = (&fleet.registry, self.awake_in_each_store(&fleet));
         // By store and state, when each host was first missed.
@@ -50,22 +52,32 @@ impl Presence {
             old[entry.store.index()] += u32::from(outdated.contains(agent));
             silent.entry(entry.store).or_default()[silence.state as usize].push(silence.missed_s);
         }
-        let unheard_stores: HashSet<_> = unheard_stores.iter().collect();
+        let [unheard_stores, down_relays] =
+            [&health.unheard_stores, &health.down_relays].map(HashSet::<_>::from_iter);
         let outage = |(id, entry): (StoreId, &tallyproof_registry::StoreEntry)| {
             let mut missed_s = silent.remove(&id).unwrap_or_default();
             let [unheard, cut_off, away] = missed_s.each_ref().map(|it| it.len() as u32);
+            let name = |it: &tallyproof_registry::RelayId| registry.relays[it.index()].name.clone();
+            let relays = Vec::from_iter(entry.relays.iter().map(name));
+            let has_no_relay =
+                !relays.is_empty() && relays.iter().all(|it| down_relays.contains(it));
             let (state, of) = match unheard_stores.contains(&entry.name) {
                 true if cut_off > unheard => (OutageState::CutOff, State::CutOff),
                 true if unheard == 0 && 2 * away > sizes[id.index()] => {
                     (OutageState::Down, State::Away)
                 }
+                true if has_no_relay => (OutageState::CutOff, State::CutOff),
                 true => (OutageState::Silent, State::Unheard),
                 // The path with no relay brings it.
                 false if 2 * cut_off > sizes[id.index()] => (OutageState::CutOff, State::CutOff),
                 false if cut_off > 0 => (OutageState::PartlyCutOff, State::CutOff),
                 false => return None,
             };
-            let missed_s = &mut missed_s[of as usize];
+            let blames_relays = has_no_relay && state != OutageState::Down;
+            let mut missed_s = match blames_relays {
+                true => missed_s.concat(),
+                false => std::mem::take(&mut missed_s[of as usize]),
+            };
             missed_s.sort_unstable();
             let since_s = missed_s.get(missed_s.len() / 2);
             Some(Outage {
@@ -77,6 +89,7 @@ impl Presence {
                         "Its agents are of another release, so {}.",
                         super::outdated::ADVICE
                     ),
+                    false if blames_relays => NO_RELAY.into(),
                     false => state.advice().into(),
                 },
                 hosts: sizes[id.index()] as usize,
@@ -84,11 +97,7 @@ impl Presence {
                 cut_off,
                 away,
                 since: since_s.and_then(|&at_s| Timestamp::from_second(at_s.into()).ok()),
-                relays: entry
-                    .relays
-                    .iter()
-                    .map(|it| registry.relays[it.index()].name.clone())
-                    .collect(),
+                relays,
             })
         };
         let mut outages: Vec<_> =

@@ -91,7 +91,7 @@ pub async fn render(app: &AppState) -> String {
         let help = "Hosts that the last sweep did not hear, and that are not off or away.";
         gauge("unheard_hosts", help, health.unheard_hosts.into());
         gauge("unheard_stores", "Stores with no host heard.", health.unheard_stores.len() as u64);
-        let outages = app.presence.outages(&health.unheard_stores);
+        let outages = app.presence.outages(&health);
         let stores = |state| outages.iter().filter(|it| it.state == state).count() as u64;
         gauge("cut_off_stores", "Unheard stores that still check in.", stores(OutageState::CutOff));
         let help = "Unheard stores that do not check in, and are not confirmed to be down.";

@@ -36,12 +36,12 @@ pub async fn list(
     _: Reader,
 ) -> Result<Json<Outages>, Refusal> {
     presence.refresh().await?;
-    let unheard_stores = presence.fill_in(sweeper.health().await?).unheard_stores;
+    let health = presence.fill_in(sweeper.health().await?);
     let silences = presence.silences();
     let [unheard, cut_off, away] =
         [Silent::Unheard, Silent::CutOff, Silent::Away].map(|it| silences.in_state(it).count());
     Ok(Json(Outages {
-        stores: presence.outages(&unheard_stores),
+        stores: presence.outages(&health),
         unheard,
         cut_off,
         away,
