@@ -107,7 +107,7 @@ test("a watch takes a new period, and outlasts a slip and a reload in a cut", as
   await see(page, ".problem", "No querier can be reached");
   await page.unrouteAll();
   await see(page, "#session", "A watch is running");
-  await see(page, ".headline", "600 hosts match");
+  await see(page, ".answer .period", "hour");
 });
 
 test("a reader is told why buttons are missing", async (t) => {
