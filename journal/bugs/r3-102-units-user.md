@@ -13,3 +13,5 @@
 **Cost.** Nothing.
 
 **Test.** `a_units_user_is_the_one_that_systemd_would_use`, in `crates/facts/tests/hunting.rs`.
+
+**Checked.** A tester found that `PermissionsStartOnly` was ignored. It is now read, and is in the same test.

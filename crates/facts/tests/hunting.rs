@@ -246,6 +246,8 @@ fn a_units_user_is_the_one_that_systemd_would_use() {
         ("User=app\nUser=\nExecStart=x", "other.service", "User=other", "root"),
         ("User=app\nExecStart=-+x", "a-b.service", "", "root"),
         ("User=app", "a-b.service", "ExecStart=x", "app"),
+        ("User=app", "a-b.service", "PermissionsStartOnly=true\nExecStartPre=x", "root"),
+        ("User=app\nExecStart=x", "a-b.service", "PermissionsStartOnly=true", "app"),
         ("ExecStart=x", "a-.service", "User=app", "app"),
         ("ExecStart=x", "service", "DynamicUser=yes", "a-b"),
     ] {

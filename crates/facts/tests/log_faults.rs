@@ -96,6 +96,19 @@ fn an_alert_in_an_odd_file_or_a_damaged_line_is_not_denied() {
 }
 
 #[test]
+fn an_extract_beside_the_log_is_not_read_as_more_runs() {
+    let logs = Logs::new();
+    logs.row("other", 400, (0, 0), "first");
+    logs.row("users", 300, (0, 0), "clerk1");
+    logs.row("users", 300, (0, 0), "clerk2");
+    logs.row("users", 100, (0, 1), "backdoor");
+    for script in ["true", "grep clerk $l > $l.txt || true", "true", "rm $l.txt"] {
+        logs.run(script);
+        assert_eq!(logs.says(&has_row("users", "backdoor")), Some(true), "{script}");
+    }
+}
+
+#[test]
 fn every_dated_file_that_grows_is_read_whichever_was_written_last() {
     for (quiet, busy) in [
         ("eve-2031-01-02.1.json", "eve-2031-01-02.2.json"),

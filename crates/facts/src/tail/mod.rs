@@ -170,8 +170,13 @@ impl Tail {
                 }),
                 false => listed.written < since && newer().count() > 1,
             };
+            // The log is still the file that it was, so this one never was the log.
+            let is_stray = !listed.is_labelled
+                && found
+                    .first()
+                    .is_some_and(|it| it.listed.path == self.path && it.known.is_some());
             match known {
-                None if is_old => passed.push(listed.stamp),
+                None if is_old || is_stray => passed.push(listed.stamp),
                 _ => found.push(Found { listed, file: Some(file), known, is_left }),
             }
         }

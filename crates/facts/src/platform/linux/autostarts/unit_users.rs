@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use super::files::name_of;
 use super::units::{UnitFile, template};
 
-const KEYS: [&str; 2] = ["User", "DynamicUser"];
+pub const KEYS: [&str; 3] = ["User", "DynamicUser", "PermissionsStartOnly"];
 
 #[derive(Default)]
 pub struct UnitUsers<'a> {
@@ -32,22 +32,24 @@ impl<'a> UnitUsers<'a> {
         users
     }
 
-    /// `None` if the commands in `file` run as the user of their systemd.
-    pub fn of(&self, file: &'a UnitFile) -> Option<&'a str> {
+    /// `None` if the commands under this key of `file` run as the user of their systemd.
+    pub fn of(&self, file: &'a UnitFile, command_key: &str) -> Option<&'a str> {
         let (stem, ending) = file.unit.rsplit_once('.').unwrap_or(("", &file.unit));
         let mut names = vec![file.unit.clone(), template(&file.unit)];
         let main = names.iter().find_map(|it| self.main.get(&**it)).filter(|_| file.is_drop_in);
         let main = main.copied().unwrap_or(file);
         names.extend(stem.match_indices('-').map(|(at, _)| format!("{}.{ending}", &stem[..=at])));
         names.push(ending.into());
-        let [user, dynamic] = KEYS.map(|key| {
+        let [user, dynamic, start_only] = KEYS.map(|key| {
             let last = names.iter().filter_map(|it| self.dropped_in.get(&(it, key)).cloned()).max();
             last.map(|it| it.1).or(main.last(key)).unwrap_or_default()
         });
-        let is_dynamic =
-            ["1", "y", "yes", "t", "true", "on"].iter().any(|it| it.eq_ignore_ascii_case(dynamic));
+        let is_set = |value| {
+            ["1", "y", "yes", "t", "true", "on"].iter().any(|it| it.eq_ignore_ascii_case(value))
+        };
         match user {
-            "" => stem.split('@').next().filter(|_| is_dynamic),
+            _ if is_set(start_only) && command_key != "ExecStart" => None,
+            "" => stem.split('@').next().filter(|_| is_set(dynamic)),
             "0" => Some("root"),
             user => Some(user),
         }

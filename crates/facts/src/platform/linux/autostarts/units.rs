@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use super::files::{Files, name_of};
-use super::unit_users::UnitUsers;
+use super::unit_users::{KEYS, UnitUsers};
 use crate::platform::os::local_users::User;
 use crate::sources::autostarts::{Autostart, Found};
 
@@ -115,7 +115,7 @@ fn read(directories: impl IntoIterator<Item: AsRef<Path>>, files: &mut Files) ->
     }
     let parse = |(unit, path, is_drop_in): (String, PathBuf, bool)| {
         let mut settings = settings(&files.text(&path)?);
-        settings.retain(|(key, _)| is_command(key) || is_time(key) || key.ends_with("User"));
+        settings.retain(|(key, _)| is_command(key) || is_time(key) || KEYS.contains(&&**key));
         settings.shrink_to_fit();
         files.hold(settings.len());
         Some(UnitFile { unit, path, is_drop_in, settings })
@@ -134,18 +134,18 @@ fn add(units: &Units, manager: &str, is_wanted: impl Fn(&String) -> bool, found:
             name: &file.unit,
             source: &file.path.to_string_lossy(),
             command: "",
-            user: users.of(file).unwrap_or(manager),
+            user: users.of(file, "ExecStart").unwrap_or(manager),
             schedule: &Vec::from_iter(file.values(is_time)).join(", "),
             enabled: is_wanted(&own) || own.strip_suffix(".service").is_some_and(is_started),
         };
         if file.values(is_command).next().is_none() {
             found.add(entry);
         }
-        for line in file.values(is_command) {
+        for (key, line) in file.settings.iter().filter(|it| is_command(&it.0) && !it.1.is_empty()) {
             // These prefixes say how to run it, and two of them that `User` does not apply.
             let command = line.trim_start_matches(['-', '@', ':', '+', '!', '|']);
             let is_privileged = line[..line.len() - command.len()].contains(['+', '!']);
-            let user = if is_privileged { manager } else { entry.user };
+            let user = users.of(file, key).filter(|_| !is_privileged).unwrap_or(manager);
             found.add(Autostart { command, user, ..entry });
         }
     }
