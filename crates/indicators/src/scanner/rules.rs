@@ -37,7 +37,7 @@ pub struct Rules {
     piecewise: OnceCell<Option<Scanner>>,
     /// For each [`Trust`], the rules with a guess for each test that it cannot vouch for. They are
     /// compiled for the first file that needs them, and are `None` if no rule has such a test.
-    guessing: [OnceCell<Result<Option<Scanner>>>; 4],
+    guessing: [OnceCell<Result<Option<Scanner>>>; 5],
     /// Looks for the clues of the strings with long jumps, and has the rules for a file without any.
     shortcut: Option<(Scanner, Box<Self>)>,
     /// `None` if every version of YARA gives the same verdicts.

@@ -149,3 +149,32 @@ fn a_program_with_an_odd_header_is_found_as_by_yara_or_else_is_not_clean() {
         assert!(said.contains(verdict), "{condition}: {said}");
     }
 }
+
+#[test]
+fn a_mach_o_program_with_a_damaged_command_is_not_clean() {
+    let host = Host::new("");
+    for (bytes_of_commands, entry_point, verdict) in
+        [(24, 56, "found /opt/program"), (24, 57, "clean"), (0, 56, "damaged header")]
+    {
+        let header = [0xfeed_facf, 0x0100_0007, 3, 2, 1, bytes_of_commands, 0, 0];
+        let words = header.into_iter().chain([0x8000_0028, 24, entry_point, 0, 0, 0, 0]);
+        host.plant("opt/program", Vec::from_iter(words.flat_map(u32::to_le_bytes)));
+        host.plant("opt/A.class", b"\xca\xfe\xba\xbe\0\0\0\x34 and the rest of a class");
+        let said = host.scan_with("import \"macho\" rule R { condition: macho.entry_point == 56 }");
+        assert!(said.contains(verdict), "{said}");
+    }
+}
+
+#[test]
+fn a_rule_that_logs_is_run() {
+    let rule = r#"import "console" rule R { strings: $a = "milk" condition: $a and console.log("at ", @a) }"#;
+    assert_eq!(Host::new("").scan_with(rule), "found /opt/till/receipt");
+}
+
+#[test]
+#[should_panic(expected = "the rule is refused")]
+fn a_rule_that_imports_magic_is_run() {
+    let said = Host::new("")
+        .scan_with(r#"import "magic" rule R { condition: magic.type() contains "text" }"#);
+    assert_eq!(said, "found /opt/till/receipt", "the rule is refused");
+}

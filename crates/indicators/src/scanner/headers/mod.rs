@@ -6,6 +6,7 @@
 //! Where a copy may not give all that YARA sees, [`Mending::trust`] says so.
 
 mod elf;
+mod macho;
 mod pe;
 
 use std::collections::HashMap;
@@ -14,7 +15,7 @@ use boreal::Compiler;
 use boreal::compiler::CompilerBuilder;
 use boreal::memory::Region;
 use boreal::module::{
-    Dotnet, Elf, Module, ModuleDataMap, Pe, ScanContext, StaticValue, Type, Value,
+    Console, Dotnet, Elf, Module, ModuleDataMap, Pe, ScanContext, StaticValue, Type, Value,
 };
 
 /// How far the modules' account of a file is YARA's.
@@ -27,6 +28,7 @@ pub enum Trust {
     /// Any test of `pe` or `dotnet` may go the other way.
     DamagedPe,
     DamagedElf,
+    DamagedMachO,
 }
 
 #[derive(Default)]
@@ -56,11 +58,16 @@ struct Mended<M>(M, fn(&[u8]) -> Mending);
 
 /// One whose modules mend what they are shown.
 pub fn compiler() -> Compiler {
-    let builder = CompilerBuilder::new().add_module(Mended(Elf, elf::mending));
+    // What a rule logs could be a file's contents, so it goes nowhere.
+    let builder = CompilerBuilder::new().add_module(Console::with_callback(drop));
+    let builder = builder.add_module(Mended(Elf, elf::mending));
     builder.add_module(Mended(Pe, pe::mending)).add_module(Mended(Dotnet, pe::mending)).build()
 }
 
 pub fn trust(file: &[u8]) -> Trust {
+    if macho::is_damaged(file) {
+        return Trust::DamagedMachO;
+    }
     elf::mending(file).trust.max(pe::mending(file).trust)
 }
 
@@ -72,6 +79,7 @@ impl Trust {
             Self::Mended => &["entrypoint", "rva_to_offset"],
             Self::DamagedPe => &["entrypoint", "pe", "dotnet"],
             Self::DamagedElf => &["entrypoint", "elf"],
+            Self::DamagedMachO => &["macho"],
         }
     }
 }
