@@ -8,7 +8,7 @@
 
 **Cause.** Any verified check was taken to show that the question's facts exist.
 
-**Fix.** A fact is doubted until it is known, or a host gives a verdict that needs it. A monitor with such a fact has a warning, and is `suspect` if it fails anywhere. It also has a warning while it fails on enough hosts to fire it.
+**Fix.** A fact is doubted until it is known, or a host gives a verdict that needs it. A monitor with such a fact has a warning. Making it `suspect` too was undone, since a tester found that sound monitors then stayed so for good. It also has a warning while it fails on enough hosts to fire it.
 
 **Test.** `a_question_that_fails_on_the_few_hosts_that_could_match_is_never_ok` in `crates/lab/tests/interface/monitor_health.rs`.
 

@@ -22,7 +22,7 @@ fn a_question_that_fails_on_the_few_hosts_that_could_match_is_never_ok() {
     assert!(unreached["warnings"].to_string().contains("Did you mean `even`"), "{unreached}");
     let misspelt = shown("n < 2 && evn");
     assert!(misspelt["warnings"].to_string().contains("Did you mean `even`"), "{misspelt}");
-    assert_eq!(misspelt["health"], "suspect");
+    assert!(misspelt["warnings"].to_string().contains("fails on 2 hosts"), "{misspelt}");
 
     strike(&rig, "facts", 0..2, json!({ "n": 0, "evn": true }));
     eventually("the hosts have shown that they have the fact", || {

@@ -55,8 +55,12 @@ fn a_silent_match_outlasts_a_rewording_unless_that_rules_it_out() {
     await_check(&rig, "count", 1);
     eventually("it fires", || get(&rig, "/v1/monitors/m")["state"] == "firing");
 
+    for (region, unconfirmed) in [("wset", 0), ("west", 1)] {
+        set(&format!("infected && region == '{region}'"));
+        await_check(&rig, "unconfirmed", unconfirmed);
+    }
     set("infected && store != 's0'");
-    assert_eq!(types(&await_recovery(&rig)), ["firing", "recovered"]);
+    assert_eq!(types(&await_recovery(&rig)).pop(), Some("recovered"));
 }
 
 #[test]

@@ -56,11 +56,13 @@ impl<'a> Draft<'a> {
         state.awaited_hosts = found.awaited_hosts;
         state.has_hosts_off = answer.in_scope.is_some_and(|it| it.switched_off > 0);
         state.has_older_noes = (state.has_older_noes || state.lists != answer.lists)
+            && !state.lists.is_empty()
             && state.keeps_noes(&answer.lists, check.at)
             && memory.cleared.is_some();
         state.lists = answer.lists.clone();
         let above = monitor.definition.above;
-        state.warnings = sight::doubts(names, &mut state.facts_shown, (check, answer), above).await;
+        state.warnings =
+            sight::doubts(names, &mut state.facts_shown, (&*check, answer), above).await;
         state.warnings.splice(..0, answer.warnings.clone());
         (about.hosts, about.new_hosts) = (answer.hosts.clone(), found.new_hosts);
         about.has_older_noes = state.has_older_noes;

@@ -1,5 +1,4 @@
-//! The hosts that a monitor takes to match: each one that has, until it says no, is revoked, or is ruled
-//! out by its labels.
+//! The hosts that a monitor takes to match: each one that has, until it says no or is revoked.
 
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{AgentSet, Verdict};
@@ -14,6 +13,8 @@ pub struct Matches {
     pub unconfirmed: Vec<AgentId>,
     /// Those that match now, and were not taken to before.
     pub new: Vec<AgentId>,
+    /// Those that would be unconfirmed but for their labels. They count again if the wording allows.
+    pub ruled_out: Vec<AgentId>,
 }
 
 impl Matches {
@@ -28,14 +29,15 @@ impl Matches {
         let mut rules_out = verdicts.ruling_out();
         let is_open = |&agent: &AgentId| {
             matches!(verdicts.of(agent), None | Some(Verdict::Error | Verdict::Lacking))
-                && !rules_out(agent)
         };
-        let unconfirmed = Vec::from_iter(before.iter().filter(is_open));
+        let (ruled_out, unconfirmed): (Vec<_>, _) =
+            before.iter().filter(is_open).partition(|&it| rules_out(it));
         let matched = &verdicts.statement.hosts.matched;
         Self {
             all: matched.iter().chain(unconfirmed.iter().copied()).collect(),
             new: matched.iter().filter(|&it| !before.contains(it)).collect(),
             unconfirmed,
+            ruled_out,
         }
     }
 }

@@ -104,12 +104,13 @@ impl Memory {
         }
         let excused = excused.or_else(|| is_above.then(|| excused_from(hosts)));
         let waived = Some(waived).filter(|it| !it.is_empty());
+        let remembered = matches.all.iter().chain(matches.ruled_out).collect();
         Findings {
             check,
             awaited_hosts,
             unconfirmed_hosts: verdicts.names(&matches.unconfirmed),
             new_hosts: verdicts.names(&matches.new),
-            memory: Self { matches: Some(matches.all), excused, cleared, waived },
+            memory: Self { matches: Some(remembered), excused, cleared, waived },
             hosts: verdicts.statement.hosts,
         }
     }

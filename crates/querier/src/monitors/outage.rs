@@ -135,7 +135,7 @@ impl Reporter {
                 Err(_) => continue,
             };
             let State { checks, health, last_check, .. } = &monitor.state;
-            if *checks == outage.checks && monitor.is_due(Timestamp::now()) {
+            if *checks == outage.checks {
                 continue;
             } else if *health != Health::Verified {
                 // Its ordinary events will report when it is verified again.

@@ -43,12 +43,11 @@ fn blind_spot(sample: &Sample) -> Option<String> {
 }
 
 /// Warnings about a question that may fail on just the hosts that matter, however few those are.
-/// `shown` gathers the facts that are known to exist. If the question reads another, and fails on any
-/// host, the check is not healthy.
+/// `shown` gathers the facts that are known to exist.
 pub async fn doubts(
     names: &FactNames,
     shown: &mut BTreeSet<String>,
-    (check, answer): (&mut Check, &Answer),
+    (check, answer): (&Check, &Answer),
     above: u32,
 ) -> Vec<String> {
     let Ok(question) = Question::compile(&answer.expression) else { return Vec::new() };
@@ -60,13 +59,6 @@ pub async fn doubts(
 
     let failed = answer.failed_count.saturating_sub(answer.lacking_count);
     let hosts = plural(failed, "host");
-    if let Some(fact) = unknown.first().filter(|_| failed > 0) {
-        check.reason.get_or_insert(format!(
-            "the question failed on {hosts}, and none has shown that it has `{}`, so a match would \
-             go unseen",
-            fact.name
-        ));
-    }
     let room = u64::from(above).checked_sub(check.known_matches());
     let could_fire = (check.reason.is_none() && room.is_some_and(|it| failed > it)).then(|| {
         format!(

@@ -169,7 +169,9 @@ impl State {
 
     /// Whether the no's so far count beside those to these versions of the question's lists.
     pub fn keeps_noes(&self, lists: &[ListVersion], at: Timestamp) -> bool {
-        self.lists == lists
+        // Earlier releases saved no versions.
+        self.lists.is_empty()
+            || self.lists == lists
             || self.clearing_since.is_some_and(|it| at.duration_since(it) >= VERSIONS_COUNT_FOR)
     }
 
