@@ -135,3 +135,238 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 |  | [The last hosts of a large or far store are given up while they are in reach](new-the-last-hosts-of-large-and-far-stores.md) | partly fixed | yes |
 |  | [The lead moves for nothing when one outage closely follows another](new-the-lead-moves-between-two-outages.md) | open | no |
 |  | [A restore passes for whole when every keeper is stale](new-every-keeper-is-stale.md) | partly fixed | no |
+
+## Bugs of `9816bd34`
+
+Models found all of these. K and J mark bugs that the README or the journal already recorded.
+
+| | Bug | State | Test |
+|--:|---|---|---|
+| 1 | [Revoking a host revokes its replacement](r3-001-revoking-a-host-revokes-its-replacement.md) | fixed | `a_repeated_or_delayed_revocation_spares_the_host_that_has_taken_the_name` |
+| 2 | [An abandoned publish replaces a newer list](r3-002-abandoned-publish-replaces-a-newer-list.md) | fixed | `a_command_that_was_held_up_gives_way_to_a_later_one` |
+| 3 | [Queriers on empty disks overwrite the keepsakes](r3-003-empty-queriers-overwrite-keepsakes.md) | fixed | `queriers_that_start_on_empty_disks_wait_for_a_restore_and_leave_the_keepsakes_alone` |
+| 4 | [A restore deletes answers by the old retention period](r3-004-restore-deletes-by-old-retention.md) | fixed | `a_longer_retention_is_back_before_any_answer_expires` |
+| 5 | [A rollback of every disk is not noticed](r3-005-rollback-is-not-noticed.md) | fixed | `disks_that_are_all_rolled_back_honour_no_revoked_token_and_rule_out_no_later_host` |
+| 6 | [A crash just after a restore skips the recovery](r3-006-crash-skips-the-recovery.md) | fixed | `every_copy_of_a_restored_ledger_knows_that_it_was_restored` |
+| 7 | [A restore revokes a rebuilt host](r3-007-restore-revokes-a-rebuilt-host.md) | fixed | `a_host_that_was_rebuilt_under_a_barred_name_is_a_member_after_the_next_restore` |
+| 8 | [A torn keepsake undoes the rotation of a token](r3-008-torn-keepsake.md) | fixed | `a_keepsake_has_all_of_a_change_or_none_of_it` |
+| 9 | [One big list on a slow link stops all saving](r3-009-big-list-on-a-slow-link.md) | fixed | `a_large_change_crosses_a_slow_link_and_what_follows_it_is_saved` |
+| 10 | [After one slow write, a querier never flushes again](r3-010-one-slow-write-stops-flushing.md) | fixed | `writers_wait_for_a_slow_flush_in_place_of_filling_memory_and_its_queue` |
+| 11 | [A write that hangs and then fails keeps a querier out for good](r3-011-slow-failed-write-keeps-a-querier-out.md) | fixed | `writers_that_wait_for_a_slow_flush_learn_that_it_has_failed` |
+| 12 | [A finished restore has lost lists, monitors and a rotation](r3-012-restore-forgets-lists-monitors-keys.md) | fixed | `a_later_list_is_named_as_lost_and_monitors_and_a_rotation_are_made_again` |
+| 13 | [A restore undoes the move of a store](r3-013-restore-undoes-a-store-move.md) | fixed | `a_store_stays_off_the_relays_that_it_was_moved_from_and_keeps_its_holiday` |
+| 14 | [A restore forgets the doubt about an older disk](r3-014-restore-forgets-an-older-disk.md) | fixed | `a_clone_and_a_host_that_was_turned_away_are_still_listed_after_a_restore` |
+| 15 | [A restore forgets a spare that took a name](r3-015-restore-forgets-a-spare.md) | fixed | `hosts_that_swapped_names_and_stores_since_the_backup_have_their_new_ones` |
+| 16 | [A second restore forgets a host that was turned away](r3-016-restore-forgets-a-turned-away-host.md) | fixed | `a_clone_and_a_host_that_was_turned_away_are_still_listed_after_a_restore` |
+| 17 | [A second restore reopens a sensitive fact](r3-017-second-restore-reopens-a-fact.md) | fixed | `after_an_older_backup_and_then_a_newer_a_fact_that_was_closed_last_is_closed` |
+| 18 | [A refill under load never ends](r3-018-refill-under-load-never-ends.md) | fixed | `a_refill_ends_although_more_is_saved_meanwhile_than_the_log_usually_keeps` |
+| 19 | [A restore rotates the keys and shuts out new relays](r3-019-restore-shuts-out-new-relays.md) | fixed | `a_later_relay_is_back_before_it_calls_and_a_removed_one_causes_no_rotation` |
+| 20 | [A change that was made is reported as refused](r3-020-change-that-was-made-is-reported-as-refused.md) | fixed | `a_command_whose_reply_is_lost_still_prints_the_secret_of_the_token_that_it_made` |
+| 21 | [An index that cannot be read is never refilled](r3-021-unreadable-index-is-never-refilled.md) | fixed | `a_querier_with_a_file_that_cannot_be_read_refills` |
+| 22 | [Old versions of a list fill the log](r3-022-old-versions-of-a-list-fill-the-log.md) | fixed | `old_versions_of_a_large_row_leave_the_disk` |
+| 23 | [A host that has just enrolled or moved is outside a certain 0](r3-023-enrolled-or-moved-host-is-ruled-out.md) | fixed | `a_host_is_inside_the_interval_as_soon_as_it_has_enrolled_or_moved` |
+| 24 | [A nightly backup leaves running hosts switched off](r3-024-running-hosts-stay-switched-off.md) | fixed | `hosts_that_were_off_at_the_backup_and_have_started_since_are_counted_without_a_check_in` |
+| 25 | [Restarted queriers believe an older disk](r3-025-restarted-queriers-believe-an-older-disk.md) | fixed | `a_rolling_restart_forgets_no_doubt` |
+| 26 | [A moved host's older disk is not judged](r3-026-moved-host-has-no-older-disk.md) | fixed | `a_move_forgets_no_doubt` |
+| 27 | [A late host's answers are not dated](r3-027-late-host-has-no-older-disk.md) | fixed | `a_receipt_dates_its_host_however_late_it_comes_and_nothing_else_does` |
+| 28 | [A restarted host says no beside its copy](r3-028-restart-forgets-a-twin.md) | fixed | `a_host_doubts_itself_through_restarts_until_its_copy_has_missed_its_greetings` |
+| 29 | [A repeated greeting is dropped as a duplicate](r3-029-repeated-greeting.md) | fixed | `a_copy_whose_first_greeting_got_no_reply_is_found_by_its_second` |
+| 30 | [Relays alone hide a host that is half a second slow](r3-030-slow-hidden-host.md) | fixed | `a_hidden_host_that_has_been_slow_is_waited_for_and_testifies` |
+| 31 | [A new leader forgets matches that the ledger remembers](r3-031-new-leader-forgets-matches.md) | fixed | `a_new_leader_forgets_no_doubt` |
+| 32 | [The same words over a shorter period wipe the memory of matches](r3-032-shorter-period-wipes-matches.md) | fixed | `a_no_cures_only_the_period_and_the_lists_that_it_answered` |
+| 33 | [A match that is moved or renamed is forgotten](r3-033-moved-match-is-forgotten.md) | fixed | `matches_are_remembered_under_the_names_that_they_have_now` |
+| 34 | [Hosts beyond the first 1,000 that are turned away are ruled out](r3-034-hosts-turned-away-beyond-1000.md) | fixed | `nothing_is_verified_once_more_machines_have_called_than_can_be_listed` |
+| 35 | [A readmitted host drops out when another is turned away](r3-035-readmitted-host-drops-out.md) | fixed | `a_host_that_is_being_readmitted_stays_inside_the_interval_while_another_calls` |
+| 36 | [A restarted querier asks a hidden host at its old address](r3-036-old-direct-address.md) | fixed | `a_restarted_querier_reaches_a_hidden_host_if_its_own_address_or_the_leaders_is_right` |
+| 37 | [A direct path that is down for one store is not reported](r3-037-one-closed-direct-path.md) | fixed | `an_answer_says_that_the_path_was_down_if_a_firewall_has_closed_one_hosts` |
+| 38 | [Groups hide that a list is lacking](r3-038-groups-hide-that-a-list-is-lacking.md) | fixed | `a_match_that_lacks_a_list_is_in_no_group_but_may_be_in_any` |
+| 39 | [Two SHA-256 values are one group](r3-039-group-value-is-cut.md) | fixed | `hashes_that_differ_in_their_last_digit_are_two_groups_and_are_shown_whole` |
+| 40 | [A querier that was cut off signs a late record as complete](r3-040-cut-off-querier-signs-a-complete-record.md) | fixed | `a_querier_that_was_cut_off_or_frozen_meanwhile_calls_no_record_complete` |
+| 41 | [A complete late record lacks a host that woke in time](r3-041-complete-record-lacks-a-host-that-woke.md) | open | `a_host_that_was_long_frozen_and_wakes_in_time_is_in_a_complete_record` |
+| 42 | [A dormant host's late match is dropped from a complete record](r3-042-late-match-of-a-dormant-host.md) | fixed | `a_dormant_hosts_late_verdict_is_kept_like_an_away_ones` |
+| 43 | [An unfinished upgrade is verified, and not named](r3-043-unfinished-upgrade-is-unnamed.md) | fixed | `a_verified_answer_says_that_it_lacks_an_agent_of_another_release` |
+| 44 | [A host that is just back takes direct requests for replays](r3-044-calls-without-a-stamp.md) | fixed | `a_hidden_host_that_is_just_back_is_counted_at_any_time_of_the_clock` |
+| 45 | [A host's own disk is taken for an older one](r3-045-own-disk-is-taken-for-older.md) | fixed | `a_match_without_leave_does_not_age_its_hosts_disk_under_the_next_leader` |
+| 46 | [A dismissed older disk is listed again](r3-046-dismissed-older-disk-comes-back.md) | fixed | `a_notice_that_is_sent_again_does_not_undo_a_dismissal` |
+| 47 | [A monitor whose list never arrives stays healthy](r3-047-monitor-without-its-list.md) | fixed | `a_list_that_never_arrives_stops_a_monitor_whatever_else_goes_wrong_meanwhile` |
+| 48 | [`watch --named` keeps an old wording](r3-048-watch-keeps-an-old-wording.md) | fixed | `a_watch_follows_the_wording_of_a_named_question` |
+| 49 | [A monitor recovers on no's to an older list](r3-049-noes-to-an-older-list.md) | fixed | `a_no_to_an_earlier_version_of_a_list_ends_no_alarm` |
+| 50 | [A list spells out a sensitive fact](r3-050-list-spells-out-a-fact.md) | fixed | `changing_a_list_takes_the_right_to_change_each_question_that_reads_it` |
+| 51 | [An address that only UserInfo marks as unverified signs on](r3-051-unverified-in-userinfo.md) | fixed | `an address that only UserInfo marks as unverified gives no session` |
+| 52 | [A session under another spelling outlives its end](r3-052-session-in-another-case.md) | fixed | `a person's sessions end together, however their address is spelt` |
+| 53 | [Rewording forgets matches below the threshold](r3-053-rewording-forgets-matches.md) | fixed | `a_silent_match_outlasts_a_rewording_unless_that_rules_it_out` |
+| 54 | [A late match is lost with the leader](r3-054-late-match-lost-with-the-leader.md) | fixed | `a_late_match_fires_a_rare_monitor_although_the_leader_that_asked_has_died` |
+| 55 | [One reader's searches lock everybody out](r3-055-searches-lock-everybody-out.md) | fixed | `a_search_of_saved_answers_needs_one_of_its_callers_threads` |
+| 56 | [A narrowed monitor never recovers](r3-056-narrowed-monitor.md) | fixed | `a_silent_match_outlasts_a_rewording_unless_that_rules_it_out` |
+| 57 | [One host without a list delays `monitor.stopped`](r3-057-one-host-without-a-list.md) | fixed | `hosts_that_lack_a_list_do_not_excuse_a_question_that_fails_on_the_others` |
+| 58 | [Restarted queriers never say that monitors have stopped](r3-058-restarted-queriers-say-nothing.md) | fixed | `a_webhook_hears_of_an_outage_and_of_its_end_from_queriers_that_have_restarted` |
+| 59 | [After a restart, `monitor.resumed` is never sent](r3-059-resumed-is-never-sent.md) | fixed | `a_webhook_hears_of_an_outage_and_of_its_end_from_queriers_that_have_restarted` |
+| 60 | [A proxy that cannot be used is passed over](r3-060-unusable-proxy.md) | fixed | `a_querier_does_not_start_with_a_proxy_that_its_calls_would_go_round` |
+| 61 | [`verify.py` accepts repeated keys](r3-061-repeated-keys.md) | fixed | `test_the_command_rejects_a_file_that_can_be_read_in_two_ways` |
+| 62 | [An excluded directory was scanned](r3-062-excluded-directory-is-scanned.md) | partly fixed | `a_directory_is_excluded_however_its_pattern_is_written` |
+| 63 | [A feed's error page replaced its list](r3-063-error-page-replaces-a-list.md) | fixed | `what_a_server_sends_in_place_of_its_feed_is_refused` |
+| 64 | [Addresses and domains in JSON vanished without a word](r3-064-json-entries-vanish.md) | fixed | `json_gives_its_entries_under_any_key_or_names_them` |
+| 65 | [A range shrank to its two ends](r3-065-range-shrinks-to-its-ends.md) | fixed | `a_range_is_never_its_two_ends` |
+| 66 | [An unread entry beside another was not counted](r3-066-unread-entry-is-not-counted.md) | fixed | `an_entry_is_taken_whatever_is_stuck_to_it` |
+| 67 | [A dash before an entry spoiled it](r3-067-dash-spoils-an-entry.md) | fixed | `a_bullet_is_no_part_of_an_entry` |
+| 68 | [A malware family's name hid the next cell](r3-068-family-name-hides-a-cell.md) | fixed | `a_familys_name_is_no_label` |
+| 69 | [`--column` lost rows](r3-069-column-loses-rows.md) | fixed | `a_column_loses_no_row` |
+| 70 | [A lookup that NAT sent to another port was denied](r3-070-redirected-lookup.md) | fixed | `a_datagram_is_recorded_as_it_was_addressed_before_nat` |
+| 71 | [A restart denied osquery rows whose lines had been rotated away](r3-071-restart-denies-a-quiet-osquery-query.md) | fixed | `a_quiet_querys_rows_outlast_their_lines_and_a_new_agent_does_not_deny_them` |
+| 72 | [An alert in a dated log of one of Suricata's threads was denied](r3-072-alert-in-a-dated-thread-log.md) | fixed | `every_dated_file_that_grows_is_read_whichever_was_written_last` |
+| 73 | [A connection whose listener had closed was recorded as outbound](r3-073-bind-shell.md) | fixed | `a_connection_is_inbound_though_its_listener_has_closed` |
+| 74 | [An indicator stopped an agent whose disk was stalled](r3-074-indicator-stops-a-stalled-agent.md) | fixed | `a_new_list_of_indicators_does_not_wait_for_a_stalled_disk` |
+| 75 | [A dead share stopped every hash scan](r3-075-dead-share-stops-scans.md) | fixed | `a_share_that_hangs_is_a_gap_and_hides_no_other_file` |
+| 76 | [One hung file system stopped all hashes of programs](r3-076-hung-file-stops-hashes.md) | fixed | `a_file_that_hangs_costs_only_itself_and_a_device_that_hangs_only_two_threads` |
+| 77 | [A patched kernel was older than its own package](r3-077-patched-kernel.md) | fixed | `a_kernel_is_as_old_as_the_package_that_it_came_from` |
+| 78 | [A file in an overlaid directory was clean](r3-078-overlaid-file-is-clean.md) | fixed | `an_overlay_is_hashed_unless_its_layers_are_reached_elsewhere` |
+| 79 | [A file in a container's memory was clean](r3-079-containers-file-is-clean.md) | fixed | `a_file_system_that_only_a_container_has_is_hashed` |
+| 80 | [An alert in an oddly named file or a cut line was denied](r3-080-alert-in-a-passed-over-log.md) | fixed | `an_alert_in_an_odd_file_or_a_damaged_line_is_not_denied` |
+| 81 | [The part of a process's name that Linux cut was denied](r3-081-cut-part-of-a-name.md) | fixed | `the_part_of_a_name_that_was_cut_is_not_denied` |
+| 82 | [A domain that ends like a file's name kept its case](r3-082-domain-like-a-file-name.md) | fixed | `a_domain_that_ends_like_a_file_has_no_case_in_a_fact_of_domains` |
+| 83 | [A program that was changed through a memory map kept its old hash](r3-083-changed-program-keeps-its-hash.md) | fixed | `a_program_that_was_changed_through_a_memory_map_gets_its_new_hash` |
+| 84 | [`hxxp` inside a name became `http`](r3-084-hxxp-in-a-name.md) | fixed | `hxxp_is_changed_only_in_a_scheme` |
+| 85 | [A link or a version became a wide prefix](r3-085-link-becomes-a-prefix.md) | fixed | `a_link_or_a_version_is_no_prefix_and_every_range_is_named` |
+| 86 | [A report's link to its own post matched clean hosts](r3-086-link-to-a-source.md) | fixed | `a_reports_sources_are_left_out` |
+| 87 | [A new image's program got the old one's hash](r3-087-new-image-gets-the-old-hash.md) | fixed | `a_new_images_program_gets_its_own_hash` |
+| 88 | [An attacker's own bucket was left out as a shared site](r3-088-own-bucket-is-left-out.md) | fixed | `a_bucket_with_a_name_of_its_own_is_taken` |
+| 89 | [Running programs were denied after sleep](r3-089-running-program-after-sleep.md) | fixed | `what_ran_when_the_machine_fell_asleep_is_in_the_period_after_it_wakes` |
+| 90 | [A wiped program got another hash](r3-090-wiped-program-gets-another-hash.md) | fixed | `a_program_that_may_have_changed_before_it_was_read_also_stays_without_a_hash` |
+| 91 | [An absolute link hid facts from an agent in a container](r3-091-absolute-link.md) | fixed | `an_absolute_link_anywhere_in_a_path_stays_within_the_root` |
+| 92 | [An alert that a power cut zeroed was denied](r3-092-alert-zeroed-by-a-power-cut.md) | fixed | `an_alert_in_an_odd_file_or_a_damaged_line_is_not_denied` |
+| 93 | [A capital letter put a file of facts first](r3-093-capital-letter-in-a-facts-file.md) | fixed | `dropped_files_go_in_the_alphabets_order_whatever_their_case` |
+| 94 | [A respin of Java was older than its release](r3-094-java-respin.md) | fixed | `a_respin_of_java_is_newer_than_its_release_and_a_downgrade_starts_as_it_really_is` |
+| 95 | [A kernel whose package has an epoch lost its release](r3-095-kernel-with-an-epoch.md) | fixed | `the_upstream_release_is_found_where_each_distribution_keeps_it` |
+| 96 | [A new image was clean by the old one's stamps](r3-096-new-image-is-clean.md) | fixed | `a_new_image_with_the_old_ones_times_is_read_again` |
+| 97 | [An osquery row outlived its epoch](r3-097-osquery-row-outlives-its-epoch.md) | fixed | `a_row_does_not_outlive_its_epoch` |
+| 98 | [A path with a count or a placeholder was clean](r3-098-path-with-a-placeholder.md) | fixed | `a_path_that_no_host_could_make_sense_of_is_refused_with_the_reason` |
+| 99 | [A pattern or an outer list denied a signature of the source that a host lacks](r3-099-pattern-denies-a-signature.md) | fixed | `no_pattern_or_outer_list_denies_the_other_sources_signature` |
+| 100 | [A setuid root process was not root](r3-100-setuid-root.md) | fixed | `a_process_has_the_user_whose_rights_it_runs_with` |
+| 101 | [Slips about `sockets` and `local_users` got no warning](r3-101-slips-about-sockets-and-users.md) | fixed | `a_slip_is_refused_or_warned_of_in_every_list_and_behind_filter_and_map` |
+| 102 | [A unit was given the wrong user](r3-102-units-user.md) | fixed | `a_units_user_is_the_one_that_systemd_would_use` |
+| 103 | [A unit that a user had enabled was not `enabled`](r3-103-unit-that-a-user-enabled.md) | fixed | `a_shared_unit_that_one_user_has_enabled_is_enabled` |
+| 104 | [A snap that was disabled or not mounted was denied](r3-104-unmounted-snap.md) | fixed | `a_snap_that_is_disabled_or_not_mounted_is_not_denied` |
+| 105 | [A version that could not be read was unequal to all](r3-105-unreadable-version.md) | fixed | `a_version_that_cannot_be_read_is_not_just_unequal` |
+| Console 1 | [A monitor with a misspelt fact is shown as OK](r3-console-01-misspelt-monitor-is-ok.md) | fixed | `a_question_that_fails_on_the_few_hosts_that_could_match_is_never_ok` |
+| Console 2 | [A watch says "Shrinking" above a chart that climbs](r3-console-02-rise-from-a-low-point.md) | fixed | `every_clear_rise_shows_and_no_change_is_reported_that_did_not_happen` |
+| Console 3 | [Publishing replaces lists unsaid, and only in part](r3-console-03-lists-replaced-unsaid.md) | fixed | `publishing and withdrawing lists say first what they replace, leave and stop` |
+| Console 4 | [A list that the new file lacks stays, unsaid](r3-console-04-old-list-stays-unsaid.md) | fixed | `publishing and withdrawing lists say first what they replace, leave and stop` |
+| Console 5 | [A stale form overwrites a monitor, or brings it back](r3-console-05-stale-form.md) | fixed | `a stale form neither overwrites a monitor nor brings it back` |
+| Console 6 | [Nothing leads to the rest of a host's entries](r3-console-06-entries-cut-short.md) | fixed | `a host's entries that are cut short lead to the rest` |
+| Console 7 | [Matches of another question are said to have "matched before"](r3-console-07-matches-of-another-question.md) | partly fixed |  |
+| Console 8 | [The CSV of an unsaved answer lacks matches, unsaid](r3-console-08-unsaved-csv.md) | fixed | `the download of an unsaved answer says how many matches it lacks` |
+| Console 9 | [Back returns to a tab that is still signed in](r3-console-09-back-after-signing-out.md) | fixed | `a tab that was on another page when its user signed out is signed out` |
+| Console 10 | [A watch ignores a new period, and ends unsaid](r3-console-10-watch-ends-unsaid.md) | fixed | `a watch takes a new period, and outlasts a slip and a reload in a cut` |
+| Console 11 | [Outages blames a store whose relays are dead](r3-console-11-dead-relays.md) | fixed | end of `outages.test.js` |
+| Console 12 | [Progress ends at "0 to come" with hosts unaccounted for](r3-console-12-progress-omits-hosts.md) | fixed | `progress counts the hosts that are not waited for` |
+| Console 13 | [Buttons are missing with no reason](r3-console-13-buttons-missing-unsaid.md) | fixed | `a reader is told why buttons are missing` |
+| Console 14 | [Withdrawing names no monitor, which then blames the fleet](r3-console-14-withdrawing-names-no-monitor.md) | fixed | `publishing and withdrawing lists say first what they replace, leave and stop` |
+| Console 15 | [A host "matches" when it was asked no question](r3-console-15-host-matches-no-question.md) | fixed | `a host that was asked no question is not said to match` |
+| Console 16 | [History shows a clean 0 for an answer with a warning](r3-console-16-history-drops-warnings.md) | fixed | `history keeps an answer's warning, and finds it by what its row shows` |
+| Console 17 | [A list on its way is worded as "Time ran out"](r3-console-17-list-is-not-lack-of-time.md) | fixed | `a_list_on_its_way_is_not_said_to_be_a_lack_of_time` |
+| Console 18 | [History finds nothing by what its own table shows](r3-console-18-history-finds-nothing.md) | fixed | `history keeps an answer's warning, and finds it by what its row shows` |
+| Console 19 | [Small things in the console mislead](r3-console-19-small-ones.md) | fixed | `a stale form neither overwrites a monitor nor brings it back` |
+| J5 | [A restore revokes a host that an earlier release expired](r3-j05-restore-revokes-an-expired-host.md) | fixed | `a_host_that_an_earlier_release_expired_since_the_backup_is_expired_and_not_revoked` |
+| J11 | [A boot without the recorder left no gap in `seen`](r3-j11-boot-without-the-recorder.md) | partly fixed | `a_boot_in_which_only_the_agent_ran_is_a_gap` |
+| J14 | [A damaged Mach-O program was clean where YARA matches](r3-j14-damaged-mach-o.md) | fixed for `macho` | `a_mach_o_program_with_a_damaged_command_is_not_clean` |
+| J16 | ["Not in the count" names hosts that the question is not about](r3-j16-account-counts-the-whole-fleet.md) | fixed | `only_hosts_in_scope_are_said_to_be_missing_from_the_count` |
+| J37 | [A leader's death empties its open late records](r3-j37-late-matches-die-with-the-leader.md) | fixed | `a_late_match_outlives_a_sweeper_that_dies_before_the_record_closes` |
+| J39 | [A rule that imports `console` was refused](r3-j39-rule-that-logs.md) | fixed for `console` | `a_rule_that_logs_is_run` |
+| J9 | [Advisories' own numbering is not known outside `packages`](r3-j9-versions-outside-packages.md) | open | `a_version_in_an_osquery_row_is_numbered_as_its_products_advisories_are` |
+| K2 | [A restore passes for whole when every keeper was cut off](r3-k02-every-keeper-is-cut-off.md) | partly fixed | `a_certificate_that_is_later_than_every_keepsake_makes_a_finished_restore_unfinished` |
+| K4 | [Damage destroys the last copy of a revocation or a monitor](r3-k04-destroyed-change.md) | fixed | `a_destroyed_revocation_and_a_destroyed_monitor_come_back_from_a_keepsake` |
+| K1 | [A querier that is resumed from a snapshot of its memory votes as if it had forgotten nothing](r3-k1-resumed-querier-votes.md) | fixed where the snapshot holds the machine's clock | `queriers_whose_clocks_show_that_they_were_resumed_lose_no_change_and_deny_no_answer` |
+| K18 | [Sockets in the network namespace of one thread were denied](r3-k18-namespace-of-one-thread.md) | partly fixed | `a_listener_in_the_namespace_of_one_thread_is_seen` |
+| K22 | [An event for late matches has a count that its answer lacks](r3-k22-count-of-a-late-event.md) | fixed | `an_event_for_a_late_match_has_the_count_of_the_answer_that_it_links` |
+| K29 | [After a rollback, sweeps of a lost term outrank the present ones](r3-k29-lost-term-outranks-the-present.md) | fixed | `a_rollback_that_loses_only_a_term_publishes_a_version` |
+| K3 | [A disk with an unaudited change of another history passes for an old one](r3-k3-unaudited-change-of-another-history.md) | fixed | `any_change_of_another_history_shows_for_ever` |
+| K69 | [Each rotation lengthens every update of a relay's view](r3-k69-rotations-lengthen-every-update.md) | fixed | `a_delta_does_not_grow_with_the_rotations_before_it` |
+|  | [A host that was frozen drops whole sweeps](r3-new-a-frozen-host-drops-sweeps.md) | fixed | `a_host_that_was_frozen_loses_repeats_and_no_sweep` |
+|  | [A lunch break gives a store that never opened a new grace](r3-new-a-lunch-break-renews-the-grace.md) | fixed | `a_store_that_never_opened_gets_no_new_grace_after_its_lunch_break` |
+|  | [A restore to the middle of a rotation silences the fleet](r3-new-a-restore-in-a-rotation-silences-the-fleet.md) | fixed | `agents_take_a_retired_key_back_from_queriers_that_were_restored_to_the_middle_of_its_rotation` |
+|  | [A slow store stays at rest after a short outage](r3-new-a-slow-store-stays-at-rest.md) | fixed | `a_slow_store_that_missed_a_few_sweeps_is_waited_for_again_once_it_has_replied` |
+|  | [Another fleet's backup destroys the keepsakes](r3-new-another-fleets-backup.md) | fixed | `another_fleets_backup_leaves_the_keepsakes_for_the_right_one` |
+|  | [A new certificate authority stops every keepsake](r3-new-authority-stops-keepsakes.md) | fixed | `the_certificate_authority_is_replaced` |
+|  | [Changes made while a restore waits for a list are lost in the next](r3-new-changes-while-a-restore-waits.md) | fixed | `a_revocation_while_a_restore_waits_for_a_list_outlasts_the_next_restores` |
+|  | [A complete late record lacks most of a slow store](r3-new-complete-record-lacks-a-slow-store.md) | fixed | `a_record_that_lacks_most_of_a_slow_store_is_not_complete` |
+|  | [Compressing an old dated log hid the live one](r3-new-compressed-old-log.md) | fixed | `every_dated_file_that_grows_is_read_whichever_was_written_last` |
+|  | [`ask` takes a cut-off querier's old refusal](r3-new-cut-off-queriers-old-refusal.md) | fixed | `a_querier_that_may_have_missed_that_a_fact_is_searchable_sends_its_asker_to_another` |
+|  | [A daily monitor never hears the stores that are closed at midnight UTC](r3-new-daily-monitor-misses-closed-stores.md) | fixed | `a_daily_monitor_asks_again_within_the_hour_while_stores_are_closed` |
+|  | [A distrusted no cures a remembered match](r3-new-distrusted-no-cures-a-match.md) | fixed | `a_no_that_may_be_another_machines_cures_nothing` |
+|  | [A half-logged osquery run denied the rest of its rows](r3-new-half-logged-osquery-run.md) | fixed | `a_run_that_is_still_being_logged_denies_none_of_its_rows` |
+|  | [`host show` misses late matches](r3-new-host-show-misses-late-matches.md) | fixed | `late_verdicts_are_signed_and_saved_beside_an_answer_that_does_not_change` |
+|  | [Named questions make a keepsake too large to return](r3-new-keepsake-too-large-to-return.md) | fixed | `named_questions_that_are_too_large_to_keep_are_named_as_lost` |
+|  | [A late keepsake undoes the revocation of a token](r3-new-late-keepsake-undoes-a-revocation.md) | fixed | `a_keepsake_that_comes_late_gives_no_secret_back_to_a_name_that_was_revoked_meanwhile` |
+|  | [A keepsake undoes a later deletion, or shortens the retention](r3-new-late-keepsake-undoes-deletions.md) | fixed | `a_late_keepsake_neither_undoes_a_deletion_nor_shortens_the_retention` |
+|  | [A querier that outlives the others makes current keepsakes look stale](r3-new-lone-querier-makes-keepsakes-look-stale.md) | fixed | `a_querier_that_outlived_the_others_does_not_count_as_the_lost_ledgers_end` |
+|  | [An older sweep's no's wipe newer matches from memory](r3-new-older-no-wipes-newer-matches.md) | fixed | `the_noes_of_a_sweep_that_ends_last_cure_no_match_of_a_later_one` |
+|  | [Open faults that the fixes to facts and scans brought](r3-new-open-faults-of-facts.md) | open |  |
+|  | [Open faults of paths, notices and packages](r3-new-open-faults-of-paths-and-packages.md) | open |  |
+|  | [A new osquery database kept the old rows](r3-new-osquery-database.md) | fixed | `rows_outlast_a_reset_once_osquery_shows_that_it_kept_its_database` |
+|  | [An agent that was paused over two rotations denied the file between them](r3-new-paused-agent-skips-a-log.md) | fixed | `a_file_that_was_moved_away_is_followed_by_a_loss_unless_it_was_watched` |
+|  | [A literal among records, a slip behind `filter` or `map`, and a number for a version were a certain 0](r3-new-plain-slips.md) | fixed | `a_slip_is_refused_or_warned_of_in_every_list_and_behind_filter_and_map` |
+|  | [Removed relays leave a restore unfinished](r3-new-replaced-relays-hold-up-a-restore.md) | fixed | `a_restore_finishes_though_half_of_the_backups_keepers_were_removed` |
+|  | [A restore forgets that a host was reimaged](r3-new-restore-forgets-a-reimaging.md) | fixed | `machines_that_were_reimaged_since_the_backup_are_still_told_that_they_were_replaced` |
+|  | [A restore from within a rotation leaves a revoked host the secret](r3-new-restore-in-a-rotation-leaves-the-secret.md) | fixed | `a_rotation_that_is_finished_again_does_not_pass_for_one_that_shut_out_a_later_host` |
+|  | [A restore makes a revoked host merely expired](r3-new-restore-unrevokes-a-readmitted-host.md) | fixed | `an_expired_host_that_was_readmitted_and_then_revoked_since_the_backup_is_revoked` |
+|  | [A revocation is lost in a restore a second later](r3-new-revocation-lost-a-second-later.md) | fixed | `a_revocation_is_on_the_keepers_disks_before_it_is_reported_though_queriers_are_frozen` |
+|  | [A STIX indicator was taken though its later version is revoked](r3-new-revoked-stix-version.md) | fixed | `a_stix_object_is_revoked_in_all_its_versions` |
+|  | [A search dropped the spaces, dot or brackets that bounded its text](r3-new-search-drops-its-edges.md) | fixed | `a_search_keeps_the_edges_of_its_text` |
+|  | [A search missed documented spellings in a longer text](r3-new-search-misses-a-spelling.md) | fixed | `a_search_finds_each_documented_spelling_in_a_longer_text` |
+|  | [A new webhook never gets `monitor.firing`](r3-new-webhook-never-gets-firing.md) | fixed | `a_new_webhook_hears_that_a_monitor_is_firing_although_a_spread_was_pending` |
+|  | [An original that wakes is taken for an older disk](r3-new-woken-original-is-an-older-disk.md) | fixed | `the_run_that_an_older_disk_replaced_is_not_itself_doubted_when_it_turns_up` |
+|  | [Tests that fail by chance](r3-tests-that-fail-by-chance.md) | partly fixed | `many_open_calls_end_once_a_silent_leader_has_a_successor` |
+
+### Still open
+
+[The README](../../README.md#known-issues) also has the older bugs of load and timing, which have not been attempted again.
+
+| | Bug | Expected failure | What was tried |
+|--:|---|---|---|
+| 41 | A host that was frozen through earlier questions, and wakes within 10 s of one, can be missing from a `complete` late record. | `a_host_that_was_long_frozen_and_wakes_in_time_is_in_a_complete_record` | No fix tried. Relays skip hosts whose hello is overdue; the script's 10 s case may have a second cause. r3-041-complete-record-lacks-a-host-that-woke.md |
+| new | `host in lists.x` gives a question no scope, so it can be a `verified` 0 while all those hosts are unheard or fail. The interval holds. | `a_published_list_of_hosts_gives_a_question_its_scope` | No fix tried, and no journal file. Scoping and monitors' clearing both need the pinned lists. |
+| new | What a querier hears without a majority is not passed on: its matches never, and its dates not if it restarts first. An older disk can then give a certain 0. | none | No fix tried. docs/threat-model.md says so. |
+| 25 | After a restore, a copy of a disk that is newer than the backup is doubted for ten minutes only, if its original has not been heard since. | none | The dates are too large and change too often for keepsakes. |
+| 31 | A restore forgets matches first heard since its backup. They stay in the interval, but their silence makes no answer `suspect`. | none | The rows are large, and name hosts by ID. The table's restore test takes its backup after the match. |
+| 23 | For 3 s after a move, a match is still counted under its old labels too. | none | not tried |
+| new | Most hosts of a store that is over 3 s slow are not asked, so they are in no late record. It says that it is not complete if it lacks most of the store. | none | not tried: it touches the relays' guard against overload |
+| J9 | Products' own numbering (ImageMagick, Java...) is not known in osquery's rows or your own facts, nor Azul's and IBM's Java. | `a_version_in_an_osquery_row_is_numbered_as_its_products_advisories_are` | `+really` with `startsWith` is fixed. The rest was only weighed on paper (r3-j9-versions-outside-packages.md). |
+| K18 | Sockets in a network namespace that only a mount or a socket holds are not seen. | `a_listener_in_a_namespace_that_no_thread_is_in_is_seen` | Threads' namespaces are fixed. The rest needs privileges; not built. |
+| K17 | Before osquery 5.19, a NEW agent takes the weekly reset for a first run if nothing in the log shows that its start is gone. | none: the log is byte for byte a first run's | Tables are saved, and a log that lacks its start gives a gap. |
+| J11 | `seen` has no gap for early boot, a boot with neither recorder nor agent, or a clock that is never set right. | none: they leave no trace | A boot with only the agent is now a gap. |
+| new | With one row a line, an osquery that stalls for over 1 s within a run passes for finished until the next reading. | none | Nothing marks a run's end; readings wait for 1 s of stillness. |
+| J14, J39 | A damaged Mach-O program can be `clean` where YARA matches (44 of 844 mutated files). Rules that import `console`, `magic` or `cuckoo` are refused. | none on `next` | Fixed for Mach-O and `console`, with tests and journal, in the top commit of branch `feeds`. NOT LANDED: it adds a line to Cargo.lock, which counts held. |
+| 78 | On a host with any `exclude`, an overlay with relative layers is not hashed, as before. | none | Undone for b-facts 4a, since a layer may be excluded. |
+| new | An excluded mount that is also mounted at a second path is read there: exclude both. | none | Since ce60b875 that holds in the agent's own namespace too (documented), so that tester's script now stops at its control. Following it would let `/chroot/home` blind `/home`. |
+| 62 | A pattern for any depth in `exclude`, such as `keys`, does not exclude the target of a link with that name: give the full path. | `a_link_that_is_excluded_at_any_depth_excludes_its_target` | Not built: it takes a walk of every disk before any reading. |
+| 87, 96 | Before Linux 6.8, a partition that is rewritten with an image of fixed times, and mounted again within one boot, may keep its old hashes. | none (needs an older kernel) | The boot's ID, the mount's ID and the disk's sequence number are used, but the mount's ID is not unique there. |
+| 83 | A program that is changed through a memory map on an overlay over tmpfs, or on Windows with its size and time kept, keeps its old `sha256`. From reading the code. | none | An overlay does not say what its upper layer is, and doubting all would fail every container host. |
+| 82 | In a fact whose name does not speak of domains or hosts, `Bad.zip` still differs from `bad.zip`. | none: an existing test demands it | It may be a file's name. |
+| 62 | On Windows, `exclude` is not followed through junctions: name the real directory. | none (no Windows here) | The scanner cannot tell a junction's owner, and following a user's would let it blind the scan. |
+| K1, J2 | A querier's process that is restored on a clock that ran on, as checkpointing tools can do, still votes as if it had forgotten nothing: changes can be lost, and with two of them and a third holder down, an answer gives 404. | none (resumed.rs has the scene) | It looks exactly like a stopped process: see r3-k1. |
+| 2 | A request from a program that sends no change ID can still land after a later one, and a repeated `DELETE /v1/hosts/NAME` with neither an ID nor `repeat=true` is a new revocation. | none | It cannot be told from a new command: see r3-001 and r3-002. |
+| new | A watch says a plain "up" if matches switch on just as equally many other hosts switch off. | `matches_that_switch_on_as_others_switch_off_are_no_sure_rise` | Failing hosts no longer offset absent ones. The rest needs the sets of hosts, which answers lack. |
+| 49 | After a day of clearing, a monitor may recover on no's to an earlier version of a list, and its event says so. | none; `an_alarm_ends_although_its_list_changes_before_all_hosts_have_been_heard` pins it | Chosen, so that a busy feed can recover. |
+| 58, 59 | Queriers that were down for over five minutes call no webhook until they have a leader. `resumed` is lost if every querier that sent `stopped` loses its disk. | none | The first follows from M13. |
+| K26 | Tokens and webhooks that a revoked admin made still work. | `revoking_a_stolen_admin_token_ends_the_tokens_that_it_made` | Not attempted: a cascade would end every token when the first admin token is retired. |
+| console 6 | A saved answer has 64 bytes of a host's entries; the console now offers to ask the host for the rest. | none | The test checks the request, not a real agent's reply. |
+| console 7 | An answer does not say which question its earlier matches matched, and its signed reason says "probably match". | none | Reworded only (r3-console-07). |
+| console 19 | A message that begins with a token's or list's plain name still capitalises it. | none | Monitors' messages and names with digits or signs are fixed. The permanent link and the excuse note have no test. |
+| new | `answer list --latest` takes other periods or groups for one question. | `the_latest_answers_include_one_for_each_grouping` | The ledger's summary has only the words. |
+| new | `list check NAME` leaves out a text list of the family, unsaid. Large request bodies count against no share. | none | No time. |
+| new | Monitors go by the enum `Shortfall`, but explain/ and `is_out_of_touch` still compare sentences of saved answers. | none |  |
+| new | Two outages between two checks of a rare monitor share a webhook ID, so a receiver drops the second `stopped`. | none | f3f751cc |
+| new | Rewording a monitor to a wrong label and back erases its silent matches. They are still awaited. | none | f3f751cc |
+| new | The upgrade drops the no's of a clearing monitor that reads a list, which delays recovery. | none | f3f751cc |
+| new | A monitor such as `store == "s1" && bad`, with an undeclared fact that one host lacks, stays `suspect` and sends no event for later silence. Declaring the fact in `[facts]` ends that. | none | f3f751cc undoes `suspect`, and keeps the warning. |
+| new | Sign-on fails while UserInfo does, if ID tokens lack `email_verified`. | none | Meant; see the upgrade step. |
+| new | A quiet monitor that is given an unrelated question can fire on the old one's silent matches. | none | The cost of row 53. |
+| K2 | If every keeper is cut off and no other relay shows that, a restore finishes without that time's revocations, unless a host or relay that enrolled then calls. | `a_revocation_that_no_node_outside_the_ledger_heard_of_outlasts_a_restore` | A later certificate now reopens the restore; r3-k02-every-keeper-is-cut-off.md says why the rest cannot be found. |
+| K23 | While a restore is unfinished, answers are `incomplete`, and their intervals can lack hosts that nothing records. | `an_unfinished_restore_allows_for_hosts_that_nothing_records` | Tokens but the first admin's now wait until the keepsake's hosts are in force. No upper end needs a new evidence version: not built. |
+| K24 | With no keepsakes, or over 16,384 changed hosts, a later host is outside every answer after `restore confirm` until it calls. | `a_confirmed_restore_allows_for_hosts_that_nothing_records` | The overflow is named by `restore status`. Splitting keepsakes: not built. |
+| 5 | Rolled-back queriers serve their old disks if no keeper calls within 3 s, until one does. A rollback that loses only answers is not noticed. | none | r3-005 |
+| 3 | Until a relay or host calls, queriers on empty disks give the first admin token a `verified` 0 of 0 hosts. | `empty_queriers_that_no_node_has_called_yet_rule_out_no_host` | Not tried: verify nothing over a registry that never had a host. |
+| new | Changes made while too few keepsakes are back reach none, and a restore forgets the hardware of hosts that enrolled since the backup. | none | Known from reading only. |
+| 106 | An outbreak in a store that is 2 s slow is refused as "the leader was lost", since a trial of another question seems ahead. | none | Not attempted. |
+| 107 | A querier that is briefly cut off saves a false `suspect`. | none | Not attempted. |
+| 108 | A short `timeout_ms` is saved as `suspect`, since witnesses that are not yet due count as withheld. | none | Not attempted. |
