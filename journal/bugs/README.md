@@ -324,7 +324,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | | Bug | Expected failure | What was tried |
 |--:|---|---|---|
 | 41 | A host that was frozen through earlier questions, and wakes within 10 s of one, can be missing from a `complete` late record. | `a_host_that_was_long_frozen_and_wakes_in_time_is_in_a_complete_record` | No fix tried. Relays skip hosts whose hello is overdue; the script's 10 s case may have a second cause. r3-041-complete-record-lacks-a-host-that-woke.md |
-| new | `host in lists.x` gives a question no scope, so it can be a `verified` 0 while all those hosts are unheard or fail. The interval holds. | `a_published_list_of_hosts_gives_a_question_its_scope` | No fix tried, and no journal file. Scoping and monitors' clearing both need the pinned lists. |
+| new | `host in lists.x` gives a question no scope, so it can be a `verified` 0 while all those hosts are unheard or fail. The interval holds. | `a_published_list_of_hosts_gives_a_question_its_scope` | No fix tried. Scoping and monitors' clearing both need the pinned lists. |
 | new | What a querier hears without a majority is not passed on: its matches never, and its dates not if it restarts first. An older disk can then give a certain 0. | none | No fix tried. docs/threat-model.md says so. |
 | 25 | After a restore, a copy of a disk that is newer than the backup is doubted for ten minutes only, if its original has not been heard since. | none | The dates are too large and change too often for keepsakes. |
 | 31 | A restore forgets matches first heard since its backup. They stay in the interval, but their silence makes no answer `suspect`. | none | The rows are large, and name hosts by ID. The table's restore test takes its backup after the match. |
@@ -332,17 +332,17 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | new | Most hosts of a store that is over 3 s slow are not asked, so they are in no late record. It says that it is not complete if it lacks most of the store. | none | not tried: it touches the relays' guard against overload |
 | J9 | Products' own numbering (ImageMagick, Java...) is not known in osquery's rows or your own facts, nor Azul's and IBM's Java. | `a_version_in_an_osquery_row_is_numbered_as_its_products_advisories_are` | `+really` with `startsWith` is fixed. The rest was only weighed on paper (r3-j9-versions-outside-packages.md). |
 | K18 | Sockets in a network namespace that only a mount or a socket holds are not seen. | `a_listener_in_a_namespace_that_no_thread_is_in_is_seen` | Threads' namespaces are fixed. The rest needs privileges; not built. |
-| K17 | Before osquery 5.19, a NEW agent takes the weekly reset for a first run if nothing in the log shows that its start is gone. | none: the log is byte for byte a first run's | Tables are saved, and a log that lacks its start gives a gap. |
+| K17 | Before osquery 5.19, a new agent takes the weekly reset for a first run if nothing in the log shows that its start is gone. | none: the log is byte for byte a first run's | Tables are saved, and a log that lacks its start gives a gap. |
 | J11 | `seen` has no gap for early boot, a boot with neither recorder nor agent, or a clock that is never set right. | none: they leave no trace | A boot with only the agent is now a gap. |
 | new | With one row a line, an osquery that stalls for over 1 s within a run passes for finished until the next reading. | none | Nothing marks a run's end; readings wait for 1 s of stillness. |
-| J14, J39 | A damaged Mach-O program can be `clean` where YARA matches (44 of 844 mutated files). Rules that import `console`, `magic` or `cuckoo` are refused. | none on `next` | Fixed for Mach-O and `console`, with tests and journal, in the top commit of branch `feeds`. NOT LANDED: it adds a line to Cargo.lock, which counts held. |
-| 78 | On a host with any `exclude`, an overlay with relative layers is not hashed, as before. | none | Undone for b-facts 4a, since a layer may be excluded. |
-| new | An excluded mount that is also mounted at a second path is read there: exclude both. | none | Since ce60b875 that holds in the agent's own namespace too (documented), so that tester's script now stops at its control. Following it would let `/chroot/home` blind `/home`. |
+| J39 | Rules that import `magic` or `cuckoo` are refused. | `a_rule_that_imports_magic_is_run` | They need libmagic on each host, or a sandbox's report. |
+| 78 | On a host with any `exclude`, an overlay with relative layers is not hashed, as before. | none | Undone, since a layer may be excluded. |
+| new | An excluded mount that is also mounted at a second path is read there: exclude both. | none | Following it would let `/chroot/home` blind `/home`. |
 | 62 | A pattern for any depth in `exclude`, such as `keys`, does not exclude the target of a link with that name: give the full path. | `a_link_that_is_excluded_at_any_depth_excludes_its_target` | Not built: it takes a walk of every disk before any reading. |
 | 87, 96 | Before Linux 6.8, a partition that is rewritten with an image of fixed times, and mounted again within one boot, may keep its old hashes. | none (needs an older kernel) | The boot's ID, the mount's ID and the disk's sequence number are used, but the mount's ID is not unique there. |
 | 83 | A program that is changed through a memory map on an overlay over tmpfs, or on Windows with its size and time kept, keeps its old `sha256`. From reading the code. | none | An overlay does not say what its upper layer is, and doubting all would fail every container host. |
 | 82 | In a fact whose name does not speak of domains or hosts, `Bad.zip` still differs from `bad.zip`. | none: an existing test demands it | It may be a file's name. |
-| 62 | On Windows, `exclude` is not followed through junctions: name the real directory. | none (no Windows here) | The scanner cannot tell a junction's owner, and following a user's would let it blind the scan. |
+| 62 | On Windows, `exclude` is not followed through junctions: name the real directory. | none | The scanner cannot tell a junction's owner, and following a user's would let it blind the scan. |
 | K1, J2 | A querier's process that is restored on a clock that ran on, as checkpointing tools can do, still votes as if it had forgotten nothing: changes can be lost, and with two of them and a third holder down, an answer gives 404. | none (resumed.rs has the scene) | It looks exactly like a stopped process: see r3-k1. |
 | 2 | A request from a program that sends no change ID can still land after a later one, and a repeated `DELETE /v1/hosts/NAME` with neither an ID nor `repeat=true` is a new revocation. | none | It cannot be told from a new command: see r3-001 and r3-002. |
 | new | A watch says a plain "up" if matches switch on just as equally many other hosts switch off. | `matches_that_switch_on_as_others_switch_off_are_no_sure_rise` | Failing hosts no longer offset absent ones. The rest needs the sets of hosts, which answers lack. |
@@ -353,13 +353,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | console 7 | An answer does not say which question its earlier matches matched, and its signed reason says "probably match". | none | Reworded only (r3-console-07). |
 | console 19 | A message that begins with a token's or list's plain name still capitalises it. | none | Monitors' messages and names with digits or signs are fixed. The permanent link and the excuse note have no test. |
 | new | `answer list --latest` takes other periods or groups for one question. | `the_latest_answers_include_one_for_each_grouping` | The ledger's summary has only the words. |
-| new | `list check NAME` leaves out a text list of the family, unsaid. Large request bodies count against no share. | none | No time. |
-| new | Monitors go by the enum `Shortfall`, but explain/ and `is_out_of_touch` still compare sentences of saved answers. | none |  |
-| new | Two outages between two checks of a rare monitor share a webhook ID, so a receiver drops the second `stopped`. | none | f3f751cc |
-| new | Rewording a monitor to a wrong label and back erases its silent matches. They are still awaited. | none | f3f751cc |
-| new | The upgrade drops the no's of a clearing monitor that reads a list, which delays recovery. | none | f3f751cc |
-| new | A monitor such as `store == "s1" && bad`, with an undeclared fact that one host lacks, stays `suspect` and sends no event for later silence. Declaring the fact in `[facts]` ends that. | none | f3f751cc undoes `suspect`, and keeps the warning. |
-| new | Sign-on fails while UserInfo does, if ID tokens lack `email_verified`. | none | Meant; see the upgrade step. |
+| new | `list check NAME` leaves out a text list of the family, unsaid. Large request bodies count against no share. | none | Not attempted. |
 | new | A quiet monitor that is given an unrelated question can fire on the old one's silent matches. | none | The cost of row 53. |
 | K2 | If every keeper is cut off and no other relay shows that, a restore finishes without that time's revocations, unless a host or relay that enrolled then calls. | `a_revocation_that_no_node_outside_the_ledger_heard_of_outlasts_a_restore` | A later certificate now reopens the restore; r3-k02-every-keeper-is-cut-off.md says why the rest cannot be found. |
 | K23 | While a restore is unfinished, answers are `incomplete`, and their intervals can lack hosts that nothing records. | `an_unfinished_restore_allows_for_hosts_that_nothing_records` | Tokens but the first admin's now wait until the keepsake's hosts are in force. No upper end needs a new evidence version: not built. |

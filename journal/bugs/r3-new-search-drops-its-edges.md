@@ -4,7 +4,7 @@
 
 **Found by** a model testing clients and connectors.
 
-**How it shows.** `contains(" 10.77.0.1 ")` matched `ssh 10.77.0.15`.
+**How it shows.** `contains(" 192.0.2.1 ")` matched `ssh 192.0.2.15`.
 
 **Cause.** The usual spelling of a value has no edges, and was looked for anywhere.
 

@@ -11,7 +11,7 @@
 | `an_older_copy_never_says_no_for_a_frozen_host_however_it_is_restarted` | [The product](r3-new-woken-original-is-an-older-disk.md). | |
 | `a_kept_answer_counts_for_its_own_hosts_…` | The product, by reading: a child process that was starting kept the store's lock for a moment. | The lock is released explicitly. |
 
-Each of the first two passed 100 times of 100 on three cores that 12 fleets kept busy. The first fails if calls keep their allowance for a busy leader, and the second if the copy does not greet. Another model judged both, and they were then made stricter. Those two faults were planted before that.
+Each of the first two passed 100 times of 100 on three cores that 12 fleets kept busy. The first fails if calls keep their allowance for a busy leader, and the second if the copy does not greet. Another model judged both, and they were then made stricter. Those two faults were planted before that. A second model found the first as strict as ever, and the second a little weaker: a real agent that took 1 to 3 s to greet would pass.
 
 ## Not mended
 

@@ -52,15 +52,15 @@ fn a_slip_is_refused_or_warned_of_in_every_list_and_behind_filter_and_map() {
 
 #[test]
 fn a_search_keeps_the_edges_of_its_text() {
-    let facts = json!({"a": "ssh 10.77.0.15 larkspurt.co Lark::Socket CVE-2021-40346 sid:20275011",
+    let facts = json!({"a": "ssh 192.0.2.15 larkspurt.co Lark::Socket CVE-2021-40346 sid:20275011",
         "site": "paypal.com", "path": r"C:\ProgramData\x"});
     check(
         facts,
         &[
-            ("a.contains(' 10.77.0.1 ') || a.contains(' t.co ') || a.contains('[::]')", NO),
+            ("a.contains(' 192.0.2.1 ') || a.contains(' t.co ') || a.contains('[::]')", NO),
             ("a.contains('CVE-2021-4034 ') || a.contains('sid:2027501;')", NO),
             (r"site.startsWith('paypal.com.') || path.startsWith(r'C:\Program ')", NO),
-            ("a.contains(' 10.77.0[.]15 ') && a.contains(' cve-2021-40346 ')", YES),
+            ("a.contains(' 192.0.2[.]15 ') && a.contains(' cve-2021-40346 ')", YES),
             ("site.endsWith('PayPal.com.') && site.contains(' paypal.com ')", YES),
             ("a.contains('[1:20275011:3]')", YES),
         ],
