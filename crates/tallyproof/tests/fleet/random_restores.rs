@@ -25,7 +25,7 @@ const SHOWN: [(&str, &[&str]); 9] = [
     ("sensitive-facts", &["path", "searchable"]),
     ("questions", &["name", "where"]),
     ("monitors", &["name", "where"]),
-    ("holidays", &["name", "from", "until"]),
+    ("holidays", &["holidays"]),
     ("hosts", &["host", "store"]),
     ("settings", &["tolerated_offline", "check_in_s"]),
     ("lists", &["name", "digest"]),
