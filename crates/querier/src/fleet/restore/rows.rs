@@ -161,9 +161,13 @@ impl<'a> Merge<'a> {
         let period = |row: Option<&[u8]>| {
             row.and_then(|it| serde_json::from_slice(it).ok()).unwrap_or(u64::MAX)
         };
-        Ok(self.sides(RETENTION)?.values().any(|(held, kept)| {
-            period(kept.map(|it| it.value.bytes())) < period(held.as_ref().map(|it| &it.value[..]))
-        }))
+        // A keepsake from an unfinished restore lacks the shorter period too, and only names it.
+        let mut owed = self.kept.owed.iter().filter_map(|it| it.row.as_ref());
+        Ok(owed.any(|it| it.0 == RETENTION.name())
+            || self.sides(RETENTION)?.values().any(|(held, kept)| {
+                period(kept.map(|it| it.value.bytes()))
+                    < period(held.as_ref().map(|it| &it.value[..]))
+            }))
     }
 
     fn with_tokens(&self, mut change: Change) -> Result<Change, Refusal> {
