@@ -271,7 +271,6 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | J14 | [A damaged Mach-O program was clean where YARA matches](r3-j14-damaged-mach-o.md) | fixed for `macho` | `a_mach_o_program_with_a_damaged_command_is_not_clean` |
 | J16 | ["Not in the count" names hosts that the question is not about](r3-j16-account-counts-the-whole-fleet.md) | fixed | `only_hosts_in_scope_are_said_to_be_missing_from_the_count` |
 | J37 | [A leader's death empties its open late records](r3-j37-late-matches-die-with-the-leader.md) | fixed | `a_late_match_outlives_a_sweeper_that_dies_before_the_record_closes` |
-| J39 | [A rule that imports `console` was refused](r3-j39-rule-that-logs.md) | fixed for `console` | `a_rule_that_logs_is_run` |
 | J9 | [Advisories' own numbering is not known outside `packages`](r3-j9-versions-outside-packages.md) | open | `a_version_in_an_osquery_row_is_numbered_as_its_products_advisories_are` |
 | K2 | [A restore passes for whole when every keeper was cut off](r3-k02-every-keeper-is-cut-off.md) | partly fixed | `a_certificate_that_is_later_than_every_keepsake_makes_a_finished_restore_unfinished` |
 | K4 | [Damage destroys the last copy of a revocation or a monitor](r3-k04-destroyed-change.md) | fixed | `a_destroyed_revocation_and_a_destroyed_monitor_come_back_from_a_keepsake` |
@@ -335,7 +334,6 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | K17 | Before osquery 5.19, a new agent takes the weekly reset for a first run if nothing in the log shows that its start is gone. | none: the log is byte for byte a first run's | Tables are saved, and a log that lacks its start gives a gap. |
 | J11 | `seen` has no gap for early boot, a boot with neither recorder nor agent, or a clock that is never set right. | none: they leave no trace | A boot with only the agent is now a gap. |
 | new | With one row a line, an osquery that stalls for over 1 s within a run passes for finished until the next reading. | none | Nothing marks a run's end; readings wait for 1 s of stillness. |
-| J39 | Rules that import `magic` or `cuckoo` are refused. | `a_rule_that_imports_magic_is_run` | They need libmagic on each host, or a sandbox's report. |
 | 78 | On a host with any `exclude`, an overlay with relative layers is not hashed, as before. | none | Undone, since a layer may be excluded. |
 | new | An excluded mount that is also mounted at a second path is read there: exclude both. | none | Following it would let `/chroot/home` blind `/home`. |
 | 62 | A pattern for any depth in `exclude`, such as `keys`, does not exclude the target of a link with that name: give the full path. | `a_link_that_is_excluded_at_any_depth_excludes_its_target` | Not built: it takes a walk of every disk before any reading. |

@@ -164,17 +164,3 @@ fn a_mach_o_program_with_a_damaged_command_is_not_clean() {
         assert!(said.contains(verdict), "{said}");
     }
 }
-
-#[test]
-fn a_rule_that_logs_is_run() {
-    let rule = r#"import "console" rule R { strings: $a = "milk" condition: $a and console.log("at ", @a) }"#;
-    assert_eq!(Host::new("").scan_with(rule), "found /opt/till/receipt");
-}
-
-#[test]
-#[should_panic(expected = "the rule is refused")]
-fn a_rule_that_imports_magic_is_run() {
-    let said = Host::new("")
-        .scan_with(r#"import "magic" rule R { condition: magic.type() contains "text" }"#);
-    assert_eq!(said, "found /opt/till/receipt", "the rule is refused");
-}

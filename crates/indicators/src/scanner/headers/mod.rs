@@ -15,7 +15,7 @@ use boreal::Compiler;
 use boreal::compiler::CompilerBuilder;
 use boreal::memory::Region;
 use boreal::module::{
-    Console, Dotnet, Elf, Module, ModuleDataMap, Pe, ScanContext, StaticValue, Type, Value,
+    Dotnet, Elf, Module, ModuleDataMap, Pe, ScanContext, StaticValue, Type, Value,
 };
 
 /// How far the modules' account of a file is YARA's.
@@ -58,9 +58,7 @@ struct Mended<M>(M, fn(&[u8]) -> Mending);
 
 /// One whose modules mend what they are shown.
 pub fn compiler() -> Compiler {
-    // What a rule logs could be a file's contents, so it goes nowhere.
-    let builder = CompilerBuilder::new().add_module(Console::with_callback(drop));
-    let builder = builder.add_module(Mended(Elf, elf::mending));
+    let builder = CompilerBuilder::new().add_module(Mended(Elf, elf::mending));
     builder.add_module(Mended(Pe, pe::mending)).add_module(Mended(Dotnet, pe::mending)).build()
 }
 
