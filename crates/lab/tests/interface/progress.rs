@@ -47,16 +47,23 @@ fn progress_comes_from_the_sweeper_and_ends_with_what_a_plain_request_gets() {
 
 #[test]
 fn every_querier_says_whether_a_hosts_path_with_no_relay_is_open() {
-    for (flags, state) in [(&[][..], "open"), (&["--no-direct-path"], "closed")] {
+    for (flags, state, fewest) in [(&[][..], "open", 180), (&["--no-direct-path"], "closed", 200)] {
         let rig = Rig::with_inventory(flags);
         rig.verified("true");
-        for querier in 0..5 {
-            eventually("the path's state is known", || {
-                let reply = rig.client().get_at(querier, "/v1/hosts/h3").unwrap();
-                reply.json::<Value>().unwrap()["direct_path"] == state
-            });
-        }
-        let shown = String::from_utf8(rig.tallyproof(&["host", "show", "h3"]).stdout).unwrap();
+        let client = rig.client();
+        let says = |querier, host: &str| {
+            let reply = client.get_at(querier, &format!("/v1/hosts/{host}")).unwrap();
+            reply.json::<Value>().unwrap()["direct_path"] == state
+        };
+        // Knocks are 25 s apart, so loss leaves one host in a hundred unconfirmed for two minutes.
+        let mut hosts = Vec::new();
+        eventually("the paths' state is known", || {
+            hosts = Vec::from_iter((0..200).map(|n| format!("h{n}")).filter(|it| says(0, it)));
+            hosts.len() >= fewest
+        });
+        let host = &hosts[0];
+        (1..5).for_each(|querier| eventually("it says so too", || says(querier, host)));
+        let shown = String::from_utf8(rig.tallyproof(&["host", "show", host]).stdout).unwrap();
         assert!(shown.contains(&format!("Path with no relay: {state}")), "{shown}");
     }
 }
