@@ -17,6 +17,7 @@ use tallyproof_net::Waker;
 use tallyproof_presence::{Period, Routine};
 use tallyproof_protocol::wire::VERSION;
 use tallyproof_protocol::{Agent, Leave};
+use tallyproof_registry::StoreConfig;
 use tallyproof_registry::{Credentials, SecretKey, Settings};
 
 use crate::config::AgentConfig;
@@ -220,12 +221,10 @@ impl StoreConfigUpdater {
         let old = std::mem::replace(&mut self.identity, new.clone());
         let (was, store_config) = (&old.credentials.store_config, &new.credentials.store_config);
         let (is_same, moved) = (new.is_same_agent(&old), store_config.relays != was.relays);
-        if !is_same
-            || is_rekeyed
-            || moved
-            || store_config.lan != was.lan
-            || new.certificate != old.certificate
-        {
+        // These two change with other hosts' enrolments, and a restart needs neither.
+        let (version, seats) = (was.version, was.seats);
+        let is_changed = StoreConfig { version, seats, ..store_config.clone() } != *was;
+        if !is_same || is_rekeyed || is_changed || new.certificate != old.certificate {
             self.save(&new);
             self.is_retirement_saved = false;
         }

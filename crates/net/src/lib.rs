@@ -1,5 +1,6 @@
 //! Runs a protocol state machine on a UDP socket: one thread, blocking, and no work while idle.
 
+mod called;
 mod driver;
 mod platform;
 mod querier_link;

@@ -1,6 +1,6 @@
 use std::{
     io::{self, ErrorKind},
-    net::{SocketAddr, UdpSocket},
+    net::{IpAddr, SocketAddr, UdpSocket},
     time::{Duration, Instant, SystemTime},
 };
 
@@ -14,6 +14,7 @@ use tallyproof_protocol::{Datagram, Outbox};
 
 use crate::{
     Link,
+    called::Called,
     platform::{Batches, may_refuse_offload, send_some},
     waker::{self, WakeReceiver, Waker},
 };
@@ -34,6 +35,7 @@ pub const DEFAULT_OFFLOAD: bool = true;
 pub struct UdpLink {
     socket: UdpSocket,
     batches: Batches,
+    called: Called,
     copies_per_packet: u8,
     waker: Waker,
     wake_socket: WakeReceiver,
@@ -43,6 +45,8 @@ pub struct UdpLink {
 /// A datagram, as the kernel delivered it.
 pub struct Arrival<'a> {
     pub from: SocketAddr,
+    /// The address that was called, after [`UdpLink::reply_from_called_addresses`].
+    pub to: Option<IpAddr>,
     pub bytes: &'a [u8],
     /// How many identical copies came in one packet: at least 1.
     pub copies: u8,
@@ -56,14 +60,21 @@ impl UdpLink {
         let batches = Batches::new(&socket, SOCKET_BUFFER_BYTES)?;
         SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
         let (waker, wake_socket) = waker::pair()?;
+        let called = Called::default();
         let mut link =
-            Self { socket, batches, copies_per_packet: 1, waker, wake_socket, unsent: 0 };
+            Self { socket, batches, called, copies_per_packet: 1, waker, wake_socket, unsent: 0 };
         link.set_offload(DEFAULT_OFFLOAD);
         Ok(link)
     }
 
     pub fn record_arrival_times(&mut self) -> io::Result<()> {
         self.batches.record_arrival_times(&self.socket)
+    }
+
+    /// For a server, which may listen on several addresses.
+    pub fn reply_from_called_addresses(&mut self) -> io::Result<()> {
+        let has_several = self.local_address()?.ip().is_unspecified();
+        Batches::record_called_addresses(&self.socket, has_several)
     }
 
     /// With offload (GSO), all copies of a datagram go to the kernel as one packet, which is split
@@ -147,6 +158,12 @@ impl UdpLink {
 
     /// Delivers what has arrived, without waiting. Returns false if more may be waiting.
     pub fn drain(&mut self, mut each: impl FnMut(Arrival<'_>)) -> io::Result<bool> {
+        let mut each = |arrival: Arrival<'_>| {
+            if let Some(own) = arrival.to {
+                self.called.note(arrival.from, own);
+            }
+            each(arrival);
+        };
         for _ in 0..MAX_BATCHES_PER_DRAIN {
             match self.batches.read(&self.socket, &mut each) {
                 Ok(true) => {}
@@ -161,7 +178,7 @@ impl UdpLink {
 
     fn send_batch(&mut self, mut batch: &[Datagram<'_>], deadline: &mut Option<Instant>) {
         while let Some(&first) = batch.first() {
-            let done = match send_some(&self.socket, batch) {
+            let done = match send_some(&self.socket, batch, |to| self.called.by(to)) {
                 Ok(sent) => sent,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     let until = *deadline.get_or_insert_with(|| Instant::now() + MAX_SEND_WAIT);
@@ -182,7 +199,11 @@ impl UdpLink {
 
     /// Sends the copies one by one, after sending them as one packet failed with `error`.
     fn send_apart(&mut self, Datagram { to, bytes, copies }: Datagram<'_>, error: &io::Error) {
-        let failed = (0..copies).filter(|_| self.socket.send_to(bytes, to).is_err()).count();
+        let one = [Datagram { to, bytes, copies: 1 }];
+        let send = || send_some(&self.socket, &one, |to| self.called.by(to));
+        // The address that was called may have left this machine.
+        let sent = (0..copies).map(|_| send().or_else(|_| self.socket.send_to(bytes, to)));
+        let failed = sent.filter(Result::is_err).count();
         self.unsent += failed as u64;
         // If single copies fail too, the address is at fault and offload stays on. Otherwise a peer
         // with a bad address could turn it off.

@@ -115,3 +115,51 @@ fn a_timer_fires_no_sooner_than_asked_and_its_datagrams_are_sent() {
     }
     assert_eq!(collect(&mut receiver, 1), [(from, b"ring".to_vec())]);
 }
+
+#[test]
+fn a_server_replies_to_each_peer_from_the_address_that_it_called() {
+    let any = ["0.0.0.0:0", "[::]:0"].map(|it| UdpLink::bind(it.parse().unwrap()));
+    assert!(any[0].is_ok());
+    for mut server in any.into_iter().flatten() {
+        server.reply_from_called_addresses().unwrap();
+        let port = server.local_address().unwrap().port();
+        let mut peers = [9, 9, 8, 1].map(|it| (bind(), SocketAddr::from(([127, 0, 0, it], port))));
+        for ((peer, _), called) in &mut peers {
+            let mut outbox = Outbox::default();
+            outbox.push(*called, b"hello", 1);
+            peer.send(&outbox);
+        }
+        let callers = collect(&mut server, peers.len());
+        for copies in [1, 3] {
+            let mut outbox = Outbox::default();
+            callers.iter().for_each(|it| outbox.push(it.0, b"reply", copies));
+            server.send(&outbox);
+            for ((peer, _), called) in &mut peers {
+                let count = copies.into();
+                assert_eq!(collect(peer, count), vec![(*called, b"reply".to_vec()); count]);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_datagram_crosses_a_link_with_a_smaller_mtu() {
+    if std::env::var_os("SMALL_MTU").is_none() {
+        let apart = |words: &str| {
+            let script = format!("PATH=$PATH:/usr/sbin:/sbin ip link set lo up mtu 576 && {words}");
+            let mut command = std::process::Command::new("unshare");
+            command.args(["-Urn", "sh", "-c", &script]).arg(std::env::current_exe().unwrap());
+            command.env("SMALL_MTU", "1").status().is_ok_and(|it| it.success())
+        };
+        if !apart("true") {
+            return eprintln!("SKIPPED: this needs `ip` and a network namespace");
+        }
+        return assert!(apart("exec \"$0\" a_datagram_crosses_a_link_with_a_smaller_mtu"));
+    }
+    let ((mut sender, from), (mut receiver, to)) = (bind(), bind());
+    let mut outbox = Outbox::default();
+    outbox.push(to, &[7; 1200], 3);
+    sender.send(&outbox);
+    assert_eq!(sender.unsent(), 0);
+    assert_eq!(collect(&mut receiver, 3), vec![(from, vec![7; 1200]); 3]);
+}

@@ -13,6 +13,7 @@ pub fn bind(config: &QuerierConfig) -> Result<QuerierLink> {
         let mut link =
             UdpLink::bind(address).with_context(|| format!("cannot listen on UDP {address}"))?;
         link.set_offload(config.udp_offload);
+        link.reply_from_called_addresses()?;
         Ok(link)
     };
     let direct = direct_address(config.listen_udp).context("`listen_udp` needs a port below 65436");

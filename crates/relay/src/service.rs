@@ -42,6 +42,7 @@ pub fn run<L: Link, N: RelayNode>(
     let mut link = UdpLink::bind(config.listen_udp)
         .with_context(|| format!("cannot listen on UDP {}", config.listen_udp))?;
     link.set_offload(config.udp_offload);
+    link.reply_from_called_addresses()?;
     let stop = Stop::on_signal(&link.waker())?;
     let saver = Saver::default();
     let mut updater = RelayViewUpdater::new(&config, &key, &view, link.waker(), saver.clone());

@@ -1,11 +1,12 @@
 //! Takes many datagrams from the kernel in one system call.
 
 use std::io::{self, IoSliceMut};
-use std::net::UdpSocket;
+use std::net::{SocketAddr, UdpSocket};
 use std::time::SystemTime;
 
 use nix::sys::socket::{setsockopt, sockopt};
 use quinn_udp::{RecvMeta, UdpSocketState};
+use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
 
 use super::send::MAX_COPIES_PER_PACKET;
 use crate::Arrival;
@@ -26,9 +27,11 @@ impl Batches {
         let state = UdpSocketState::new(socket.into())?;
         // `quinn-udp` enables these options for QUIC. We never read their data, and they cost time
         // on every datagram.
-        let _ = setsockopt(socket, sockopt::Ipv4PacketInfo, &false);
+        Self::record_called_addresses(socket, false)?;
         let _ = setsockopt(socket, sockopt::IpRecvTos, &false);
         setsockopt(socket, sockopt::ReceiveTimestampns, &false)?;
+        // It also forbids fragments, which a narrow IPv4 link needs. Every IPv6 link is wide enough.
+        let _ = set_ip_mtu_discover(socket, Ipv4PathMtuDiscovery::OMIT);
         // Only a privileged process may exceed `net.core.rmem_max`. Others get at most that much.
         if setsockopt(socket, sockopt::RcvBufForce, &buffer_bytes).is_err() {
             state.set_recv_buffer_size(socket.into(), buffer_bytes)?;
@@ -38,6 +41,13 @@ impl Batches {
 
     pub fn record_arrival_times(&self, socket: &UdpSocket) -> io::Result<()> {
         Ok(setsockopt(socket, sockopt::ReceiveTimestampns, &true)?)
+    }
+
+    pub fn record_called_addresses(socket: &UdpSocket, is_on: bool) -> io::Result<()> {
+        Ok(match socket.local_addr()? {
+            SocketAddr::V4(_) => setsockopt(socket, sockopt::Ipv4PacketInfo, &is_on),
+            SocketAddr::V6(_) => setsockopt(socket, sockopt::Ipv6RecvPacketInfo, &is_on),
+        }?)
     }
 
     pub fn max_copies_per_packet(&self) -> u8 {
@@ -60,7 +70,13 @@ impl Batches {
             let mut datagrams = slot[..detail.len].chunks(detail.stride.max(1)).peekable();
             while let Some(bytes) = datagrams.next() {
                 let more = (1..u8::MAX).map_while(|_| datagrams.next_if_eq(&bytes)).count();
-                each(Arrival { from: detail.addr, bytes, copies: 1 + more as u8, at });
+                each(Arrival {
+                    from: detail.addr,
+                    to: detail.dst_ip,
+                    bytes,
+                    copies: 1 + more as u8,
+                    at,
+                });
             }
         }
         Ok(filled >= SLOTS.min(quinn_udp::BATCH_SIZE))

@@ -2,7 +2,7 @@
 
 use std::io;
 pub use std::net::TcpStream as WakeSocket;
-use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 
 use socket2::SockRef;
 use tallyproof_protocol::Datagram;
@@ -26,6 +26,10 @@ impl Batches {
         Err(io::ErrorKind::Unsupported.into())
     }
 
+    pub fn record_called_addresses(_: &UdpSocket, _: bool) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
     pub fn max_copies_per_packet(&self) -> u8 {
         1
     }
@@ -37,13 +41,17 @@ impl Batches {
         each: &mut impl FnMut(Arrival<'_>),
     ) -> io::Result<bool> {
         let (length, from) = socket.recv_from(&mut self.0)?;
-        each(Arrival { from, bytes: &self.0[..length], copies: 1, at: None });
+        each(Arrival { from, to: None, bytes: &self.0[..length], copies: 1, at: None });
         Ok(true)
     }
 }
 
 /// Sends a prefix of `batch`, and returns its length.
-pub fn send_some(socket: &UdpSocket, batch: &[Datagram<'_>]) -> io::Result<usize> {
+pub fn send_some(
+    socket: &UdpSocket,
+    batch: &[Datagram<'_>],
+    _: impl Fn(SocketAddr) -> Option<IpAddr>,
+) -> io::Result<usize> {
     socket.send_to(batch[0].bytes, batch[0].to).map(|_| 1)
 }
 
