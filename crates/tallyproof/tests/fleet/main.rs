@@ -21,6 +21,7 @@ mod lists;
 mod lost_requests;
 mod membership;
 mod monitors;
+mod moved_queriers;
 mod new_relays;
 mod notices;
 mod one_host;
