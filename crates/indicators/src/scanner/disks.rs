@@ -81,7 +81,10 @@ impl Disks {
                     self.foreign.insert(top);
                     continue;
                 }
-                scope.judge_as(&root, &scope.locate(&platform::top_directory()));
+                scope.enter(&process, &root)?;
+                if scope.excludes(&top) {
+                    continue;
+                }
                 self.tops.push(top.clone());
                 let way = Way { top, namespace: view.0.clone(), process: process.clone() };
                 self.contained.insert(source.clone(), way);

@@ -7,11 +7,13 @@ use std::path::{Component, Path, PathBuf};
 use anyhow::Result;
 use glob::Pattern;
 
-use super::mounts::Mounts;
+use super::mounts::{Kind, Mounts};
 use crate::paths::{Account, MATCHING, with_start_filled_in};
 use crate::platform;
 
 const ANY_DEPTH: &str = "**";
+/// How far down a pattern for any depth is searched for among links. Every scan pays for this.
+const LINK_LEVELS: usize = 4;
 
 pub struct Exclusions(Vec<Pattern>);
 
@@ -42,19 +44,21 @@ impl Exclusions {
             match pattern.ancestors().last().filter(|it| it.has_root()) {
                 Some(top) => tracer.add(&platform::locate(root, top), pattern.strip_prefix(top)?),
                 None if pattern.as_os_str().is_empty() => {}
-                None => _ = tracer.patterns.insert(Path::new(ANY_DEPTH).join(pattern)),
+                None => {
+                    tracer.trace_below(root, &pattern, LINK_LEVELS);
+                    tracer.patterns.insert(Path::new(ANY_DEPTH).join(pattern));
+                }
             }
         }
         let named = Self::of(&tracer.patterns)?;
-        // A mount may be excluded just so that it is not read twice.
-        let is_secret = |it: &PathBuf| {
-            named.cover(&platform::on_host(root, it))
-                && mounts
-                    .holding(it)
-                    .is_some_and(|it| !named.cover(&platform::on_host(root, &it.path)))
-        };
+        let is_named = |it: &PathBuf| named.cover(&platform::on_host(root, it));
+        // A later mount may be excluded just so that it is not read twice.
+        let is_secret =
+            |it: &PathBuf| is_named(it) && mounts.holding(it).is_some_and(|it| !is_named(&it.path));
         for mount in mounts.all().filter(|it| !named.is_empty() && it.path != root) {
-            if mounts.sources_of(&mount.path).iter().any(is_secret) {
+            if mounts.sources_of(&mount.path).iter().any(is_secret)
+                || mounts.original_of(mount).is_some_and(is_named)
+            {
                 tracer.add(&mount.path, "".as_ref());
             }
         }
@@ -100,14 +104,33 @@ impl Tracer<'_> {
         }
     }
 
+    /// Traces `rest` from each of root's local directories in the top `levels` of `place`.
+    fn trace_below(&mut self, place: &Path, rest: &Path, levels: usize) {
+        let is_local = self.mounts.holding(place).is_some_and(|it| it.kind == Kind::Local);
+        let is_admins = || place.symlink_metadata().is_ok_and(|it| platform::is_admins(&it));
+        if rest.as_os_str().is_empty() || !is_local || !is_admins() {
+            return;
+        }
+        self.trace(place, rest);
+        let entries = (levels > 1).then(|| fs::read_dir(place).ok()).flatten();
+        for entry in entries.into_iter().flatten().flatten() {
+            if entry.file_type().is_ok_and(|it| it.is_dir()) {
+                self.trace_below(&entry.path(), rest, levels - 1);
+            }
+        }
+    }
+
     fn trace(&mut self, place: &Path, rest: &Path) {
         let mut names = rest.iter();
         let Some(name) = names.next().and_then(|it| it.to_str()) else { return };
         for other in [self.mounts.of_directory(place), self.mounts.sources_of(place)].concat() {
             self.add(&other, rest);
         }
+        if name == ANY_DEPTH {
+            return self.trace_below(place, names.as_path(), LINK_LEVELS);
+        }
         // A share may be excluded because it hangs.
-        if name == ANY_DEPTH || self.mounts.is_shared(place) {
+        if self.mounts.is_shared(place) {
             return;
         }
         let (rest, is_plain) = (names.as_path(), Pattern::escape(name) == name);

@@ -30,6 +30,9 @@ pub struct Scope {
     pub mounts: Mounts,
     pub probes: Probes,
     pub exclusions: Exclusions,
+    written_exclusions: Vec<String>,
+    /// By each container's root: what they cover under the names that its own mounts give.
+    in_containers: RefCell<BTreeMap<PathBuf, Exclusions>>,
     /// The real place of each start of a walk that the config gives another name.
     real_starts: RefCell<BTreeMap<PathBuf, PathBuf>>,
 }
@@ -39,7 +42,30 @@ impl Scope {
         let root = platform::canonical(root).with_context(|| format!("cannot read {root:?}"))?;
         let (accounts, mounts) = (accounts(&root), Mounts::under(&root)?);
         let exclusions = Exclusions::new(&root, &mounts, &limits.exclude, &accounts)?;
-        Ok(Self { root, accounts, mounts, probes, exclusions, real_starts: RefCell::default() })
+        Ok(Self {
+            root,
+            accounts,
+            mounts,
+            probes,
+            exclusions,
+            written_exclusions: limits.exclude.clone(),
+            in_containers: RefCell::default(),
+            real_starts: RefCell::default(),
+        })
+    }
+
+    /// Has the exclusions apply in the container of `process`, whose files show at `root`.
+    pub fn enter(&self, process: &Path, root: &Path) -> Result<()> {
+        if self.exclusions.is_empty() || self.in_containers.borrow().contains_key(root) {
+            return Ok(());
+        }
+        self.judge_as(root, &self.locate(&platform::top_directory()));
+        let mut mounts = platform::mounts_of(process).unwrap_or_default();
+        mounts.iter_mut().for_each(|it| it.path = platform::locate(root, &it.path));
+        let mounts = Mounts::among(root, mounts);
+        let exclusions = Exclusions::new(root, &mounts, &self.written_exclusions, &self.accounts)?;
+        self.in_containers.borrow_mut().insert(root.into(), exclusions);
+        Ok(())
     }
 
     /// Has the exclusions apply under `start` as they do under `real`.
@@ -105,8 +131,13 @@ impl Scope {
             let rest = located.strip_prefix(start);
             rest.is_ok_and(|rest| is_covered(&PathBuf::from_iter(real.iter().chain(rest))))
         };
+        let is_covered_inside = |(root, exclusions): (&PathBuf, &Exclusions)| {
+            located.starts_with(root) && exclusions.cover(&platform::on_host(root, located))
+        };
         !self.exclusions.is_empty()
-            && (is_covered(located) || self.real_starts.borrow().iter().any(is_really_covered))
+            && (is_covered(located)
+                || self.in_containers.borrow().iter().any(is_covered_inside)
+                || self.real_starts.borrow().iter().any(is_really_covered))
     }
 
     /// As the host would write it, and short enough for a fact.

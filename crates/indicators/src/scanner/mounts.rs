@@ -33,6 +33,8 @@ pub struct Mounts {
     root: PathBuf,
     /// The newest at each path.
     by_path: BTreeMap<PathBuf, Mount>,
+    /// Their paths, oldest first.
+    in_order: Vec<PathBuf>,
 }
 
 impl Mount {
@@ -50,8 +52,9 @@ impl Mounts {
 
     /// `mounts` come in the order in which they were made.
     pub fn among(root: &Path, mounts: Vec<Mount>) -> Self {
+        let in_order = mounts.iter().map(|it| it.path.clone()).collect();
         let by_path = mounts.into_iter().map(|it| (it.path.clone(), it)).collect();
-        let mut all = Self { root: root.into(), by_path };
+        let mut all = Self { root: root.into(), by_path, in_order };
         let top = Mount { path: root.into(), kind: Kind::Local, source: all.source_of(root) };
         // On Windows, each drive is a root.
         all.by_path
@@ -83,6 +86,15 @@ impl Mounts {
         let is_other = |it: &&Mount| it.path != path && it.path != self.root;
         let mounts = self.all().filter(|it| source.is_some() && it.source == source);
         mounts.filter(is_other).map(|it| it.path.clone()).collect()
+    }
+
+    /// Where the very directory of `mount` was mounted first. A new namespace keeps the order only
+    /// among neighbours, so none counts as the first if another is nearer the root.
+    pub fn original_of(&self, mount: &Mount) -> Option<&PathBuf> {
+        let is_same = |it: &Mount| it.source.is_some() && it.source == mount.source;
+        let paths = self.in_order.iter().filter(|it| self.by_path.get(*it).is_some_and(is_same));
+        let first = paths.clone().next();
+        paths.min_by_key(|it| it.iter().count()).filter(|it| Some(*it) == first)
     }
 
     /// If `path` is a mount, the places at which its directory shows in other mounts.

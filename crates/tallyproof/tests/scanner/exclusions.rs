@@ -102,7 +102,39 @@ fn a_link_is_followed_if_a_wildcard_names_it_and_not_if_it_is_among_all_contents
 }
 
 #[test]
-#[should_panic(expected = "its target is read")]
 fn a_link_that_is_excluded_at_any_depth_excludes_its_target() {
-    assert_eq!(finds_behind_a_link("keys"), [false; 3], "its target is read");
+    for pattern in ["keys", "k*s", "till/keys", "/opt/**/keys", "**/keys/a"] {
+        assert_eq!(finds_behind_a_link(pattern), [false; 3], "{pattern}");
+    }
+    assert_eq!(finds_behind_a_link("locks"), [true; 3]);
+}
+
+#[test]
+#[should_panic(expected = "its target is read")]
+fn so_does_one_that_lies_deep() {
+    let host = host_that_excludes("keys");
+    host.plant("opt/vault/a", "abc");
+    host.plant("srv/a/b/c/notes", "");
+    symlink("/opt/vault", host.path("srv/a/b/c/keys")).unwrap();
+    assert_eq!(finds(&host, "/opt/vault/a"), [false; 3], "its target is read");
+}
+
+#[test]
+fn a_mount_is_excluded_with_its_later_copies_in_a_container_too() {
+    let twice =
+        "mount -t tmpfs x mnt; mkdir mnt/keys; printf abc >mnt/keys/a; mount --bind mnt media";
+    let contained = format!(
+        "rm -f ready; mkfifo ready; unshare -m sh -ec 'cd /; {twice}; echo >ready; exec sleep 600' & \
+        timeout 60 cat ready >&2"
+    );
+    for mounts in [twice, &contained] {
+        let set_up: &str =
+            format!("mkdir -p proc mnt media; mount --rbind /proc proc; {mounts}").leak();
+        for pattern in ["/mnt", "/mnt/keys", "/media/keys", "/media"] {
+            let Some(host) = host_that_excludes(pattern).after(set_up) else { return };
+            let said = host.scan(&["--hash", HASH]);
+            let expected = if pattern == "/media" { "/mnt/keys/a" } else { "clean" };
+            assert!(said.ends_with(expected), "{pattern} after {mounts}: {said}");
+        }
+    }
 }
