@@ -12,4 +12,4 @@
 
 **Cost.** Such a reading takes up to 2 s more.
 
-**Test.** `a_run_that_is_still_being_logged_denies_none_of_its_rows`, in `crates/facts/tests/log_faults.rs`.
+**Test.** `a_run_that_is_still_being_logged_denies_none_of_its_rows`, and with a live writer `a_run_that_grows_while_it_is_read_denies_none_of_its_rows`, in `crates/facts/tests/log_faults.rs`.

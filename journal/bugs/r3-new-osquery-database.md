@@ -10,6 +10,6 @@
 
 **Fix.** The earlier rows are set aside, with a gap. They come back once osquery shows that it kept its database, by removing one of them or by counting on in another query.
 
-**Cost.** Before osquery 5.19, a query has a gap from its reset until such evidence comes.
+**Cost.** Before osquery 5.19, a query has a gap from its reset until such evidence comes. [A later fix](r3-new-weekly-reset-leaves-a-gap.md) ends most of that.
 
 **Test.** `rows_outlast_a_reset_once_osquery_shows_that_it_kept_its_database`, in `crates/facts/tests/log_faults.rs`.

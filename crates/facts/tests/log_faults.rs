@@ -3,6 +3,8 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::process::Command;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use jiff::Timestamp;
 use proptest::prelude::*;
@@ -43,6 +45,12 @@ impl Logs {
             value.strip_prefix('-').map_or(("added", value), |it| ("removed", it));
         let line = json!({"name": query, "unixTime": self.1.as_second() - age_s, "epoch": epoch,
             "counter": counter, "action": action, "columns": {"v": value}});
+        self.append("results.log", &format!("{line}\n"));
+    }
+
+    fn snapshot(&self, query: &str, age_s: i64, epoch: u64, rows: Value) {
+        let line = json!({"name": query, "unixTime": self.1.as_second() - age_s, "epoch": epoch,
+            "action": "snapshot", "snapshot": rows});
         self.append("results.log", &format!("{line}\n"));
     }
 
@@ -176,6 +184,94 @@ fn rows_outlast_a_reset_once_osquery_shows_that_it_kept_its_database() {
 }
 
 #[test]
+fn a_quiet_querys_row_does_not_outlive_its_database_but_outlasts_anothers_edit() {
+    for (first_age_s, run, expected) in [
+        (300, &["a"][..], None),
+        (9 * DAY_S, &["a", "b"], None),
+        (300, &["c"], Some(true)),
+        (300, &["c", "-a"], Some(true)),
+        (9 * DAY_S, &["c"], Some(true)),
+    ] {
+        let logs = Logs::new();
+        logs.row("emptied", 10 * DAY_S, (0, 0), "x");
+        logs.row("emptied", 10 * DAY_S - 1, (0, 1), "-x");
+        ["a", "b"].into_iter().for_each(|it| logs.row("users", first_age_s, (0, 0), it));
+        ["miners", "mounts"].into_iter().for_each(|it| logs.row(it, first_age_s - 1, (0, 0), "x"));
+        run.iter().for_each(|it| logs.row("users", 90, (0, 0), it));
+        if expected.is_none() {
+            logs.row("mounts", 80, (0, 0), "x");
+        }
+        (1..4).for_each(|it| logs.row("users", 10 - it as i64, (0, it), &it.to_string()));
+        let host = logs.host();
+        let said = [("miners", "x"), ("mounts", "x"), ("mounts", "y"), ("emptied", "x")]
+            .map(|(query, value)| verdict(&host, &has_row(query, value)));
+        assert_eq!(said, [expected, Some(true), Some(false), Some(false)], "{run:?}");
+    }
+}
+
+#[test]
+fn a_query_that_counts_on_in_the_new_database_brings_back_no_rows_of_the_old() {
+    let logs = Logs::new();
+    ["miners", "mounts", "busy"].into_iter().for_each(|it| logs.row(it, 9 * DAY_S, (0, 0), "x"));
+    logs.row("busy", 9 * DAY_S, (0, 0), "y");
+    logs.row("busy", 90, (0, 0), "0");
+    logs.row("busy", 80, (0, 1), "1");
+    logs.row("mounts", 70, (0, 0), "x");
+    logs.row("busy", 60, (0, 2), "2");
+    let said = [("miners", "x"), ("busy", "x"), ("busy", "0")];
+    assert_eq!(said.map(|it| logs.says(&has_row(it.0, it.1))), [None, None, Some(true)]);
+}
+
+#[test]
+fn a_torn_snapshot_is_missed_only_until_every_query_has_had_the_time_to_run_again() {
+    let too_long = "x".repeat(2 << 20);
+    for (lost, age_s, epoch, has_changes, expected) in [
+        ("{\"snap", 3000, 0, false, None),
+        ("{\"snap", 4000, 0, false, Some(false)),
+        ("{\"snap", 3000, 1, false, Some(false)),
+        ("{\"snap", 4000, 0, true, None),
+        (&too_long, 4000, 0, false, None),
+    ] {
+        let logs = Logs::new();
+        if has_changes {
+            logs.row("changes", DAY_S, (0, 0), "a");
+        }
+        logs.append("results.log", &format!("{lost}\n"));
+        logs.snapshot("users", age_s, 0, json!([]));
+        logs.host();
+        logs.run("mv $l $l.1");
+        logs.snapshot("users", 5, epoch, json!([]));
+        assert_eq!(logs.says("has(osquery.other)"), expected, "{lost:.9}, {age_s} s, {epoch}");
+    }
+}
+
+#[test]
+fn an_ordinary_hosts_rows_deny_a_name_that_none_of_them_has() {
+    let logs = Logs::new();
+    let rows = json!([
+        {"pid": "3", "name": "rcu_tasks_kthre", "parent": "2"},
+        {"pid": "4", "name": "ecryptfs-kthrea", "cmdline": "", "path": ""},
+        {"pid": "5", "name": "systemd-journal", "cmdline": "/lib/systemd/systemd-journald"},
+        {"pid": "6", "name": "accounts-daemon", "path": "/usr/libexec/accounts-daemon"},
+        {"pid": "7", "name": "unattended-upgr", "cmdline": "python3 /bin/unattended-upgrade pin"},
+        {"pid": "8", "name": "Isolated Web Co", "path": "/usr/lib/firefox/firefox"},
+    ]);
+    logs.snapshot("procs", 5, 0, rows);
+    logs.snapshot("bare", 5, 0, json!([{"pid": "9", "name": "till-agent-upda", "cmdline": "a"}]));
+    for (question, expected) in [
+        (
+            "osquery.procs.exists(p, p.name.contains('xmrig') || p.name.endsWith('pin'))",
+            Some(false),
+        ),
+        ("osquery.procs.exists(p, p.name.endsWith('journald'))", Some(true)),
+        ("osquery.procs.exists(p, p.name == 'systemd-journal')", Some(true)),
+        ("osquery.bare.exists(p, p.name.contains('skimmer'))", None),
+    ] {
+        assert_eq!(logs.says(question), expected, "{question}");
+    }
+}
+
+#[test]
 fn a_row_does_not_outlive_its_epoch() {
     let logs = Logs::new();
     logs.row("miners", DAY_S, (0, 0), "xmrig");
@@ -190,6 +286,28 @@ fn a_run_that_is_still_being_logged_denies_none_of_its_rows() {
     // However long the agent waits, this log has only just been written.
     logs.run("touch -d '1 hour' $l");
     assert_eq!(logs.says(&has_row("q", "last")), None);
+}
+
+/// A second of stillness ends a run, so only a reading in which the writer kept going is judged.
+#[test]
+fn a_run_that_grows_while_it_is_read_denies_none_of_its_rows() {
+    let mut readings = (0..20).filter_map(|_| {
+        let (logs, mut began) = (Logs::new(), vec![Instant::now()]);
+        logs.row("q", 0, (0, 0), "first");
+        let host = thread::scope(|scope| {
+            let reading = scope.spawn(|| logs.host());
+            while !reading.is_finished() || began.len() < 2 {
+                began.push(Instant::now());
+                logs.row("q", 0, (0, 0), "next");
+                thread::sleep(Duration::from_millis(5));
+            }
+            reading.join().unwrap()
+        });
+        began.push(Instant::now());
+        began.windows(3).all(|it| it[2] - it[0] < Duration::from_millis(900)).then_some(host)
+    });
+    let host = readings.next().expect("the writer was held up in every reading");
+    assert_eq!(["first", "last"].map(|it| verdict(&host, &has_row("q", it))), [Some(true), None]);
 }
 
 const SHIFT: &str = "for n in 8 7 6 5 4 3 2 1; do for z in '' .gz; do \

@@ -124,7 +124,9 @@ fn a_run_whose_counter_is_back_at_0_denies_no_row_that_may_still_be_there() {
         let users = tables["q"].as_array().unwrap().iter();
         String::from_iter(users.map(|it| it["user"].as_str().unwrap_or("?")))
     };
-    assert_eq!(after(2 * WEEK_S, &[("added", "d")]), "dz?");
+    assert_eq!(after(2 * WEEK_S, &[("added", "d")]), "abcdz");
+    // As many rows as before may have replaced them all.
+    assert_eq!(after(2 * WEEK_S, &[("added", "d"), ("added", "e"), ("added", "f")]), "defz?");
     assert_eq!(after(60, &[("added", "d"), ("removed", "a")]), "bcdz");
     // A new database logs every row again.
     assert_eq!(after(2 * WEEK_S, &[("added", "a"), ("added", "c"), ("added", "d")]), "acdz");

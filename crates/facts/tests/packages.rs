@@ -123,3 +123,13 @@ fn a_snap_that_is_disabled_or_not_mounted_is_not_denied() {
     assert!(holds("'lxd' in packages", facts_of(&disabled)));
     assert!(!facts_of(&[(STATUS, CURL), ("snap/lxd/27/.empty", "")]).contains_key("packages"));
 }
+
+#[test]
+fn an_empty_folder_is_a_snap_only_while_its_image_is_there() {
+    let root = tempfile::tempdir().unwrap();
+    write(root.path(), &[(STATUS, CURL)]);
+    fs::create_dir_all(root.path().join("snap/lxd/27")).unwrap();
+    assert!(holds("'curl' in packages && !('lxd' in packages)", facts_in(root.path())));
+    write(root.path(), &[("var/lib/snapd/snaps/lxd_27.snap", "")]);
+    assert!(!facts_in(root.path()).contains_key("packages"));
+}

@@ -1,26 +1,72 @@
-//! The agent's own thread never waits for the disk that scans keep their files on.
+//! Neither the agent's own thread nor a log's reader waits for the disk that they keep files on.
 
-use std::env;
 use std::process::Command;
+use std::time::Duration;
+use std::{env, fs, thread};
 
-use tallyproof_facts::{Config, Scans};
+use jiff::Timestamp;
+use serde_json::json;
+use tallyproof_facts::{Config, OsqueryConfig, Scans, watch};
 
-const TEST: &str = "a_new_list_of_indicators_does_not_wait_for_a_stalled_disk";
-const STALLED: &str = "TALLYPROOF_TEST_STALLED_DISK";
+const SERVER: &str = "TALLYPROOF_TEST_DISK_SERVER";
 
-/// It runs itself again, beside a file system whose server is stopped.
 #[test]
 fn a_new_list_of_indicators_does_not_wait_for_a_stalled_disk() {
-    if let Some(directory) = env::var_os(STALLED) {
-        return Scans::new(&Config::default(), directory.into()).set(&[]).unwrap();
+    beside_a_disk(|stall| {
+        stall();
+        Scans::new(&Config::default(), "disk/scans".into()).set(&[]).unwrap();
+    });
+}
+
+#[test]
+fn a_rotated_log_is_read_on_while_the_disk_for_its_rows_is_stalled() {
+    beside_a_disk(|stall| {
+        let log = |query| {
+            let now_s = Timestamp::now().as_second();
+            let line = json!({"name": query, "unixTime": now_s, "action": "snapshot"});
+            fs::write("log", format!("{line}\n")).unwrap();
+        };
+        log("earlier");
+        let osquery = Some(OsqueryConfig { logs: vec!["log".into()], max_age_s: 3600 });
+        let (data_dir, root) = (Some("disk".into()), "/nonexistent".into());
+        let watcher =
+            watch(&Config { osquery, data_dir, root, ..Config::default() }, None).unwrap();
+        let pause = || thread::sleep(Duration::from_millis(100));
+        while !fs::exists("disk/osquery.json").unwrap() {
+            pause();
+        }
+        stall();
+        fs::rename("log", "log.1").unwrap();
+        log("later");
+        let later = || watcher.changed()?.get("osquery")?.to_json().get("later").cloned();
+        while later().is_none() {
+            pause();
+        }
+    });
+}
+
+/// Runs the present test again, beside a file system `disk` whose server it can stop.
+fn beside_a_disk(test: impl FnOnce(&dyn Fn())) {
+    if env::var_os(SERVER).is_some() {
+        let signal = |name| {
+            let sent = Command::new("sh").args(["-c", &format!("kill -{name} ${SERVER}")]).status();
+            assert!(sent.unwrap().success());
+        };
+        test(&|| signal("STOP"));
+        return signal("CONT");
     }
     let script = r#"mkdir far disk; touch far/x; bindfs -f --no-allow-other far disk &
         until [ -e disk/x ]; do kill -0 $!; sleep 0.01; done
-        kill -STOP $!; echo stalled; timeout -s KILL 60 "$0" "$1""#;
+        server=$!; echo mounted; env "$2=$server" "$0" "$1" & test=$!
+        (sleep 60; kill -KILL $test $server) & wait $test"#;
     let (dir, mut command) = (tempfile::tempdir().unwrap(), Command::new("unshare"));
-    command.args(["-rmpf", "sh", "-ec", script]).arg(env::current_exe().unwrap()).arg(TEST);
-    let output = command.env(STALLED, "disk/scans").current_dir(&dir).output().unwrap();
-    if !output.stdout.starts_with(b"stalled") {
+    command.args(["-rmpf", "sh", "-ec", script]).arg(env::current_exe().unwrap());
+    let output = command
+        .args([thread::current().name().unwrap(), SERVER])
+        .current_dir(&dir)
+        .output()
+        .unwrap();
+    if !output.stdout.starts_with(b"mounted") {
         return eprintln!("skipped: it takes user namespaces and bindfs");
     }
     assert!(output.status.success(), "{output:?}");

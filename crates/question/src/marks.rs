@@ -76,12 +76,13 @@ pub fn mark(packed: &mut [u8]) {
             items(Some(value)).chain([value]).for_each(|it| edits.mark(Some(it), Mark::AnyCase));
         }
     }
-    // A query that has these two columns lists processes, and osquery restores no names.
+    // A query that has these two columns lists processes, and osquery itself restores no names.
     let is_process = |row: &Value<'_>| member(*row, "pid").and(member(*row, "name")).is_some();
     for rows in items(member(facts, "osquery")) {
         for row in items(Some(rows)).take_while(is_process) {
-            let length = text(row, "name").map_or(0, str::len);
-            mark_process(row, is_windows, length == KEPT_NAME_BYTES, &mut edits);
+            let is_cut = text(row, "name").is_some_and(|it| it.len() == KEPT_NAME_BYTES)
+                && !matches!(member(row, "name_is_cut"), Some(Value::Bool(false)));
+            mark_process(row, is_windows, is_cut, &mut edits);
         }
     }
     edits.apply(packed);

@@ -7,6 +7,7 @@ mod listeners;
 mod local_users;
 mod osquery;
 pub mod packages;
+pub mod process_names;
 pub mod processes;
 pub mod saved;
 pub mod sockets;

@@ -24,7 +24,7 @@ pub const EVERY_S: u32 = 5;
 /// Between readings that are further apart, a whole file may have come and gone.
 const WATCHED: Duration = Duration::from_millis(EVERY_S as u64 * 1500);
 /// A longer line is cut short, so that its reader finds it malformed and knows of the loss.
-const MAX_LINE_BYTES: u64 = 1 << 20;
+pub const MAX_LINE_BYTES: u64 = 1 << 20;
 /// How long a writer may go on adding to a file after the next one has begun.
 const LINGER: Duration = Duration::from_secs(60);
 /// A reading starts again if the files move under it.

@@ -24,9 +24,10 @@ use serde_json::Map;
 use self::gap::Gap;
 use self::line::{Line, Run};
 use self::table::{Known, Table};
+use super::process_names::complete_row;
 use super::saved::Saved;
 use super::{CLOCK_SLACK_S, Reader, cannot_read, facts, gaps};
-use crate::tail::{Entry, Position, Tail};
+use crate::tail::{Entry, MAX_LINE_BYTES, Position, Tail};
 use crate::{Facts, OsqueryConfig};
 
 const MAX_QUERIES: usize = 256;
@@ -66,9 +67,16 @@ impl Osquery {
                     Entry::Line(line) => match Line::parse(line) {
                         Ok(line) => {
                             mid_run = line.is_one_row.then(|| line.name.clone());
+                            self.tables.outlive_loss(number, line.run, self.max_age_s);
                             self.tables.apply(number, line);
                         }
-                        Err(error) => self.tables.lose_line(number, &error),
+                        Err(error) => {
+                            // Its query's next line will be too long as well.
+                            if line.len() as u64 >= MAX_LINE_BYTES {
+                                self.tables.lost_s.insert(number, i64::MAX);
+                            }
+                            self.tables.lose_line(number, &error);
+                        }
                     },
                     Entry::Lost(_) => self.tables.lose_line(number, &"it went before it was read"),
                 }
@@ -96,6 +104,9 @@ impl Reader for Osquery {
         for number in 0..self.logs.len() {
             mid_run.extend(self.catch_up(number)?);
         }
+        if mid_run.is_empty() && self.tables.spread_news() {
+            self.last = None;
+        }
         let now_s = Timestamp::now().as_second();
         self.tables.forget_times_after(now_s + CLOCK_SLACK_S);
         let oldest_s = now_s - self.max_age_s;
@@ -119,7 +130,7 @@ struct Tables {
     /// How far each log has been read. Elsewhere a log is known by its place here.
     logs: Vec<(PathBuf, Vec<Position>)>,
     by_name: BTreeMap<String, Table>,
-    /// Why there may be other queries.
+    /// Why there may be other queries, apart from lost lines.
     gap: Option<Gap>,
     /// The latest differential run, which has osquery's present epoch.
     latest: Option<Run>,
@@ -127,6 +138,9 @@ struct Tables {
     last_logged_s: BTreeMap<usize, i64>,
     /// The logs whose latest line could not be read.
     after_loss: BTreeSet<usize>,
+    /// For each log that lacks an earlier line, the time of the next.
+    #[serde(default)]
+    lost_s: BTreeMap<usize, i64>,
 }
 
 impl Tables {
@@ -136,15 +150,37 @@ impl Tables {
         let moved =
             |old: usize| logs.iter().position(|it| Some(it) == before.get(old).map(|it| &it.0));
         self.by_name.retain(|_, table| moved(table.log).inspect(|it| table.log = *it).is_some());
-        self.last_logged_s = self
-            .last_logged_s
-            .iter()
-            .filter_map(|(log, time_s)| Some((moved(*log)?, *time_s)))
-            .collect();
+        for times in [&mut self.last_logged_s, &mut self.lost_s] {
+            *times =
+                times.iter().filter_map(|(log, time_s)| Some((moved(*log)?, *time_s))).collect();
+        }
         self.after_loss = self.after_loss.iter().copied().filter_map(moved).collect();
         let mut before = BTreeMap::from_iter(before);
         self.logs =
             logs.iter().map(|it| (it.clone(), before.remove(it).unwrap_or_default())).collect();
+    }
+
+    fn gap(&self) -> Option<Gap> {
+        let lacks_a_line = !(self.after_loss.is_empty() && self.lost_s.is_empty());
+        lacks_a_line.then_some(Gap::LostLine).or(self.gap)
+    }
+
+    /// Call it once the latest run is whole. Returns whether that showed a new database.
+    fn spread_news(&mut self) -> bool {
+        let news = self.by_name.values_mut().find_map(Table::take_news);
+        news.inspect(|times| self.by_name.values_mut().for_each(|it| it.doubt(times))).is_some()
+    }
+
+    /// A log of snapshots no longer misses a line once all its queries have had the time to run
+    /// again, or in a new epoch.
+    fn outlive_loss(&mut self, log: usize, run: Run, max_age_s: i64) {
+        let Occupied(lost_s) = self.lost_s.entry(log) else { return };
+        let runs = || self.by_name.values().filter(|it| it.log == log).map(|it| it.run);
+        let is_over = run.time_s.saturating_sub(*lost_s.get()) > max_age_s
+            || runs().all(|it| it.epoch != run.epoch) && !self.after_loss.contains(&log);
+        if is_over && runs().chain([run]).all(|it| it.is_snapshot) {
+            lost_s.remove();
+        }
     }
 
     /// For each query, the gap that it has just now, whatever its own lines say.
@@ -168,14 +204,17 @@ impl Tables {
     /// A query whose rows are outdated is still listed, or `has` would deny its present ones.
     fn facts(&self, passing_gaps: &[Option<Gap>]) -> Facts {
         let mut tables = Map::new();
-        let mut incomplete = Vec::from_iter(self.gap.map(|why| ("osquery".into(), why.reason())));
+        let mut incomplete = Vec::from_iter(self.gap().map(|why| ("osquery".into(), why.reason())));
         for ((name, table), &gap) in self.by_name.iter().zip(passing_gaps) {
             let Known { rows, gap } = match gap {
                 None => table.known(),
                 Some(Gap::MidRun) => Known { gap, ..table.known() },
                 Some(_) => Known { gap, ..Known::default() },
             };
-            tables.insert(name.clone(), rows.into_iter().map(|it| it.columns).collect());
+            tables.insert(
+                name.clone(),
+                rows.into_iter().map(|it| complete_row(it.columns)).collect(),
+            );
             incomplete.extend(gap.map(|why| (format!("osquery.{name}"), why.reason())));
         }
         facts([("osquery", tables.into())]).into_iter().chain(gaps(incomplete)).collect()
@@ -191,7 +230,6 @@ impl Tables {
     /// A line that is malformed or too long may have changed any query in its log, or have been the
     /// only line of another.
     fn lose_line(&mut self, log: usize, error: &dyn Display) {
-        self.gap = Some(Gap::LostLine);
         if self.after_loss.insert(log) {
             tracing::warn!("{}: {error}", Gap::LostLine.reason());
         }
@@ -203,17 +241,28 @@ impl Tables {
 
     fn apply(&mut self, log: usize, Line { name, run, is_one_row, changes }: Line) {
         let follows_loss = self.after_loss.remove(&log);
+        if follows_loss {
+            let lost_s = self.lost_s.entry(log).or_default();
+            *lost_s = run.time_s.max(*lost_s);
+        }
+        if !run.is_snapshot && self.by_name.get(&name).is_none_or(|it| it.run != run) {
+            self.spread_news();
+        }
         // With one row a line, the lost line may have been the first of this run.
         let may_lack_rows = follows_loss && is_one_row;
         let is_first_line = self.last_logged_s.insert(log, run.time_s).is_none();
         // In a new epoch every query logs all its rows again, so no earlier line is missed.
-        if !run.is_snapshot && self.latest.replace(run).is_some_and(|it| it.epoch != run.epoch) {
-            self.gap.take_if(|_| !follows_loss);
+        if !run.is_snapshot
+            && self.latest.replace(run).is_some_and(|it| it.epoch != run.epoch)
+            && !follows_loss
+        {
+            (self.gap, self.lost_s) = Default::default();
         }
-        if let Some(times) = self.by_name.get(&name).and_then(|it| it.counts_on(run)) {
-            self.by_name.values_mut().for_each(|it| it.trust_resets_in(&times));
+        if let Some(kept) = self.by_name.get(&name).and_then(|it| it.counts_on(run)) {
+            self.by_name.values_mut().for_each(|it| it.trust(&kept));
         }
         let is_full = self.by_name.len() >= MAX_QUERIES;
+        let lacks_lines = self.gap().is_some();
         let table = match self.by_name.entry(name) {
             Vacant(_) if is_full => return self.gap = Some(Gap::TooMany),
             Vacant(entry) => {
@@ -224,7 +273,7 @@ impl Tables {
                     self.gap.get_or_insert(Gap::LacksRuns);
                 }
                 // Where lines are missing, counter 0 may be a reset, and not the query's first run.
-                if !run.is_snapshot && self.gap.is_some() {
+                if !run.is_snapshot && lacks_lines {
                     table.forget(Gap::LacksRuns);
                 }
                 table

@@ -14,7 +14,7 @@ const MAX_ROWS: usize = 5_000;
 /// Before 5.19, osquery deletes a query's counter once it is this old, and keeps its rows.
 const COUNTER_LIFETIME_S: i64 = 592_200;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Table {
     /// The log that holds its latest line.
     pub log: usize,
@@ -26,6 +26,28 @@ pub struct Table {
     restart: Option<Restart>,
     /// The rows from before such a run, and its time. They stand if osquery kept its database.
     in_doubt: Option<(Known, i64)>,
+    #[serde(default)]
+    database: Database,
+}
+
+/// What is known of the database that a query's earlier rows were in.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Database {
+    /// Whether it is taken to have been kept, so that the rows in doubt are given.
+    is_presumed: bool,
+    /// It was still there at this time.
+    kept_until_s: i64,
+    /// The query's counter shows nothing about it before this time.
+    renewed_by_s: i64,
+    /// Whether another query has shown a new one since this one last ran.
+    is_gone: bool,
+}
+
+/// osquery has had the same database from `since_s` until the end of `times`.
+pub struct Kept {
+    /// Between the two runs that show it.
+    times: Range<i64>,
+    since_s: i64,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -56,11 +78,14 @@ impl From<Row> for Value {
 }
 
 /// A run with counter 0, in an epoch that has had others. Its rows are in the table's `known`.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Restart {
     earlier: Known,
     /// Whether osquery can have deleted the counter by now.
     is_counter_old: bool,
+    /// Whether other queries have yet to learn what it shows.
+    #[serde(default)]
+    is_news: bool,
 }
 
 impl Table {
@@ -72,18 +97,23 @@ impl Table {
             counted_from_s: None,
             restart: None,
             in_doubt: None,
+            database: Database::default(),
         };
         table.start_afresh();
         table
     }
 
     pub fn known(&self) -> Known {
-        let is_in_doubt = match &self.restart {
-            Some(restart) => !restart.is_whole(&self.known),
-            None => self.in_doubt.is_some(),
-        };
-        let gap = self.known.gap.or(is_in_doubt.then_some(Gap::WasReset));
-        Known { gap, ..self.known.clone() }
+        let mut ended = self.clone();
+        ended.end_restart();
+        let Self { known, in_doubt, database, .. } = ended;
+        match in_doubt {
+            Some((earlier, _)) if database.is_presumed || earlier.rows.is_empty() => {
+                earlier.followed_by(&known)
+            }
+            Some(_) => Known { gap: known.gap.or(Some(Gap::WasReset)), ..known },
+            None => known,
+        }
     }
 
     /// What was known may have been removed since.
@@ -92,26 +122,58 @@ impl Table {
         (self.restart, self.in_doubt) = (None, None);
     }
 
-    /// The times between which `run` shows that osquery kept its database, by counting on.
-    pub fn counts_on(&self, run: Run) -> Option<Range<i64>> {
-        let is_next =
-            run.epoch == self.run.epoch && run.counter.checked_sub(1) == Some(self.run.counter);
-        // A new database gives counter 1 too, after an empty run.
-        (is_next && run.counter > 1).then_some(self.run.time_s.saturating_add(1)..run.time_s)
+    /// The times between which osquery got a new database, if the latest run is the first to show
+    /// that. Only then does it log a row again: after an edit or a reset it logs changes.
+    pub fn take_news(&mut self) -> Option<Range<i64>> {
+        let restart = self.restart.as_mut().filter(|it| it.is_news)?;
+        restart.is_news = false;
+        let is_new = restart.repeated_in(&self.known) > 0
+            && (!restart.is_counter_old || restart.is_whole(&self.known));
+        is_new.then_some(self.database.kept_until_s..self.run.time_s)
     }
 
-    /// A counter that went back to 0 in these `times` was only deleted, so its run held changes.
-    pub fn trust_resets_in(&mut self, times: &Range<i64>) {
+    /// Sets aside the rows of the database that went in these `times`. A query that is empty in the
+    /// new one logs nothing.
+    pub fn doubt(&mut self, times: &Range<i64>) {
+        if !self.run.is_snapshot && self.database.renewed_by_s <= times.start {
+            self.in_doubt = Some((self.known(), times.end));
+            (self.known, self.restart) = Default::default();
+            (self.database.kept_until_s, self.database.is_gone) = (times.start, true);
+        }
+        self.database.is_presumed = false;
+    }
+
+    /// What `run` shows of osquery's database, by counting on.
+    pub fn counts_on(&self, run: Run) -> Option<Kept> {
+        let is_next =
+            run.epoch == self.run.epoch && run.counter.checked_sub(1) == Some(self.run.counter);
+        let times = self.run.time_s.saturating_add(1)..run.time_s;
+        // A new database gives counter 1 too, after an empty run.
+        (is_next && run.counter > 1).then_some(Kept { times, since_s: self.database.renewed_by_s })
+    }
+
+    /// A counter that went back to 0 while the database was kept was only deleted, so its run held
+    /// changes.
+    pub fn trust(&mut self, Kept { times, since_s }: &Kept) {
+        if *since_s > self.database.kept_until_s {
+            return;
+        }
         if times.contains(&self.run.time_s) {
             self.end_restart();
         }
         if let Some((earlier, _)) = self.in_doubt.take_if(|it| times.contains(&it.1)) {
-            self.known = earlier.followed_by(&self.known);
+            self.bring_back(earlier);
         }
+    }
+
+    fn bring_back(&mut self, earlier: Known) {
+        (self.known, self.database) = (earlier.followed_by(&self.known), Database::default());
     }
 
     fn end_restart(&mut self) {
         if let Some(restart) = self.restart.take().filter(|it| !it.is_whole(&self.known)) {
+            // As many rows as before may have replaced them all.
+            self.database.is_presumed &= self.known.rows.len() < restart.earlier.rows.len();
             match restart.is_counter_old && restart.repeated_in(&self.known) == 0 {
                 true => self.in_doubt = Some((restart.earlier, self.run.time_s)),
                 false => self.known.gap = Some(Gap::WasReset),
@@ -122,17 +184,24 @@ impl Table {
     pub fn begin(&mut self, run: Run) {
         self.end_restart();
         let last = std::mem::replace(&mut self.run, run);
+        let was_gone = std::mem::take(&mut self.database.is_gone);
         if run.is_snapshot || last.is_snapshot || run.epoch != last.epoch {
             self.start_afresh();
         } else if run.counter == 0 {
             let counted_from_s = self.counted_from_s.replace(run.time_s);
             let is_counter_old =
                 counted_from_s.is_none_or(|it| run.time_s.saturating_sub(it) >= COUNTER_LIFETIME_S);
-            if self.in_doubt.take().is_some() {
-                self.known.gap = Some(Gap::WasReset);
-            }
-            self.restart =
-                Some(Restart { earlier: std::mem::take(&mut self.known), is_counter_old });
+            let set_aside = self.in_doubt.take_if(|_| was_gone);
+            let is_news = set_aside.is_none();
+            let (earlier, renewed_by_s) = set_aside.unwrap_or_else(|| (self.known(), run.time_s));
+            (self.known, self.in_doubt) = Default::default();
+            self.restart = Some(Restart { earlier, is_counter_old, is_news });
+            self.database = Database {
+                is_presumed: is_news,
+                kept_until_s: last.time_s,
+                renewed_by_s,
+                is_gone: false,
+            };
         } else if run.counter - 1 != last.counter {
             self.forget(Gap::LacksRuns);
         }
@@ -151,12 +220,12 @@ impl Table {
     pub fn change(&mut self, Changes { added, removed }: Changes) {
         // Only a list of changes removes anything.
         if let Some(restart) = self.restart.take_if(|_| !removed.is_empty()) {
-            self.known = restart.earlier.followed_by(&self.known);
+            self.bring_back(restart.earlier);
         }
         for row in removed.into_iter().map(Row::from) {
             // Only the database that had a row removes it.
             if let Some((earlier, _)) = self.in_doubt.take_if(|_| !self.known.rows.contains(&row)) {
-                self.known = earlier.followed_by(&self.known);
+                self.bring_back(earlier);
             }
             match self.known.rows.iter().position(|it| *it == row) {
                 Some(at) => _ = self.known.rows.remove(at),

@@ -24,20 +24,20 @@ const NO_PACKAGES: &str = "no database of dpkg, rpm, apk or opkg lists any packa
 
 /// Snaps are last.
 const MANAGERS: [Manager; 5] = [
-    Manager { places: &["var/lib/dpkg/status"], files: dpkg::files, read: dpkg::read },
+    Manager { places: &["var/lib/dpkg/status"], files: |_, it| dpkg::files(it), read: dpkg::read },
     Manager {
         places: &["usr/lib/opkg/status", "var/lib/opkg/status"],
-        files: only_file,
+        files: |_, it| only_file(it),
         read: dpkg::read_opkg,
     },
     Manager {
         places: &["usr/lib/sysimage/rpm", "var/lib/rpm", "usr/share/rpm"],
-        files: rpm::files,
+        files: |_, it| rpm::files(it),
         read: rpm::read,
     },
     Manager {
         places: &["lib/apk/db/installed", "usr/lib/apk/db/installed"],
-        files: only_file,
+        files: |_, it| only_file(it),
         read: read_apk,
     },
     Manager { places: &["snap", "var/lib/snapd/snap"], files: snap_files, read: read_snaps },
@@ -59,7 +59,7 @@ struct Manager {
     /// Where its database may be. The first that has any files is read.
     places: &'static [&'static str],
     /// The files of the database at this place, which change whenever a package does.
-    files: fn(&Path) -> io::Result<Vec<PathBuf>>,
+    files: fn(root: &Path, place: &Path) -> io::Result<Vec<PathBuf>>,
     read: fn(&[PathBuf], &mut Installed) -> Result<()>,
 }
 
@@ -80,7 +80,7 @@ impl Packages {
     fn database_of(&self, manager: &Manager) -> Result<Vec<PathBuf>> {
         for place in manager.places {
             let Some(place) = self.place(place)? else { continue };
-            let files = (manager.files)(&place).with_context(cannot_read(&place))?;
+            let files = (manager.files)(&self.root, &place).with_context(cannot_read(&place))?;
             if !files.is_empty() {
                 return Ok(files);
             }
@@ -138,17 +138,28 @@ fn read_apk(files: &[PathBuf], installed: &mut Installed) -> Result<()> {
 
 /// A snap that is disabled has no current revision, so its last counts. If that is not mounted,
 /// reading it fails.
-fn snap_files(mounts: &Path) -> io::Result<Vec<PathBuf>> {
+fn snap_files(root: &Path, mounts: &Path) -> io::Result<Vec<PathBuf>> {
     let rank = |revision: &Path| match revision.file_name()?.to_str()? {
         "current" => Some(u64::MAX),
         name => name.trim_start_matches('x').parse().ok(),
     };
     let mut files = Vec::new();
     for snap in entries(mounts)?.iter().filter(|it| !it.ends_with("bin")) {
-        let revisions = entries(snap)?.into_iter().filter_map(|it| Some((rank(&it)?, it)));
+        let revisions = entries(snap)?.into_iter().filter(|it| !is_left_over(root, mounts, it));
+        let revisions = revisions.filter_map(|it| Some((rank(&it)?, it)));
         files.extend(revisions.max().map(|it| it.1.join("meta/snap.yaml")));
     }
     Ok(files)
+}
+
+/// Whether it is the empty folder of a revision whose image has been removed.
+fn is_left_over(root: &Path, mounts: &Path, revision: &Path) -> bool {
+    let name =
+        revision.strip_prefix(mounts).unwrap_or(revision).to_string_lossy().replace('/', "_");
+    let image = || fs::metadata(locate(root, format!("var/lib/snapd/snaps/{name}.snap"))?);
+    !revision.is_symlink()
+        && if_present(image()).is_ok_and(|it| it.is_none())
+        && entries(revision).is_ok_and(|it| it.is_empty())
 }
 
 fn read_snaps(files: &[PathBuf], installed: &mut Installed) -> Result<()> {

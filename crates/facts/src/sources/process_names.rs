@@ -1,0 +1,88 @@
+//! Restores the part of a process's name that Linux cut.
+
+use serde_json::Value;
+
+/// The kernel keeps this much of a name.
+pub const NAME_BYTES: usize = 15;
+/// What Firefox's processes call themselves. Neither their files nor their arguments show it.
+const TITLES: [&str; 6] = [
+    "Isolated Web Content",
+    "Isolated Service Worker",
+    "Privileged Content",
+    "Privileged Mozilla",
+    "Utility Process",
+    "file:// Content",
+];
+
+/// Gives a process in osquery's rows its whole name, if its other columns show that.
+pub fn complete_row(mut row: Value) -> Value {
+    let text = |column| row.get(column).and_then(Value::as_str);
+    let name = text("name").filter(|it| it.len() == NAME_BYTES && row.get("pid").is_some());
+    let Some(name) = name.filter(|_| cfg!(unix)) else { return row };
+    let is_kernel_thread = match row.get("parent") {
+        Some(parent) => parent == "2" || parent == 2,
+        None => text("cmdline") == Some("") && text("path").is_none_or(str::is_empty),
+    };
+    // osquery joins the arguments with spaces.
+    let separator = if name.contains(' ') { " " } else { "\0" };
+    let arguments = text("cmdline").unwrap_or_default().replace(' ', separator);
+    let whole = completed(name, "", || text("path").map(Into::into))
+        .or_else(|| completed(name, &arguments, || None))
+        .or_else(|| is_kernel_thread.then(|| name.into()));
+    if let Some(whole) = whole {
+        (row["name"], row["name_is_cut"]) = (whole.into(), false.into());
+    }
+    row
+}
+
+/// `program` is its file's path, which takes the right to trace the process.
+pub fn completed(
+    name: &str,
+    arguments: &str,
+    program: impl FnOnce() -> Option<String>,
+) -> Option<String> {
+    let start = name.trim_end_matches(char::REPLACEMENT_CHARACTER);
+    let file_name =
+        |path: &str| path.rsplit('/').next().filter(|it| it.starts_with(start)).map(str::to_owned);
+    // A script comes after its interpreter, which may have one option.
+    let named = arguments.split('\0').take(3).find_map(file_name);
+    // A process may overwrite its arguments with one line, and those are sensitive. So a space in
+    // such a line may end the name, or be part of it.
+    let is_one_line = !arguments.trim_end_matches('\0').contains('\0');
+    let words = named.as_ref().and_then(|it| it[start.len()..].split_once(' '));
+    let (rest, after) = match words {
+        Some(words) if is_one_line => words,
+        None if named.is_none() => ("", ""),
+        _ => return named,
+    };
+    let ends_there = after.starts_with('-') || rest.ends_with(':');
+    let program = program().and_then(|it| file_name(it.trim_end_matches(" (deleted)")));
+    let title = || TITLES.into_iter().find(|it| it.starts_with(name)).map(str::to_owned);
+    program.or_else(|| ends_there.then(|| format!("{start}{rest}"))).or_else(title)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_is_whole_or_stays_cut_and_never_takes_in_an_argument() {
+        let (cut, whole) = ("Fresh Lane Chec", "Fresh Lane Checkout Service");
+        for (arguments, program, expected) in [
+            ("/opt/Fresh Lane Checkout Service\0-v\0", None, Some(whole)),
+            ("/bin/sh\0-e\0./Fresh Lane Checkout Service\0", Some("/bin/dash"), Some(whole)),
+            (
+                "Fresh Lane Checkout Service\0",
+                Some("/opt/Fresh Lane Checkout Service"),
+                Some(whole),
+            ),
+            ("idle\0", Some("/opt/Fresh Lane Checkout Service (deleted)"), Some(whole)),
+            ("Fresh Lane Checkout Service pin 1234\0\0\0", Some(whole), Some(whole)),
+            ("Fresh Lane Checkout Service pin 1234\0\0\0", None, None),
+            ("Fresh Lane Checkout --pin=1234\0", None, Some("Fresh Lane Checkout")),
+        ] {
+            let name = completed(cut, arguments, || program.map(Into::into));
+            assert_eq!(name.as_deref(), expected, "{arguments}");
+        }
+    }
+}
