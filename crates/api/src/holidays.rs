@@ -21,7 +21,7 @@ pub struct Holiday {
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Holidays {
-    /// By name. Each is deleted once it has ended.
+    /// By name. Each is listed until it has ended.
     pub holidays: std::collections::BTreeMap<String, Holiday>,
     /// The stores that should have opened by now, and whose hosts are therefore unheard.
     pub overdue: Vec<String>,

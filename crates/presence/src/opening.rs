@@ -4,8 +4,12 @@
 //! Only the clock tells them apart. So the queriers note every quarter of an hour which stores are
 //! open, and expect each to do what it did at that time of the last four weeks. All of it is in UTC,
 //! which takes care of weekends and time zones, and [`GRACE_SLOTS`] takes care of clock changes.
+//!
+//! That is lenient, since one store may be late or change its hours. A fifth of the fleet may not:
+//! so many stores together get a quarter of an hour, and are held to the longest hours they have had.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, Registry, StoreId};
@@ -19,6 +23,15 @@ const WEEK: u32 = 7 * DAY;
 const WEEKS: u32 = 4;
 /// How late a store may open: an hour for a change of the clocks, and half an hour for its staff.
 const GRACE_SLOTS: u32 = 6;
+/// The same for a crowd, whose staff are not all late.
+const CROWD_GRACE_SLOTS: u32 = 1;
+/// Closed stores are a *crowd* if over this many of the fleet's hosts in 100 are off in them. With the
+/// 2% that may be unheard, that makes a fifth.
+const CROWD_PERCENT: u64 = 18;
+/// From the start of Monday in UTC, the time for which no store in any zone keeps its weekend's hours.
+const WORKDAYS: Range<u32> = DAY / 3..4 * DAY + 3 * DAY / 4;
+/// 1970 began on a Thursday.
+const FIRST_WEEKDAY: u32 = 3;
 /// A longer closure is a night.
 const LONGEST_BREAK: u32 = DAY / 6;
 /// Older looks make no difference.
@@ -37,6 +50,8 @@ pub enum Look {
     Open,
     Partly,
     Closed,
+    /// Closed, at a time by which it has in the past usually opened.
+    Missed,
 }
 
 /// The looks of the slots that [`Hours::slots_needed`] names, and any hours that an admin has given.
@@ -46,11 +61,28 @@ pub struct Hours {
     pub looks: BTreeMap<u32, Vec<Look>>,
     /// These take the place of what was learned.
     pub timetables: BTreeMap<StoreId, Timetable>,
+    /// The slot in which any time zone last set its clocks back. Stores there have opened later since.
+    pub set_back_at: u32,
+}
+
+/// Which hours a store is held to, unless an admin has given them.
+#[derive(Clone, Copy, PartialEq)]
+enum Habit {
+    /// Those of most of the last weeks. New ones are learned in two.
+    Usual,
+    /// The same, if it has kept them since the clocks went back. In its first week, its other workdays'.
+    Latest,
+    /// Any that were once usual. They never get shorter, or a flood would teach them.
+    Longest,
 }
 
 /// The stores that should have opened by now, and have not been seen to. Each has its number of hosts.
 #[derive(Debug, Default, PartialEq)]
-pub struct Overdue(pub BTreeMap<StoreId, u32>);
+pub struct Overdue {
+    alone: BTreeMap<StoreId, u32>,
+    /// More stores, which are overdue only as part of a crowd.
+    together: BTreeMap<StoreId, u32>,
+}
 
 impl Look {
     pub fn of(hosts: u32, switched_off: u32) -> Self {
@@ -71,18 +103,38 @@ impl Hours {
 
     /// `sizes` has each store's hosts that are not dormant, and 0 for a store that has a holiday.
     pub fn overdue(&self, now: u32, sizes: &[u32]) -> Overdue {
-        let stores = (0..).map(StoreId).zip(sizes.iter().copied());
-        Overdue(stores.filter(|&(store, hosts)| hosts > 0 && self.is_overdue(store, now)).collect())
+        let mut overdue = Overdue::default();
+        for (store, &hosts) in (0..).map(StoreId).zip(sizes).filter(|it| *it.1 > 0) {
+            if self.is_overdue(store, now, Habit::Usual) {
+                overdue.alone.insert(store, hosts);
+            } else if self.is_overdue(store, now, Habit::Latest)
+                || self.is_overdue(store, now, Habit::Longest)
+            {
+                overdue.together.insert(store, hosts);
+            }
+        }
+        overdue
+    }
+
+    /// What to note of each store, given its size as in [`Self::overdue`] and its hosts that are off.
+    pub fn looks_at(&self, now: u32, sizes: &[u32], off: &[u32]) -> Vec<Look> {
+        let look = |(store, (&hosts, &off))| match Look::of(hosts, off) {
+            Look::Closed if self.is_late(store, (now, now), Habit::Longest) => Look::Missed,
+            look => look,
+        };
+        (0..).map(StoreId).zip(sizes.iter().zip(off)).map(look).collect()
     }
 
     /// A store that has missed its morning gets no more grace after its break.
-    fn is_overdue(&self, store: StoreId, now: u32) -> bool {
-        let lately = (now.saturating_sub(LONGEST_BREAK + GRACE_SLOTS)..=now).rev();
+    fn is_overdue(&self, store: StoreId, now: u32, habit: Habit) -> bool {
+        let grace = if habit == Habit::Latest { CROWD_GRACE_SLOTS } else { GRACE_SLOTS };
+        let lately = (now.saturating_sub(LONGEST_BREAK + grace)..=now).rev();
         let mut unseen = lately.take_while(|&slot| !self.was_open(store, slot));
-        let has_missed = |slot| {
-            (slot == now || self.look(store, slot) == Look::Closed) && self.is_late(store, slot)
+        let has_missed = |slot: u32| {
+            (slot == now || self.look(store, slot) != Look::Unknown)
+                && self.is_late(store, (slot.saturating_sub(grace), slot), habit)
         };
-        self.is_usually_open(store, now, now) && unseen.any(has_missed)
+        self.should_be_open(store, (now, now), habit) && unseen.any(has_missed)
     }
 
     fn was_open(&self, store: StoreId, slot: u32) -> bool {
@@ -91,29 +143,44 @@ impl Hours {
 
     /// A store that has opened may close early: its hosts then say so themselves. One that
     /// is always open may stay closed for a day.
-    fn is_late(&self, store: StoreId, now: u32) -> bool {
+    fn is_late(&self, store: StoreId, (since, now): (u32, u32), habit: Habit) -> bool {
         let today = (now.saturating_sub(DAY)..=now).rev();
-        let mut today = today.take_while(|&slot| self.is_usually_open(store, slot, slot));
-        self.is_usually_open(store, now.saturating_sub(GRACE_SLOTS), now)
+        let mut today = today.take_while(|&slot| self.should_be_open(store, (slot, slot), habit));
+        self.should_be_open(store, (since, now), habit)
             && !today.any(|slot| self.was_open(store, slot))
     }
 
-    /// Whether it is usually open throughout these slots. It may have been closed then in one week
-    /// of four, so a holiday teaches nothing, and new hours are learned in two weeks.
-    fn is_usually_open(&self, store: StoreId, first: u32, last: u32) -> bool {
+    /// Whether its habit is to be open throughout these slots. It may have been closed then in one week
+    /// of four, so a holiday teaches nothing.
+    fn should_be_open(&self, store: StoreId, (first, last): (u32, u32), habit: Habit) -> bool {
         if let Some(timetable) = self.timetables.get(&store) {
             return (first..=last).all(|slot| timetable.is_open_at(slot * SLOT_S));
         }
-        let (mut open, mut closed) = (0, 0);
-        for back in (1..=WEEKS).map(|weeks| weeks * WEEK).filter(|&back| back <= first) {
-            let look = |slot| self.look(store, slot - back);
-            if (first..=last).any(|slot| matches!(look(slot), Look::Partly | Look::Closed)) {
-                closed += 1;
-            } else if [first, last].map(look) == [Look::Open; 2] {
-                open += 1;
+        // Whether it was open so many slots earlier, and in which slot that was, if anybody looked.
+        let earlier = |back: u32| {
+            let then = first.checked_sub(back)?;
+            let look = |slot| match self.look(store, slot - back) {
+                Look::Unknown => None,
+                Look::Open => Some(true),
+                Look::Missed => Some(habit == Habit::Longest),
+                Look::Partly | Look::Closed => Some(false),
+            };
+            let closed = (first..=last).filter_map(look).find(|was_open| !was_open);
+            Some((closed.or_else(|| look(first).and(look(last)))?, then))
+        };
+        let is_habit = |times: &mut dyn Iterator<Item = (bool, u32)>| {
+            let (mut open, mut closed, mut still_holds) = (0, 0, false);
+            for (was_open, then) in times {
+                *if was_open { &mut open } else { &mut closed } += 1;
+                still_holds |= was_open && (habit != Habit::Latest || self.set_back_at <= then);
             }
-        }
-        open > 0 && (closed == 0 || open == WEEKS - 1)
+            (open + closed > 0).then_some(still_holds && (closed == 0 || open == WEEKS - 1))
+        };
+        let mut weeks = (1..=WEEKS).filter_map(|weeks| earlier(weeks * WEEK));
+        let mut days = (1..7).filter_map(|days| earlier(days * DAY)).filter(|it| is_workday(it.1));
+        is_habit(&mut weeks).unwrap_or_else(|| {
+            habit == Habit::Latest && is_workday(first) && is_habit(&mut days) == Some(true)
+        })
     }
 
     fn look(&self, store: StoreId, slot: u32) -> Look {
@@ -122,20 +189,32 @@ impl Hours {
     }
 }
 
+fn is_workday(slot: u32) -> bool {
+    WORKDAYS.contains(&((slot + FIRST_WEEKDAY * DAY) % WEEK))
+}
+
 impl Overdue {
-    /// Takes out of `switched_off`, and returns, the hosts of the overdue stores that are still closed.
+    /// Those that are still closed, given how many hosts are `off` in each store of this `fleet`.
+    pub fn closed(&self, off: &[u32], fleet: usize) -> BTreeSet<StoreId> {
+        let off = |store: &StoreId| off.get(store.index()).copied().unwrap_or(0);
+        let [alone, together] = [&self.alone, &self.together].map(|stores| {
+            let closed = stores.iter().filter(|it| Look::of(*it.1, off(it.0)) == Look::Closed);
+            BTreeSet::from_iter(closed.map(|it| *it.0))
+        });
+        let all = &alone | &together;
+        let hosts: u64 = all.iter().map(|it| u64::from(off(it))).sum();
+        if hosts * 100 > fleet as u64 * CROWD_PERCENT { all } else { alone }
+    }
+
+    /// Takes out of `switched_off`, and returns, the hosts of the stores that are [`Self::closed`].
     pub fn lapse(&self, switched_off: &mut Vec<AgentId>, registry: &Registry) -> Vec<AgentId> {
-        if self.0.is_empty() {
+        if *self == Self::default() {
             return Vec::new();
         }
         let store_of = |agent: &AgentId| registry.agents[agent.index()].store;
         let mut off = vec![0; registry.stores.len()];
         switched_off.iter().for_each(|agent| off[store_of(agent).index()] += 1);
-        let is_closed = |store: StoreId| {
-            self.0
-                .get(&store)
-                .is_some_and(|&hosts| Look::of(hosts, off[store.index()]) == Look::Closed)
-        };
-        switched_off.extract_if(.., |agent| is_closed(store_of(agent))).collect()
+        let closed = self.closed(&off, registry.members().count());
+        switched_off.extract_if(.., |agent| closed.contains(&store_of(agent))).collect()
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use jiff::{Timestamp, tz::TimeZone};
+use jiff::{SignedDuration, Timestamp, tz::TimeZone};
 
 const DAYS: [&str; 7] =
     ["monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"];
@@ -63,6 +63,18 @@ impl Timetable {
     }
 }
 
+/// When any time zone last set its clocks back, in Unix seconds. With no database of zones, it may be now.
+pub fn clocks_set_back_at(now_s: u32) -> u32 {
+    let (zones, second) = (jiff::tz::db(), SignedDuration::from_secs(1));
+    let now = Timestamp::UNIX_EPOCH + SignedDuration::from_secs(now_s.into());
+    let latest = |zone: TimeZone| {
+        let mut changes = zone.preceding(now + second);
+        let back = changes.find(|it| it.offset() < zone.to_offset(it.timestamp() - second))?;
+        u32::try_from(back.timestamp().as_second()).ok()
+    };
+    zones.available().filter_map(|it| latest(zones.get(it.as_str()).ok()?)).max().unwrap_or(now_s)
+}
+
 fn day(word: &str) -> Option<u32> {
     (0..).zip(DAYS).find(|(_, name)| word.len() >= 2 && name.starts_with(word)).map(|it| it.0)
 }
@@ -97,6 +109,15 @@ mod tests {
         assert!(bar("2027-06-07T01:30+12") && bar("2027-06-08T01:30+12"));
         assert!(!bar("2027-06-05T19:00+12") && !bar("2027-06-08T19:00+12"));
         assert!(is_open("00:00-24:00", "UTC", "2027-06-06T23:59Z"));
+    }
+
+    #[test]
+    fn only_clocks_that_go_back_count() {
+        let at_s = |at: &str| at.parse::<Timestamp>().unwrap().as_second() as u32;
+        let days_ago = |at| (at_s(at) - clocks_set_back_at(at_s(at))) / (24 * 3600);
+        // Just after Europe's changes.
+        assert_eq!(days_ago("2021-10-31T12:00Z"), 0);
+        assert!(days_ago("2019-03-31T12:00Z") > 0);
     }
 
     #[test]

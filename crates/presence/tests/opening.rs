@@ -71,12 +71,9 @@ impl Fleet {
 
     /// The queriers' view in one slot, of which they then take note.
     fn live(&mut self, slot: u32, off: &[u32], sizes: &[u32]) -> HostCounts {
-        let looks =
-            sizes.iter().zip(off).map(|(&hosts, &off)| Look::of(hosts, off)).collect::<Vec<_>>();
-        let overdue = self.hours.overdue(slot, sizes);
-        let is_lapsed = |store: &&StoreId| looks[store.index()] == Look::Closed;
-        let unheard: u32 = overdue.0.keys().filter(is_lapsed).map(|it| off[it.index()]).sum();
-        self.hours.looks.insert(slot, looks);
+        let closed = self.hours.overdue(slot, sizes).closed(off, HOSTS as usize * off.len());
+        let unheard: u32 = closed.iter().map(|it| off[it.index()]).sum();
+        self.hours.looks.insert(slot, self.hours.looks_at(slot, sizes, off));
         let all_off: u32 = off.iter().sum();
         let heard = HOSTS * off.len() as u32 - all_off;
         HostCounts { heard, unheard, away: 0, switched_off: all_off - unheard }
@@ -98,6 +95,13 @@ impl Fleet {
     ) -> Vec<u32> {
         let (sizes, mut suspect, mut most) = (vec![sizes; self.stores.len()], Vec::new(), 0.0);
         for slot in slots {
+            let offsets = |slot: u32| {
+                let at = Timestamp::from_second((slot * SLOT_S).into()).unwrap();
+                ZONES.map(|zone| TimeZone::posix(zone).unwrap().to_offset(at))
+            };
+            if offsets(slot).into_iter().zip(offsets(slot - 1)).any(|(new, old)| new < old) {
+                self.hours.set_back_at = slot;
+            }
             let mut off = self.switched_off(slot);
             off.iter_mut().enumerate().filter(|it| is_kept(it.0)).for_each(|it| *it.1 = 180);
             let counts = self.live(slot, &off, &sizes);
@@ -166,7 +170,7 @@ fn a_store_may_close_early_and_its_new_hours_are_learned_in_two_weeks() {
 #[test]
 fn listed_hours_hold_from_the_first_day_and_lapse_only_the_notices_of_a_store_that_is_closed() {
     let mut registry = Registry::new(PublicKey(Bytes([0; 32])), Settings::default());
-    for store in ["closed", "opening", "unlisted"] {
+    for store in ["closed", "opening", "unlisted", "open", "also open", "open too"] {
         let store = registry.add_store(store.into());
         (0..10)
             .for_each(|_| _ = registry.add_agent("".into(), "".into(), store, registry.fleet_key));
@@ -174,7 +178,7 @@ fn listed_hours_hold_from_the_first_day_and_lapse_only_the_notices_of_a_store_th
     let timetable = Timetable::parse("Mon-Sat 08:00-20:00", "UTC").unwrap();
     let timetables = BTreeMap::from([0, 1].map(|store| (StoreId(store), timetable.clone())));
     let lapsed = |time| {
-        let hours = Hours { looks: BTreeMap::new(), timetables: timetables.clone() };
+        let hours = Hours { timetables: timetables.clone(), ..Hours::default() };
         let mut off = Vec::from_iter((0..9).chain(10..15).chain(20..30).map(AgentId));
         let lapsed = hours.overdue(slot(time), &[10; 3]).lapse(&mut off, &registry);
         assert_eq!(lapsed.len() + off.len(), 24);
@@ -192,10 +196,70 @@ fn a_store_that_never_opened_gets_no_new_grace_after_its_lunch_break() {
     let mut hours = Hours { timetables: [(StoreId(0), timetable)].into(), ..Hours::default() };
     let monday = slot("2027-06-07T00:00Z");
     hours.looks.extend((monday..monday + 2 * DAY).map(|it| (it, vec![Look::Closed])));
-    let is_overdue =
-        |hours: &Hours, hour: u32| !hours.overdue(monday + 4 * hour, &[10]).0.is_empty();
+    let is_overdue = |hours: &Hours, hour: u32| {
+        !hours.overdue(monday + 4 * hour, &[10]).closed(&[10], 100).is_empty()
+    };
     let overdue = (0..36).filter(|&hour| is_overdue(&hours, hour));
     assert_eq!(Vec::from_iter(overdue), [10, 11, 15, 16, 17, 18, 19, 20, 34, 35]);
     hours.looks.insert(monday + 4 * 15 + 1, vec![Look::Open]);
     assert!(!is_overdue(&hours, 16));
+}
+
+/// Stores in one zone, which all open at about 08:00 UTC in summer.
+fn chain() -> Fleet {
+    let store = |_| Store { zone: 2, hours: 9 * 60..20 * 60, opens_on_sunday: false };
+    Fleet { stores: (0..200).map(store).collect(), hours: Hours::default() }
+}
+
+/// Whether every answer is suspect from 08:45 until closing time, with a quarter of the stores kept closed.
+fn is_flagged_all_day(fleet: &mut Fleet, day: u32) -> bool {
+    let suspect = fleet.suspect(day..day + DAY, |store| store % 4 == 0, HOSTS);
+    (day + 35..day + 19 * 4).all(|it| suspect.contains(&it))
+}
+
+#[test]
+fn a_chain_whose_stores_all_open_together_is_never_suspect_even_when_the_clocks_go_back() {
+    let slots = slot("2027-10-06T12:00Z")..slot("2027-12-13T00:00Z");
+    assert_eq!(chain().suspect(slots, |_| false, HOSTS), [0; 0]);
+}
+
+#[test]
+fn a_fifth_of_the_fleet_is_flagged_as_soon_as_the_rest_has_opened_and_is_never_learned() {
+    for weeks in [1, 4] {
+        let (mut fleet, monday) = (chain(), slot("2027-06-07T00:00Z"));
+        fleet.learn(monday - weeks * 7 * DAY..monday);
+        for day in 0..8 * 7 {
+            assert_eq!(is_flagged_all_day(&mut fleet, monday + day * DAY), day % 7 < 6, "{day}");
+        }
+    }
+}
+
+#[test]
+fn nor_is_it_learned_a_few_stores_at_a_time() {
+    let (mut fleet, monday) = (chain(), slot("2027-05-03T00:00Z"));
+    fleet.learn(monday - 28 * DAY..monday);
+    for step in 0..5 {
+        let from = monday + step * 21 * DAY;
+        let is_kept = |store: usize| store.is_multiple_of(4) && store / 40 <= step as usize;
+        fleet.suspect(from..from + 21 * DAY, is_kept, HOSTS);
+    }
+    assert!(is_flagged_all_day(&mut fleet, monday + 5 * 21 * DAY));
+}
+
+fn is_flagged_in_the_first_week(day: u32) -> bool {
+    let (mut fleet, monday) = (chain(), slot("2027-06-07T00:00Z"));
+    fleet.learn(monday..monday + day * DAY);
+    is_flagged_all_day(&mut fleet, monday + day * DAY)
+}
+
+#[test]
+fn it_is_flagged_from_a_fleets_second_workday() {
+    assert!((1..4).all(is_flagged_in_the_first_week));
+}
+
+/// Nothing yet tells it from a chain that closes for the weekend.
+#[test]
+#[should_panic(expected = "the stores pass for closed")]
+fn it_is_flagged_on_a_fleets_first_saturday() {
+    assert!(is_flagged_in_the_first_week(5), "the stores pass for closed");
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use jiff::Timestamp;
 use tallyproof_api::holidays::Holiday;
 use tallyproof_ledger::{Change, Ledger, Scan};
-use tallyproof_presence::{Hours, Look, REMEMBERED_SLOTS, SLOT_S};
+use tallyproof_presence::{Closures, Hours, Look, REMEMBERED_SLOTS, SLOT_S, clocks_set_back_at};
 use tallyproof_registry::StoreId;
 
 use super::leases::Leases;
@@ -51,29 +51,65 @@ impl Opening {
         }
     }
 
-    /// Tells the leases which stores are overdue.
+    /// Tells the leases which stores are overdue, and their holidays.
     pub async fn review(self: &Arc<Self>) -> Result<(), Refusal> {
         let shared = self.clone();
         let review = move || {
             let (now, loaded) = (shared.now_s() / SLOT_S, shared.fleet.newest());
-            let (mut hours, list) = (Hours::default(), shared.store_lists.current()?);
-            for slot in Hours::slots_needed(now) {
-                if let Some(row) = shared.ledger.get(OPEN_STORES, &row_key(slot))? {
-                    hours.looks.insert(slot, tables::unpack(&row)?);
-                }
-            }
-            for (id, store) in (0..).map(StoreId).zip(&loaded.registry.stores) {
-                let listed = list.stores.get(&store.name).and_then(|it| it.hours.as_ref());
-                hours.timetables.extend(listed.and_then(|it| Some((id, it.timetable().ok()?))));
-            }
-            Ok::<_, Refusal>(hours.overdue(now, &shared.sizes(&loaded)?))
+            let closures = shared.closures(&loaded)?;
+            let overdue =
+                shared.hours(now, &loaded)?.overdue(now, &shared.sizes(&loaded, &closures));
+            Ok::<_, Refusal>((overdue, closures))
         };
-        self.leases.set_overdue(run_blocking(review).await?).await
+        let (overdue, closures) = run_blocking(review).await?;
+        self.leases.set_calendar(overdue, closures).await
     }
 
+    fn hours(&self, now: u32, loaded: &LoadedRegistry) -> Result<Hours, Refusal> {
+        let set_back_at = clocks_set_back_at(now * SLOT_S) / SLOT_S;
+        let mut hours = Hours { set_back_at, ..Hours::default() };
+        for slot in Hours::slots_needed(now) {
+            if let Some(row) = self.ledger.get(OPEN_STORES, &row_key(slot))? {
+                hours.looks.insert(slot, tables::unpack(&row)?);
+            }
+        }
+        let list = self.store_lists.current()?;
+        for (id, store) in (0..).map(StoreId).zip(&loaded.registry.stores) {
+            let listed = list.stores.get(&store.name).and_then(|it| it.hours.as_ref());
+            hours.timetables.extend(listed.and_then(|it| Some((id, it.timetable().ok()?))));
+        }
+        Ok(hours)
+    }
+
+    /// Those that have yet to end.
     pub fn holidays(&self) -> Result<BTreeMap<String, Holiday>, Refusal> {
+        let mut holidays = self.all_holidays()?;
+        holidays.retain(|_, it| it.until.as_second() > self.now_s().into());
+        Ok(holidays)
+    }
+
+    /// One that has ended is kept while any notice from before its end stands.
+    fn all_holidays(&self) -> Result<BTreeMap<String, Holiday>, Refusal> {
         let rows = self.ledger.scan(HOLIDAYS, Scan::default())?;
         rows.iter().map(|row| Ok((row.key.clone(), tables::decode(row)?))).collect()
+    }
+
+    /// Puts `new` in place of any holiday of this name. What has passed of that, before `new` begins,
+    /// still counts, under a key that no holiday can be given.
+    pub fn put_holiday(
+        &self,
+        change: Change,
+        name: &str,
+        new: &Holiday,
+    ) -> Result<Change, Refusal> {
+        let change = change.put(HOLIDAYS, name, tables::encode(new));
+        let Some(mut past) = self.all_holidays()?.remove(name) else { return Ok(change) };
+        let now = Timestamp::UNIX_EPOCH + Duration::from_secs(self.now_s().into());
+        past.until = past.until.min(new.from).min(now);
+        Ok(match past.from < past.until {
+            true => change.put(HOLIDAYS, &format!("{name} {}", past.from), tables::encode(&past)),
+            false => change,
+        })
     }
 
     pub fn looked_at(&self) -> Result<Option<Timestamp>, Refusal> {
@@ -101,47 +137,51 @@ impl Opening {
             {
                 change = change.delete(OPEN_STORES, &row.key);
             }
-            for (name, holiday) in shared.holidays()? {
-                if holiday.until.as_second() < shared.now_s().into() {
+            let needed_from_s = shared.leases.oldest_s().min(shared.now_s().into());
+            for (name, holiday) in shared.all_holidays()? {
+                if holiday.until.as_second() < needed_from_s {
                     change = change.delete(HOLIDAYS, &name);
                 }
             }
-            Ok::<_, Refusal>(change.put(OPEN_STORES, &key, tables::pack(&shared.looks()?)))
+            Ok::<_, Refusal>(change.put(OPEN_STORES, &key, tables::pack(&shared.looks(slot)?)))
         };
         self.ledger.change(run_blocking(plan).await?, ledger_deadline()).await?;
         Ok(())
     }
 
     /// Notices that have lapsed count too, or a store's new hours would never be learned.
-    fn looks(&self) -> Result<Vec<Look>, Refusal> {
+    fn looks(&self, slot: u32) -> Result<Vec<Look>, Refusal> {
         let (loaded, now_s) = (self.fleet.newest(), self.now_s().into());
         let mut off = vec![0; loaded.registry.stores.len()];
         for (agent, entry) in loaded.registry.members() {
             let is_off = self.leases.latest(agent).is_some_and(|it| it.is_off_at(now_s));
             off[entry.store.index()] += u32::from(is_off);
         }
-        Ok(self.sizes(&loaded)?.into_iter().zip(off).map(|(all, off)| Look::of(all, off)).collect())
+        let sizes = self.sizes(&loaded, &self.closures(&loaded)?);
+        Ok(self.hours(slot, &loaded)?.looks_at(slot, &sizes, &off))
     }
 
     /// How many hosts of each store would be on if it were open today.
-    fn sizes(&self, loaded: &LoadedRegistry) -> Result<Vec<u32>, Refusal> {
-        let mut sizes = self.presence.awake_in_each_store(loaded);
+    fn sizes(&self, loaded: &LoadedRegistry, closures: &Closures) -> Vec<u32> {
+        let sizes = (0..).map(StoreId).zip(self.presence.awake_in_each_store(loaded));
         let now_s = self.now_s().into();
-        for Holiday { mut stores, regions, from, until } in self.holidays()?.into_values() {
-            if !(from.as_second()..until.as_second()).contains(&now_s) {
-                continue;
-            }
+        sizes.map(|(store, hosts)| if closures.covers(store, now_s) { 0 } else { hosts }).collect()
+    }
+
+    fn closures(&self, loaded: &LoadedRegistry) -> Result<Closures, Refusal> {
+        let mut closures = Closures::default();
+        for Holiday { mut stores, regions, from, until } in self.all_holidays()?.into_values() {
             stores.sort_unstable();
             for (id, store) in (0..).map(StoreId).zip(&loaded.registry.stores) {
                 if (stores.is_empty() && regions.is_empty())
                     || stores.binary_search(&store.name).is_ok()
                     || regions.iter().any(|it| Some(&**it) == loaded.region_of(id, None))
                 {
-                    sizes[id.index()] = 0;
+                    closures.add(id, from.as_second()..until.as_second());
                 }
             }
         }
-        Ok(sizes)
+        Ok(closures)
     }
 
     fn now_s(&self) -> u32 {

@@ -49,8 +49,11 @@ fn a_store_that_does_not_open_when_it_did_last_week_is_unheard_unless_it_has_a_h
     days.go_to(WEEK - 20);
     days.0.stop("h0", Signal::TERM);
     days.await_answer("verified", 1);
-    days.go_to(WEEK + 13);
+    days.go_to(WEEK + 9);
     days.await_answer("verified", 1);
+    // It is over a fifth of this fleet, and so has no 90 minutes.
+    days.go_to(WEEK + 13);
+    days.await_answer("suspect", 0);
 
     days.go_to(WEEK + 18);
     days.await_answer("suspect", 0);
@@ -85,4 +88,24 @@ fn hours_in_the_list_of_stores_hold_from_the_first_day() {
     days.go_to(2 * 96);
     days.await_answer("suspect", 0);
     assert_eq!(days.0.get("/v1/holidays")["overdue"], json!(["s0"]));
+}
+
+#[test]
+fn a_notice_grows_no_older_in_a_holiday_even_one_that_is_set_again_or_has_ended() {
+    let mut rig = Rig::start(3, 1, 2);
+    rig.stop("h0", Signal::TERM);
+    fake_clocks(&mut rig);
+    let days = Days(rig);
+    for day in [0, 5] {
+        let from = (Timestamp::now() + SignedDuration::from_hours(day * 24)).to_string();
+        days.0.run(&["store", "holiday", "set", "refit", "--all", "--from", &from, "--for", "6d"]);
+        days.go_to((day + 5) * 96 + 4);
+        days.await_answer("verified", 1);
+    }
+    days.go_to(13 * 96);
+    days.go_to(14 * 96);
+    days.await_answer("verified", 1);
+    assert_eq!(days.0.get("/v1/hosts/h0")["state"], "switched_off");
+    days.go_to(16 * 96);
+    days.await_answer("suspect", 0);
 }

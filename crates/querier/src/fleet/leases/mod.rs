@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 use jiff::Timestamp;
 use tallyproof_api::notice::Notice;
 use tallyproof_ledger::{Ledger, Revision, Scan};
-use tallyproof_presence::Overdue;
-use tallyproof_registry::AgentId;
+use tallyproof_presence::{Closures, Overdue};
+use tallyproof_registry::{AgentId, Registry};
 use tokio::sync::{mpsc, oneshot, watch};
 
 pub use self::table::Entry;
@@ -40,6 +40,7 @@ pub struct Leases {
     reader: tokio::sync::Mutex<Reader>,
     switched_off: watch::Sender<Arc<Vec<AgentId>>>,
     lapsed: watch::Sender<Arc<Vec<AgentId>>>,
+    closures: watch::Sender<Closures>,
     /// By agent ID, the run that has leave, as soon as its notice has been read.
     runs: watch::Sender<Arc<Vec<u32>>>,
     requests: mpsc::Sender<Request>,
@@ -76,7 +77,7 @@ impl Leases {
         off_lease_s: u32,
     ) -> (Self, mpsc::Receiver<Request>) {
         let (requests, inbox) = mpsc::channel(MAX_WAITING);
-        let (table, reader, switched_off, lapsed, runs) = Default::default();
+        let (table, reader, switched_off, lapsed, closures, runs) = Default::default();
         (
             Self {
                 ledger,
@@ -86,6 +87,7 @@ impl Leases {
                 reader,
                 switched_off,
                 lapsed,
+                closures,
                 runs,
                 requests,
             },
@@ -104,9 +106,14 @@ impl Leases {
         self.lapsed.borrow().clone()
     }
 
-    pub async fn set_overdue(self: &Arc<Self>, overdue: Overdue) -> Result<(), Refusal> {
+    pub async fn set_calendar(
+        self: &Arc<Self>,
+        overdue: Overdue,
+        closures: Closures,
+    ) -> Result<(), Refusal> {
         let mut reader = self.reader.lock().await;
-        if *reader.overdue != overdue {
+        if *reader.overdue != overdue || *self.closures.borrow() != closures {
+            self.closures.send_replace(closures);
             (reader.overdue, reader.published) = (overdue.into(), None);
         }
         drop(reader);
@@ -159,7 +166,28 @@ impl Leases {
 
     /// The host's latest notice, or the end of its latest lease.
     pub fn latest(&self, agent: AgentId) -> Option<Entry> {
-        self.table().get(agent)
+        let entry = self.table().get(agent)?;
+        Some(self.prolonged(entry, &self.fleet.registry()))
+    }
+
+    /// When the oldest lease in force began.
+    pub fn oldest_s(&self) -> i64 {
+        let in_force = self.in_force(now_s(), &self.fleet.registry());
+        in_force.iter().map(|it| it.at_s).min().unwrap_or(i64::MAX)
+    }
+
+    /// In order of agent ID.
+    fn in_force(&self, now_s: i64, registry: &Registry) -> Vec<Entry> {
+        let table = self.table();
+        let leases = table.leases().map(|&it| self.prolonged(it, registry));
+        leases.filter(|it| it.is_off_at(now_s)).collect()
+    }
+
+    /// Adds its store's holidays to a lease.
+    fn prolonged(&self, entry: Entry, registry: &Registry) -> Entry {
+        let Some(host) = registry.agents.get(entry.agent.index()) else { return entry };
+        let ends_s = self.closures.borrow().prolong(host.store, entry.at_s..entry.ends_s());
+        Entry { lease_s: (ends_s - entry.at_s).try_into().unwrap_or(u32::MAX), ..entry }
     }
 
     /// Keeps the published list in step with the ledger, the registry and the clock.
@@ -225,7 +253,7 @@ impl Leases {
         let (shared, overdue) = (self.clone(), reader.overdue.clone());
         let list = move || {
             let (mut agents, mut next_expiry_s) = (Vec::new(), i64::MAX);
-            for lease in shared.table().in_force(now_s) {
+            for lease in shared.in_force(now_s, &registry) {
                 agents.push(lease.agent);
                 next_expiry_s = next_expiry_s.min(lease.ends_s());
             }

@@ -97,9 +97,9 @@ impl Table {
             .is_some_and(|held| held != *entry && held.precedence() >= entry.precedence())
     }
 
-    /// The leases in force, in order of agent ID.
-    pub fn in_force(&self, now_s: i64) -> impl Iterator<Item = &Entry> {
-        self.hosts.iter().flatten().map(|(entry, _)| entry).filter(move |e| e.is_off_at(now_s))
+    /// The leases that nothing has ended, however old, in order of agent ID.
+    pub fn leases(&self) -> impl Iterator<Item = &Entry> {
+        self.hosts.iter().flatten().map(|(entry, _)| entry).filter(|it| it.lease_s > 0)
     }
 
     /// The entry that ends the lease of an agent that answered a sweep. An agent stops answering
@@ -124,6 +124,10 @@ mod tests {
 
     const AGENT: AgentId = AgentId(3);
 
+    fn in_force(table: &Table, now_s: i64) -> usize {
+        table.leases().filter(|it| it.is_off_at(now_s)).count()
+    }
+
     fn entry(serial: u32, at_s: i64, lease_s: u32) -> Entry {
         Entry { agent: AGENT, serial, at_s, lease_s, run: 0 }
     }
@@ -137,7 +141,7 @@ mod tests {
                 table.merge(*entry, Instant::now());
             }
             assert_eq!(table.get(AGENT), Some(entry(2, 10, 60)));
-            assert_eq!((table.in_force(69).count(), table.in_force(70).count()), (1, 0));
+            assert_eq!((in_force(&table, 69), in_force(&table, 70)), (1, 0));
         }
     }
 
@@ -151,10 +155,10 @@ mod tests {
         assert_eq!(table.ending(AGENT, seen - second, 20), None);
         let ending = table.ending(AGENT, seen + second, 20).unwrap();
         table.merge(ending, seen + second);
-        assert_eq!((table.in_force(20).count(), table.next_serial(AGENT)), (0, 2));
+        assert_eq!((in_force(&table, 20), table.next_serial(AGENT)), (0, 2));
 
         table.merge(entry(2, 21, 60), seen + 2 * second);
         table.merge(ending, seen + 3 * second);
-        assert_eq!(table.in_force(22).count(), 1);
+        assert_eq!(in_force(&table, 22), 1);
     }
 }

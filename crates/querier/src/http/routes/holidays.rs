@@ -78,7 +78,7 @@ pub async fn set(
     let subject =
         format!("{name}: {} from {from} until {until}", places.as_deref().unwrap_or("all"));
     let change = tables::audited(&admin.name, "holiday.set", &subject);
-    save(&opening, change.put(HOLIDAYS, &name, tables::encode(&holiday))).await
+    save(&opening, opening.put_holiday(change, &name, &holiday)?).await
 }
 
 /// Cancel a holiday
