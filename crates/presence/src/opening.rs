@@ -98,7 +98,7 @@ impl Look {
 impl Hours {
     pub fn slots_needed(now: u32) -> impl Iterator<Item = u32> {
         let weeks = (0..=WEEKS).map(move |weeks| now.saturating_sub(weeks * WEEK));
-        weeks.flat_map(|then| then.saturating_sub(DAY)..=then)
+        weeks.flat_map(move |then| then.saturating_sub(DAY)..=now.min(then + GRACE_SLOTS))
     }
 
     /// `sizes` has each store's hosts that are not dormant, and 0 for a store that has a holiday.
@@ -162,7 +162,12 @@ impl Hours {
             let look = |slot| match self.look(store, slot - back) {
                 Look::Unknown => None,
                 Look::Open => Some(true),
-                Look::Missed => Some(habit == Habit::Longest),
+                Look::Missed => Some(match habit {
+                    Habit::Usual => false,
+                    // No change of the clocks explains so long a wait.
+                    Habit::Latest => self.look(store, slot - back + GRACE_SLOTS) == Look::Missed,
+                    Habit::Longest => true,
+                }),
                 Look::Partly | Look::Closed => Some(false),
             };
             let closed = (first..=last).filter_map(look).find(|was_open| !was_open);
