@@ -12,4 +12,4 @@
 
 **Cost.** A holiday that nobody set makes answers suspect.
 
-**Still open.** The attack works for 90 minutes each morning, and all day in a store's first week unless the list of stores gives its hours. The interval holds the hosts.
+**Still open.** See [the later fix](r3-k30-most-of-the-fleet-is-kept-closed.md).

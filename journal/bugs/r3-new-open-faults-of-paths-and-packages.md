@@ -8,7 +8,6 @@
 |---|---|---|
 | For up to 15 minutes after `querier move`, relays can hide a match from that querier. | Agents learn the queriers' addresses only at a check-in, and do not save a change. | Have sweeps name the version of the last move. |
 | With a second IP address, a querier's path with no relay is dead, and an honest relay is accused. | Sockets bind `0.0.0.0`, so replies leave from another address. | Reply from the address that was called. |
-| Answers are `suspect` from the fifth day of a holiday. | Notices lapse after four days, whatever the holidays. | Leave holidays out of that time. |
 | A long question never reaches a store with an MTU of 576. | Probably that the socket forbids fragments. | Allow them. |
 | An agent of `23f36eb5` that starts during the upgrade passes for switched off for 10 s. | Its notice `starting` is refused. | Take that as `on`. |
 | `rpm -U` installs nothing. | Every build since 0.2.0 has that version. | Raise it for the release. |
