@@ -72,6 +72,9 @@ pub struct FleetState {
     /// How many answers have waited longest for each store.
     pub waited_for: HashMap<StoreId, u64>,
     pub quarantined: BTreeMap<RelayId, Proof>,
+    /// The first registry version in which each of those proofs was seen to hold. One names hosts and
+    /// its relay by their IDs, which a restore can change.
+    pub proven_since: BTreeMap<RelayId, u32>,
     parts: HashMap<PartId, Learned>,
     pub pace: Pace,
     pub droppers: Droppers,

@@ -272,6 +272,7 @@ impl Querier {
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
         self.expect_registry(&topology.registry);
         self.topology = topology;
+        self.check_proofs();
     }
 
     /// Takes a version that has been announced. Relays and hosts may follow it before sweeps do.
@@ -287,7 +288,20 @@ impl Querier {
     /// The same, for relays that may have had other IDs when they were convicted.
     pub fn set_quarantine_of(&mut self, relays: impl IntoIterator<Item = (RelayId, Proof)>) {
         self.fleet.quarantined.keys().for_each(|&relay| self.fleet.droppers.forget(relay));
-        self.fleet.quarantined = relays.into_iter().collect();
+        let FleetState { quarantined, proven_since, .. } = &mut self.fleet;
+        let before = std::mem::replace(quarantined, relays.into_iter().collect());
+        proven_since.retain(|it, _| quarantined.get(it) == before.get(it));
+        self.check_proofs();
+    }
+
+    fn check_proofs(&mut self) {
+        let FleetState { quarantined, proven_since, .. } = &mut self.fleet;
+        let registry = &self.topology.registry;
+        for (&relay, proof) in quarantined.iter().filter(|(id, proof)| **id == proof.relay()) {
+            if !proven_since.contains_key(&relay) && proof.holds(registry) {
+                proven_since.insert(relay, registry.version);
+            }
+        }
     }
 
     /// The reports that only a current registry can judge, since relays may have a newer one.

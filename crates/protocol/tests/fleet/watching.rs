@@ -83,6 +83,20 @@ fn evidence_has_at_most_512_proofs_the_newest_among_them_and_names_every_forger(
     assert_eq!(world.querier.health().named_relays.iter().filter(|it| it.proven).count(), 600);
 }
 
+/// A restore can give other IDs to the hosts that a proof names.
+#[test]
+fn a_proof_that_no_longer_holds_is_left_out_of_evidence_and_its_relay_is_still_named() {
+    let mut world = World::new(240, 12, 3, 11);
+    assert_exactly(&world.ask("n < 30"), 30);
+    let (relay, query_digest) = (world.store_relays(0)[0], world.sweeps[0].digest);
+    let report = Report::sign(&key(port(relay)), &query_digest, relay, Vec::new(), |_| None);
+    world.querier.set_quarantine(vec![Proof { query_digest, report: report.unwrap() }]);
+    let [convicted] = &named(relay, Offence::ForgedWitness)[..] else { unreachable!() };
+    let unproven = NamedRelay { proven: false, ..convicted.clone() };
+    assert_eq!(world.ask("n < 30").named_relays, [unproven]);
+    assert!(world.evidence.as_ref().unwrap().statement.proofs.is_empty());
+}
+
 #[test]
 fn with_every_route_in_quarantine_the_answer_is_suspect_at_once() {
     let mut world = World::new(240, 12, 3, 11);

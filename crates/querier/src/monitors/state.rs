@@ -72,7 +72,7 @@ pub struct State {
     pub events: u64,
     /// The number of the last `firing` or `spread` event.
     pub last_alarm: u64,
-    /// Whether the webhook has moved since it accepted that event.
+    /// Whether the webhook has moved since it accepted that event, or the ledger was restored.
     pub has_new_webhook: bool,
     /// Whether the webhook has yet to hear of `health`.
     pub owes_health: bool,

@@ -12,6 +12,7 @@ use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan};
 use super::destination::{self, Webhook};
 use super::state::State;
 use crate::deadlines::ledger_deadline;
+use crate::fleet::bars::last_restore;
 use crate::refusal::Refusal;
 use crate::tables;
 pub use crate::tables::{
@@ -147,12 +148,18 @@ impl Definition {
 
 impl Stored {
     pub fn new(ledger: &Ledger, definition: &Row) -> Result<Self, Refusal> {
-        let state = ledger.get(STATES, &definition.key)?;
+        let row = ledger.get(STATES, &definition.key)?;
+        let mut state: State = row.as_ref().map(tables::decode).transpose()?.unwrap_or_default();
+        let state_revision = row.map(|it| it.revision);
+        // The webhook may have heard anything between the backup and the restore.
+        if state_revision.is_some() && state_revision < last_restore(ledger)? {
+            (state.has_new_webhook, state.owes_health) = (true, true);
+        }
         Ok(Self {
             definition: tables::decode(definition)?,
             revision: definition.revision,
-            state: state.as_ref().map(tables::decode).transpose()?.unwrap_or_default(),
-            state_revision: state.map(|row| row.revision),
+            state,
+            state_revision,
         })
     }
 

@@ -173,10 +173,9 @@ fn at_every_route_a_repeat_gets_the_first_result_and_a_delayed_request_changes_n
     let before = done_by_admin(&rig);
     for (request, body, id, delayed, first) in made {
         assert_eq!(caller.until_done(1, &request, Some(&id), &body), first, "{request}");
-        let refusal = match first.0 {
-            404 if request.contains("sessions") => 404,
-            _ if request == "POST /v1/tokens" => 409,
-            _ if ["DELETE /v1/hosts/h1", "DELETE /v1/relays/r0"].contains(&&*request) => 204,
+        let refusal = match &*request {
+            "POST /v1/tokens" => 409,
+            "DELETE /v1/hosts/h1" | "DELETE /v1/relays/r0" => 204,
             _ => 412,
         };
         assert_eq!(caller.until_done(2, &request, Some(&delayed), &body).0, refusal, "{request}");
@@ -260,4 +259,27 @@ fn a_repeated_or_delayed_revocation_spares_the_host_that_has_taken_the_name() {
     std::thread::sleep(std::time::Duration::from_secs(90));
     let late = format!("{request}?repeat=true");
     eventually("it revokes the new host", || caller.send(1, &late, None, none).0 == 202);
+}
+
+#[test]
+fn a_change_that_is_held_up_between_two_requests_takes_no_new_id() {
+    let rig = Rig::start(3, 0, 0);
+    let (held_up, body) = (rig.client.for_one_change(), |it| json!({ "where": it }));
+    held_up.put("/v1/questions/first", &body("true")).unwrap().success().unwrap();
+    rig.client.put("/v1/questions/q", &body("true")).unwrap().success().unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    assert_eq!(held_up.put("/v1/questions/q", &body("false")).unwrap().status, 412);
+}
+
+#[test]
+fn deleting_what_is_not_there_settles_a_creation_that_was_given_up() {
+    let rig = Rig::start(3, 0, 0);
+    let (caller, question) = (Caller::of(&rig), json!({ "where": "true" }));
+    for (kind, body) in
+        [("lists", &addresses("192.0.2.1")), ("monitors", &question), ("questions", &question)]
+    {
+        let (given_up, path) = (new_id(&rig), format!("/v1/{kind}/a"));
+        assert_eq!(rig.client.delete(&path).unwrap().status, 404);
+        assert_eq!(caller.until_done(0, &format!("PUT {path}"), Some(&given_up), body).0, 412);
+    }
 }

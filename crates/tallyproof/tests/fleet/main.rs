@@ -37,6 +37,7 @@ mod releases;
 mod replay;
 mod restore;
 mod restored_access;
+mod restored_choices;
 mod revocation;
 mod rig;
 mod rollbacks;

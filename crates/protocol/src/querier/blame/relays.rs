@@ -171,8 +171,8 @@ impl<'a> Accusations<'a> {
         let registry = &topology.registry;
         let serving = |relay: RelayId| registry.relays.get(relay.index()).filter(|it| !it.removed);
         let mut proven = BTreeSet::new();
-        // After a restore, the ID in a proof may be another relay's.
-        let standing = fleet.quarantined.iter().filter(|(id, proof)| **id == proof.relay());
+        let holds = |id| fleet.proven_since.get(id).is_some_and(|&it| it <= registry.version);
+        let standing = fleet.quarantined.iter().filter(|it| holds(it.0));
         let proofs = (fresh.iter().chain(standing.map(|it| it.1)))
             .filter(|proof| serving(proof.relay()).is_some() && proven.insert(proof.relay()))
             .collect();
@@ -182,7 +182,8 @@ impl<'a> Accusations<'a> {
         let mut named = proven;
         let mut name =
             |relay| serving(relay).filter(|_| named.insert(relay)).map(|it| it.name.clone());
-        let forgers = fleet.forgers.named().filter_map(&mut name).collect();
+        let forgers = fleet.forgers.named().chain(fleet.quarantined.keys().copied());
+        let forgers = forgers.filter_map(&mut name).collect();
         Self { proofs, forgers, suspected: suspected.into_iter().filter_map(name).collect() }
     }
 

@@ -3,10 +3,13 @@
 use std::collections::{HashMap, HashSet};
 
 use tallyproof_ledger::{Change, Ledger};
-use tallyproof_registry::{AgentEntry, AgentId, Edit, PublicKey, Registry, RelayId, StoreId};
+use tallyproof_registry::{
+    AgentEntry, AgentId, Edit, PublicKey, Registry, RelayId, Settings, StoreId,
+};
 
+use super::done_since::DoneSince;
 use super::keepsake::{Contents, KeptHost, Layout, MovedStore};
-use crate::fleet::bars::Barred;
+use crate::fleet::bars::{Barred, last_restore};
 use crate::fleet::edits::{Grant, HOST_REMOVAL, Pending, Queued, RELAY_REMOVAL, pending_key};
 use crate::fleet::registry::Fleet;
 use crate::fleet::turned_away::Applicant;
@@ -192,29 +195,36 @@ impl Members<'_> {
         Ok(edits)
     }
 
-    /// The edits for what people had chosen. The registry does not date those.
-    pub fn choices(&self) -> Vec<Queued> {
-        let Some(layout) = &self.kept.layout else { return Vec::new() };
-        let mut edits = Vec::from_iter(layout.moved_stores.iter().filter_map(|it| self.moving(it)));
+    /// The edits for what people had chosen, and have not chosen again since the restore.
+    pub fn choices(&self) -> Result<Vec<Queued>, Refusal> {
+        let Some(layout) = &self.kept.layout else { return Ok(Vec::new()) };
+        let done = DoneSince::read(self.ledger, last_restore(self.ledger)?.unwrap_or(0))?;
+        let moved = layout.moved_stores.iter().filter(|it| !done.changed("store.move", &it.store));
+        let mut edits = Vec::from_iter(moved.filter_map(|it| self.moving(it)));
         let addresses: HashMap<_, _> = layout.relays.iter().map(|it| (it.1, it.2)).collect();
-        for (id, relay) in self.registry.serving() {
+        for (id, relay) in
+            self.registry.serving().filter(|it| !done.changed("relay.move", &it.1.name))
+        {
             if let Some(&address) = addresses.get(&relay.key).filter(|&&it| it != relay.address) {
                 let subject = format!("{} to {address}", relay.name);
                 edits.push(queued(Edit::MoveRelay(id, address), "relay.move", subject));
             }
         }
-        if self.registry.settings != layout.settings {
+        let settings = with_later_choices(layout.settings, self.registry.settings, &done);
+        if self.registry.settings != settings {
             let subject = "as before the restore".into();
-            edits.push(queued(Edit::Configure(layout.settings), "settings.change", subject));
+            edits.push(queued(Edit::Configure(settings), "settings.change", subject));
         }
         let without_lan: HashSet<_> = layout.without_lan.iter().collect();
         for (id, store) in (0..).map(StoreId).zip(&self.registry.stores) {
             let lan = !without_lan.contains(&store.name);
-            if self.registry.without_lan.contains(&id) == lan {
+            if self.registry.without_lan.contains(&id) == lan
+                && !done.changed("store.lan", &store.name)
+            {
                 edits.push(queued(Edit::UseLan(id, lan), "store.lan", store.name.clone()));
             }
         }
-        edits
+        Ok(edits)
     }
 
     /// A relay that enrolled since the backup has no place until it calls, so another stands in.
@@ -233,6 +243,17 @@ impl Members<'_> {
         let subject = format!("{store} to {}", relays.join(", "));
         Some(queued(Edit::MoveStore(id, chosen), "store.move", subject))
     }
+}
+
+fn with_later_choices(kept: Settings, present: Settings, done: &DoneSince) -> Settings {
+    let [mut kept, later] = [kept, present].map(|it| serde_json::json!(it));
+    for (name, value) in later.as_object().into_iter().flatten() {
+        if done.changed("settings.change", name) {
+            kept[name] = value.clone();
+        }
+    }
+    // One tolerance may not exceed the other.
+    serde_json::from_value(kept).ok().filter(|it: &Settings| it.check().is_ok()).unwrap_or(present)
 }
 
 fn stopgap_name(host: &KeptHost) -> String {

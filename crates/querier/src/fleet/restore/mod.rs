@@ -5,6 +5,7 @@
 //! `verified` or deleted, and nobody gets in who may have been revoked. [`recovery`] brings back the
 //! [`rows`] and the [`members`], and ends the mark.
 
+mod done_since;
 pub mod handing_out;
 pub mod keepsake;
 mod knowledge;

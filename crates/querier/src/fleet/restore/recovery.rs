@@ -415,7 +415,7 @@ impl Recovery {
         // In a registry that went on by itself, any of the choices may be the later one.
         if kept.made_at.0 > mark.backup_version {
             let is_later = kept.made_at.0 > mark.found_version;
-            if is_later { &mut wanted } else { &mut in_doubt }.extend(members.choices());
+            if is_later { &mut wanted } else { &mut in_doubt }.extend(members.choices()?);
         }
         (mark.stage, mark.rounds) = (Stage::Adding, mark.rounds + 1);
         if !wanted.is_empty() && mark.rounds <= MAX_ROUNDS {

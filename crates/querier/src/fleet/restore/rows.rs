@@ -9,14 +9,15 @@ use jiff::Timestamp;
 use tallyproof_api::token::Token;
 use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan, Table};
 
+use super::done_since::DoneSince;
 use super::keepsake::{Contents, KeptRow};
 use super::knowledge::{Knowledge, Moment, Regained};
 use super::loss::Loss;
 use crate::fleet::bars::Barred;
 use crate::refusal::Refusal;
 use crate::tables::{
-    self, AUDIT, AuditEntry, BARS, DECLARED, DEFINITIONS, HOLIDAYS, InRestore, MARKS, QUARANTINE,
-    QUESTIONS, REGAINED, RETENTION, TOKEN_NAMES, TOKENS,
+    self, BARS, DECLARED, DEFINITIONS, HOLIDAYS, InRestore, MARKS, QUARANTINE, QUESTIONS, REGAINED,
+    RETENTION, TOKEN_NAMES, TOKENS,
 };
 
 /// The actions in the audit log that delete the row whose key is their subject.
@@ -141,20 +142,11 @@ impl<'a> Merge<'a> {
 
     /// The keys that people have deleted since the histories parted. Only the audit log shows those.
     fn deleted_here(&self, table: Table) -> Result<HashSet<String>, Refusal> {
-        let (mut keys, mut after) = (HashSet::new(), None);
         let Some((_, deletion)) = DELETIONS.iter().find(|it| it.0 == table) else {
-            return Ok(keys);
+            return Ok(HashSet::new());
         };
-        loop {
-            let mut rows = self
-                .ledger
-                .scan(AUDIT, Scan { after, reverse: true, limit: 1000, ..Scan::default() })?;
-            rows.retain(|row| row.revision > self.known_there);
-            let entries = rows.iter().flat_map(tables::decode::<AuditEntry>);
-            keys.extend(entries.filter(|it| it.action == *deletion).map(|it| it.subject));
-            let Some(last) = rows.pop() else { return Ok(keys) };
-            after = Some(last.key);
-        }
+        let done = DoneSince::read(self.ledger, self.known_there)?;
+        Ok(done.subjects(deletion).map(String::from).collect())
     }
 
     fn shortens_retention(&self) -> Result<bool, Refusal> {

@@ -12,7 +12,7 @@ use tallyproof_api::identity::Identity;
 use tallyproof_api::signed_request::ENCRYPTED;
 use tallyproof_api::token::{Reimage, Role, Token};
 use tallyproof_ledger::Ledger;
-use tallyproof_registry::{AgentId, Edit, PublicKey, RelayId};
+use tallyproof_registry::{AgentId, Edit, PublicKey, RelayEntry, RelayId};
 
 use super::extract::{Body, Claimed, NewAgent, NewRelay, check_name};
 use super::replies::{json_bytes, pending};
@@ -237,7 +237,12 @@ pub async fn readmit_relay(
 ) -> Result<Response, Refusal> {
     applicant(&signed, application.key).await?;
     let Recovery { ledger, fleet } = &*recovery;
-    check_accepted(fleet, signer(fleet, &certificate, &application.terms()).await?)?;
+    let signer = signer(fleet, &certificate, &application.terms()).await?;
+    // One that a keepsake brought back needs only to learn its ID, so a retired key will do.
+    let is_this = |it: &RelayEntry| it.key == application.key && it.name == application.name;
+    if !fleet.registry().serving().any(|(_, it)| is_this(it)) {
+        check_accepted(fleet, signer)?;
+    }
     let known = edits.look_up("relay", &application.name).await?;
     if known.pending.is_none() && known.registry.relays.iter().all(|it| it.key != application.key) {
         recovery.note_stranger(certificate.version).await?;

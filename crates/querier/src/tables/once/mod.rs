@@ -103,6 +103,8 @@ impl Attempt {
     /// `None` is for a reply that only says to ask again.
     pub async fn finish(&self, reply: Option<(u16, Vec<u8>)>) -> Result<(), Refusal> {
         let succeeded = reply.as_ref().is_some_and(|(status, _)| *status < 300);
+        // Deleting what is not there must also keep a creation that was given up from landing.
+        let settles = succeeded || reply.as_ref().is_some_and(|(status, _)| *status == 404);
         let (is_news, is_first) = {
             let State { rows, outcome, has_committed } = &mut *self.state();
             let promised = std::mem::replace(&mut outcome.reply, reply).filter(|_| *has_committed);
@@ -124,7 +126,7 @@ impl Attempt {
             // With no ID, nothing is promised that is worth a refusal.
             return self.id.as_ref().map_or(Ok(()), |_| Err(too_many));
         }
-        self.commit(Change::new(), succeeded && is_first).await.map(drop)
+        self.commit(Change::new(), settles && is_first).await.map(drop)
     }
 
     async fn commit(&self, mut change: Change, is_later: bool) -> Result<Changed, Refusal> {

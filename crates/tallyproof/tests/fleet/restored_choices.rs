@@ -1,0 +1,69 @@
+//! What a restore brings back yields to what has happened since.
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::recovery::await_whole;
+use crate::regaining::{pass_all_on, restore_whole};
+use crate::restore::{ledger, restart_from_backup};
+use crate::rig::{Rig, eventually};
+use crate::rollbacks::await_unconfirmed;
+
+#[test]
+fn a_keepsake_that_comes_late_undoes_no_setting_that_was_chosen_meanwhile() {
+    let mut rig = Rig::start(3, 1, 0);
+    rig.enrol_all(&["h0".into()]);
+    ledger(&rig, "backup");
+    rig.run(&["settings", "--tolerated-offline", "0.1", "--tolerated-absent", "0.5"]);
+    pass_all_on(&rig, &["r0"]);
+    rig.signal("r0", Signal::STOP);
+    restart_from_backup(&mut rig);
+    await_unconfirmed(&rig);
+    rig.run(&["settings", "--tolerated-offline", "0.01"]);
+    rig.run(&["store", "lan", "s0", "off"]);
+    rig.signal("r0", Signal::CONT);
+    await_whole(&rig);
+    let settings = rig.get("/v1/settings");
+    assert_eq!(
+        json!([settings["tolerated_offline"], settings["tolerated_absent"]]),
+        json!([0.01, 0.5])
+    );
+    let again = rig.client.put("/v1/stores/s0/lan", &json!({ "lan": false })).unwrap();
+    assert_eq!(again.status, 204, "the LAN had been turned on");
+}
+
+#[test]
+fn an_alarm_that_a_restore_opens_again_fires_again() {
+    let mut rig = Rig::start(3, 1, 1);
+    rig.run(&["monitor", "set", "m", "true", "--every", "2s"]);
+    let firings = |rig: &Rig| {
+        let events = rig.get("/v1/monitors/m/history")["events"].take();
+        events.as_array().unwrap().iter().filter(|it| it["type"] == "monitor.firing").count()
+    };
+    eventually("it fires", || firings(&rig) == 1);
+    ledger(&rig, "backup");
+    restore_whole(&mut rig);
+    eventually("it fires again", || firings(&rig) > 1);
+    for _ in 0..2 {
+        let checked_at = || rig.get("/v1/monitors/m")["last_check"]["at"].take();
+        let before = checked_at();
+        eventually("it is checked", || checked_at() != before);
+    }
+    assert_eq!(firings(&rig), 2);
+}
+
+#[test]
+fn a_relay_that_a_restore_gave_another_id_gets_back_in_after_a_rotation() {
+    let mut rig = Rig::start(3, 1, 0);
+    ledger(&rig, "backup");
+    rig.enrol_all(&["r1".into()]);
+    rig.add(&["r2".into()]);
+    rig.await_placed("r2");
+    rig.run(&["relay", "remove", "r1"]);
+    rig.run(&["keys", "rotate"]);
+    rig.stop("r2", Signal::TERM);
+    restore_whole(&mut rig);
+    assert_eq!(rig.relay("r2")["state"], "waiting");
+    rig.launch("r2");
+    rig.await_placed("r2");
+}
