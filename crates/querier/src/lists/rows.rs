@@ -44,13 +44,13 @@ struct Prepared {
 
 /// Publishes all of these lists or none. The same entries again make no new version.
 ///
-/// `may_change` is asked about any list that has, or had, one of the names. `reply` makes the
+/// `may_change` is given each name, and the owner of any list that has had it. `reply` makes the
 /// request's reply, which is saved with the change.
 pub async fn publish<T: Serialize>(
     ledger: &Ledger,
     by: &str,
     lists: Vec<NamedList>,
-    may_change: impl Fn(&PublishedList) -> Result<(), Refusal>,
+    may_change: impl Fn(&str, Option<&str>) -> Result<(), Refusal>,
     reply: impl Fn(Vec<Publication>) -> T,
 ) -> Result<(StatusCode, T), Refusal> {
     let prepare_all = || lists.into_iter().map(prepare).collect::<Result<Vec<_>, _>>();
@@ -59,7 +59,7 @@ pub async fn publish<T: Serialize>(
         let (mut change, mut published, mut added) = (None, Vec::new(), Vec::new());
         for prepared in &lists {
             let old: Option<Row> = tables::get(ledger, LISTS, &prepared.name)?;
-            old.iter().try_for_each(|it| may_change(&it.list))?;
+            may_change(&prepared.name, old.as_ref().map(|it| &*it.list.owner))?;
             let list = prepared.after(old.as_ref(), by)?;
             let is_new = old.as_ref().is_none_or(|it| it.list.version != list.version);
             if old.is_none_or(|it| it.list != list) {
@@ -86,7 +86,7 @@ pub async fn withdraw(
     by: &str,
     name: &str,
     is_meant: impl Fn(&PublishedList) -> bool,
-    may_change: impl Fn(&PublishedList) -> Result<(), Refusal>,
+    may_change: impl Fn(&str, Option<&str>) -> Result<(), Refusal>,
 ) -> Result<(), Refusal> {
     change(ledger, || {
         let (lists, mut change) =
@@ -98,7 +98,7 @@ pub async fn withdraw(
                 .ok_or_else(|| unknown(ledger, name));
         }
         for list in lists {
-            may_change(&list)?;
+            may_change(&list.name, Some(&list.owner))?;
             let row = Row { list, withdrawn: Some((by.into(), tables::now())) };
             change = tables::also_audited(change, by, "list.withdraw", &row.list.name);
             change = change.put(LISTS, &row.list.name, tables::encode(&row));

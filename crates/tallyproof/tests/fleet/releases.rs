@@ -79,6 +79,8 @@ fn a_keepsake_of_9816bd34_gives_back_what_an_earlier_backup_lacks() {
     };
     eventually("the hosts are back", || ["h0", "h1", "off", "expired"].map(state) == [true; 4]);
     crate::rollbacks::await_unconfirmed(&rig);
+    let status = rig.get("/v1/restore").to_string();
+    assert!(status.contains("any changes to lists"), "{status}");
     rig.run(&["restore", "confirm"]);
     assert_eq!(restore::ask_back_in(&rig, "revoked", |_| {}).status, 409);
     let marks: Value = serde_json::from_str(&read(&rig, "replies/sensitive-facts")).unwrap();

@@ -67,3 +67,19 @@ fn a_relay_that_a_restore_gave_another_id_gets_back_in_after_a_rotation() {
     rig.launch("r2");
     rig.await_placed("r2");
 }
+
+#[test]
+fn no_analyst_takes_a_lost_list_that_an_admins_monitor_reads() {
+    let mut rig = Rig::start(3, 1, 0);
+    let analyst = rig.client_for("ann", &["--role", "analyst"]);
+    ledger(&rig, "backup");
+    let list = json!({ "kind": "addresses", "entries": ["192.0.2.1"] });
+    rig.client.put("/v1/lists/c2", &list).unwrap().success().unwrap();
+    rig.run(&["monitor", "set", "m", "peer in lists.c2", "--every", "1d"]);
+    pass_all_on(&rig, &["r0"]);
+    restart_from_backup(&mut rig);
+    await_unconfirmed(&rig);
+    eventually("its token works", || analyst.get("/v1/monitors/m").unwrap().status == 200);
+    assert_eq!(analyst.put("/v1/lists/c2", &list).unwrap().status, 403);
+    assert_eq!(rig.client.put("/v1/lists/c2", &list).unwrap().status, 201);
+}

@@ -156,3 +156,19 @@ fn a_querier_that_is_cut_off_soon_serves_no_token_unless_told_that_the_others_ar
     eventually("it serves again", || status(&fired, &answer) == 200);
     eventually("the word is gone", || !fs::exists(&word).unwrap());
 }
+
+#[test]
+fn a_machine_that_was_replaced_can_still_be_revoked() {
+    let mut rig = Rig::start(3, 1, 1);
+    let token =
+        rig.run(&["token", "create", "image", "--role", "agent", "--reimage", "any-hardware"]);
+    rig.stop("h0", Signal::TERM);
+    let mut enrol =
+        rig.command(&["enrol", "agent", "--host", "h0", "--store", "s0", "--dir", "spare"]);
+    assert!(enrol.env("TALLYPROOF_TOKEN", token).output().unwrap().status.success());
+    let status = || rig.client_as("h0").get("/v1/card").unwrap().status;
+    eventually("it is told that it was replaced", || status() == 423);
+    rig.run(&["host", "revoke", &rig.key("h0/agent.key").public().0.to_string()]);
+    eventually("it is shut out", || status() == 401);
+    assert!(rig.get("/v1/hosts/h0")["until"].is_null());
+}

@@ -10,6 +10,8 @@ pub const EVERY_ANSWER: &str =
     "every saved answer, since the queriers started on empty disks or another fleet's";
 pub const THE_LATEST: &str =
     "the latest changes, which no keepsake has, and which may have been revocations";
+pub const NOT_KEPT_THEN: &str = "any changes to lists, indicators, monitors, settings and retention, \
+    since the keepsakes are of a release that did not keep those";
 pub const A_ROTATION: &str = "a rotation of the fleet key";
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]

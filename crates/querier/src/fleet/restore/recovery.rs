@@ -10,7 +10,7 @@ use tallyproof_registry::{Edit, Registry, RelayId};
 
 use super::keepsake::{Contents, keepers, read_stamp};
 use super::knowledge::{Knowledge, Moment, Regained};
-use super::loss::{A_ROTATION, EVERY_ANSWER, Loss, THE_LATEST};
+use super::loss::{A_ROTATION, EVERY_ANSWER, Loss, NOT_KEPT_THEN, THE_LATEST};
 use super::mark::{self, Mark, unrecorded_restore};
 use super::members::Members;
 use super::rows::Merge;
@@ -389,6 +389,7 @@ impl Recovery {
                 && knowledge.reach_in(&kept.terms).is_none()
                 && kept.knowledge().reach_in(&self.ledger.terms()?).is_none();
             lost.extend(is_foreign.then(|| Loss::of(EVERY_ANSWER.into())));
+            lost.extend(kept.moment().is_none().then(|| Loss::of(NOT_KEPT_THEN.into())));
             mark.lost.retain(|old| lost.iter().all(|it| it.what != old.what));
             mark.lost.extend(lost);
             change = merged;

@@ -14,7 +14,7 @@ use tallyproof_api::enrolment::Certificate;
 use tallyproof_api::signed_request::RequestSignature;
 use tallyproof_api::token::{Role, Token};
 
-use super::replies::{catch_up, is_read};
+use super::replies::{catch_up, catch_up_with_registry, is_read};
 use crate::access::tokens::TokenStore;
 use crate::callers::{self, Limits};
 use crate::freshness;
@@ -136,7 +136,7 @@ async fn authorize(parts: &Parts, app: &AppState, needed: Role) -> Result<Token,
     if token.role.may_act_as(needed) {
         let path = parts.uri.path();
         if is_read(&parts.method, path) && !NEVER_BEHIND.iter().any(|it| path.starts_with(it)) {
-            catch_up(&app.ledger).await;
+            catch_up_with_registry(&app.ledger, &app.fleet).await;
         }
         return Ok(token);
     }

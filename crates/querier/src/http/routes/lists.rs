@@ -124,7 +124,7 @@ async fn publish_all<T: Serialize>(
             ));
         }
     }
-    let may_change = |list: &PublishedList| check_change(ledger, by, list);
+    let may_change = |name: &str, owner: Option<&str>| check_change(ledger, by, name, owner);
     let (status, body) = lists::publish(ledger, &by.name, lists, may_change, reply).await?;
     Ok((status, Json(body)))
 }
@@ -163,15 +163,22 @@ async fn withdraw_all(
     is_meant: impl Fn(&PublishedList) -> bool,
 ) -> Result<StatusCode, Refusal> {
     check_name(NAME, name)?;
-    lists::withdraw(ledger, &by.name, name, is_meant, |it| check_change(ledger, by, it)).await?;
+    lists::withdraw(ledger, &by.name, name, is_meant, |name, owner| {
+        check_change(ledger, by, name, owner)
+    })
+    .await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
 /// Changing a list changes each monitor and named question that reads it. That can silence them, or
 /// make them spell out a sensitive fact, so it takes the rights that rewording them does. A list's
-/// owner needs only the right to the facts.
-fn check_change(ledger: &Ledger, by: &Token, list: &PublishedList) -> Result<(), Refusal> {
-    let PublishedList { name, owner, .. } = list;
+/// owner needs only the right to the facts. A list that a restore has lost has readers, but no owner.
+fn check_change(
+    ledger: &Ledger,
+    by: &Token,
+    name: &str,
+    owner: Option<&str>,
+) -> Result<(), Refusal> {
     let monitors = tables::all(ledger, DEFINITIONS)?.into_iter().map(|it: Definition| {
         (format!("the monitor {}", it.name), owners::check_change(by, &it).is_ok(), it.expression)
     });
@@ -180,12 +187,14 @@ fn check_change(ledger: &Ledger, by: &Token, list: &PublishedList) -> Result<(),
     });
     for (reader, may_reword, expression) in monitors.chain(named) {
         let question = expression.contains("lists").then(|| Question::compile(&expression).ok());
-        let Some(question) = question.flatten().filter(|it| it.lists().contains(name)) else {
+        let Some(question) = question.flatten().filter(|it| it.lists().contains(&name.into()))
+        else {
             continue;
         };
-        if !may_reword && !by.is(owner) {
+        if !may_reword && !owner.is_some_and(|it| by.is(it)) {
+            let owner = owner.map(|it| format!("its owner, {it}, or ")).unwrap_or_default();
             return Err(Refusal::forbidden(format!(
-                "{reader} reads the list {name}, so only its owner, {owner}, or an admin can change it"
+                "{reader} reads the list {name}, so only {owner}an admin can change it"
             )));
         }
         sensitive::check_question(ledger, by, &question).map_err(|it| {

@@ -226,7 +226,8 @@ pub async fn revoke_host(
             }
         };
         outsiders.refresh().await?;
-        if outsiders.expired.contains(id) {
+        // These entries have ended, but their keys can still do something.
+        if outsiders.expired.contains(id) || fleet.successor(registry, id).is_some() {
             Barred::Key(agent.key).impose(&ledger, &admin.name, 0).await?;
             outsiders.refresh().await?;
         }

@@ -13,6 +13,7 @@ use tallyproof_registry::Registry;
 
 use crate::asking::sweeper::Sweeper;
 use crate::fleet::edits::{Edits, Pending, Subject};
+use crate::fleet::registry::Fleet;
 use crate::freshness;
 use crate::http::shares::is_question;
 use crate::refusal::Refusal;
@@ -20,6 +21,7 @@ use crate::tables::once;
 
 /// How long a listing waits to hear of recent changes before it settles for this querier's copy.
 const LISTING_WAIT: Duration = Duration::from_millis(300);
+const REGISTRY_WAIT: Duration = Duration::from_millis(1500);
 
 /// JSON that must reach the client exactly as it was stored.
 pub fn json_bytes(json: Bytes) -> Response {
@@ -55,6 +57,16 @@ pub async fn done_once(sweeper: &Sweeper, shows_it: impl FnOnce(&Registry) -> bo
 /// A failure is no error, so that what is saved can still be read without a majority.
 pub async fn catch_up(ledger: &Ledger) {
     if ledger.sync(Instant::now() + LISTING_WAIT).await.is_err() {
+        freshness::doubt();
+    }
+}
+
+/// The registry is built from the ledger, a moment later.
+pub async fn catch_up_with_registry(ledger: &Ledger, fleet: &Fleet) {
+    catch_up(ledger).await;
+    if freshness::is_current()
+        && tokio::time::timeout(REGISTRY_WAIT, fleet.current()).await.is_err()
+    {
         freshness::doubt();
     }
 }

@@ -21,6 +21,7 @@ use tokio::sync::Semaphore;
 use super::extract::{bearer, vouch};
 use crate::access::challenges::Challenges;
 use crate::callers::{self, Limits};
+use crate::fleet::bars::Barred;
 use crate::http::connections::Owner;
 use crate::http::state::AppState;
 use crate::refusal::Refusal;
@@ -151,6 +152,7 @@ impl FromRequestParts<AppState> for EnrolledOrReplaced {
         if has_left {
             let reason = "this key has been taken out of the fleet: enrol again with a new one";
             let successor = match member {
+                Member::Agent(_) if Barred::Key(key).refuses(&app.ledger, 0)? => None,
                 Member::Agent(id) => app.fleet.successor(&registry, id),
                 Member::Relay(_) => None,
             };
