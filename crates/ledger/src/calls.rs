@@ -192,6 +192,7 @@ pub async fn serve(
         Ok(handler) => handler,
         Err(reason) => return connection.send(&Reply::Refused(reason)).await.map(|()| connection),
     };
+    let _serving = node.serving.subscribe();
     // A `JoinSet` is used for the single task because dropping the set cancels the task.
     let mut task = JoinSet::new();
     let runtime = handler.runtime.clone();

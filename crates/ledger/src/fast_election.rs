@@ -85,13 +85,14 @@ async fn replace(node: &Node, raft: &Raft, vote: Vote, dead: bool, slot: Duratio
     }
     let followers: Vec<_> = node.config.peers.keys().copied().filter(|id| *id != leader).collect();
     let mut pause = FIRST_SLOT;
-    for follower in followers.repeat(SLOTS_EACH) {
+    for (turn, follower) in followers.repeat(SLOTS_EACH).into_iter().enumerate() {
         sleep(std::mem::replace(&mut pause, slot)).await;
         let heard_again = !dead && node.leader.borrow().is_some();
         if heard_again || raft.metrics().borrow_watched().vote != vote {
             return;
         }
-        if follower == node.config.id {
+        let lets_others_go_first = turn < followers.len() && node.links.are_lossy();
+        if follower == node.config.id && !lets_others_go_first {
             _ = raft.trigger().elect(true).await;
         }
     }

@@ -187,6 +187,19 @@ impl Ledger {
         }
     }
 
+    /// How well this querier would do a leader's other work. A leader passes the lead to the fittest,
+    /// and to a less fit one only when it stops.
+    pub fn set_fitness(&self, fitness: u64) {
+        self.node.links.set_fitness(fitness);
+    }
+
+    /// Call it before [`Self::shutdown`], so that no other querier loses work. It passes the lead on,
+    /// and finishes the calls that it is serving, until `deadline`.
+    pub async fn retire(&self, deadline: Instant) {
+        crate::succession::retire(&self.node).await;
+        _ = tokio::time::timeout_at(deadline.into(), self.node.serving.closed()).await;
+    }
+
     /// Sets the handler for other queriers' [`Ledger::call_leader`] calls.
     ///
     /// Each call is a task on the runtime from which this is called. The handler's future is dropped

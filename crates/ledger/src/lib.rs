@@ -23,6 +23,7 @@ mod leader;
 mod ledger;
 #[cfg(feature = "test-hooks")]
 mod link_filter;
+mod links;
 mod locked;
 mod maintenance;
 mod node;
@@ -36,6 +37,7 @@ mod salvage;
 mod snapshot;
 mod status;
 mod store;
+mod succession;
 mod supervisor;
 mod tables;
 #[cfg(feature = "test-hooks")]

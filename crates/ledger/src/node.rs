@@ -18,6 +18,7 @@ use tokio::sync::{Semaphore, watch};
 use crate::clocks::Clocks;
 use crate::consensus::{LeaderId, LogId, Types, Vote};
 use crate::kinship::{Kinship, different_histories};
+use crate::links::Links;
 use crate::peer_status::PeerStatus;
 use crate::peers::{Peers, Reply, Request};
 use crate::retention::retention_ms;
@@ -52,6 +53,9 @@ pub struct Node {
     pub open_calls: AtomicU32,
     /// When any call last heard from each querier.
     pub calls_heard: watch::Sender<BTreeMap<NodeId, Instant>>,
+    /// Each call that this querier is serving holds a receiver.
+    pub serving: watch::Sender<()>,
+    pub links: Links,
     pub clocks: Clocks,
     pub kinship: Kinship,
     pub holds: Holds,
@@ -107,6 +111,10 @@ impl Lifecycle {
         self.raft.is_some() && self.log_watermark.is_none()
     }
 
+    pub fn is_sound(&self) -> bool {
+        self.caught_up && self.store.as_ref().is_some_and(|store| !store.is_stalled())
+    }
+
     fn obstacle(&self) -> Unavailable {
         self.obstacle.clone().unwrap_or_else(|| Unavailable::new("this querier is starting"))
     }
@@ -115,6 +123,8 @@ impl Lifecycle {
 impl Node {
     pub fn new(config: Config) -> Node {
         Node {
+            links: Links::new(config.majority()),
+            serving: Default::default(),
             peers: Peers::new(config.clone()),
             #[cfg(feature = "test-hooks")]
             skips_survey: config.is_resumed.into(),

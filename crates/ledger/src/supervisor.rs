@@ -26,7 +26,9 @@ use crate::peers::{self, Network, Reply, Request};
 use crate::recovery::{Watermarks, survey};
 use crate::salvage::salvage;
 use crate::store::{Fault, Lineage, Log, Machine, Remains, Store, unreadable_file};
-use crate::{NodeId, Unavailable, damaged, fast_election, later_changes, maintenance, trimming};
+use crate::{
+    NodeId, Unavailable, damaged, fast_election, later_changes, maintenance, succession, trimming,
+};
 
 const POLL: Duration = Duration::from_millis(50);
 const DISK_RETRY: Duration = Duration::from_secs(1);
@@ -223,6 +225,7 @@ async fn take_part(
             raft.runtime_config().elect(true);
             tokio::select! {
                 never = fast_election::run(node, &raft) => match never {},
+                never = succession::run(node, &raft) => match never {},
                 fault = async { catch_up(node, store, memory).await; maintenance::run(node, store).await } => fault,
             }
         } => Err(fault),

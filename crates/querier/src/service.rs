@@ -8,7 +8,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::Mode;
@@ -32,6 +32,7 @@ use crate::asking::standing::Standing;
 use crate::asking::sweeper::Sweeper;
 use crate::config::QuerierConfig;
 use crate::content::Content;
+use crate::deadlines::REPLY_WITHIN;
 use crate::fleet::builds::Builds;
 use crate::fleet::clones::Clones;
 use crate::fleet::edits::Edits;
@@ -223,6 +224,7 @@ async fn serve<L: Link>(
         }
     };
     let outcome = server.serve(router, &connections, stop).await;
+    ledger.retire(Instant::now() + REPLY_WITHIN).await;
     let closed = tokio::time::timeout(CLOSE_WITHIN, ledger.shutdown()).await;
     closed.context("the ledger's disk is not finishing its writes")?;
     outcome

@@ -13,6 +13,7 @@ use super::AddressBook;
 use super::roster::{Generation, Replacement, Replacements};
 use crate::consensus::{Types, Vote};
 use crate::leader::{Done, Task};
+use crate::links::Pulse;
 use crate::peer_status::PeerStatus;
 use crate::record::Packed;
 use crate::store::{Head, Held, Line, Place, Serial};
@@ -85,6 +86,7 @@ pub enum Request {
     Search {
         id: String,
     },
+    Pulse,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -105,6 +107,7 @@ pub enum Reply {
     Noted,
     Line(Line),
     Searched(Option<Held>),
+    Pulse(Pulse),
 }
 
 impl Reply {

@@ -37,6 +37,7 @@ use crate::{Config, NodeId};
 pub enum Lane {
     Ledger,
     Calls,
+    Pulses,
 }
 
 impl Lane {
@@ -44,6 +45,7 @@ impl Lane {
         match self {
             Lane::Ledger => 16,
             Lane::Calls => 64,
+            Lane::Pulses => 1,
         }
     }
 }
@@ -76,17 +78,27 @@ impl Peers {
         request: &Request,
         timeout: Duration,
     ) -> io::Result<Reply> {
+        self.call_on(Lane::Ledger, to, request, timeout).await
+    }
+
+    pub async fn call_on(
+        &self,
+        lane: Lane,
+        to: NodeId,
+        request: &Request,
+        timeout: Duration,
+    ) -> io::Result<Reply> {
         let result = within(timeout, async {
-            if let Some(connection) = self.take_idle(to, Lane::Ledger)
-                && let Ok(reply) = self.exchange(to, connection, request).await
+            if let Some(connection) = self.take_idle(to, lane)
+                && let Ok(reply) = self.exchange((to, lane), connection, request).await
             {
                 return Ok(reply);
             }
-            self.exchange(to, self.connect(to).await?, request).await
+            self.exchange((to, lane), self.connect(to).await?, request).await
         })
         .await;
         if result.is_err() {
-            self.close_idle(to, Lane::Ledger);
+            self.close_idle(to, lane);
         }
         result
     }
@@ -117,13 +129,13 @@ impl Peers {
 
     async fn exchange(
         &self,
-        to: NodeId,
+        (to, lane): (NodeId, Lane),
         mut connection: Connection,
         request: &Request,
     ) -> io::Result<Reply> {
         connection.send(request).await?;
         let reply = connection.receive().await?;
-        self.keep_idle(to, Lane::Ledger, connection);
+        self.keep_idle(to, lane, connection);
         Ok(reply)
     }
 

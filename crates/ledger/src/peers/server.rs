@@ -96,6 +96,7 @@ async fn respond(
             Reply::Append(result.map_err(Into::into))
         }
         Request::Vote { request, trial } => Reply::Vote(vote(node, request, trial).await?),
+        Request::Pulse => Reply::Pulse(node.links.pulse(node.lifecycle.borrow().is_sound())),
         Request::Transfer(request) => {
             let (raft, log_watermark) = node.raft_and_watermark()?;
             if log_watermark.is_some() {

@@ -13,7 +13,7 @@ use tokio::task::JoinHandle;
 use crate::rig::*;
 
 /// The leader and a follower, once everyone agrees on them.
-async fn roles(cluster: &Cluster) -> (NodeId, NodeId) {
+pub async fn roles(cluster: &Cluster) -> (NodeId, NodeId) {
     let leader = eventually("all follow one leader", || {
         let leaders: Vec<_> = cluster.running().values().map(|at| at.status().leader).collect();
         leaders[0].filter(|_| leaders.iter().all(|leader| *leader == leaders[0]))

@@ -10,4 +10,5 @@ mod resumed;
 mod rig;
 mod saving;
 mod slow_links;
+mod succession;
 mod tables;

@@ -1,0 +1,158 @@
+//! Which queriers are fit to lead, by their pulses. It has no I/O and no clock.
+//!
+//! A lost packet makes one pulse far slower than the next, which distance does not.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+
+const PULSES_KEPT: usize = 32;
+/// TCP repeats a lone packet no sooner than after 200 ms.
+const COST_OF_A_LOSS: Duration = Duration::from_millis(150);
+const FEW_LOSSES: usize = 1;
+const MANY_LOSSES: usize = 4;
+
+/// What a querier says of itself in reply to a pulse.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Pulse {
+    /// False while it catches up, has a failing disk, or is about to stop.
+    is_willing: bool,
+    /// See [`crate::Ledger::set_fitness`].
+    fitness: u64,
+    /// On the worst link that it needs for a majority. `None` if too few queriers reply.
+    losses: Option<usize>,
+    /// Whether it has timed enough pulses for a low figure to mean anything.
+    is_settled: bool,
+}
+
+pub struct Links {
+    others_needed: usize,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    fitness: u64,
+    is_retiring: bool,
+    peers: BTreeMap<NodeId, Link>,
+}
+
+#[derive(Default)]
+struct Link {
+    /// Oldest first.
+    trips: Vec<Duration>,
+    last_reply: Option<Pulse>,
+}
+
+impl Link {
+    fn losses(&self) -> usize {
+        self.trips.windows(2).filter(|it| it[0] > it[1] + COST_OF_A_LOSS).count()
+    }
+}
+
+impl Links {
+    pub fn new(majority: usize) -> Self {
+        Self { others_needed: majority - 1, state: Mutex::default() }
+    }
+
+    pub fn set_fitness(&self, fitness: u64) {
+        self.state().fitness = fitness;
+    }
+
+    pub fn retire(&self) {
+        self.state().is_retiring = true;
+    }
+
+    pub fn note(&self, peer: NodeId, took: Duration, reply: Option<Pulse>) {
+        let mut state = self.state();
+        let link = state.peers.entry(peer).or_default();
+        link.last_reply = reply;
+        link.trips.extend(reply.map(|_| took));
+        link.trips.drain(..link.trips.len().saturating_sub(PULSES_KEPT));
+    }
+
+    pub fn pulse(&self, is_sound: bool) -> Pulse {
+        let state = self.state();
+        let replying = state.peers.values().filter(|it| it.last_reply.is_some());
+        let mut losses = Vec::from_iter(replying.clone().map(Link::losses).chain([0]));
+        losses.sort_unstable();
+        let settled = replying.filter(|it| it.trips.len() == PULSES_KEPT).count();
+        Pulse {
+            is_willing: is_sound && !state.is_retiring,
+            fitness: state.fitness,
+            losses: losses.get(self.others_needed).copied(),
+            is_settled: settled >= self.others_needed,
+        }
+    }
+
+    pub fn are_lossy(&self) -> bool {
+        self.pulse(true).losses >= Some(MANY_LOSSES)
+    }
+
+    /// The querier that should lead once this one has stopped.
+    pub fn heir(&self) -> Option<NodeId> {
+        self.best(|_| true)
+    }
+
+    /// A querier with sound links that is as fit as this one, if this one's links are lossy.
+    pub fn better_leader(&self) -> Option<NodeId> {
+        let fitness = self.are_lossy().then(|| self.state().fitness)?;
+        self.best(|it| it.is_settled && it.losses <= Some(FEW_LOSSES) && it.fitness >= fitness)
+    }
+
+    fn best(&self, will_do: impl Fn(&Pulse) -> bool) -> Option<NodeId> {
+        let state = self.state();
+        let replies = state.peers.iter().filter_map(|(&id, link)| Some((id, link.last_reply?)));
+        let able = replies.filter(|(_, it)| it.is_willing && it.losses.is_some() && will_do(it));
+        able.max_by_key(|(_, it)| (it.fitness, it.is_settled, Reverse(it.losses))).map(|it| it.0)
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no panic under this lock")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SOUND: Pulse = Pulse { is_willing: true, fitness: 5, losses: Some(0), is_settled: true };
+
+    /// One of five queriers, whose `n`th pulse to each peer takes so many milliseconds.
+    fn links(reply: Pulse, trip_ms: impl Fn(NodeId, u64) -> u64) -> Links {
+        let links = Links::new(3);
+        links.set_fitness(5);
+        for (peer, n) in (2..=5).flat_map(|peer| (0..40).map(move |n| (peer, n))) {
+            links.note(peer, Duration::from_millis(trip_ms(peer, n)), Some(reply));
+        }
+        links
+    }
+
+    fn lossy_from(first: NodeId) -> impl Fn(NodeId, u64) -> u64 {
+        move |peer, n| if peer >= first && n % 5 == 0 { 320 } else { 60 }
+    }
+
+    #[test]
+    fn only_loss_on_a_link_that_the_majority_needs_moves_the_lead() {
+        assert!(links(SOUND, lossy_from(3)).better_leader().is_some());
+        assert_eq!(links(SOUND, lossy_from(4)).better_leader(), None);
+        assert_eq!(links(SOUND, |_, n| if n < 20 { 0 } else { 500 }).better_leader(), None);
+    }
+
+    #[test]
+    fn the_lead_goes_to_no_querier_that_is_lossy_too_less_fit_or_stopping() {
+        for reply in [
+            Pulse { losses: Some(3), ..SOUND },
+            Pulse { is_settled: false, ..SOUND },
+            Pulse { fitness: 4, ..SOUND },
+            Pulse { is_willing: false, ..SOUND },
+        ] {
+            assert_eq!(links(reply, lossy_from(3)).better_leader(), None, "{reply:?}");
+        }
+    }
+}

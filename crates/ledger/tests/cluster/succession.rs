@@ -1,0 +1,60 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyproof_ledger::*;
+use tokio::sync::Notify;
+
+use crate::calls::roles;
+use crate::rig::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_retires_finishes_the_calls_that_it_has_taken() {
+    let mut cluster = Cluster::new(3).await;
+    let (leader, follower) = roles(&cluster).await;
+    let (began, caller) = (Arc::new(Notify::new()), cluster.at(follower).clone());
+    let begin = began.clone();
+    cluster.at(leader).serve_calls(move |request| {
+        begin.notify_one();
+        async move {
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            request
+        }
+    });
+    let call = tokio::spawn(async move {
+        caller.call_leader_patiently("?".into(), long_deadline(), &Notify::new()).await
+    });
+    began.notified().await;
+    cluster.at(leader).retire(long_deadline()).await;
+    cluster.stop(&[leader]).await;
+    assert_eq!(call.await.unwrap().unwrap(), "?");
+}
+
+/// Queriers 1 and 2 share a data centre, and TCP has to repeat a fifth of what leaves or enters it.
+struct LossySite(NodeId);
+
+impl test_hooks::LinkFilter for LossySite {
+    fn passes(&self, _: NodeId, _: NodeId) -> bool {
+        true
+    }
+
+    fn delay(&self, peer: NodeId) -> Duration {
+        let is_lost = (self.0 <= 2) != (peer <= 2) && rand::random_bool(0.2);
+        Duration::from_millis(250) * u32::from(is_lost)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_lead_leaves_a_data_centre_that_loses_packets() {
+    let mut cluster = Cluster::stopped(5);
+    let lossy = |it: Config| Config { link_filter: Some(Arc::new(LossySite(it.id))), ..it };
+    cluster.start_with(&cluster.ids(), lossy).await;
+    cluster.ready().await;
+    while !cluster.at(1).is_leader() {
+        cluster.at(cluster.leader().await).hand_over(1).await;
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    let term = cluster.at(1).status().term;
+    let leads_anew =
+        |&id: &NodeId| cluster.at(id).is_leader() && cluster.at(id).status().term > term;
+    eventually("the clean majority leads", || (3..=5).find(leads_anew)).await;
+}
