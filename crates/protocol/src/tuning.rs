@@ -33,6 +33,8 @@ pub struct Tuning {
     pub slow_host: Duration,
     /// No news makes a store be waited for beyond this share of a question's time.
     pub last_moment: f64,
+    /// A question with less time than this is in a hurry, by its caller's wish or a querier's trouble.
+    pub usual_time: Duration,
 
     /// A relay's budget for a store, in bytes a second, until it has learned better.
     pub initial_budget: f64,
@@ -81,6 +83,7 @@ pub const TUNING: Tuning = Tuning {
     patience: Duration::from_millis(160),
     slow_host: Duration::from_millis(500),
     last_moment: 0.7,
+    usual_time: Duration::from_millis(3400),
 
     initial_budget: 400e3,
     queueing: Duration::from_millis(100),

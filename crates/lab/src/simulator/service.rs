@@ -174,5 +174,7 @@ fn outcome(
 ) -> Outcome<Answered, ()> {
     let Some(answered) = answered else { return Outcome::Busy(()) };
     let (status, took) = (answered.0.status, at - began);
-    Outcome::Answered(answered, Circumstances { status, is_current: true, took, was_interrupted })
+    let ran_out_of_time = !answered.1.statement.complete;
+    let how = Circumstances { status, is_current: true, took, was_interrupted, ran_out_of_time };
+    Outcome::Answered(answered, how)
 }

@@ -18,6 +18,7 @@ mod lists;
 mod monitor_health;
 mod monitors;
 mod open_bugs;
+mod own_trouble;
 mod presence;
 mod progress;
 mod real_agent;

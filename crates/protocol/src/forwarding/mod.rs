@@ -7,12 +7,13 @@
 //! 4. Take the first answer that stands, whatever its status. So nothing replaces a sound `suspect`.
 //! 5. An answer does not stand if a querier's trouble cost it time. It may still be given when no
 //!    better one is coming, but never to blame hosts.
+//! 6. Nor are hosts blamed by a sweep that had less than the usual time, and was still waiting for them.
 
 use std::time::Duration;
 
 use tallyproof_sketch::Status;
 
-use crate::Time;
+use crate::{Time, tuning::TUNING};
 
 /// Kept back from a forwarded question's time, for the reply to travel.
 pub const REPLY_TRAVEL: Duration = Duration::from_millis(100);
@@ -99,12 +100,21 @@ pub struct Circumstances {
     pub took: Duration,
     /// Whether its querier noticed that it had been frozen.
     pub was_interrupted: bool,
+    /// Whether its time ended while hosts that it lacks could still have come.
+    pub ran_out_of_time: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Refused<R> {
     BySweeper(R),
+    /// It ended, froze or was cut off.
     LeaderLost,
+    /// It was in touch throughout, but did not reply in time.
+    LeaderLate,
+    /// It lacked hosts that another querier reaches.
+    LeaderOutdone,
+    /// The fleet had too little time.
+    OutOfTime,
 }
 
 /// Of a reply, from least to most.
@@ -157,10 +167,13 @@ impl<Id: Copy + PartialEq, A: Clone, R> Forwarding<Id, A, R> {
         if let Some(until) = self.awaits_last_attempt(now, lead.leader) {
             return Step::WaitUntil(until);
         }
-        if !self.may_ask(now) {
+        if !self.may_ask(now, lead.leader) {
             let may_thaw = now < reply_by && self.attempts.iter().any(|it| it.is_open);
             return match self.reply.0 {
                 Worth::Refusal if may_thaw => Step::WaitUntil(reply_by),
+                Worth::Refusal if self.attempts.iter().all(|it| it.lost_at().is_none()) => {
+                    Step::Reply(Err(Refused::LeaderLate))
+                }
                 _ => self.finish(),
             };
         }
@@ -192,7 +205,9 @@ impl<Id: Copy + PartialEq, A: Clone, R> Forwarding<Id, A, R> {
         self.attempts[attempt].is_open = false;
         let (answer, worth) = match outcome {
             Outcome::Answered(answer, it) => (answer, self.judge(now, &self.attempts[attempt], it)),
-            Outcome::CutShort(Some((answer, it))) => (answer, it.worth_if_cut_short()),
+            Outcome::CutShort(Some((answer, it))) => {
+                (answer, it.worth_if_cut_short().ok_or(Refused::LeaderOutdone))
+            }
             Outcome::CutShort(None) | Outcome::Failed => return,
             Outcome::Busy(why) => {
                 self.was_busy = true;
@@ -202,13 +217,13 @@ impl<Id: Copy + PartialEq, A: Clone, R> Forwarding<Id, A, R> {
                 return self.offer(Worth::Stands, Err(Refused::BySweeper(why)));
             }
         };
-        if worth != Worth::Stands {
+        if !matches!(worth, Ok(Worth::Stands)) {
             self.partial = Some(answer.clone());
         }
-        self.offer(
-            worth,
-            if worth == Worth::Refusal { Err(Refused::LeaderLost) } else { Ok(answer) },
-        );
+        match worth {
+            Ok(worth) => self.offer(worth, Ok(answer)),
+            Err(why) => self.offer(Worth::Refusal, Err(why)),
+        }
     }
 
     /// The first reply that stands is final. Of lesser ones that are worth the same, the later is kept.
@@ -218,19 +233,27 @@ impl<Id: Copy + PartialEq, A: Clone, R> Forwarding<Id, A, R> {
         }
     }
 
-    fn judge(&self, now: Time, attempt: &Attempt<Id>, answer: Circumstances) -> Worth {
+    fn judge(
+        &self,
+        now: Time,
+        attempt: &Attempt<Id>,
+        answer: Circumstances,
+    ) -> Result<Worth, Refused<R>> {
         let ran_for = |silent_at: Time| (silent_at - attempt.began).saturating_sub(SILENCE_NOTICED);
         let froze = attempt.silent_at.is_some_and(|at| ran_for(at) < answer.took);
         if froze || !answer.is_current {
-            return answer.worth_if_cut_short();
+            return answer.worth_if_cut_short().ok_or(Refused::LeaderLost);
         }
         let until = self.times.collect_until;
-        let lost_time = answer.was_interrupted || until - attempt.began < self.half_the_time();
-        let needed_more = lost_time && until - now < REPLY_TRAVEL * 3 / 2;
+        let had_under = |time| answer.was_interrupted || until - attempt.began < time;
+        let used_it_all = until - now < REPLY_TRAVEL * 3 / 2;
         match answer.status {
-            _ if !needed_more => Worth::Stands,
-            Status::Suspect => Worth::Refusal,
-            _ => Worth::Hurried,
+            Status::Suspect if answer.ran_out_of_time && had_under(TUNING.usual_time) => {
+                Err(Refused::OutOfTime)
+            }
+            Status::Suspect => Ok(Worth::Stands),
+            _ if used_it_all && had_under(self.half_the_time()) => Ok(Worth::Hurried),
+            _ => Ok(Worth::Stands),
         }
     }
 
@@ -249,13 +272,15 @@ impl<Id: Copy + PartialEq, A: Clone, R> Forwarding<Id, A, R> {
         Some(last.lost_at().map_or(reply_by, |at| at.min(reply_by))).filter(|&until| now < until)
     }
 
-    fn may_ask(&self, now: Time) -> bool {
+    fn may_ask(&self, now: Time, leader: Option<Id>) -> bool {
         let Some(last) = self.attempts.last() else { return true };
         let needed = match self.partial {
             Some(_) => TIME_TO_ASK_AGAIN,
             None => TIME_TO_ASK_AGAIN.min(self.half_the_time()),
         };
-        last.sweeper != Sweeper::Alone && !self.was_busy && now + needed <= self.times.collect_until
+        let has_another = last.sweeper != Sweeper::Alone
+            || leader.is_some() && self.attempts.len() < MOST_LEADERS_ASKED;
+        has_another && !self.was_busy && now + needed <= self.times.collect_until
     }
 
     fn finish(&mut self) -> Step<Id, A, R> {
@@ -273,11 +298,11 @@ impl<Id: Copy + PartialEq, A: Clone, R> Forwarding<Id, A, R> {
 
 impl Circumstances {
     /// The hosts that its querier did not wait for must not be blamed in a saved answer.
-    fn worth_if_cut_short(self) -> Worth {
+    fn worth_if_cut_short(self) -> Option<Worth> {
         match self.status {
-            _ if !self.is_current => Worth::OutOfTouch,
-            Status::Verified => Worth::Hurried,
-            _ => Worth::Refusal,
+            _ if !self.is_current => Some(Worth::OutOfTouch),
+            Status::Verified => Some(Worth::Hurried),
+            _ => None,
         }
     }
 }

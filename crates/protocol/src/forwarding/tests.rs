@@ -8,6 +8,7 @@ type Question = Forwarding<u8, (Status, usize), &'static str>;
 type Next = Step<u8, (Status, usize), &'static str>;
 
 const LOST: Next = Step::Reply(Err(Refused::LeaderLost));
+const OUT_OF_TIME: Next = Step::Reply(Err(Refused::OutOfTime));
 
 fn at(ms: u64) -> Time {
     Duration::from_millis(ms).into()
@@ -35,7 +36,11 @@ fn assert_asks(step: Next, expected: Sweeper<u8>) {
 
 fn swept(status: Status, ms: u64) -> Circumstances {
     let took = Duration::from_millis(ms);
-    Circumstances { status, is_current: true, took, was_interrupted: false }
+    Circumstances { status, is_current: true, took, was_interrupted: false, ran_out_of_time: false }
+}
+
+fn ran_out(status: Status, ms: u64) -> Circumstances {
+    Circumstances { ran_out_of_time: true, ..swept(status, ms) }
 }
 
 fn answer(question: &mut Question, now_ms: u64, attempt: usize, it: Circumstances) {
@@ -54,7 +59,7 @@ fn asked_again_at(ms: u64) -> Question {
 fn a_leader_that_is_slow_or_busy_gets_no_rival() {
     let mut question = forwarded();
     assert_eq!(question.next(at(2900), led_by(1)), Step::WaitUntil(at(4750)));
-    assert_eq!(question.next(at(4750), led_by(1)), LOST);
+    assert_eq!(question.next(at(4750), led_by(1)), Step::Reply(Err(Refused::LeaderLate)));
     let mut question = forwarded();
     question.ended(at(10), 0, Outcome::Busy("full"));
     assert_eq!(question.next(at(10), led_by(2)), Step::Reply(Err(Refused::BySweeper("full"))));
@@ -103,8 +108,8 @@ fn an_answer_that_a_handover_cut_short_is_passed_on_and_given_only_if_it_is_veri
 
         let mut question = forwarded();
         question.ended(at(3500), 0, cut_short());
-        let expected = if status == Verified { Step::Reply(Ok((status, 0))) } else { LOST };
-        assert_eq!(question.next(at(3500), led_by(2)), expected);
+        let expected = (status == Verified).then_some((status, 0)).ok_or(Refused::LeaderOutdone);
+        assert_eq!(question.next(at(3500), led_by(2)), Step::Reply(expected));
     }
 }
 
@@ -139,33 +144,66 @@ fn the_answer_that_a_leader_froze_with_is_given_even_if_the_next_falls_silent_to
 }
 
 /// Whether a second attempt's answer is given, when the first leader is lost for good.
-fn is_given(status: Status, began_ms: u64, ended_ms: u64) -> bool {
+fn is_given(it: Circumstances, ended_ms: u64) -> bool {
+    let began_ms = ended_ms - it.took.as_millis() as u64;
     let mut question = asked_again_at(began_ms);
     question.ended(at(began_ms), 0, Outcome::Failed);
-    answer(&mut question, ended_ms, 1, swept(status, ended_ms - began_ms));
-    question.next(at(ended_ms), led_by(2)) == Step::Reply(Ok((status, 1)))
+    answer(&mut question, ended_ms, 1, it);
+    question.next(at(ended_ms), led_by(2)) == Step::Reply(Ok((it.status, 1)))
 }
 
 #[test]
 fn a_question_that_is_asked_again_too_late_blames_no_host_for_running_out_of_time() {
-    assert!(!is_given(Suspect, 2100, 3900), "the hosts were blamed");
-    assert!(is_given(Suspect, 2100, 3700), "it did not need all its time");
-    assert!(is_given(Suspect, 1900, 4000), "it had time enough");
-    assert!(is_given(Verified, 2100, 4000) && is_given(Incomplete, 2100, 4000));
+    for took_ms in [1800, 2000, 3000] {
+        assert!(!is_given(ran_out(Suspect, took_ms), 3900), "the hosts were blamed");
+    }
+    assert!(is_given(swept(Suspect, 1600), 3700), "it did not need all its time");
+    assert!(is_given(swept(Suspect, 2100), 4000), "it had time enough");
+    assert!(is_given(swept(Verified, 1900), 4000) && is_given(ran_out(Incomplete, 1900), 4000));
+}
+
+/// The answer is then held for a trial, until its time is up.
+#[test]
+fn an_outage_is_reported_by_a_late_second_try_if_the_hosts_have_had_their_time() {
+    assert!(is_given(swept(Suspect, 1700), 4000));
+}
+
+#[test]
+fn a_sweep_that_runs_out_of_time_blames_hosts_only_if_it_had_the_usual_time() {
+    for (ms, expected) in [(800, OUT_OF_TIME), (3900, Step::Reply(Ok((Suspect, 0))))] {
+        let times = Times { asked_at: at(0), collect_until: at(ms), reply_by: at(ms + 150) };
+        let mut question = Forwarding::new(0, times);
+        assert_asks(question.next(at(0), led_by(1)), Sweeper::Leader(1));
+        answer(&mut question, ms, 0, ran_out(Suspect, ms));
+        assert_eq!(question.next(at(ms), led_by(1)), expected);
+    }
+}
+
+#[test]
+fn a_querier_that_is_back_in_touch_after_sweeping_alone_asks_the_leader() {
+    let (mut question, none) = (new_question(), Lead { leader: None, successor_due: at(0) });
+    assert_asks(question.next(at(0), none), Sweeper::Alone);
+    answer(&mut question, 2500, 0, Circumstances { is_current: false, ..swept(Suspect, 2200) });
+    assert_asks(question.next(at(2500), led_by(1)), Sweeper::Leader(1));
 }
 
 #[test]
 fn a_querier_that_was_frozen_until_its_time_was_up_blames_no_host() {
     let mut question = forwarded();
-    answer(&mut question, 3900, 0, Circumstances { was_interrupted: true, ..swept(Suspect, 3900) });
-    assert_eq!(question.next(at(3900), led_by(1)), LOST);
+    answer(
+        &mut question,
+        3900,
+        0,
+        Circumstances { was_interrupted: true, ..ran_out(Suspect, 3900) },
+    );
+    assert_eq!(question.next(at(3900), led_by(1)), OUT_OF_TIME);
 }
 
 /// The next leader needs 1.4 s to find that hosts are really down.
 #[test]
 #[should_panic(expected = "the outage was not reported")]
 fn a_question_is_answered_even_if_its_leader_is_lost_for_good_late_in_an_outage() {
-    assert!(is_given(Suspect, 2800, 4000), "the outage was not reported");
+    assert!(is_given(ran_out(Suspect, 1200), 4000), "the outage was not reported");
 }
 
 proptest! {

@@ -467,7 +467,7 @@ impl Querier {
         let withheld = sampled.withheld();
         let mut collected =
             Collected::new(asked, sampled, Arc::clone(&sweep.receipts), self.earlier.clone());
-        (collected.complete, collected.was_interrupted) = (complete, sweep.is_cut_short);
+        (collected.complete, collected.was_interrupted) = (complete, sweep.was_interrupted());
         collected.waited_for = waited_for;
         collected.direct_path =
             sweep.account_for_direct(now, query, &self.paths, &self.fleet.last_heard);

@@ -271,6 +271,18 @@ impl Querier {
         self.lost_top_relays() > 0
     }
 
+    /// The number of the latest ping, for [`Self::has_kept_its_routes_since`].
+    pub fn latest_ping(&self) -> u64 {
+        self.fleet.pings.latest()
+    }
+
+    /// Whether every store has had a route to this querier from this ping on.
+    pub fn has_kept_its_routes_since(&self, ping: u64) -> bool {
+        let (topology, pings) = (&self.topology, &self.fleet.pings);
+        let has_held = |top| pings.is_in_reach(top) && pings.has_stayed_in_reach(top, ping);
+        (0..topology.parts.len()).all(|part| topology.routes(part).iter().any(|it| has_held(it[0])))
+    }
+
     pub(super) fn lost_top_relays(&self) -> usize {
         self.top_relays_lost_for(0)
     }

@@ -87,7 +87,7 @@ impl Schedule {
 
     /// Call it after each tick of a sweep, and after its answers, which may end it.
     pub fn follow(&mut self, now: Time, sweep: &mut OpenSweep, pace: &mut Pace) {
-        let elapsed = now - sweep.started_at;
+        let elapsed = sweep.awake_for(now);
         let (number, hosts) =
             (sweep.signed.sweep.serial.number, sweep.receipts.topology.hosts.len());
         let is_current = self.cut_at.is_none_or(|at| at < sweep.started_at);

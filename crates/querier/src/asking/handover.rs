@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use tallyproof_ledger::{Ledger, NodeId};
 use tallyproof_protocol::{Gaps, Querier, ReachDoubt};
-use tallyproof_sketch::{Answer, Status};
+use tallyproof_sketch::{Answer, Sketch, Status};
 
 use crate::overlay::Overlay;
 
@@ -68,6 +68,8 @@ struct State {
     last_poor: Option<(Instant, u32)>,
     /// How many receipts its own sweep lacks, once that has had its time after a trial that is ahead.
     still_lacking: Option<u32>,
+    /// What the trial that is ahead lacked.
+    trial_lacked: u32,
     /// Whether the last trial to end was for earlier trouble.
     was_outdated: bool,
 }
@@ -155,6 +157,7 @@ impl Handover {
                 stores => (stores, stores),
             };
             let Ok(stores) = self.overlay.read(count).await else { return };
+            self.ledger.set_fitness(stores.0 as u64);
             let mut state = self.state();
             (state.own_stores, state.routed_stores) = stores;
             state.led_at = leaders.borrow().map(|_| Instant::now()).or(state.led_at);
@@ -182,7 +185,8 @@ impl Handover {
     }
 
     /// Holds a poor answer while this querier may be about to give way: another reaches more, or a
-    /// trial will show whose trouble it is. Returns false if the trial is still ahead after overtime.
+    /// trial will show whose trouble it is. Returns false if, after overtime, the trial is still ahead
+    /// with what the answer lacks.
     pub async fn settle(&self, answer: &Answer, began: Instant, until: Instant) -> bool {
         let since = Instant::now();
         let lacks_a_top_relay = self.overlay.read(Querier::lacks_a_top_relay).await;
@@ -194,9 +198,11 @@ impl Handover {
             self.state().last_poor = Some((since, unheard));
         }
         let is_at_stake = has_fault && is_refused_if_cut_short(answer);
-        while self.state().has_time(Instant::now(), (began, until), is_at_stake)
-            && !self.has_given_way_since(began)
-        {
+        let has_time = || {
+            let state = self.state();
+            state.has_time(Instant::now(), (began, until), is_at_stake && state.refutes(answer))
+        };
+        while has_time() && !self.has_given_way_since(began) {
             // A trial that has just ended may have been for earlier trouble.
             self.doubt().await;
             let holds = {
@@ -208,7 +214,7 @@ impl Handover {
             }
             tokio::time::sleep(PING_EVERY / 4).await;
         }
-        !(has_fault && self.state().is_trial_ahead())
+        !(has_fault && self.state().refutes(answer))
     }
 
     /// Keep it from the report of a trial until [`Self::end_trial`].
@@ -257,6 +263,7 @@ impl Handover {
     pub async fn is_outdone(&self, lacking: u32, gaps: Gaps) -> Option<u32> {
         let reported = Instant::now();
         self.state().last_trial.iter_mut().for_each(|it| it.is_ahead = !it.has_ended);
+        self.state().trial_lacked = lacking;
         loop {
             let doubt = self.doubt().await;
             if self.state().proves_nothing(gaps, doubt) {
@@ -320,6 +327,28 @@ impl Handover {
 /// Whether one sweep lacked under half as much as another.
 pub fn beats(lacking: u32, other: u32) -> bool {
     lacking < other.div_ceil(2)
+}
+
+/// How many hosts a trial would lack, if it met the trouble that this answer did. A trial asks the
+/// whole fleet alike for witnesses, so it says nothing of those that a few matches owe.
+fn lack_that_a_trial_shows(answer: &Answer) -> u32 {
+    let (unheard, withheld) = (answer.unheard_count - answer.away, answer.withheld_hosts.len());
+    let sampled = answer.hosts.len() + withheld;
+    if withheld * 10 <= sampled {
+        return unheard as u32;
+    }
+    let [matched, others] = [answer.count, answer.complement].map(|it| it.unwrap_or(0));
+    let not_awaited = answer.not_awaited as usize;
+    let sampled_others = answer.witnesses.saturating_sub(answer.hosts.len()) + not_awaited;
+    let share = |hosts: u64, some: usize, of: usize| hosts * some as u64 / of.max(1) as u64;
+    // A tenth of those are never waited for.
+    let late_others = not_awaited.saturating_sub(sampled_others / 10);
+    let unsigned = share(matched, withheld, sampled) + share(others, late_others, sampled_others);
+    match unsigned > (matched + others) / Sketch::MATCHES_PER_STRAGGLER as u64 {
+        true => (unheard + unsigned) as u32,
+        false if unheard >= unsigned => unheard as u32,
+        false => 0,
+    }
 }
 
 /// Any other answer stands, and needs its time for saving.
@@ -417,6 +446,10 @@ impl State {
 
     fn is_trial_ahead(&self) -> bool {
         self.last_trial.as_ref().is_some_and(|it| it.is_ahead)
+    }
+
+    fn refutes(&self, answer: &Answer) -> bool {
+        self.is_trial_ahead() && beats(self.trial_lacked, lack_that_a_trial_shows(answer))
     }
 
     /// Whether a poor answer can be held back any longer.
@@ -551,6 +584,26 @@ mod tests {
     #[should_panic(expected = "refused, although the lead stayed")]
     fn nor_is_it_if_the_leaders_sweep_takes_a_second() {
         assert!(stands_if_the_leader_draws_level_after(1000), "refused, although the lead stayed");
+    }
+
+    #[test]
+    fn a_trial_refutes_only_an_answer_that_lacks_what_it_has_brought() {
+        let mut state = State::default();
+        assert!(state.wants_trial(Instant::now(), 2, true));
+        state.last_trial.as_mut().unwrap().is_ahead = true;
+        let slow_store = Answer {
+            count: Some(20),
+            complement: Some(1980),
+            withheld_hosts: vec![String::new(); 20],
+            witnesses: 85,
+            not_awaited: 3,
+            unheard_count: 2,
+            ..Answer::default()
+        };
+        assert!(!state.refutes(&slow_store));
+        let narrow_link = Answer { witnesses: 40, not_awaited: 48, ..slow_store };
+        let lost_route = Answer { unheard_count: 20, ..Answer::default() };
+        assert!(state.refutes(&narrow_link) && state.refutes(&lost_route));
     }
 
     #[test]

@@ -18,10 +18,10 @@ use tallyproof_protocol::forwarding::{
     self, Circumstances, Forwarding, Lead, REPLY_TRAVEL, Refused, Step, TIME_TO_ASK_AGAIN, Times,
 };
 use tallyproof_protocol::{
-    Collected, Gaps, Health, LastHeard, PathState, Progress, Prompt, ReachDoubt, Time,
+    Collected, Gaps, Health, LastHeard, PathState, Progress, Prompt, Querier, ReachDoubt, Time,
 };
 use tallyproof_registry::{AgentId, Registry};
-use tallyproof_sketch::{Answer, Evidence, QueryId, Status};
+use tallyproof_sketch::{Answer, Evidence, OUT_OF_TOUCH, QueryId, Status};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::sleep_until;
 
@@ -131,6 +131,8 @@ struct Swept {
     counted: Counted,
     /// Whether the querier noticed that it had been frozen.
     was_interrupted: bool,
+    #[serde(default)]
+    is_complete: bool,
 }
 
 type Ended = forwarding::Outcome<Counted, Refusal>;
@@ -153,14 +155,15 @@ impl Outcome {
 
 impl Swept {
     fn with_circumstances(self) -> (Counted, Circumstances) {
-        let Self { counted, was_interrupted } = self;
+        let Self { counted, was_interrupted, is_complete } = self;
         let Answer { status, asked_at, answered_at, .. } = &counted.answer;
         let took = match [asked_at, answered_at].map(|it| it.parse::<jiff::Timestamp>()) {
             [Ok(asked), Ok(answered)] => answered.duration_since(asked).unsigned_abs(),
             _ => Duration::MAX,
         };
         let (status, is_current) = (*status, counted.is_current());
-        (counted, Circumstances { status, is_current, took, was_interrupted })
+        let ran_out_of_time = !is_complete;
+        (counted, Circumstances { status, is_current, took, was_interrupted, ran_out_of_time })
     }
 }
 
@@ -234,6 +237,15 @@ impl Sweeper {
             Refused::LeaderLost => {
                 Refusal::unavailable("the leader was lost during this question: ask again")
             }
+            Refused::LeaderLate => {
+                Refusal::unavailable("the leader did not reply in time: ask again")
+            }
+            Refused::LeaderOutdone => Refusal::unavailable(
+                "the leader missed hosts that another querier reaches: ask again",
+            ),
+            Refused::OutOfTime => Refusal::unavailable(
+                "too little time was left to hear the fleet: ask again, with no `timeout_ms`",
+            ),
         })?;
         if !counted.is_current() {
             rule_nothing_out(&mut counted.answer);
@@ -552,6 +564,9 @@ impl Sweeper {
         }
         let recalled = recall(&self.ledger, &self.overlay, &prompt).await;
         let outsiders = self.standing.outsiders.known().await?;
+        let mut leaders = self.ledger.watch_leader();
+        let had_leader = leaders.borrow_and_update().is_some();
+        let first_ping = self.overlay.read(Querier::latest_ping).await?;
         let (mut collected, late, mut known, asked) = loop {
             let led = self.standing.prepare(Instant::now() + within / 4).await;
             let (asker, asked) =
@@ -570,6 +585,9 @@ impl Sweeper {
             }
         };
         let passed_on = self.standing.pass_on(until);
+        // Relays can take a querier's routes, but not its leader too.
+        let was_cut_off = (!had_leader || leaders.borrow().has_changed())
+            && !self.overlay.read(move |it| it.has_kept_its_routes_since(first_ping)).await?;
         let (doubts, was_interrupted) = (self.clones.doubts(asked), collected.was_interrupted);
         let fleet = self.fleet.clone();
         let outsiders = known.outsiders.take().unwrap_or(outsiders);
@@ -586,18 +604,25 @@ impl Sweeper {
             ];
             let (mut answer, evidence) = collected.conclude();
             answer.warnings.extend(warnings.into_iter().flatten());
+            if was_cut_off && answer.status == Status::Suspect && !answer.is_out_of_touch() {
+                answer.warnings.push(OUT_OF_TOUCH.into());
+            }
             outdated.explain(&mut answer, &evidence.statement.hosts);
             if !answer.has_empty_scope() {
                 answer.warnings.extend(spelling::warnings(&fleet.registry(), &prompt.expression));
             }
             let followed = Followed::new(&evidence.statement, asked, doubted);
+            let is_complete = evidence.statement.complete;
             let evidence = serde_json::to_vec(&evidence).expect("evidence always encodes").into();
-            (Counted { answer, evidence }, followed)
+            (
+                Swept { counted: Counted { answer, evidence }, was_interrupted, is_complete },
+                followed,
+            )
         };
-        let (counted, followed) = run_blocking(conclude).await;
+        let (swept, followed) = run_blocking(conclude).await;
         self.late.follow(followed, late);
         passed_on.await;
-        Ok(Swept { counted, was_interrupted })
+        Ok(swept)
     }
 
     /// Calls the leader. Returns `None` if the call failed, or the leader could not serve it.

@@ -78,6 +78,8 @@ pub struct Flow {
     pub fleet_trip: Duration,
     /// Whether the round trip is only a guess, which the first measure replaces outright.
     pub is_guess: bool,
+    /// Replies travel while the querier is frozen, so they then seem quicker than they were.
+    least_sample: Duration,
     asked_at: Time,
     heard_at: Time,
     /// When the expected hosts should all have been heard, going by the news so far.
@@ -203,6 +205,7 @@ impl Flow {
             fleet_trip: Duration::ZERO,
             usual_trip: round_trip,
             is_guess: measured.is_none(),
+            least_sample: Duration::ZERO,
             asked_at,
             heard_at: asked_at,
             due_at: asked_at + round_trip,
@@ -332,6 +335,24 @@ impl Flow {
         (self.due_at, self.bulk_due_at) = (self.due_at.max(time), self.bulk_due_at.max(time));
     }
 
+    /// Goes on as if this time, in which the querier was frozen, had not passed.
+    pub fn skip(&mut self, gap: Duration) {
+        let times = [
+            &mut self.asked_at,
+            &mut self.heard_at,
+            &mut self.due_at,
+            &mut self.bulk_due_at,
+            &mut self.absent_due_at,
+            &mut self.resting_until,
+            &mut self.resting_anew_until,
+            &mut self.unnamed.1,
+            &mut self.witnesses_late_at,
+            &mut self.witness_news_at,
+        ];
+        times.into_iter().chain(&mut self.helped_at).for_each(|time| *time = *time + gap);
+        self.least_sample = self.round_trip;
+    }
+
     /// These hosts are now known to be down.
     pub fn excuse(&mut self, seats: Seats) {
         self.absent |= seats;
@@ -384,7 +405,7 @@ impl Flow {
         if had_most {
             return None;
         }
-        let elapsed = (now - self.asked_at).max(self.fleet_trip / 2);
+        let elapsed = (now - self.asked_at).max(self.fleet_trip / 2).max(self.least_sample);
         let median = (self.heard > self.expected.len()).then_some(elapsed);
         if let Some(sample) = median {
             let estimate = if self.is_guess { sample } else { self.round_trip };
@@ -434,7 +455,12 @@ impl Flow {
     pub fn waits_until(&self, last_moment: Time) -> Time {
         let has_very_slow = !(self.very_slow & self.expected).is_empty();
         let for_slow = if has_very_slow { last_moment } else { self.slow_until().min(last_moment) };
-        self.allows(TUNING.patience, last_moment).max(for_slow).max(self.sought_until(last_moment))
+        self.patient_until(last_moment).max(for_slow).max(self.sought_until(last_moment))
+    }
+
+    /// The same, with no allowance for hosts or routes that are known to be poor.
+    pub fn patient_until(&self, last_moment: Time) -> Time {
+        self.allows(TUNING.patience, last_moment)
     }
 
     /// Like [`Self::waits_until`], but a caller's own patience may end the wait sooner.

@@ -7,6 +7,7 @@
 mod direct;
 mod flow;
 mod orders;
+mod own_time;
 mod query;
 mod receipts;
 mod replies;
@@ -30,6 +31,7 @@ use self::{
     direct::Direct,
     flow::Flow,
     orders::{Orders, ROUTES_TO_RELAY},
+    own_time::Freezes,
     replies::Arrival,
     reports::Reports,
     strain::{LateReplies, SpareCopies},
@@ -146,6 +148,7 @@ pub struct OpenSweep {
     pub load: f64,
     /// Whether its queries were told to answer at once, or the querier was frozen. Neither is the fleet's doing.
     pub is_cut_short: bool,
+    freezes: Freezes,
 }
 
 impl OpenSweep {
@@ -222,6 +225,7 @@ impl OpenSweep {
             meets_backlog: false,
             load: 0.0,
             is_cut_short: false,
+            freezes: Freezes::default(),
             flows,
         }
     }
@@ -436,6 +440,7 @@ impl OpenSweep {
             && query.has_enough_others(|it| {
                 part(it).is_none_or(|part| is_given_up(part) || is_excused(part))
             })
+            && !self.is_too_soon_to_blame(now, query)
     }
 
     /// The parts whose receipts are still worth waiting for.
@@ -505,7 +510,9 @@ impl OpenSweep {
     pub fn is_complete(&self, now: Time, index: usize) -> bool {
         let query = &self.queries[index];
         self.has_enough(now, index)
-            || (!lacks_receipts(now, query, &self.awaited, &self.flows) && now >= query.last_moment)
+            || (!lacks_receipts(now, query, &self.awaited, &self.flows)
+                && now >= query.last_moment
+                && !self.is_too_soon_to_blame(now, query))
     }
 
     /// How much longer than usual the flows took: the most that five in six of them kept within.

@@ -98,6 +98,7 @@ impl OpenSweep {
 
     /// Checks all that has come since the last call, and tells the flows and the queries.
     pub fn check_replies(&mut self, now: Time, fleet: &mut FleetState, cores: &Cores) {
+        self.skip_freeze(now);
         let mut arrivals = std::mem::take(&mut self.arrivals).into_iter().peekable();
         let parts = self
             .flows

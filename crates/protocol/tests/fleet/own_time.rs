@@ -1,0 +1,44 @@
+//! A caller's hurry and a querier's freeze are not held against the hosts.
+
+use tallyproof_sketch::Status;
+
+use crate::world::{BUDGET, World, assert_exactly, ms};
+
+/// A `suspect` answer that is not complete is refused by the querier that took the question.
+#[test]
+fn no_short_timeout_makes_a_healthy_fleet_suspect() {
+    let mut world = World::new(120, 3, 3, 1);
+    world.delay = Box::new(|_| ms(100));
+    world.warm_up();
+    for budget in (400..2000).step_by(100).map(ms) {
+        let ticket = world.submit_within("n < 20", budget).unwrap();
+        let answer = world.answer(ticket, |_| {});
+        let is_complete = world.evidence.take().unwrap().statement.complete;
+        assert!(answer.status != Status::Suspect || !is_complete, "{budget:?}: {answer:?}");
+        world.wait(2);
+    }
+}
+
+#[test]
+fn a_caller_in_a_hurry_is_told_of_an_outage_once_the_hosts_have_had_their_time() {
+    let mut world = World::new(120, 3, 3, 2);
+    world.warm_up();
+    world.unplug(|n| n % 12 < 3);
+    let ticket = world.submit_within("n < 20", ms(1900)).unwrap();
+    assert_eq!(world.answer(ticket, |_| {}).status, Status::Suspect);
+    assert!(world.evidence.unwrap().statement.complete);
+}
+
+/// All that was in flight is lost, as when the querier's socket overflows.
+#[test]
+fn a_querier_that_is_frozen_at_any_point_of_a_sweep_still_hears_every_host() {
+    for (after, freeze) in (20..260).step_by(60).flat_map(|it| [(it, 1000), (it, 2200)]) {
+        let mut world = World::new(120, 3, 3, 3);
+        world.warm_up();
+        let ticket = world.submit("n < 20").unwrap();
+        world.pass(ms(after));
+        world.now = world.now + ms(freeze);
+        world.pass(BUDGET);
+        assert_exactly(world.replies[&ticket].as_ref().unwrap(), 20);
+    }
+}
