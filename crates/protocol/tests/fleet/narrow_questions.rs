@@ -2,7 +2,10 @@
 
 use tallyproof_sketch::Status;
 
-use crate::world::{World, assert_exactly};
+use crate::{
+    direct::{cut_off, fleet},
+    world::{World, assert_exactly},
+};
 
 /// Relays hide this many of the 100 stores, but not `s99`.
 fn hiding(stores: usize) -> World {
@@ -29,4 +32,21 @@ fn a_question_about_one_store_is_verified_while_most_others_are_switched_off_or_
     world.switch_off((0..3000).filter(|n| n % 100 < 60));
     world.slow_down(60..90, 500);
     (0..3).for_each(|_| assert_exactly(&world.ask("store == 's99'"), 30));
+}
+
+#[test]
+fn it_is_suspect_though_the_path_with_no_relay_brings_enough_to_leave_under_a_fifth_unheard() {
+    let mut world = fleet(2);
+    cut_off(&mut world, |store| store < 13);
+    for question in ["store == 's0'", "store == 's59'", "host == 'h1'"].repeat(3) {
+        assert_eq!(world.ask(question).status, Status::Suspect, "{question}");
+    }
+}
+
+#[test]
+fn it_is_suspect_though_some_hosts_of_the_hidden_fifth_are_switched_off() {
+    let mut world = hiding(21);
+    world.unplug(|n| n < 600);
+    world.switch_off(0..600);
+    (0..3).for_each(|_| assert_eq!(world.ask("store == 's99'").status, Status::Suspect));
 }

@@ -253,8 +253,7 @@ impl OpenSweep {
         self.awaited.dedup();
         self.awaited.retain(is_awaited);
         if self.queries.iter().any(|it| it.doubts_fleet) {
-            let fleet = self.receipts.counts();
-            let doubts_fleet = fleet.silent() * 5 > fleet.total();
+            let doubts_fleet = self.receipts.may_lack_a_fifth();
             self.queries.iter_mut().for_each(|it| it.doubts_fleet = doubts_fleet);
         }
         let coming: usize = self.awaited.iter().map(|&part| self.flows[part].coming(now)).sum();

@@ -32,7 +32,7 @@ pub struct OpenQuery {
     has_empty_scope: bool,
     /// The hosts that claimed a match which their labels rule out.
     impostors: Vec<AgentId>,
-    /// Whether over a fifth of the fleet has yet to be heard. Relays may be hiding it.
+    /// See [`Receipts::may_lack_a_fifth`].
     pub doubts_fleet: bool,
     pub sketch: Sketch,
     /// Hosts that do not match testify too, so relays cannot tell which hosts do.

@@ -236,6 +236,15 @@ impl Receipts {
         }
     }
 
+    /// Whether relays may be hiding a fifth of the fleet, going by what they have yet to bring. While
+    /// some hosts are switched off, a fifth of all may be somewhat less than a fifth of those that run.
+    pub fn may_lack_a_fifth(&self) -> bool {
+        let fleet = self.counts();
+        let bypassed: u64 = self.bypassed.iter().map(|it| it.len() as u64).sum();
+        (fleet.silent() + bypassed) * 5 > fleet.total()
+            || (u64::from(fleet.unheard) + bypassed) * 6 > fleet.running()
+    }
+
     /// What has a host testify in these queries.
     pub fn witness_request(
         &self,
