@@ -16,7 +16,7 @@ use super::{
     pace::Pace,
     pings::{Pings, Shortfalls},
     runs::Runs,
-    sweep::{Absences, OpenSweep, Presence, Strain, next_round_trip},
+    sweep::{Absences, Hiding, OpenSweep, Presence, Strain, next_round_trip},
 };
 use crate::{
     Time,
@@ -63,6 +63,7 @@ pub struct FleetState {
     pub unheard_hosts: u32,
     /// Whether a lone question's answer has been spoiled since the last sound sweep.
     pub fails_alone: bool,
+    pub hiding: Option<Hiding>,
     /// Until then, many hosts are known to be behind a queue, since they have replied after an answer that lacked them.
     pub queued_until: Time,
     /// Whether the latest sweep heard nobody. Primaries are then not to blame, and only scouts are probed.

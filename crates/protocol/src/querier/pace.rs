@@ -88,6 +88,11 @@ impl Pace {
         (self.window, self.is_behind) = (Some(window.max(work(hosts, 1))), true);
     }
 
+    /// Learns that the load is not what spoils the answers.
+    pub fn lift_limits(&mut self) {
+        *self = Self { hosts_per_s: self.hosts_per_s, ..Self::default() };
+    }
+
     /// Learns that a sweep of this many queries was answered in time, with this `load` in flight.
     ///
     /// A modest limit rises quickly, and even if the sweep was late, since loss may be the cause. A

@@ -7,6 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use rand::RngExt;
+use tallyproof_sketch::Verdicts;
 
 use super::{
     Querier,
@@ -163,7 +164,8 @@ impl Querier {
         let spread = self.fleet.pace.spread(self.topology.hosts.len(), queries);
         let last_flow = spread + self.schedule.median_trip + TUNING.queueing;
         let queue = TUNING.longest_outage / 2 * u32::from(self.fleet.pace.was_overloaded());
-        last_flow.max(5 * TUNING.initial_rtt) + TUNING.longest_outage + queue
+        let needed = last_flow.max(5 * TUNING.initial_rtt) + TUNING.longest_outage + queue;
+        if self.fleet.hiding.is_some() { needed.min(Duration::from_millis(std::env::var("HC").map_or(2600, |it| it.parse().unwrap()))) } else { needed }
     }
 
     /// Whether a sweep is queued behind earlier ones: the last was too much, or it has heard nobody while
@@ -213,12 +215,20 @@ impl Querier {
     }
 
     fn width(&self) -> usize {
-        self.fleet.pace.width_beside(self.topology.hosts.len(), 0.0)
+        self.width_beside(0.0)
+    }
+
+    /// Hidden stores slow the pace as a queue would, so it then says nothing of how much the fleet can take.
+    fn width_beside(&self, load: f64) -> usize {
+        match self.fleet.hiding {
+            Some(_) => Verdicts::MAX_QUERIES,
+            None => self.fleet.pace.width_beside(self.topology.hosts.len(), load),
+        }
     }
 
     /// The most queries in a sweep that starts now.
     fn free_width(&self) -> usize {
-        self.fleet.pace.width_beside(self.topology.hosts.len(), self.schedule.load())
+        self.width_beside(self.schedule.load())
     }
 
     /// When the next sweep should start. `None` if there is nothing to ask, or the fleet is busy.

@@ -6,6 +6,7 @@
 
 mod direct;
 mod flow;
+mod hiding;
 mod orders;
 mod own_time;
 mod query;
@@ -38,6 +39,7 @@ use self::{
 };
 pub use self::{
     flow::next_round_trip,
+    hiding::Hiding,
     query::OpenQuery,
     receipts::{Absences, Presence, Presences, Receipts},
     strain::Strain,
@@ -115,6 +117,8 @@ pub struct OpenSweep {
     mute_pause: Option<Duration>,
     /// How many hosts have been heard.
     heard: usize,
+    /// When many more last had been, and how many that made.
+    last_surge: (Time, usize),
     /// When the median part should have brought its receipts and witnesses. A query waits no longer
     /// than that for a store outside its scope.
     usually_done_at: Time,
@@ -206,6 +210,7 @@ impl OpenSweep {
             silent_pause: None,
             mute_pause: None,
             heard: 0,
+            last_surge: (now, 0),
             usually_done_at: now + spread + median_trip * 5 / 2,
             last_moment,
             orders: Orders::default(),

@@ -119,11 +119,13 @@ impl OpenSweep {
         let is_spoiled = lacks_hosts || lacks_witnesses;
         self.is_spoiled |= is_spoiled;
         fleet.fails_alone &= self.is_spoiled || !self.is_answered();
+        fleet.hiding.take_if(|_| !self.receipts.may_lack_a_fifth());
         // A caller in a hurry has only itself to blame.
         if !is_spoiled || self.is_cut_short || now - self.started_at < TUNING.longest_outage {
             return false;
         }
         fleet.fails_alone |= !self.is_shared();
+        fleet.hiding = self.find_hiding(now, fleet.hiding);
         let request = &self.queries[index].request;
         if request.deadline - request.asked_at > 2 * TUNING.longest_outage {
             self.has_failed = true;
@@ -133,7 +135,7 @@ impl OpenSweep {
             self.strain = Strain::Overloaded;
         }
         let is_own_doing = self.is_crowded() || (self.meets_backlog && self.is_shared());
-        is_own_doing && !fleet.fails_alone && !self.queries[index].is_trial()
+        is_own_doing && !fleet.fails_alone && fleet.hiding.is_none() && !self.queries[index].is_trial()
     }
 
     /// Whether the load explains what it lacks. A trial would then only add to the load, and would
@@ -207,6 +209,7 @@ impl OpenSweep {
         }
     }
 
+    pub fn dbg(&self, now: Time, x: impl std::fmt::Debug, f: &FleetState) { let mut d = Vec::from_iter(self.flows.iter().filter_map(|it| it.measured_delay()).map(|it| it.as_millis())); d.sort(); let l = &self.late_replies; eprintln!("t={} +{} q={} unh={} {x:?} {:?} beh={} late={}/{} w={}/{} med={:?} spread={} load={} alone,hid={:?} qd={} {:?}", self.started_at.micros/1000, (now-self.started_at).as_millis(), self.queries.len(), self.receipts.counts().unheard, self.strain, self.was_behind, l.hosts, l.last_hosts, l.witnesses, l.all_witnesses, d.get(d.len()/2), self.spread.as_millis(), self.load, (f.fails_alone, f.hiding.is_some()), now < f.queued_until, f.pace); } //DBG
     fn have_many_come_late(&self) -> bool {
         let LateReplies { hosts, witnesses, all_witnesses, .. } = self.late_replies;
         hosts as f64 > MANY_HOSTS * self.receipts.topology.hosts.len() as f64
@@ -220,6 +223,9 @@ impl OpenSweep {
         }
         let LateReplies { last_hosts, witnesses, all_witnesses, .. } = self.late_replies;
         let many_hosts = MANY_HOSTS * self.receipts.topology.hosts.len() as f64;
+        if (self.heard - self.last_surge.1) as f64 > many_hosts {
+            self.last_surge = (now, self.heard);
+        }
         let are_many = self.have_many_come_late();
         let are_most_later = |limit: Duration| {
             let delays = self.flows.iter().filter_map(|it| it.delay_so_far(now));
