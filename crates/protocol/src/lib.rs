@@ -21,8 +21,8 @@ pub use agent::{Agent, Leave, MissingKeys, Silent, Subnet, SweepCache, crowd_del
 pub use node::{Datagram, MAX_DATAGRAM_BYTES, Node, Outbox, Time};
 pub use querier::{
     Asked, Collected, Cores, EarlierMatches, Event, FlowHealth, Gaps, Health, LATE_WITHIN,
-    LastHeard, Late, Load, Overloaded, Pace, PathState, Progress, Querier, ReachDoubt, Scope,
-    Scoping, Strangers, Terms, Ticket, TooCostly, Topology,
+    LastHeard, Late, Load, Overloaded, Pace, PathChanges, PathState, Progress, Querier, ReachDoubt,
+    Scope, Scoping, Terms, Ticket, TooCostly, Topology,
 };
 pub use relay::{Contact, Relay};
 pub use replay_window::{CLOCKS_APART_S, is_same_run};

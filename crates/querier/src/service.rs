@@ -49,7 +49,7 @@ use crate::fleet::restore::{
 use crate::fleet::rollout::Rollout;
 use crate::fleet::rotation::Rotator;
 use crate::fleet::store_list::StoreLists;
-use crate::fleet::{history, quarantine, relay_addresses, strangers};
+use crate::fleet::{history, quarantine, relay_addresses};
 use crate::http::connections::Connections;
 use crate::http::routes;
 use crate::http::server::Server;
@@ -300,7 +300,6 @@ impl Core {
         tokio::spawn(leases.clone().follow_sweeps(self.overlay(), findings.back_on));
         tokio::spawn(quarantine::record(self.ledger(), self.fleet(), self.name(), findings.proofs));
         tokio::spawn(quarantine::enforce(self.ledger(), self.fleet(), self.overlay()));
-        tokio::spawn(strangers::judge(self.ledger(), self.fleet(), self.overlay()));
         tokio::spawn(opening.clone().follow());
         opening
     }

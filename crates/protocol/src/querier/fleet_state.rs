@@ -12,7 +12,7 @@ use tallyproof_sketch::Proof;
 
 use super::{
     Topology,
-    blame::{ChangedPaths, CutOffStores, Droppers, Forgers, Strangers},
+    blame::{ChangedPaths, CutOffStores, Droppers, Forgers},
     pace::Pace,
     pings::{Pings, Shortfalls},
     runs::Runs,
@@ -81,7 +81,8 @@ pub struct FleetState {
     pub droppers: Droppers,
     pub changed_paths: ChangedPaths,
     pub forgers: Forgers,
-    pub strangers: Strangers,
+    /// Whether a report has named an unknown host or relay. Later sweeps then give the registry's extent.
+    pub has_met_strangers: bool,
     pub cut_off_stores: CutOffStores,
     pub pings: Pings,
     pub shortfalls: Shortfalls,

@@ -38,7 +38,7 @@ use self::{
     sweep::OpenSweep,
 };
 pub use self::{
-    blame::{Asked, EarlierMatches, Strangers, Terms},
+    blame::{Asked, EarlierMatches, PathChanges, Terms},
     cores::Cores,
     coverage::Collected,
     fleet_state::LastHeard,
@@ -277,7 +277,18 @@ impl Querier {
 
     /// Takes a version that has been announced. Relays and hosts may follow it before sweeps do.
     pub fn expect_registry(&mut self, next: &Registry) {
-        self.fleet.changed_paths.note(&self.topology.registry, next);
+        let mut changes = PathChanges::since(&self.topology.registry);
+        changes.add(next, Duration::ZERO);
+        self.expect_paths(changes);
+    }
+
+    /// Takes changes that hosts may have yet to learn of, such as those from before this querier started.
+    pub fn expect_paths(&mut self, changes: PathChanges) {
+        self.fleet
+            .changed_paths
+            .note(changes)
+            .into_iter()
+            .for_each(|it| self.fleet.droppers.forget(it));
     }
 
     /// No order is routed through these relays.
@@ -302,17 +313,6 @@ impl Querier {
                 proven_since.insert(relay, registry.version);
             }
         }
-    }
-
-    /// The reports that only a current registry can judge, since relays may have a newer one.
-    pub fn strangers(&self) -> Strangers {
-        self.fleet.strangers.clone()
-    }
-
-    /// `current` must have every host and relay that had enrolled when `strangers` were read. Without
-    /// one, nobody is blamed.
-    pub fn judge_strangers(&mut self, now: Time, strangers: Strangers, current: Option<&Registry>) {
-        self.fleet.forgers.update(now, self.fleet.strangers.judge(strangers, current));
     }
 
     /// Names this catalogue in every later sweep. If it is new, the next idle sweep starts at once.
@@ -405,7 +405,7 @@ impl Querier {
         let known = sweep.reports.proofs.len();
         sweep.check_replies(now, &mut self.fleet, &self.cores);
         self.fleet.forgers.update(now, std::mem::take(&mut sweep.reports.forgeries));
-        self.fleet.strangers.take_from(&mut sweep.reports.strangers);
+        self.fleet.has_met_strangers |= sweep.reports.has_strangers;
         sweep.tick(now, (&self.fleet, &self.sweeps), (&mut self.rng, &self.cores), out);
         self.paths.call_those_down(sweep, out);
         sweep.ask_directly(now, &mut self.paths, &mut self.rng, out);
@@ -492,7 +492,13 @@ impl Querier {
         sweep.meets_backlog |= self.has_backlog(sweep);
         let is_refused = sweep.judge(now, (index, lacks_hosts, lacks_witnesses), &mut self.fleet);
         let topology = &sweep.receipts.topology;
-        if index == 0 && std::env::var("DBG").is_ok() { sweep.dbg(now, (lacks_hosts, lacks_witnesses, complete, is_refused, waited_for), &self.fleet); } //DBG
+        if index == 0 && std::env::var("DBG").is_ok() {
+            sweep.dbg(
+                now,
+                (lacks_hosts, lacks_witnesses, complete, is_refused, waited_for),
+                &self.fleet,
+            );
+        } //DBG
         let is_spoiled = lacks_hosts || lacks_witnesses;
         let is_excused = sweep.excuses((is_spoiled, is_refused), &self.fleet.pace);
         match collected.is_poor {

@@ -165,7 +165,13 @@ impl Querier {
         let last_flow = spread + self.schedule.median_trip + TUNING.queueing;
         let queue = TUNING.longest_outage / 2 * u32::from(self.fleet.pace.was_overloaded());
         let needed = last_flow.max(5 * TUNING.initial_rtt) + TUNING.longest_outage + queue;
-        if self.fleet.hiding.is_some() { needed.min(Duration::from_millis(std::env::var("HC").map_or(2600, |it| it.parse().unwrap()))) } else { needed }
+        if self.fleet.hiding.is_some() {
+            needed.min(Duration::from_millis(
+                std::env::var("HC").map_or(2600, |it| it.parse().unwrap()),
+            ))
+        } else {
+            needed
+        }
     }
 
     /// Whether a sweep is queued behind earlier ones: the last was too much, or it has heard nobody while

@@ -171,6 +171,7 @@ impl RelayedSweep {
         };
         let claim = |reply: &Reply| {
             let Content::Witnesses { query, report } = &reply.content else { return None };
+            self.signed.extent().is_none_or(|it| it.covers(report)).then_some(())?;
             let digest = self.signed.query(*query)?.digest();
             let text = report.signed_bytes(&digest, |it| view.agent_key(it))?;
             let claim = (view.relay_key(report.relay)?, text, report.signature);

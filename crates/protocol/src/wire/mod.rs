@@ -26,4 +26,4 @@ pub use moved::MovedStore;
 pub use prompt::{Errand, Prompt};
 pub use questions::{Contents, MAX_PACKED_BYTES, QuestionText};
 pub use seats::{PartId, Seats};
-pub use sweep::{SignedSweep, Sweep, SweepId};
+pub use sweep::{Extent, SignedSweep, Sweep, SweepId};

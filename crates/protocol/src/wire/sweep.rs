@@ -1,7 +1,7 @@
 use chacha20::{ChaCha20, KeyIvInit, cipher::StreamCipher};
 use serde::{Deserialize, Serialize};
-use tallyproof_registry::{Bytes, PublicKey, Secret, SecretKey};
-use tallyproof_sketch::{Digest, Query, Serial, Verdicts};
+use tallyproof_registry::{Bytes, PublicKey, Registry, Secret, SecretKey};
+use tallyproof_sketch::{Digest, Query, Report, Serial, Verdicts};
 
 use super::{Contents, Hint, MovedStore, Prompt, QuestionText, questions};
 
@@ -28,6 +28,26 @@ pub struct Sweep {
     pub moved: Vec<MovedStore>,
     /// The questions, compressed and encrypted for the agents. The signature covers them.
     pub questions: Vec<u8>,
+}
+
+/// How many hosts and relays a sweep's registry has IDs for. Relays may hold a later version, or one that
+/// the queriers have lost, and cannot otherwise tell whom the querier knows.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Extent {
+    agents: u32,
+    relays: u32,
+}
+
+impl Extent {
+    const MAX_BYTES: usize = 10;
+
+    pub fn of(registry: &Registry) -> Self {
+        Self { agents: registry.agents.len() as u32, relays: registry.relays.len() as u32 }
+    }
+
+    pub fn covers(self, report: &Report) -> bool {
+        report.relay.0 < self.relays && report.witnesses.iter().all(|it| it.agent.0 < self.agents)
+    }
 }
 
 /// A sweep and the bytes that carry it, which end in a signature that may not have been checked.
@@ -95,12 +115,21 @@ impl Sweep {
         bytes
     }
 
-    /// Leaves out the moved stores if the questions leave no room for them.
-    pub fn sign(mut self, fleet: &SecretKey) -> SignedSweep {
-        if self.questions.len() + MovedStore::MAX_BYTES > questions::MAX_PACKED_BYTES {
+    pub fn sign(self, fleet: &SecretKey) -> SignedSweep {
+        self.sign_with(None, fleet)
+    }
+
+    /// Leaves out the extent, and then the moved stores, if the questions leave no room for them.
+    pub fn sign_with(mut self, extent: Option<Extent>, fleet: &SecretKey) -> SignedSweep {
+        let room = questions::MAX_PACKED_BYTES.saturating_sub(self.questions.len());
+        if room < MovedStore::MAX_BYTES {
             self.moved.clear();
         }
-        let mut bytes = postcard::to_stdvec(&self).expect("a sweep always encodes");
+        let bytes = match extent.filter(|_| room >= MovedStore::MAX_BYTES + Extent::MAX_BYTES) {
+            Some(extent) => postcard::to_stdvec(&(&self, extent)),
+            None => postcard::to_stdvec(&self),
+        };
+        let mut bytes = bytes.expect("a sweep always encodes");
         bytes.extend(fleet.sign(&[DOMAIN, &bytes].concat()).0);
         SignedSweep { sweep: self, digest: Bytes(blake3::hash(&bytes).into()), bytes }
     }
@@ -119,6 +148,12 @@ impl SignedSweep {
         (self.bytes.split_last_chunk()).is_some_and(|(text, &signature)| {
             fleet.verify(&[DOMAIN, text].concat(), &Bytes(signature))
         })
+    }
+
+    /// Relays reject any report beyond it. It stands between the sweep and the signature, if at all.
+    pub fn extent(&self) -> Option<Extent> {
+        let start = postcard::experimental::serialized_size(&self.sweep).ok()?;
+        postcard::from_bytes(self.bytes.split_last_chunk::<64>()?.0.get(start..)?).ok()
     }
 
     pub fn id(&self) -> SweepId {

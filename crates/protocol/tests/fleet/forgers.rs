@@ -216,14 +216,8 @@ fn a_relay_that_invents_a_witness_of_a_host_that_never_enrolled_is_named() {
     assert!(is_named, "it was never named");
 }
 
-/// Asks ten times, and after each has the querier judge strangers by `current`.
-fn named_by(world: &mut World, current: &Registry) -> BTreeSet<String> {
-    let ask = |_| {
-        let named = world.ask("n < 300").named_relays;
-        world.querier.judge_strangers(world.now, world.querier.strangers(), Some(current));
-        named.into_iter().map(|it| it.relay)
-    };
-    (0..10).flat_map(ask).collect()
+fn named_in_ten_answers(world: &mut World) -> BTreeSet<String> {
+    (0..10).flat_map(|_| world.ask("n < 300").named_relays).map(|it| it.relay).collect()
 }
 
 #[test]
@@ -240,7 +234,7 @@ fn a_relay_that_invents_a_host_in_the_name_of_another_relay_is_named() {
             }
             [reply, genuine]
         });
-        assert_eq!(named_by(&mut world, &registry), [format!("r{}", forger.0)].into());
+        assert_eq!(named_in_ten_answers(&mut world), [format!("r{}", forger.0)].into());
     }
 }
 
@@ -256,7 +250,7 @@ fn relays_that_are_ahead_of_the_querier_are_not_named_for_a_new_host() {
             ahead.iter().for_each(|&it| world.relays[it.index()].update(views.of(it)));
             ahead = ahead.iter().flat_map(|it| newer.relays[it.index()].parents.clone()).collect();
         }
-        assert_eq!(named_by(&mut world, &newer), [].into());
+        assert_eq!(named_in_ten_answers(&mut world), [].into());
 
         let registry = newer.clone();
         world.corrupt(&[forger], move |sweep, reply| {
@@ -265,9 +259,9 @@ fn relays_that_are_ahead_of_the_querier_are_not_named_for_a_new_host() {
             let report = report(&registry, (sweep, 0), forger, &[witness]);
             [Reply { content: Content::Witnesses { query: 0, report }, ..reply.clone() }, reply]
         });
-        let named = named_by(&mut world, &newer);
+        let named = named_in_ten_answers(&mut world);
         assert!(named.iter().all(|it| *it == format!("r{}", forger.0)), "{named:?}");
-        assert_eq!(named.len(), usize::from(layers_ahead != 2), "{layers_ahead} layers ahead");
+        assert_eq!(named.len(), 1, "{layers_ahead} layers ahead");
     }
 }
 
@@ -279,10 +273,9 @@ fn with_a_host_more(world: &World) -> Registry {
 
 /// Every querier's disk was rolled back, so they take their registry for the newest.
 #[test]
-#[should_panic(expected = "an honest relay was named")]
 fn a_child_cannot_get_a_top_relay_named_with_a_host_that_the_queriers_forgot() {
     let mut world = World::new(1200, 150, 3, 72);
-    let (current, lost) = (world.registry.clone(), with_a_host_more(&world));
+    let lost = with_a_host_more(&world);
     let parent = |relay: RelayId| lost.relays[relay.index()].parents[0];
     let (child, views) = (world.store_relays(0)[0], RelayViews::new(&lost));
     let top = parent(parent(child));
@@ -293,7 +286,7 @@ fn a_child_cannot_get_a_top_relay_named_with_a_host_that_the_queriers_forgot() {
         let report = report(&lost, (sweep, 0), child, &[witness]);
         [Reply { content: Content::Witnesses { query: 0, report }, ..reply.clone() }, reply]
     });
-    let named = named_by(&mut world, &current);
+    let named = named_in_ten_answers(&mut world);
     assert!(!named.contains(&format!("r{}", top.0)), "an honest relay was named");
 }
 

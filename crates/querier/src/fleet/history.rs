@@ -16,6 +16,7 @@ use miniz_oxide::deflate::compress_to_vec_zlib;
 use miniz_oxide::inflate::decompress_to_vec_zlib;
 use serde::{Deserialize, Serialize};
 use tallyproof_ledger::{Change, Changed, KeptRows, Ledger, Revision, Row, Scan, Table};
+use tallyproof_protocol::PathChanges;
 use tallyproof_registry::{Amendment, Bytes, Registry};
 
 use super::keys;
@@ -49,8 +50,14 @@ struct Head {
     hash: Bytes<32>,
 }
 
-/// Brings `registry` up to date with this querier's copy of the ledger.
-pub fn replay(ledger: &Ledger, mut registry: Arc<Registry>) -> Result<Arc<Registry>, Refusal> {
+/// Brings `registry` up to date with this querier's copy of the ledger. Also returns the paths that
+/// changed on the way.
+pub fn replay(
+    ledger: &Ledger,
+    mut registry: Arc<Registry>,
+) -> Result<(Arc<Registry>, PathChanges), Refusal> {
+    let (mut changes, now_s) = (PathChanges::since(&registry), ledger.agreed_time_ms() / 1000);
+    let age = |it: &Registry| Duration::from_secs(now_s.saturating_sub(it.version.into()));
     loop {
         let rows = amendments_after(ledger, registry.version)?;
         // Read the head after the rows, to notice a snapshot that has just deleted some of them.
@@ -58,15 +65,17 @@ pub fn replay(ledger: &Ledger, mut registry: Arc<Registry>) -> Result<Arc<Regist
             let snapshot = read_snapshot(ledger, &head)?;
             (snapshot.fleet_key == registry.fleet_key).then_some(()).ok_or_else(mismatch)?;
             registry = Arc::new(snapshot);
+            changes.skip_to(&registry, age(&registry));
             continue;
         }
         if rows.is_empty() {
-            return Ok(registry);
+            return Ok((registry, changes));
         }
         for row in &rows {
             let amendment: Amendment = tables::decode(row)?;
             amendment.applies_to(&registry).then_some(()).ok_or_else(mismatch)?;
             Arc::make_mut(&mut registry).amend(amendment);
+            changes.add(&registry, age(&registry));
         }
     }
 }

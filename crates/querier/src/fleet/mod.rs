@@ -24,6 +24,5 @@ pub mod rollout;
 pub mod rotation;
 pub mod rotation_due;
 pub mod store_list;
-pub mod strangers;
 pub mod token_uses;
 pub mod turned_away;

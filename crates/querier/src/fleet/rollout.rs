@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tallyproof_ledger::Ledger;
-use tallyproof_protocol::Topology;
+use tallyproof_protocol::{PathChanges, Topology};
 use tokio::sync::Notify;
 use tokio::time::{sleep, sleep_until};
 
@@ -81,8 +81,6 @@ impl Rollout {
                     let newest = self.fleet.newest();
                     let version = newest.registry.version;
                     if version > before {
-                        let next = newest.registry.clone();
-                        self.overlay.tell(move |querier, _, _| querier.expect_registry(&next)).await;
                         self.overlay.tell(move |querier, _, out| querier.announce(version, out)).await;
                         announced.push_back((Instant::now() + GRACE, newest));
                     }
@@ -111,10 +109,11 @@ impl Rollout {
     async fn advance(self: &Arc<Self>) {
         loop {
             let shared = self.clone();
-            match run_blocking(move || shared.amended().map(|next| shared.fleet.set_newest(next)))
-                .await
-            {
-                Ok(()) => return,
+            match run_blocking(move || shared.amend()).await {
+                Ok(changes) => {
+                    self.overlay.tell(|querier, _, _| querier.expect_paths(changes)).await;
+                    return;
+                }
                 Err(refusal) => {
                     tracing::warn!(refusal.reason, "cannot read the registry's changes")
                 }
@@ -123,18 +122,16 @@ impl Rollout {
         }
     }
 
-    fn amended(&self) -> Result<LoadedRegistry, Refusal> {
+    fn amend(&self) -> Result<PathChanges, Refusal> {
         let revision = *self.ledger.watch(AMENDMENTS).borrow();
-        let old = self.fleet.newest();
-        let registry = history::replay(&self.ledger, old.registry.clone())?;
-        if registry.version == old.registry.version {
-            return Ok(LoadedRegistry { revision, ..old });
+        let mut loaded = self.fleet.newest();
+        let (registry, changes) = history::replay(&self.ledger, loaded.registry.clone())?;
+        if registry.version != loaded.registry.version {
+            let secrets = self.fleet.files.secrets(&self.ledger, &registry)?;
+            loaded = LoadedRegistry::new(registry, secrets, loaded.topology_indexes);
         }
-        let secrets = self.fleet.files.secrets(&self.ledger, &registry)?;
-        Ok(LoadedRegistry {
-            revision,
-            ..LoadedRegistry::new(registry, secrets, old.topology_indexes)
-        })
+        self.fleet.set_newest(LoadedRegistry { revision, ..loaded });
+        Ok(changes)
     }
 }
 

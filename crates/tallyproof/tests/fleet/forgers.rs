@@ -47,20 +47,11 @@ fn names_a_forger(rig: &Rig) -> bool {
     rig.ask("true").1["named_relays"].to_string().contains("forged_witness")
 }
 
-/// After a restore, an honest relay with an old view sends the same.
 #[test]
-fn a_relay_is_named_for_passing_on_an_unknown_host_unless_a_restore_may_have_forgotten_it() {
-    let mut restored = Rig::start(3, 1, 1);
-    ledger(&restored, "backup");
-    restore(&mut restored);
-    let mut plain = Rig::start(3, 1, 1);
-    // No querier names it before it has run for this long.
-    thread::sleep(Duration::from_secs(90));
-    pass_on_strangers(&mut restored);
-    pass_on_strangers(&mut plain);
-    eventually("the forger is named", || {
-        assert!(!names_a_forger(&restored));
-        names_a_forger(&plain)
-    });
-    (0..3).for_each(|_| assert!(!names_a_forger(&restored)));
+fn a_relay_is_named_for_passing_on_an_unknown_host_even_just_after_a_restore() {
+    let mut rig = Rig::start(3, 1, 1);
+    ledger(&rig, "backup");
+    restore(&mut rig);
+    pass_on_strangers(&mut rig);
+    eventually("the forger is named", || names_a_forger(&rig));
 }

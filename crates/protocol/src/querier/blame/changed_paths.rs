@@ -1,9 +1,10 @@
-//! No relay is blamed for a store that it has just been given, or is about to lose.
+//! No relay is blamed for a store that it has just been given, or is about to lose, or that may not
+//! know its new address.
 //!
-//! Hosts open the links to their relays, and may learn of a new one only at their next check-in.
-//! Only a change of the store's relays starts that wait, so a dropper cannot renew it.
+//! Hosts open the links to their relays, and may learn of a change only at their next check-in. A relay
+//! cannot change a store's relays, and its address is excused once a day. So a dropper cannot renew the wait.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
 use tallyproof_registry::{Registry, RelayId, StoreId};
 
@@ -12,35 +13,107 @@ use crate::{Time, crowd_delay};
 /// A host that has learnt of a relay may need this long to link to it.
 const LINKED_WITHIN: Duration = Duration::from_secs(15);
 
+/// Versions are numbered by the second.
+const VERSIONS_PER_DAY: u32 = 24 * 3600;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Change {
+    Path(StoreId, RelayId),
+    Address(RelayId),
+    /// Whatever a snapshot of the registry has swallowed.
+    Unknown,
+}
+
+/// What a run of versions has changed.
+pub struct PathChanges {
+    /// As of the last version, each store's relays and each relay's address.
+    stores: Vec<Vec<RelayId>>,
+    addresses: Vec<SocketAddr>,
+    /// Each with its version, and how much longer hosts may not know of it.
+    found: Vec<(Change, u32, Duration)>,
+}
+
+impl PathChanges {
+    pub fn since(registry: &Registry) -> Self {
+        Self {
+            stores: registry.stores.iter().map(|it| it.relays.clone()).collect(),
+            addresses: registry.relays.iter().map(|it| it.address).collect(),
+            found: Vec::new(),
+        }
+    }
+
+    /// Takes the next version, which was made this long ago. A new store's hosts are told of its relays
+    /// when they enrol.
+    pub fn add(&mut self, next: &Registry, age: Duration) {
+        let Self { stores, addresses, found } = std::mem::replace(self, Self::since(next));
+        self.found = found;
+        for (id, (before, store)) in (0..).map(StoreId).zip(stores.iter().zip(&next.stores)) {
+            let has_changed = |it: &&RelayId| before.contains(it) != store.relays.contains(it);
+            for &relay in before.iter().chain(&store.relays).filter(has_changed) {
+                self.push(Change::Path(id, relay), next, age);
+            }
+        }
+        for (id, (&before, relay)) in (0..).map(RelayId).zip(addresses.iter().zip(&next.relays)) {
+            if before != relay.address {
+                self.push(Change::Address(id), next, age);
+            }
+        }
+    }
+
+    /// The same for a version whose predecessors are gone.
+    pub fn skip_to(&mut self, next: &Registry, age: Duration) {
+        self.add(next, age);
+        self.push(Change::Unknown, next, age);
+    }
+
+    fn push(&mut self, change: Change, registry: &Registry, age: Duration) {
+        let seats = match change {
+            Change::Path(store, _) => registry.stores[store.index()].seats,
+            _ => registry.stores.iter().map(|it| it.seats).max().unwrap_or(0),
+        };
+        let period = Duration::from_secs(registry.settings.check_in_s.into());
+        let wait = (period + LINKED_WITHIN + crowd_delay(seats)).saturating_sub(age);
+        self.found.push((change, registry.version, wait));
+    }
+}
+
 #[derive(Default)]
 pub struct ChangedPaths {
     /// The changes whose wait has yet to start, and how long it is.
-    undated: BTreeMap<(StoreId, RelayId), Duration>,
-    settled_at: BTreeMap<(StoreId, RelayId), Time>,
+    undated: BTreeMap<Change, Duration>,
+    settled_at: BTreeMap<Change, Time>,
+    /// The version of each relay's last move that was excused.
+    moved_in: BTreeMap<RelayId, u32>,
 }
 
 impl ChangedPaths {
-    /// Notes each store's relays that are in only one of the two versions. A new store's hosts are
-    /// told of its relays when they enrol, and to a querier that is starting every store is new.
-    pub fn note(&mut self, old: &Registry, new: &Registry) {
-        let period = Duration::from_secs(new.settings.check_in_s.into());
-        for (id, (earlier, store)) in (0..).map(StoreId).zip(old.stores.iter().zip(&new.stores)) {
-            let before = &earlier.relays;
-            let has_changed = |it: &&RelayId| before.contains(it) != store.relays.contains(it);
-            let changed = before.iter().chain(&store.relays).filter(has_changed);
-            let wait = period + LINKED_WITHIN + crowd_delay(store.seats);
-            self.undated.extend(changed.map(|&relay| ((id, relay), wait)));
+    /// Returns the relays whose change of address is excused.
+    pub fn note(&mut self, changes: PathChanges) -> Vec<RelayId> {
+        let mut moved = Vec::new();
+        for (change, version, wait) in changes.found {
+            if let Change::Address(relay) = change {
+                let is_recent = |&last: &u32| version.saturating_sub(last) < VERSIONS_PER_DAY;
+                if self.moved_in.get(&relay).is_some_and(is_recent) {
+                    continue;
+                }
+                self.moved_in.insert(relay, version);
+                moved.push(relay);
+            }
+            self.undated.extend((!wait.is_zero()).then_some((change, wait)));
         }
+        moved
     }
 
     /// Starts the wait for the changes that have been noted since the last call.
     pub fn date(&mut self, now: Time) {
         let undated = std::mem::take(&mut self.undated);
-        self.settled_at.extend(undated.into_iter().map(|(path, wait)| (path, now + wait)));
+        self.settled_at.extend(undated.into_iter().map(|(change, wait)| (change, now + wait)));
     }
 
     /// Whether the store's hosts and the relay must both have known of their path at this time.
     pub fn is_settled(&self, at: Time, store: StoreId, relay: RelayId) -> bool {
-        self.settled_at.get(&(store, relay)).is_none_or(|&settled_at| settled_at <= at)
+        [Change::Path(store, relay), Change::Address(relay), Change::Unknown]
+            .iter()
+            .all(|change| self.settled_at.get(change).is_none_or(|&settled_at| settled_at <= at))
     }
 }

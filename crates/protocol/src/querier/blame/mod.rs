@@ -8,8 +8,8 @@ mod relays;
 mod saved_matches;
 mod terms;
 
-pub use changed_paths::ChangedPaths;
+pub use changed_paths::{ChangedPaths, PathChanges};
 pub use cut_off_stores::CutOffStores;
 pub use earlier_matches::{Asked, EarlierMatches, Missing, Present};
-pub use relays::{Accusations, Droppers, FAILURES_TO_NAME, Forgers, Strangers};
+pub use relays::{Accusations, Droppers, FAILURES_TO_NAME, Forgers};
 pub use terms::Terms;

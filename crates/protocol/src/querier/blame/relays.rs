@@ -37,37 +37,6 @@ pub struct Droppers(BTreeMap<RelayId, Suspicion>);
 #[derive(Default)]
 pub struct Forgers(BTreeMap<Route, Time>);
 
-/// Reports that name hosts or relays that the sweep's registry lacked. By the route down to the relay
-/// that took one for genuine, the highest of each that it named.
-#[derive(Clone, Default)]
-pub struct Strangers(BTreeMap<Route, (AgentId, RelayId)>);
-
-impl Strangers {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    pub(crate) fn note(&mut self, route: Route, (agent, relay): (AgentId, RelayId)) {
-        let highest = self.0.entry(route).or_insert((agent, relay));
-        *highest = (agent.max(highest.0), relay.max(highest.1));
-    }
-
-    pub(crate) fn take_from(&mut self, other: &mut Self) {
-        std::mem::take(&mut other.0).into_iter().for_each(|(route, it)| self.note(route, it));
-    }
-
-    /// Removes those of `judged`. Returns the routes of those that are not in `current` either.
-    pub(crate) fn judge(&mut self, judged: Self, current: Option<&Registry>) -> Vec<Route> {
-        self.0.retain(|route, highest| judged.0.get(route) != Some(highest));
-        let is_invented = |(_, (agent, relay)): &(_, (AgentId, RelayId))| {
-            current.is_some_and(|it| {
-                agent.index() >= it.agents.len() || relay.index() >= it.relays.len()
-            })
-        };
-        judged.0.into_iter().filter(is_invented).map(|it| it.0).collect()
-    }
-}
-
 impl Forgers {
     pub fn update(&mut self, now: Time, fresh: Vec<Route>) {
         self.0.extend(fresh.into_iter().map(|route| (route, now)));

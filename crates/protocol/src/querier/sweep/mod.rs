@@ -50,7 +50,7 @@ use super::{
 use crate::{
     Outbox, Time,
     tuning::TUNING,
-    wire::{Contents, Mac, PartId, Seats, SignedSweep, Sweep},
+    wire::{Contents, Extent, Mac, PartId, Seats, SignedSweep, Sweep},
 };
 
 /// Orders that fall due within this time leave together, and share datagrams.
@@ -175,7 +175,9 @@ impl OpenSweep {
             moved: fleet.moved_stores(&topology.registry, serial.number),
             ..Sweep::new(serial, version, nonce, contents, &key.question_secret())
         };
-        let signed = sweep.sign(key);
+        let signed =
+            sweep.sign_with(fleet.has_met_strangers.then(|| Extent::of(&topology.registry)), key);
+        let reports = Reports::new(&topology.registry, signed.extent().is_some());
         let last_moment = requests.iter().map(Request::last_moment).max().unwrap_or(now);
         let open = |(index, request)| OpenQuery::new(request, index, &signed, &topology, rng);
         let queries = requests.into_iter().enumerate().map(open).collect();
@@ -198,7 +200,7 @@ impl OpenSweep {
             spare_copies: SpareCopies::default(),
             is_choked: false,
             arrivals: BTreeMap::new(),
-            reports: Reports::new(&topology.registry),
+            reports,
             awaited: (0..flows.len()).collect(),
             lacking: (0..flows.len()).collect(),
             short: (0..flows.len()).collect(),

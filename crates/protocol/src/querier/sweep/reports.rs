@@ -8,8 +8,8 @@ use tallyproof_sketch::{Proof, Report, Witness};
 use super::{OpenQuery, Receipts};
 use crate::{
     Time,
-    querier::{Cores, Strangers, Topology, topology::Place},
-    wire::{Route, WITNESSES_PER_REPORT},
+    querier::{Cores, Topology, topology::Place},
+    wire::{Extent, Route, WITNESSES_PER_REPORT},
 };
 
 /// The most signatures that are verified together. One that is false wastes the whole batch, and
@@ -29,7 +29,10 @@ pub struct Reports {
     /// The routes down to relays that have sent a report with a false signature, or one that they
     /// cannot have been ordered to make.
     pub forgeries: Vec<Route>,
-    pub strangers: Strangers,
+    /// Whether a report has named a host or a relay that the registry lacks.
+    pub has_strangers: bool,
+    /// Whether the sweep tells relays to reject those.
+    bars_strangers: bool,
     /// By top relay and length, the routes of the rejected reports that have been examined.
     examined: BTreeMap<(RelayId, usize), BTreeSet<Route>>,
     /// By relay, whether it has brought a valid witness.
@@ -37,14 +40,15 @@ pub struct Reports {
 }
 
 impl Reports {
-    pub fn new(registry: &Registry) -> Self {
+    pub fn new(registry: &Registry, bars_strangers: bool) -> Self {
         let (unchecked, ignored, proofs, forgeries, examined) = Default::default();
         Self {
             unchecked,
             ignored,
             proofs,
             forgeries,
-            strangers: Strangers::default(),
+            has_strangers: false,
+            bars_strangers,
             examined,
             crossed: vec![false; registry.relays.len()],
         }
@@ -63,17 +67,16 @@ impl Reports {
     /// Whether the sweep's orders can have brought this report. If not, it notes whom to blame.
     ///
     /// A relay reports only the seats that it was asked for, and a seat keeps its host in every
-    /// version. So a newer registry does not excuse the report's maker. It may excuse the relay that
-    /// passed the report on as genuine, which is the last of the route's first `layers`.
+    /// version. So a newer registry does not excuse the report's maker. Unless the sweep bars
+    /// strangers, it excuses the relay that passed the report on as genuine, which is the last of the
+    /// route's first `layers`.
     fn is_possible(
         &mut self,
         (route, layers): (&Route, usize),
         report: &Report,
         registry: &Registry,
     ) -> bool {
-        let agent = report.witnesses.iter().map(|it| it.agent).max().unwrap_or(AgentId(0));
-        let is_known =
-            agent.index() < registry.agents.len() && report.relay.index() < registry.relays.len();
+        let is_known = Extent::of(registry).covers(report);
         let is_own = route.last() == Some(&report.relay);
         let is_too_long = is_own && report.witnesses.len() > WITNESSES_PER_REPORT;
         if is_known && !is_too_long {
@@ -82,9 +85,9 @@ impl Reports {
         if is_own && is_linked(route, registry) {
             self.forgeries.push(route.clone());
         }
-        if !is_known {
-            self.strangers
-                .note(route.iter().copied().take(layers).collect(), (agent, report.relay));
+        self.has_strangers |= !is_known;
+        if !is_known && self.bars_strangers {
+            self.forgeries.push(route.iter().copied().take(layers).collect());
         }
         false
     }
