@@ -20,4 +20,4 @@ After a restore, a relay with an old view passes on a report of a forgotten host
 
 **Checked.** One check found that a relay with a stolen agent could get its honest parent named, while that parent had another version of the registry than those above it. That is fixed. Another took out each of the rules for unknown hosts in turn, and each has a test that then fails. It found that after a restore, an honest top relay with an old view was named for passing on a child's report of a forgotten host, if the querier had run for 90 s. That rule is now off in a restored ledger, which `crates/tallyproof/tests/fleet/forgers.rs` shows with real queriers. A third played two ways to frame a relay that had only been read. Both work, and neither convicts it.
 
-**Still open.** A relay is not named for forgeries that it sends after using up its quota, which its parent drops unread. Nor is one that invents a host in another relay's name, if the ledger has been restored, or until the querier has run for 90 s, or a second for each relay if that is more. Neither is ever counted. An honest relay that still holds a version of the registry which the queriers have lost can be named as an unproven forger, but not convicted. That takes a forgotten, stolen agent whose seat has gone to another host, or a hostile child after every querier's disk was rolled back.
+**Still open.** A fix for unknown hosts was possible after all. [Its entry](r3-k32-invented-host-names-nobody.md) says what is left.

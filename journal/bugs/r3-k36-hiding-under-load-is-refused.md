@@ -1,0 +1,17 @@
+# A hidden fifth of a busy fleet is refused, and not flagged
+
+**State:** partly fixed
+
+**Found by** a model scoring the simulator, and one measuring at full size.
+
+**How it showed.** At five questions a second, relays that dropped a fifth of the hosts had 69% of them refused, and 90% if the rest of the fleet was late too.
+
+**Cause.** A spoiled sweep with late flows was taken for overload. That cut the work in flight and lengthened the time that a sweep was thought to need, so most questions never started. The cuts went on even after a lone question had shown that the load was not the cause.
+
+**Fix.** A queue keeps delivering, and hidden hosts do not come. So a sweep that lacks a fifth after its receipts have dried up shows hiding. From then on nothing is refused for the fleet's sake, until a sweep lacks less or hears clearly fewer hosts. Receipts that are released after the answer change nothing. The timing core also fixed these scenes, but only as a whole.
+
+**Test.** `hiding_in_a_larger_late_fleet_has_few_questions_refused_in_the_end` in `crates/protocol/tests/fleet/modest_load.rs`, and `hiding_under_load.rs` beside it.
+
+**Cost.** While a fifth is hidden or down, a sweep may carry 64 questions and start with 2.6 s left, so in a slow fleet its `suspect` answers can lack witnesses.
+
+**Still open.** While late receipts are still pouring in at the deadline, or if relays hide only from sweeps that are shared, the querier gets the same bytes as from an overloaded fleet. It refuses, which claims nothing of either. Hiding under a fifth of a late fleet is refused as before.
