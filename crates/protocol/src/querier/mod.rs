@@ -492,13 +492,6 @@ impl Querier {
         sweep.meets_backlog |= self.has_backlog(sweep);
         let is_refused = sweep.judge(now, (index, lacks_hosts, lacks_witnesses), &mut self.fleet);
         let topology = &sweep.receipts.topology;
-        if index == 0 && std::env::var("DBG").is_ok() {
-            sweep.dbg(
-                now,
-                (lacks_hosts, lacks_witnesses, complete, is_refused, waited_for),
-                &self.fleet,
-            );
-        } //DBG
         let is_spoiled = lacks_hosts || lacks_witnesses;
         let is_excused = sweep.excuses((is_spoiled, is_refused), &self.fleet.pace);
         match collected.is_poor {

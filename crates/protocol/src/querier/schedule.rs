@@ -33,6 +33,9 @@ pub const RECHECK_EVERY: Duration = Duration::from_secs(45);
 /// A fleet that has fallen behind is given up to this long to get through each sweep.
 const LONGEST_WHILE_BEHIND: Duration = Duration::from_secs(4);
 
+/// A sweep that will be `suspect` anyway is kept no more time than this, so that two can take every question.
+const NEEDED_WHILE_HIDDEN: Duration = Duration::from_secs(3);
+
 pub struct Schedule {
     /// How long sweeps have lately been busy.
     sweep_time: Duration,
@@ -165,13 +168,7 @@ impl Querier {
         let last_flow = spread + self.schedule.median_trip + TUNING.queueing;
         let queue = TUNING.longest_outage / 2 * u32::from(self.fleet.pace.was_overloaded());
         let needed = last_flow.max(5 * TUNING.initial_rtt) + TUNING.longest_outage + queue;
-        if self.fleet.hiding.is_some() {
-            needed.min(Duration::from_millis(
-                std::env::var("HC").map_or(2600, |it| it.parse().unwrap()),
-            ))
-        } else {
-            needed
-        }
+        if self.fleet.hiding.is_some() { needed.min(NEEDED_WHILE_HIDDEN) } else { needed }
     }
 
     /// Whether a sweep is queued behind earlier ones: the last was too much, or it has heard nobody while

@@ -212,32 +212,6 @@ impl OpenSweep {
         }
     }
 
-    pub fn dbg(&self, now: Time, x: impl std::fmt::Debug, f: &FleetState) {
-        let mut d = Vec::from_iter(
-            self.flows.iter().filter_map(|it| it.measured_delay()).map(|it| it.as_millis()),
-        );
-        d.sort();
-        let l = &self.late_replies;
-        eprintln!(
-            "t={} +{} q={} unh={} {x:?} {:?} beh={} late={}/{} w={}/{} med={:?} spread={} load={} alone,hid={:?} qd={} {:?}",
-            self.started_at.micros / 1000,
-            (now - self.started_at).as_millis(),
-            self.queries.len(),
-            self.receipts.counts().unheard,
-            self.strain,
-            self.was_behind,
-            l.hosts,
-            l.last_hosts,
-            l.witnesses,
-            l.all_witnesses,
-            d.get(d.len() / 2),
-            self.spread.as_millis(),
-            self.load,
-            (f.fails_alone, f.hiding.is_some()),
-            now < f.queued_until,
-            f.pace
-        );
-    } //DBG
     fn have_many_come_late(&self) -> bool {
         let LateReplies { hosts, witnesses, all_witnesses, .. } = self.late_replies;
         hosts as f64 > MANY_HOSTS * self.receipts.topology.hosts.len() as f64
