@@ -8,8 +8,8 @@
 
 **Cause.** A question stopped waiting for other stores once under a fifth of the fleet was silent. Hidden hosts that the path with no relay brought, or that were switched off, were not counted as silent.
 
-**Fix.** It goes by what the relays brought, and also waits while they lack over a sixth of the running hosts.
+**Fix.** It goes by what the relays brought, and also waits while they lack over 18% of the running hosts.
 
 **Test.** The two `it_is_suspect_though_...` in `crates/protocol/tests/fleet/narrow_questions.rs`.
 
-**Cost.** A narrow question waits for five sixths of the running hosts. It is `suspect`, as a wide one is, when more than a sixth have crashed.
+**Cost.** A narrow question waits for 82% of the running hosts. It is `suspect`, as a wide one is, when more than 18% have crashed.

@@ -242,7 +242,7 @@ impl Receipts {
         let fleet = self.counts();
         let bypassed: u64 = self.bypassed.iter().map(|it| it.len() as u64).sum();
         (fleet.silent() + bypassed) * 5 > fleet.total()
-            || (u64::from(fleet.unheard) + bypassed) * 6 > fleet.running()
+            || (u64::from(fleet.unheard) + bypassed) * 100 > fleet.running() * 18
     }
 
     /// What has a host testify in these queries.
