@@ -15,7 +15,7 @@
 **What held.** Stolen collectors that spoil their tags or say nothing, stores up to 800 ms further away, 43 hosts or a whole store hidden from 30 sweeps running, and hosts that come both ways, with duplicates. So did 300 questions in 9 s with some callers in a hurry, a rotation, a restart of every agent, and a clean copy that took over a match's path.
 A wrong guess: an agent times its knock from the latest repeat, so a round trip of over 300 ms reads too short. That hid nobody, probably because the wait for the relays is longer anyway.
 
-**Test.** `crates/protocol/tests/fleet/direct_attacks.rs`. Its one test that is expected to fail stands for what is still open.
+**Test.** `crates/protocol/tests/fleet/direct_attacks.rs`. Restores and whole stores were [fixed later](r3-k09-hosts-with-no-direct-path-yet.md).
 No test needs the rule that the whole fleet's unheard count: the sweep that would show it, shared with a wider question, is refused.
 
 **Cost.** A host that is first asked after the last moment is waited for 160 ms longer. A dead host is asked in every narrow sweep, until one has had the time to give it up.
@@ -30,8 +30,8 @@ No test needs the rule that the whole fleet's unheard count: the sweep that woul
 
 **Still open.**
 
-- After a restore, no querier knows any path for the first 25 to 75 s. The answer warns that the path was down. Nor does a copied address work behind a NAT that gives each querier another port.
-- The one request to a host that is back goes in three copies each way, so at 20% loss it is lost about once in 60 sweeps. A store gets at most 16 KB of them, so if many of its hosts are back at once, each sweep finds only some.
+- A copied address does not work behind a NAT that gives each querier another port.
+- The one request to a host that is back goes in three copies each way, so at 20% loss it is lost about once in 60 sweeps.
 
 With no attacker, seeds 9,801,022 and 9,704,651 leave a host in reach unheard on a slow link when the path is open. The first passes with it blocked. The cause has not been traced.
 The test is `so_do_those_with_a_large_store_on_a_slow_link` in `crates/lab/src/simulator/seeds/mod.rs`.

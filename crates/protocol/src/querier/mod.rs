@@ -519,6 +519,7 @@ impl Querier {
             &self.fleet.runs.doubted,
         );
         let query = &sweep.queries[index];
+        collected.complete &= !self.awaits_knocks(sweep, query);
         if !is_refused && query.request.prompt.errand.is_none() {
             sweep.listeners.push(Listener::new(
                 query,
@@ -579,7 +580,7 @@ impl Querier {
         let sweep =
             self.sweeps.iter_mut().chain(&mut self.closed).find(|it| it.signed.id() == id)?;
         sweep.receipts.topology.direct_key(agent).filter(|it| it.verifies(frame))?;
-        self.paths.take_reply(agent, from);
+        self.paths.take_reply(agent, from, &sweep.receipts.topology);
         sweep.take_direct(now, agent, &message, &mut self.paths, &mut self.fleet)?;
         self.events.extend(sweep.close_records(now, &self.fleet));
         Some(())

@@ -11,13 +11,15 @@ use tallyproof_registry::{AgentId, StoreId};
 
 use super::{
     Querier, Topology,
-    sweep::{OpenSweep, Presence},
+    sweep::{OpenQuery, OpenSweep, Presence},
 };
 use crate::{
     Outbox, Time,
     relay::{Budget, Contact},
     tuning::TUNING,
-    wire::{DIRECT, Kind, Knock, LinkKey, Request, SignedSweep, Stamp, ToAgent, knock_every},
+    wire::{
+        DIRECT, Kind, Knock, LinkKey, Request, Seats, SignedSweep, Stamp, ToAgent, knock_every,
+    },
 };
 
 /// A host that has missed this many sweeps on every path is *down*. No answer waits for it here, and it is
@@ -38,6 +40,12 @@ const LOST_WHEN_CLOSED: u32 = 8;
 /// A host that knocks this often in a row without having had a reply is probably not getting them.
 const KNOCKS_WHEN_ONE_WAY: u8 = 3;
 
+/// At 20% loss, 99% of the hosts have been heard after this many knocks.
+const KNOCKS_TO_LEARN: u32 = 3;
+
+/// By how many matches in 100 a count may be out.
+const ACCURACY_PERCENT: usize = 15;
+
 pub struct Paths {
     /// By agent ID.
     hosts: Vec<Option<Path>>,
@@ -48,6 +56,7 @@ pub struct Paths {
     down: BTreeMap<AgentId, Option<Time>>,
     /// When the last sweep began that called them.
     called_at: Option<Time>,
+    first_knock_at: Option<Time>,
     /// How fast each store is asked.
     pub budgets: HashMap<StoreId, Budget>,
     /// Makes this run's cookies its own.
@@ -108,6 +117,7 @@ impl Paths {
             second_guesses,
             down,
             called_at,
+            first_knock_at: None,
             budgets: HashMap::new(),
             secret,
             changes: 0,
@@ -128,6 +138,7 @@ impl Paths {
             out.write(address, 1, |to| key.write(to, Kind::ToAgent, agent.0, &message, &[]));
         };
         let (contact, secret) = (Contact { address, segment }, self.secret);
+        self.first_knock_at.get_or_insert(now);
         let known = self.of(agent).map(|it| it.contact);
         let new = Path { round_trip_ms, knocked_at: Some(now), ..Path::to(contact) };
         let path = self.slot(agent).get_or_insert(new);
@@ -152,8 +163,21 @@ impl Paths {
         self.second_guesses.get(&agent).copied()
     }
 
-    /// Takes the address of a host's reply, which settles between two guesses.
-    pub fn take_reply(&mut self, agent: AgentId, from: SocketAddr) {
+    /// Takes the address of a host's reply, which settles between two guesses. If it passed for down, an
+    /// outage may have ended, so its store's other hosts are asked and waited for once more.
+    pub fn take_reply(&mut self, agent: AgentId, from: SocketAddr, topology: &Topology) {
+        if self.of(agent).is_some_and(|it| it.misses >= MISSES_WHEN_DOWN) {
+            let parts = topology.place(agent).map(|it| topology.parts_beside(it.part as usize));
+            for part in parts.into_iter().flatten() {
+                for other in
+                    topology.agents(part, topology.parts[part].seats).filter(|&it| it != agent)
+                {
+                    if let Some(path) = self.slot(other) {
+                        path.misses = path.misses.min(MISSES_WHEN_DOWN - 1);
+                    }
+                }
+            }
+        }
         if let Some(contact) = self.second_guess(agent).filter(|it| it.address == from) {
             self.second_guesses.remove(&agent);
             (*self.slot(agent), self.changes) = (Some(Path::to(contact)), self.changes + 1);
@@ -273,6 +297,25 @@ impl Querier {
         let is_away = self.fleet.absences.away.binary_search(&agent).is_ok();
         if is_away && self.direct_path(now, agent) == PathState::Open {
             self.expect(now, agent);
+        }
+    }
+
+    /// Whether a query's count depends on unheard hosts that have not had the time to knock since a restore
+    /// lost their addresses. Relays could be hiding any of them.
+    pub(super) fn awaits_knocks(&self, sweep: &OpenSweep, query: &OpenQuery) -> bool {
+        let (topology, since) =
+            (&sweep.receipts.topology, self.paths.first_knock_at.unwrap_or_default());
+        let unknown = |(part, &scope): (usize, &Seats)| {
+            let seats = topology.registry.stores[topology.parts[part].id.store.index()].seats;
+            let is_early = sweep.started_at < since + knock_every(seats) * KNOCKS_TO_LEARN;
+            let unheard =
+                topology.agents(part, sweep.receipts.seats(part, Presence::Unheard) & scope);
+            let is_new = |it: Path| it.knocked_at.is_some() && sweep.started_at < it.known_since;
+            unheard.filter(|&it| is_early && self.paths.of(it).is_none_or(is_new)).count()
+        };
+        self.fleet.runs.of_backup.is_some() && {
+            let unknown: usize = query.request.scope.seats.iter().enumerate().map(unknown).sum();
+            unknown * 100 > (query.matched as usize + unknown) * ACCURACY_PERCENT
         }
     }
 

@@ -226,13 +226,26 @@ fn a_querier_on_an_empty_disk_that_is_given_anothers_paths_lets_no_match_be_hidd
 
 /// With no other querier to take the paths from, as after a restore.
 #[test]
-#[should_panic(expected = "a verified Some(0) of 10")]
 fn a_querier_that_has_just_started_on_an_empty_disk_lets_no_match_be_hidden() {
     let mut world = fleet(19);
     world.restart_querier(2);
+    world.querier.set_runs_of_backup(Some(Vec::new()));
     world.wait(1);
     hide(&mut world, |n| n < 10);
     assert_counted_or_flagged(&world.ask("n < 10"), 10);
+    assert_eq!(world.ask("n < 100").status, Status::Verified);
+}
+
+/// A sweep has room to call only some of them.
+#[test]
+fn a_whole_store_that_is_back_from_an_outage_cannot_be_hidden() {
+    let mut world = fleet(24);
+    world.unplug(|n| n % 60 == 7);
+    (0..2).for_each(|_| _ = world.ask("n < 0"));
+    world.wait(3);
+    world.heal();
+    hide(&mut world, |n| n % 60 == 7);
+    assert_exactly(&world.ask("n % 60 == 7"), 50);
 }
 
 #[test]
