@@ -425,7 +425,7 @@ impl Querier {
         }
         sweep.shortfall.take_if(|_| sweep.queries.iter().all(|it| it.is_answered));
         self.schedule.follow(now, sweep, &mut self.fleet.pace);
-        if self.fleet.hiding.is_some() {
+        if self.fleet.hiding.is_some() && self.queue.len() > 0 {
             self.fleet.pace.lift_limits();
         }
         self.events.extend(sweep.close_records(now, &self.fleet));

@@ -3,7 +3,7 @@
 //! Relays can make the rest of the fleet as late as they like. If that passed for overload, they could
 //! have the questions refused whose answers would flag them.
 
-use super::{OpenSweep, Strain};
+use super::{Flow, OpenSweep, Strain};
 use crate::{Time, tuning::TUNING};
 
 /// The finding that the relays leave out a fifth of the fleet, and that fewer questions would not bring
@@ -26,6 +26,19 @@ impl OpenSweep {
             _ => lacks_a_fifth && (has_dried_up || (has_most && !self.is_shared())),
         };
         let stands = |it: &Hiding| lacks_a_fifth && heard * 10 >= it.heard * 9;
-        is_found.then_some(Hiding { heard }).or(earlier.filter(stands))
+        is_found
+            .then_some(Hiding { heard })
+            .or(earlier.filter(stands))
+            .filter(|_| !self.lacks_one_link())
+    }
+
+    /// Whether most of what it lacks is in one store that does reply. Other sweeps can fill that store's
+    /// link, so that this one hears nothing for a while.
+    fn lacks_one_link(&self) -> bool {
+        let unheard = self.receipts.counts().unheard;
+        self.receipts.topology.stores().any(|(_, parts)| {
+            2 * self.receipts.counts_in(parts.clone()).unheard > unheard
+                && !self.flows[parts].iter().all(Flow::is_silent)
+        })
     }
 }
