@@ -1,5 +1,6 @@
 //! Turns a path, as a report prints it, into the paths that a host looks for.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::LazyLock;
 
@@ -69,6 +70,18 @@ static SHELL_VARIABLE: LazyLock<Regex> =
 static POWERSHELL_VARIABLE: LazyLock<Regex> = LazyLock::new(|| regex(r"\B\$[a-z_]+\b"));
 const REAL_ON_WINDOWS: [&str; 2] = ["$recycle", "$windows"];
 
+/// How reports and regular expressions write sets of characters, and how `glob` does.
+const SETS: [(&str, &str); 8] = [
+    ("[^", "[!"),
+    ("[dot]", "."),
+    ("[:digit:]", "0-9"),
+    ("[:xdigit:]", "0-9a-fA-F"),
+    ("[:lower:]", "a-z"),
+    ("[:upper:]", "A-Z"),
+    ("[:alpha:]", "a-zA-Z"),
+    ("[:alnum:]", "0-9a-zA-Z"),
+];
+
 static STARS: LazyLock<Regex> = LazyLock::new(|| regex(r"\*+"));
 
 /// A path to look for.
@@ -117,8 +130,10 @@ pub fn meanings(written: &str, accounts: &[Account]) -> Result<Vec<Sought>> {
             }),
             false => SHELL_VARIABLE.captures(path).and_then(|it| it.get(1).or(it.get(2))),
         };
-        if let Some(found) =
-            PLACEHOLDER.find_iter(path).find(|it| !GUID.is_match(it.as_str())).or(variable)
+        if let Some(found) = PLACEHOLDER
+            .find_iter(path)
+            .find(|it| !GUID.is_match(it.as_str()) && !it.as_str().ends_with("[:digit:]"))
+            .or(variable)
         {
             let found = start_of(found.as_str());
             bail!(
@@ -129,8 +144,10 @@ pub fn meanings(written: &str, accounts: &[Account]) -> Result<Vec<Sought>> {
     }
     // A name may really have a space at its end, a backslash before one, or `$USER` in it.
     if written.starts_with('/') {
-        paths.extend([written.to_owned(), tidy.replace(r"\ ", " ")]);
+        paths.extend([written.to_owned(), tidy.to_owned()]);
     }
+    let unescaped = paths.iter().filter(|it| !has_drive(it)).map(|it| it.replace(r"\ ", " "));
+    paths.extend(Vec::from_iter(unescaped));
     let mut distinct = std::collections::HashSet::new();
     paths.retain(|path| distinct.insert(path.clone()));
     paths.iter().map(|path| Sought::new(path, shown)).collect()
@@ -205,7 +222,9 @@ impl Name {
             '[' | ']' => format!("[{it}]"),
             _ => it.into(),
         }));
-        let patterns = [&text, &plain].into_iter().filter_map(|it| Pattern::new(it).ok()).collect();
+        let as_glob = SETS.iter().fold(text.clone(), |text, (from, to)| text.replace(from, to));
+        let forms = BTreeSet::from([&text, &plain, &as_glob]);
+        let patterns = forms.into_iter().filter_map(|it| Pattern::new(it).ok()).collect();
         Self { text, patterns }
     }
 
@@ -245,6 +264,9 @@ mod tests {
             ("/var/tmp/.k\r", "/var/tmp/.k\r"),
             ("\u{feff} \"/var/tmp/.k\" ", "/var/tmp/.k"),
             (r"/opt/till\ two/x", "/opt/till two/x"),
+            (r"~/System\ Update", "/root/System Update"),
+            ("/tmp/update[dot]sh", "/tmp/update.sh"),
+            ("/tmp/[^0-9][[:digit:]]", "/tmp/a1"),
             (r"/tmp/a\b", r"/tmp/a\b"),
             ("/home/<user name>/.k", "/home/ann/.k"),
             ("/home/${USER}/.k", "/home/ann/.k"),

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 
-use super::rows::name;
+use super::rows::{name, withdrawn_lines};
 use super::table::{Row, delimiter_of};
 use super::text::{from_line, lines};
 use super::{Entry, Kind};
@@ -30,6 +30,7 @@ impl Column {
         let mut doubt = |kind, (number, line): (usize, &str)| {
             doubtful.push(Entry { line: Some(number), ..Entry::new(kind, line.trim()) });
         };
+        let withdrawn = withdrawn_lines(text);
         let heading = lines.nth(heading - 1).unwrap_or_default().1;
         while let Some((number, line)) = lines.next() {
             if line == heading || is_blank(line) {
@@ -37,6 +38,10 @@ impl Column {
             }
             if line.starts_with('#') {
                 fits(line).then(|| doubt(Kind::Withdrawn, (number, line)));
+                continue;
+            }
+            if withdrawn.contains(&number) {
+                doubt(Kind::Withdrawn, (number, line));
                 continue;
             }
             let mut row = Row::first_in(from_line(text, line), delimiter);
@@ -59,7 +64,7 @@ impl Column {
 
 /// Or it is a rule, as under a heading in Markdown.
 fn is_blank(line: &str) -> bool {
-    line.chars().all(|it| it.is_whitespace() || "|-:+=,;".contains(it))
+    line.chars().all(|it| it.is_whitespace() || "|-:+=,;`".contains(it))
 }
 
 impl Heading {

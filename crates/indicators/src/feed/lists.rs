@@ -53,7 +53,11 @@ pub struct FeedList {
 impl FeedLists {
     /// It fails if a wanted entry is damaged, since what was meant would pass for clean.
     pub fn read(bytes: &[u8], wanted: &Wanted) -> Result<Self> {
-        let text = as_text(bytes, MAX_FILE_BYTES)?;
+        let mut text = as_text(bytes, MAX_FILE_BYTES)?;
+        // JSON is the way to give a text just as it is.
+        if wanted.kind == Some(ListKind::Text) && !json::is_json(&text) {
+            text = text::without_invisibles(&text).into();
+        }
         let heading = wanted.column.as_deref();
         let column = heading.map(|it| Column::of(&text, it)).transpose()?;
         let read = if wanted.kind == Some(ListKind::Text) {
@@ -82,7 +86,8 @@ impl FeedLists {
                 "it has {count} entries of {kind}, and a list may have {MAX_ENTRIES}: split it"
             );
         }
-        Ok(Self { is_like_a_message: messages::is_like_one(&text), ..read })
+        let count = read.lists.iter().map(|it| it.entries.len()).sum();
+        Ok(Self { is_like_a_message: messages::could_be_one(&text, count), ..read })
     }
 
     fn of_texts(text: &str, column: Option<Column>) -> Result<Self> {

@@ -17,6 +17,8 @@ use crate::indicator::start_of;
 const MAX_MESSAGE_BYTES: usize = 8 << 10;
 /// A longer text that speaks of an error may be a report.
 const MAX_ERROR_LINES: usize = 5;
+/// Such as the caller's address, a link and a request's ID.
+const MAX_MESSAGE_ENTRIES: usize = 3;
 
 static PAGE: LazyLock<Regex> = LazyLock::new(|| {
     let before = r"(?:\s|<\?xml[^>]*>|<!--(?s:.*?)-->)*";
@@ -31,6 +33,8 @@ static ERROR: LazyLock<Regex> = LazyLock::new(|| {
         r"(?im)^\W*(?:error\s*(?::|code|[0-9]|$)|(?:HTTP\S* )?[45][0-9]{2}:? [a-z]|(?:forbidden|unauthori[sz]ed)\W*$)|not found|access denied|too many requests|rate limit|(?:quota|limit) exceeded|try again|(?:for|under|scheduled) maintenance|(?:service|temporarily) unavailable|bad gateway|gateway time|server error|(?:invalid|missing|expired) (?:api.?key|auth|token)",
     )
 });
+static MESSAGE_MEMBER: LazyLock<Regex> =
+    LazyLock::new(|| regex(r#"(?i)"(?:message|msg|detail|error\w*)"\s*:\s*\[?\s*"[^"]"#));
 static DATE_OR_TIME: LazyLock<Regex> =
     LazyLock::new(|| regex(r"^\W?(?:[0-9]+[-/]\w+[-/][0-9]|[0-9]{2}:[0-9]{2})"));
 static SENTENCE: LazyLock<Regex> =
@@ -46,7 +50,7 @@ pub fn refuse(text: &str) -> Result<()> {
     let is_error = match object(text) {
         Some(object) => tells_of_failure(&object),
         None => {
-            is_like_one(text)
+            could_be_one(text, usize::MAX)
                 && ERROR.is_match(text)
                 && content(text).count() <= MAX_ERROR_LINES
                 && !content(text).any(starts_with_entry)
@@ -56,21 +60,35 @@ pub fn refuse(text: &str) -> Result<()> {
     Ok(())
 }
 
-/// Whether `text` could be a message in any words: it is short, has sentences, defangs nothing, and
-/// is no table or list of records.
-pub fn is_like_one(text: &str) -> bool {
+/// Whether `text`, which gave so many `entries`, could be a message in any words: it is short, has
+/// sentences, defangs nothing, and is no table or list of records.
+pub fn could_be_one(text: &str, entries: usize) -> bool {
+    let has_few = entries <= MAX_MESSAGE_ENTRIES;
     if text.len() > MAX_MESSAGE_BYTES || tidy(text).contains("[.]") {
         return false;
     }
     if json::is_json(text) {
-        return object(text).is_some_and(|it| !it.values().any(has_list));
+        return object(text).is_some_and(|it| !it.values().any(has_list))
+            || has_few && (ERROR.is_match(text) || MESSAGE_MEMBER.is_match(text));
     }
     let delimiter = content(text).next().map_or(b',', delimiter_of);
     let widths = Vec::from_iter(content(text).map(|it| Row::first_in(it, delimiter).cells.len()));
     let is_table = widths.len() > 1 && widths.iter().all(|it| *it > 1 && *it == widths[0]);
     let is_prose =
         |it: &str| (SENTENCE.is_match(it) || ERROR.is_match(it)) && !starts_with_entry(it);
-    !is_table && content(text).any(is_prose)
+    let has_words = |line: &str| {
+        let words = line.split('#').next().unwrap_or_default().split_whitespace();
+        let is_plain = |it: &&str| {
+            it.contains(char::is_alphabetic) && !(it.is_ascii() && starts_with_entry(it))
+        };
+        // Some scripts put no spaces between their words.
+        words
+            .filter(is_plain)
+            .map(|it| if it.contains(|it| it >= '\u{e00}') { 2 } else { 1 })
+            .sum::<usize>()
+            > 1
+    };
+    !is_table && content(text).any(|it| is_prose(it) || has_few && has_words(it))
 }
 
 fn content(text: &str) -> impl Iterator<Item = &str> {

@@ -96,6 +96,12 @@ impl Feed {
         let text = as_text(bytes, MAX_FEED_BYTES)?;
         let mut entries =
             if json::is_json(&text) { json::entries(&text)? } else { text::entries(&text) };
+        let withdrawn = rows::withdrawn_lines(&text);
+        for entry in
+            entries.iter_mut().filter(|it| it.line.is_some_and(|it| withdrawn.contains(&it)))
+        {
+            entry.kind = Kind::Withdrawn;
+        }
         // A line with no hash is counted whole, whatever addresses it has.
         let plain = entries.iter().filter(|it| it.kind == Kind::Text).map(|it| it.line);
         let plain = HashSet::<_>::from_iter(plain);

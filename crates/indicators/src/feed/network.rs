@@ -3,6 +3,7 @@
 //! A file's name has the form of a domain, a version that of an address, and reports link to their
 //! sources. So whether a word is taken also goes by its [`Place`], and by whether it is defanged.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::LazyLock;
 
@@ -31,6 +32,10 @@ static LIKE_AN_ADDRESS: LazyLock<Regex> =
 /// With the slips that reports make in one.
 static SCHEME: LazyLock<Regex> =
     LazyLock::new(|| regex(r"(?i)^[^/\\.]*(?:\w\w\W?:/{2,}|(?:https?|ftp)(?::[/\\]+|//))"));
+/// What stands for the unknown start of a domain, up to the first letter of the rest.
+static UNKNOWN_START: LazyLock<Regex> = LazyLock::new(|| {
+    regex(r"(?:(?:<[\w -]{3,}>|\{[\w -]*\}|%[sd])(?:\[\.\]|[.-])|\*-|\w \[\.\])\w")
+});
 /// Windows writes `example.com@SSL@443`, where a browser would see a user's name.
 static WEBDAV_PORT: LazyLock<Regex> =
     LazyLock::new(|| regex(r"^([^/\\@]+)(?:@(?i:ssl)|@[0-9]{1,5})+($|[/\\])"));
@@ -72,8 +77,10 @@ pub fn found_in(text: &str, place: Option<Place>, habit: Habit) -> Vec<Entry> {
     }
     let text = tidy(text);
     let text = ranges::as_words(&text);
-    let words = WORD.find_iter(&text).map(|it| it.as_str());
-    let words = Vec::from_iter(words.filter(|it| it.contains(char::is_alphanumeric)));
+    let words = WORD.find_iter(&text).filter(|it| it.as_str().contains(char::is_alphanumeric));
+    let (words, spans): (Vec<_>, Vec<_>) = words.map(|it| (it.as_str(), it.range())).unzip();
+    let rests =
+        BTreeMap::from_iter(UNKNOWN_START.find_iter(&text).map(|it| (it.end() - 1, it.start())));
     let is_alone = words.iter().all(|it| it.contains(['.', '。']));
     let in_word = |(at, &written): (usize, &&str)| {
         let before = at.checked_sub(1).map_or("", |it| words[it].trim_end_matches([':', '.']));
@@ -90,7 +97,13 @@ pub fn found_in(text: &str, place: Option<Place>, habit: Habit) -> Vec<Entry> {
             None => Place::AmongWords,
         };
         let word = Word { written, place, habit, is_alone };
-        word.whole().map_or_else(|| word.parts(), |it| vec![it])
+        let found = word.whole().map_or_else(|| word.parts(), |it| vec![it]);
+        let is_at_start = |(_, &start): (_, &usize)| {
+            !text.get(spans[at].start..start).is_some_and(|it| it.contains('.'))
+        };
+        let is_part = rests.range(spans[at].clone()).next().is_some_and(is_at_start)
+            && found.first().is_some_and(|it| it.kind.list() == Some(ListKind::Domains));
+        if is_part { vec![word.left_out(Kind::Unread)] } else { found }
     };
     words.iter().enumerate().flat_map(in_word).collect()
 }

@@ -1,5 +1,6 @@
 //! Where each address and domain stands in a feed of lines: in a comment, a column or a sentence.
 
+use std::collections::HashSet;
 use std::sync::LazyLock;
 
 use anyhow::{Result, bail};
@@ -13,6 +14,7 @@ use super::{Entry, Kind, ranges, regex};
 
 static VALUE_LABEL: LazyLock<Regex> =
     LazyLock::new(|| regex(r"(?i)indicator|ioc|value|data|md5|sha|hash|start\W+end"));
+static TO_IDS: LazyLock<Regex> = LazyLock::new(|| regex("(?i)to.?ids"));
 
 struct Heading {
     delimiter: u8,
@@ -70,6 +72,12 @@ pub fn entries(text: &str, alone: Option<Place>) -> Vec<Entry> {
         entries.extend(found.into_iter().map(|it| Entry { line: Some(number), ..it }));
     }
     entries
+}
+
+/// The lines of the rows that a table marks as not for detection.
+pub fn withdrawn_lines(text: &str) -> HashSet<usize> {
+    let rows = TO_IDS.is_match(text).then(|| entries(text, None)).into_iter().flatten();
+    rows.filter(|it| it.value.is_empty()).filter_map(|it| it.line).collect()
 }
 
 /// A plain feed's entries follow its comments, whatever those say. In a report, `#` starts a heading.
@@ -154,6 +162,15 @@ impl Heading {
 pub fn plain_lines(text: &str) -> Result<Vec<(usize, String)>> {
     let is_entry = |it: &(usize, &str)| !it.1.trim().is_empty() && !it.1.starts_with('#');
     let all = Vec::from_iter(lines(text).filter(is_entry));
+    let unquoted = |&(number, line): &(usize, &str)| match &Row::first_in(line, b',').cells[..] {
+        [cell] if line.starts_with('"') && cell != line => Some((number, cell.trim().to_owned())),
+        _ => None,
+    };
+    // A table of one column.
+    if let Some(mut cells) = all.iter().map(unquoted).collect::<Option<Vec<_>>>() {
+        cells.retain(|it| !it.1.is_empty());
+        return Ok(cells);
+    }
     let delimiter = char::from(all.last().map_or(b',', |it| delimiter_of(it.1)));
     let rows = all.iter().filter(|it| it.1.trim().contains(delimiter)).count();
     if rows > 1 && 2 * rows > all.len() {

@@ -4,7 +4,7 @@
 use std::net::Ipv6Addr;
 use std::sync::LazyLock;
 
-use regex::Regex;
+use regex::{Captures, Regex};
 use tallyproof_question::list::ListKind;
 use tallyproof_question::spelling::{Addresses, has_real_ending, refang};
 
@@ -23,6 +23,11 @@ static ODD_DOT: LazyLock<Regex> = LazyLock::new(|| {
 /// Such as `example[.com`.
 static HALF_DEFANGED: LazyLock<Regex> =
     LazyLock::new(|| regex(r"([[:alnum:]])(?:\[\.|\.\]|\]\.\[|\[,\])([[:alnum:]])"));
+/// Such as `example[.] com`. A capital there would start a sentence.
+static SPACE_AFTER_DOT: LazyLock<Regex> = LazyLock::new(|| regex(r"\b\[\.\] ([a-z0-9])"));
+/// Such as `example [.]com`, with no word before it that could be part of a sentence instead.
+static SPACES_BEFORE_DOTS: LazyLock<Regex> =
+    LazyLock::new(|| regex(r"(?:(?:^|[,;:|\t])\W*|\[\.\])[\w-]+(?: \[\.\][\w-]+)+"));
 static ODD_COLON: LazyLock<Regex> = LazyLock::new(|| regex(r"[\[(]:(//)?[\])]"));
 /// Scripts that put no spaces round a name share no label with others.
 static DOTTED: LazyLock<Regex> = LazyLock::new(|| {
@@ -46,11 +51,13 @@ pub struct Sign<'a> {
 
 /// With nothing invisible, and every defanged dot as `[.]`.
 pub fn tidy(text: &str) -> String {
-    let text = without_invisibles(text).replace('．', ".");
+    let text = without_invisibles(text).replace('．', ".").replace(['\u{2010}', '\u{2011}'], "-");
     if !text.contains(['[', ']', '(', '{']) {
         return text;
     }
     let text = ODD_DOT.replace_all(&text, "[.]");
+    let text = SPACE_AFTER_DOT.replace_all(&text, "[.]$1");
+    let text = SPACES_BEFORE_DOTS.replace_all(&text, |it: &Captures| it[0].replace(" [.]", "[.]"));
     let text = ODD_COLON.replace_all(&text, "[:]$1");
     HALF_DEFANGED.replace_all(&text, "$1[.]$2").into()
 }

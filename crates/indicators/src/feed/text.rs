@@ -4,7 +4,7 @@
 //! that something of that form is not the hash of a file.
 
 use std::borrow::Cow;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::LazyLock;
 
 use regex::{Captures, Regex};
@@ -49,6 +49,11 @@ static AFTER_ESCAPE: LazyLock<Regex> = LazyLock::new(|| {
     )
     .expect("it is a constant")
 });
+/// A SHA-256 whose halves are on two lines, after its label or in one cell.
+static WRAPPED: LazyLock<Regex> = LazyLock::new(|| {
+    regex(r#"(?:(?i:sha-?256)\W{1,20}|")([[:xdigit:]]{32}) *\n[ \t]*([[:xdigit:]]{32})\b"#)
+});
+static SHA256: LazyLock<Regex> = LazyLock::new(|| regex("(?i)sha-?256"));
 static FILE_LABEL: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"(?i)md5|sha-?(?:1|256)|hash|indicator|value").expect("it is a constant")
 });
@@ -91,6 +96,18 @@ pub fn entries(text: &str) -> Vec<Entry> {
             }
         }
         entries.extend(found.into_iter().map(|it| Entry { line: Some(number), ..it }));
+    }
+    // The halves stay too, in case the label is wrong.
+    let wrapped = SHA256.is_match(text).then(|| WRAPPED.captures_iter(text)).into_iter().flatten();
+    let (mut line, mut counted) = (1, 0);
+    let taken = HashSet::<_>::from_iter(
+        entries.iter().filter(|it| it.kind == Kind::Hash).map(|it| it.line),
+    );
+    for found in wrapped {
+        let start = found.get(1).map_or(counted, |it| it.start());
+        (line, counted) = (line + text[counted..start].matches('\n').count(), start);
+        let whole = Entry::new(Kind::Hash, &[&found[1], &found[2]].concat().to_lowercase());
+        entries.extend(taken.contains(&Some(line)).then_some(Entry { line: Some(line), ..whole }));
     }
     entries
 }

@@ -1,0 +1,89 @@
+//! What a feed gives is what its author meant, and no other entry.
+
+use tallyproof_indicators::feed::{Feed, FeedLists, Wanted};
+use tallyproof_question::list::ListKind;
+
+const MD5: &str = "0cc175b9c0f1b6a831c399e269772661";
+const OTHER_MD5: &str = "92eb5ffee6ae2fec3ad71c777531578f";
+
+fn read(feed: &str, kind: Option<ListKind>, column: Option<&str>) -> FeedLists {
+    let wanted = Wanted { kind, column: column.map(Into::into), skip_damaged: false };
+    FeedLists::read(feed.as_bytes(), &wanted).unwrap_or_else(|it| panic!("{feed}: {it}"))
+}
+
+fn entries(read: &FeedLists) -> String {
+    Vec::from_iter(read.lists.iter().map(|it| it.entries.join(" "))).join(" ")
+}
+
+#[test]
+fn a_list_of_text_has_no_quotes_of_a_table_and_nothing_invisible() {
+    for (feed, column, expected) in [
+        ("#TYPE Process\r\n\"xmrig\"\r\n\"a,b\"\r\n\"c,\"\"d\"\r\n", None, "xmrig a,b c,\"d"),
+        ("\u{feff}xmrig\n\u{feff}kin\u{200b}sing\n", None, "xmrig kinsing"),
+        ("xmrig\nsh\n\"a b\"\n", None, "xmrig sh \"a b\""),
+        ("```\nname,pid\nxmrig,7\n```\n", Some("name"), "xmrig"),
+    ] {
+        assert_eq!(entries(&read(feed, Some(ListKind::Text), column)), expected);
+    }
+}
+
+#[test]
+fn a_few_entries_among_other_words_may_be_a_servers_message() {
+    for (feed, expected) in [
+        ("203.0.113.9 has exceeded the rate limit. Try again later.", true),
+        ("203.0.113.9 ist gesperrt", true),
+        (r#"{"message": "Slow down", "client_ip": "203.0.113.9", "limits": ["1/hour"]}"#, true),
+        (r#"[{"errorCode": "LIMIT", "ip": "203.0.113.9"}]"#, true),
+        ("请求过于频繁，您的IP 203.0.113.9 已被限制", true),
+        ("# Today's servers\n203.0.113.9 # the only one\n", false),
+        ("ip\n203.0.113.9\n", false),
+        ("ip,note\n203.0.113.9,the only one\n", false),
+        (r#"[{"ip": "203.0.113.9", "note": "the only one"}]"#, false),
+    ] {
+        assert_eq!(read(feed, None, None).is_like_a_message, expected, "{feed}");
+    }
+}
+
+#[test]
+fn a_domain_is_never_taken_for_its_parent_or_its_neighbour() {
+    for feed in
+        ["evil [.]com[.]br", "evil[.] com[.]br", "- evil [.]com [.]br", "evil[.]com[.]br[.] Then"]
+    {
+        assert_eq!(entries(&read(feed, None, None)), "evil.com.br", "{feed}");
+    }
+    assert_eq!(entries(&read("my\u{2011}till[.]com", None, None)), "my-till.com");
+    for start in ["<redacted>.", "{tenant}[.]", "%s.", "*-cdn.", "It called evil [.]"] {
+        let read = read(&format!("203.0.113.9\n{start}tills[.]net"), None, None);
+        assert_eq!(entries(&read), "203.0.113.9", "{start}");
+        assert!(read.remarks.concat().contains("tills[.]net"), "{start}");
+    }
+    for feed in ["*.tills[.]net", ".tills.net", "hxxp://tills[.]net/%s.php", "**tills[.]net**"] {
+        assert_eq!(entries(&read(feed, None, None)), "tills.net", "{feed}");
+    }
+}
+
+#[test]
+fn a_row_that_is_not_for_detection_is_left_out_by_every_reader() {
+    let feed = format!("type,value,to_ids\nmd5,{MD5},1\nmd5,{OTHER_MD5},0\nip-dst,8.8.8.8,0\n");
+    for (kind, column) in
+        [(None, None), (None, Some("value")), (Some(ListKind::Text), Some("value"))]
+    {
+        let read = read(&feed, kind, column);
+        assert_eq!(entries(&read), MD5);
+        assert!(read.remarks.concat().contains("not for detection"));
+    }
+    assert_eq!(Feed::read(feed.as_bytes()).unwrap().hashes().unwrap().values, [MD5]);
+}
+
+#[test]
+fn a_sha256_that_is_wrapped_in_its_middle_is_taken_whole() {
+    for (feed, is_one) in [
+        (format!("SHA256: {MD5}\n  {OTHER_MD5}\n"), true),
+        (format!("name,sha256\nx,\"{MD5}\n{OTHER_MD5}\"\n"), true),
+        (format!("{MD5}\n{OTHER_MD5}\n"), false),
+        (format!("name,md5\nx,\"{MD5}\n{OTHER_MD5}\"\n"), false),
+    ] {
+        let hashes = Feed::read(feed.as_bytes()).unwrap().hashes().unwrap().values;
+        assert_eq!(hashes.contains(&[MD5, OTHER_MD5].concat()), is_one, "{feed}");
+    }
+}
