@@ -1,6 +1,7 @@
 //! Walks a plan over one host's facts.
 
 use crate::error::{EvalError, Failure, Outcome};
+use crate::fact::FACT_GAPS;
 use crate::functions::Function;
 use crate::gaps::{self, Gaps};
 use crate::installed::Choices;
@@ -150,6 +151,7 @@ impl<'a> Scope<'a> for PackedMap<'a> {
     #[inline(always)]
     fn fact(self, name: &'a [u8], meter: &Meter) -> Outcome<'a, Value<'a>> {
         operators::look_up(Map::Packed(self), Value::Text(name), meter)?
+            .or_else(|| (name == FACT_GAPS.as_bytes()).then_some(Value::Map(Map::Built(&[]))))
             .ok_or(Failure::MissingFact(name))
     }
 }

@@ -7,6 +7,9 @@ use serde_json::Value as Json;
 
 use crate::packed;
 
+/// The fact that names the incomplete lists, as `ports` or `osquery.users`, each with its reason.
+pub const FACT_GAPS: &str = "fact_gaps";
+
 /// A JSON value in the form that a [`Host`](crate::Host) keeps, which is several times smaller
 /// than a tree of values and is free to clone.
 #[derive(Clone, PartialEq, Eq)]

@@ -8,6 +8,7 @@ use std::cmp::Ordering;
 
 use crate::error::{Failure, Outcome};
 use crate::evaluate::{self, Scope};
+use crate::fact::FACT_GAPS;
 use crate::installed::Choices;
 use crate::meter::Meter;
 use crate::operators::Operator;
@@ -15,9 +16,6 @@ use crate::packed::PackedMap;
 use crate::plan::{Goal, Node};
 use crate::signature_sources::{Sought, Source};
 use crate::value::{List, Map, Value};
-
-/// The fact that names the incomplete lists, as `ports` or `osquery.users`, each with its reason.
-pub const FACT_GAPS: &str = "fact_gaps";
 
 pub struct Gaps<'a> {
     /// In order of their lists' addresses.

@@ -58,8 +58,7 @@ mod version;
 
 pub use cause::Cause;
 pub use error::{EvalError, QuestionError};
-pub use fact::Fact;
-pub use gaps::FACT_GAPS;
+pub use fact::{FACT_GAPS, Fact};
 pub use host::Host;
 pub use lint::{Lint, lint};
 pub use list::Lists;

@@ -67,7 +67,7 @@ pub fn mark(packed: &mut [u8]) {
     let product = Product::of_kernel(upstream, revision);
     edits.mark(member(facts, "kernel"), Mark::Version(Rules { scheme: Scheme::Kernel, product }));
     edits.mark(member(facts, "kernel_upstream"), Mark::Version(Rules::of(Scheme::Plain)));
-    mark_domains(facts, false, &mut edits);
+    mark_by_names(facts, false, &mut edits);
     mark_packages(facts, is_windows, &mut edits);
     mark_processes(member(facts, "processes"), is_windows, &mut edits);
     mark_processes(member(facts, "sockets"), is_windows, &mut edits);
@@ -102,11 +102,20 @@ pub fn mark_seen(packed: &mut [u8]) {
 }
 
 /// `Bad.zip` could be a file's name, so only the name of its fact shows that case does not matter.
-fn mark_domains(value: Value<'_>, is_named: bool, edits: &mut Edits) {
+/// Likewise, a record's `name` shows whose numbering its `version` has.
+fn mark_by_names(value: Value<'_>, is_named: bool, edits: &mut Edits) {
     let Value::Map(Map::Packed(map)) = value else {
-        edits.mark(is_named.then_some(value), Mark::AnyCase);
-        return items(Some(value)).for_each(|it| mark_domains(it, is_named, edits));
+        let is_path = |text: &[u8]| text.iter().any(|it| matches!(it, b'/' | b'\\'));
+        edits
+            .mark((is_named && !value.text().is_some_and(is_path)).then_some(value), Mark::AnyCase);
+        return items(Some(value)).for_each(|it| mark_by_names(it, is_named, edits));
     };
+    if let Some((version, name)) = map.get(b"version").zip(text(value, "name"))
+        && let product = Product::of_package(name)
+        && product != Product::Other
+    {
+        edits.mark(Some(version), Mark::Version(Rules { scheme: Scheme::Plain, product }));
+    }
     for (key, value) in (0..map.len()).map(|index| map.entry(index)) {
         // A host's own label is compared as it was enrolled.
         let is_label = key == b"host" && map.get(b"store").is_some();
@@ -118,7 +127,7 @@ fn mark_domains(value: Value<'_>, is_named: bool, edits: &mut Edits) {
             let names_one = words
                 .any(|word| DOMAIN_WORDS.iter().any(|it| word.eq_ignore_ascii_case(it.as_bytes())));
             let is_plain = [&b"name"[..], b"names", b"query", b"queries"].contains(&key);
-            mark_domains(value, names_one || is_named && is_plain, edits);
+            mark_by_names(value, names_one || is_named && is_plain, edits);
         }
     }
 }

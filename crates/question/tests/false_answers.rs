@@ -146,10 +146,48 @@ fn a_respin_of_java_is_newer_than_its_release_and_a_downgrade_starts_as_it_reall
 }
 
 #[test]
-#[should_panic(expected = "7.1.1-36")]
 fn a_version_in_an_osquery_row_is_numbered_as_its_products_advisories_are() {
-    let rows = json!({"osquery": {"debs": [{"name": "imagemagick", "version": "7.1.1.29-1"}]}});
-    check(rows, &[("version(osquery.debs[0].version) < '7.1.1-36'", YES)]);
+    let rows = json!([
+        {"name": "imagemagick", "version": "7.1.1.29-1"},
+        {"name": "openssh-server", "version": "1:9.7p1-7"},
+        {"name": "openjdk-8-jre", "version": "8u392-ga-1"},
+        {"name": "ca-certificates", "version": "20230311"},
+    ]);
+    check(
+        json!({"osquery": {"debs": rows}, "till": {"runtime": rows[2]}}),
+        &[
+            ("version(osquery.debs[0].version) < '7.1.1-36'", YES),
+            ("version(osquery.debs[0].version) < '7.1.1-28'", NO),
+            ("version(osquery.debs[1].version) > '9.7'", NO),
+            ("version(osquery.debs[2].version) < '1.8.0_401'", YES),
+            ("version(osquery.debs[3].version) < '2023-12-01'", YES),
+            ("version(till.runtime.version) < '1.8.0_401'", YES),
+            ("osquery.debs.exists(p, p.version == '7.1.1.29-1')", YES),
+            ("osquery.debs.exists(p, p.version in ['5.6.0-1', 'unknown'])", NO),
+        ],
+    );
+}
+
+#[test]
+fn a_vendors_own_number_says_nothing_of_which_update_of_java_it_is() {
+    let packages = json!({"zulu-17": "17.46.19-1", "zulu-8": "8.74.0.17-1", "zulu21-jre": "21.0.1-1",
+        "ibm-java80-jre": "8.0.8.15-1", "java-1.8.0-ibm": "1:1.8.0.8.15-1"});
+    check(
+        json!({"package_manager": "dpkg", "packages": packages}),
+        &[
+            ("packages['zulu-17'] < '17.0.10'", FAILS),
+            ("packages['zulu-8'] < '8u402'", FAILS),
+            ("packages['ibm-java80-jre'] < '8u381'", FAILS),
+            ("packages['java-1.8.0-ibm'] < '1.8.0_381'", FAILS),
+            ("packages['zulu-17'] < '17.48' && packages['zulu-8'] < '8.76.0.17'", YES),
+            ("packages['zulu-17'] < '21.0.2' && packages['zulu-17'] >= '17'", YES),
+            (
+                "packages['ibm-java80-jre'] < '8.0.8.20' && packages['java-1.8.0-ibm'] < '8.0.8.20'",
+                YES,
+            ),
+            ("packages['zulu21-jre'] < '21.0.2'", YES),
+        ],
+    );
 }
 
 #[test]
@@ -170,4 +208,30 @@ fn no_pattern_or_outer_list_denies_the_other_sources_signature() {
             (r"signatures.exists(s, s.matches(r'^ET.*$|^CVE-2030-\d+$'))", NO),
         ],
     );
+}
+
+#[test]
+fn what_a_packager_adds_is_not_compared_unless_the_question_has_it() {
+    let packages = json!({"docker-ce": "5:20.10.24~3-0~ubuntu-jammy", "snapd": "2.58+22.04.1",
+        "bash": "5.2.15-2+b2", "firefox": "130.0+linuxmint1+wilma", "xz": "5.6.1-1"});
+    check(
+        json!({"package_manager": "dpkg", "packages": packages}),
+        &[
+            ("packages['docker-ce'] < '20.10.24'", NO),
+            ("packages['docker-ce'] < '20.10.25'", YES),
+            ("packages.snapd <= '2.58' && packages.snapd < '2.58+22.04.2'", YES),
+            ("packages.bash <= '5.2.15-2' && packages.bash > '5.2.15-2+b1'", YES),
+            ("packages.firefox <= '130.0'", YES),
+        ],
+    );
+}
+
+#[test]
+fn a_path_keeps_its_case_in_a_fact_that_is_named_for_a_host() {
+    check(json!({"hostPath": "/Data"}), &[("hostPath == '/data'", NO)]);
+}
+
+#[test]
+fn a_host_with_no_gaps_denies_having_one() {
+    check(json!({}), &[("'ports' in fact_gaps", NO), ("size(fact_gaps) == 0", YES)]);
 }

@@ -108,6 +108,7 @@ fn a_domain_holds_its_subdomains_in_any_case_and_alphabet() {
         ],
         &[
             "notevil.example",
+            "https://a.example/?q=www.evil.example",
             "a-evil.example",
             "evil.example.org",
             "example",

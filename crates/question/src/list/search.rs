@@ -61,7 +61,8 @@ impl List<'_> {
 
     fn find_domain(&self, text: &str, meter: &Meter) -> Outcome<'static, Option<Key>> {
         // This comes first, since a subdomain that smuggles data out may have any bytes.
-        let found = self.holder(Some(domain_key(text.as_bytes())), meter)?;
+        let found =
+            self.holder((!text.contains("://")).then(|| domain_key(text.as_bytes())), meter)?;
         if found.is_some()
             || text.bytes().all(|it| it.is_ascii_alphanumeric() || b".-_".contains(&it))
         {

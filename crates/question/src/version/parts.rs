@@ -8,8 +8,8 @@ use super::{Origin, Rules, Scheme, without_epoch};
 const PRE_RELEASES: [&str; 11] =
     ["alpha", "beta", "rc", "pre", "preview", "dev", "snapshot", "nightly", "canary", "next", "ea"];
 /// What Debian and Ubuntu add to an upstream version that they repack, rebuild or backport.
-const PACKAGERS_WORDS: [&str; 10] =
-    ["dfsg", "ds", "repack", "nmu", "deb", "bpo", "ubuntu", "build", "b", "really"];
+const PACKAGERS_WORDS: [&str; 11] =
+    ["dfsg", "ds", "repack", "nmu", "deb", "bpo", "ubuntu", "linuxmint", "build", "b", "really"];
 /// The words that only say that a version is a release, as in `8u392-ga` and `115.6.0esr`.
 const RELEASES: [&str; 6] = ["ga", "final", "release", "stable", "esr", "lts"];
 /// After a `+`, these start a snapshot that is newer than the release.
@@ -74,6 +74,14 @@ impl<'a> Parts<'a> {
                         _ if it.rsplit_once('.').is_some_and(|it| it.0 == number) => number,
                         _ => it,
                     });
+                }
+            }
+            // Debian rebuilds a package as `+b1`, and advisories name its source.
+            Some(revision) if scheme == Scheme::Dpkg => {
+                let rebuild =
+                    self.revision.and_then(|it| it.strip_prefix(revision)?.strip_prefix("+b"));
+                if rebuild.is_some_and(is_number) {
+                    self.revision = Some(revision);
                 }
             }
             Some(_) => {}
@@ -174,7 +182,7 @@ fn own_part(upstream: &str, scheme: Scheme) -> &str {
         b'+' => {
             let (release, added) = (&text[..at], &text[at + 1..]);
             PACKAGERS_WORDS.contains(&first_word(added))
-                || has_three_numbers(release) && !is_snapshot(added)
+                || !is_snapshot(added) && (has_three_numbers(release) || is_ubuntus_release(added))
         }
         // After these, `b2` is a beta or a part of the version.
         b'~' | b'.' | b'-' => {
@@ -192,8 +200,16 @@ fn own_part(upstream: &str, scheme: Scheme) -> &str {
 /// Such a version follows SemVer or PEP 440 more often than a packager's habits, so what comes after
 /// the numbers is read as they would.
 fn has_three_numbers(text: &str) -> bool {
-    let is_number = |it: &str| !it.is_empty() && it.bytes().all(|it| it.is_ascii_digit());
     text.split('.').count() == 3 && text.split('.').all(is_number)
+}
+
+fn is_number(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit())
+}
+
+/// Such as `22.04.1`.
+fn is_ubuntus_release(text: &str) -> bool {
+    text.get(..2).is_some_and(is_number) && matches!(text.get(2..5), Some(".04" | ".10"))
 }
 
 fn without_release_word(text: &str) -> Option<&str> {

@@ -9,9 +9,13 @@ use smallvec::{SmallVec, smallvec};
 
 use super::kernel::Build;
 use super::{Origin, without_epoch};
-use crate::error::Outcome;
+use crate::error::{Failure, Outcome};
 
 type Numbers = SmallVec<[u64; 6]>;
+
+const VENDORS_NUMBER: Failure<'static> = Failure::Incomplete(
+    b"its Java's vendor numbers it otherwise; ask with the version from that vendor's advisory",
+);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Product {
@@ -24,13 +28,24 @@ pub enum Product {
     Java,
     /// Oracle's Java up to 8 on Windows, whose `8u91` is `8.0.910`.
     JavaInTenths,
+    /// Azul's or IBM's Java, which may have its vendor's number: 17.0.9 is `17.46.19`.
+    VendorsJava,
+    /// Docker's own packages, whose `20.10.24~3` and `18.06.1~ce~3` are releases.
+    Docker,
     /// A running kernel.
     Linux(Build),
 }
 
 impl Product {
-    const NAMED: [Self; 5] =
-        [Self::Other, Self::ImageMagick, Self::Portable, Self::Java, Self::JavaInTenths];
+    const NAMED: [Self; 7] = [
+        Self::Other,
+        Self::ImageMagick,
+        Self::Portable,
+        Self::Docker,
+        Self::Java,
+        Self::JavaInTenths,
+        Self::VendorsJava,
+    ];
 
     pub fn of_package(name: &str) -> Self {
         let name = name.to_ascii_lowercase();
@@ -40,6 +55,10 @@ impl Product {
             Self::ImageMagick
         } else if name == "ssh" || starts(&["openssh", "opensmtpd", "openntpd", "openbgpd"]) {
             Self::Portable
+        } else if starts(&["docker-ce"]) {
+            Self::Docker
+        } else if words.clone().any(|it| it == "zulu" || it == "ibm" && name.contains("java")) {
+            Self::VendorsJava
         } else if starts(&["java ", "java("]) && name.contains(" update ") {
             Self::JavaInTenths
         } else if starts(&["java(tm) se"])
@@ -74,13 +93,16 @@ pub fn order(
     (installed, origin): (&str, Origin),
     asked: (&str, Origin),
 ) -> Option<Outcome<'static, Ordering>> {
-    let (Origin::Installed(rules), (asked, Origin::Question | Origin::Fact)) = (origin, asked)
-    else {
-        return None;
+    let (product, asked) = match (origin, asked) {
+        (Origin::Installed(rules), (asked, Origin::Question | Origin::Fact)) => {
+            (rules.product, asked)
+        }
+        (Origin::Fact, (asked, Origin::Question)) => (Product::Other, asked),
+        _ => return None,
     };
     let installed = without_epoch(installed.as_bytes())
         .map_or(installed, |rest| &installed[installed.len() - rest.len()..]);
-    let order = match rules.product {
+    let order = match product {
         _ if installed.contains("really") => None,
         Product::Other => by_date(installed, asked),
         Product::ImageMagick => {
@@ -94,7 +116,18 @@ pub fn order(
                 .is_some_and(|it| it.starts_with(|it: char| it.is_ascii_digit()));
             (is_portable && numbers(asked, ".") == (ours, "")).then_some(Ordering::Equal)
         }
-        Product::Java | Product::JavaInTenths => by_java_release(installed, asked, rules.product),
+        Product::Java | Product::JavaInTenths => by_java_release(installed, asked, product),
+        Product::VendorsJava => match [installed, asked].map(java_update) {
+            [Some(ours), Some(theirs)] if ours.0 == theirs.0 && ours.1 != theirs.1 => {
+                return Some(Err(VENDORS_NUMBER));
+            }
+            _ => by_java_release(installed, asked, product),
+        },
+        Product::Docker => {
+            let (ours, suffix) = numbers(installed, ".");
+            let is_release = ["~3-", "~ce-", "~ce~3-"].iter().any(|it| suffix.starts_with(it));
+            (is_release && numbers(asked, ".") == (ours, "")).then_some(Ordering::Equal)
+        }
         Product::Linux(build) => return build.order(installed, asked),
     };
     order.map(Ok)
@@ -129,6 +162,18 @@ fn by_java_release(installed: &str, asked: &str, product: Product) -> Option<Ord
         (Some((ours, _)), Some((theirs, _))) => ours.cmp(&theirs),
         _ => Ordering::Equal,
     }))
+}
+
+/// If `text` names an update: its major release, and whether its number is a vendor's own. Azul
+/// counts in the second place, as in `8.74.0.17`, and IBM in the last two, as in `8.0.8.15`.
+fn java_update(text: &str) -> Option<(u64, bool)> {
+    match (&numbers(text, ".").0[..], &java(text).0[..]) {
+        ([major @ (2..), (1..), ..], _) | (_, [major @ 0..=8, 0, 0..20, _, ..]) => {
+            Some((*major, true))
+        }
+        (_, [major, 0, (1..), ..]) => Some((*major, false)),
+        _ => None,
+    }
 }
 
 /// A Java version as it has been numbered since Java 9, so `8u392` as 8.0.392, and what follows it.

@@ -1,0 +1,15 @@
+# A path lost its case in a fact such as `hostPath`
+
+**State:** fixed
+
+**Found by** a model testing clients and connectors.
+
+**How it shows.** `/Data` equalled `/data`.
+
+**Cause.** [Any text under such a name](r3-082-domain-like-a-file-name.md) was taken for a domain.
+
+**Fix.** One with a slash is not.
+
+**Cost.** Nothing.
+
+**Test.** `a_path_keeps_its_case_in_a_fact_that_is_named_for_a_host`, in `crates/question/tests/false_answers.rs`.
