@@ -8,7 +8,7 @@
 
 **Cause.** Only each process's first thread was looked at.
 
-**Fix.** Every thread of a process that has run is. A namespace that only a mount or a socket holds stays unseen: reading it takes privileges that the agent lacks, and a gap for every such mount would never close on hosts that keep one, as Docker's swarm mode does.
+**Fix.** Every thread of a process that has run is. A namespace that only a mount or a socket holds stays unseen: reading it takes privileges that the agent lacks, and a gap for every such mount would never close on hosts that keep one, as Docker's swarm mode does. A gap for each open socket that no visible table lists was tried too. But `/proc` shows such a listener exactly as it shows an unconnected socket, by its link, `fdinfo` and `system.sockprotoname`, and ordinary programs hold those.
 
 **Cost.** At each reading, one more `stat` for each thread of a process that has run. It was not measured.
 

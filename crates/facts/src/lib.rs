@@ -17,6 +17,7 @@ mod sources;
 mod stamp;
 mod tail;
 mod watch;
+mod wtmp;
 
 use std::collections::BTreeMap;
 

@@ -1,8 +1,10 @@
 //! `seen`, from the files that `tallyproof-recorder` keeps. They are read only for a question that
 //! needs them, so a record takes none of an idle agent's memory.
 
+use std::cell::LazyCell;
 use std::fmt::from_fn;
 use std::io;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::sync::{Arc, Mutex};
@@ -17,6 +19,7 @@ use tallyproof_question::{Cell, Covered, Record, Rows};
 use crate::Config;
 use crate::boots::Boots;
 use crate::sources::saved::Saved;
+use crate::wtmp;
 
 /// A disk that hangs fails questions about `seen`, and holds up the others for this long, once.
 const LONGEST_READ: Duration = Duration::from_millis(1500);
@@ -28,7 +31,18 @@ pub fn record(config: &Config) -> Arc<dyn Record> {
     let mut record =
         Recorded { directory: config.history.clone(), boots, overdue: Mutex::default() };
     if let (Ok(reading), Ok(now)) = (record.take(Kind::Domains), Moment::now()) {
-        record.boots = boots.after_a_start(now, reading.boot() == Some(now.boot));
+        let times = LazyCell::new(|| {
+            let mut times = Vec::new();
+            if let Ok(processes) = record.take(Kind::Processes) {
+                processes.visit(None, now, |_, tally| times.extend([tally.first, tally.last]));
+            }
+            times
+        });
+        let has_sightings = |boot: Range<_>| times.iter().any(|it| boot.contains(it));
+        let started = boots.after_a_start(now, reading.boot() == Some(now.boot));
+        let started = started.with_those_missed(&wtmp::boots(&config.root), now, has_sightings);
+        drop(times);
+        record.boots = started;
         saved.keep(&record.boots, record.boots != boots);
     }
     Arc::new(record)

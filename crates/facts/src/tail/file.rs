@@ -58,7 +58,16 @@ pub fn is_plain(suffix: &str) -> bool {
 
 impl LogFile {
     pub fn open(path: &Path, suffix: &str) -> io::Result<Self> {
-        let (file, format) = (File::open(path)?, Format::of(suffix));
+        Self::of(File::open(path)?, suffix)
+    }
+
+    /// A plain file as it is now, wherever it has been moved.
+    pub fn again(self) -> io::Result<Self> {
+        Self::of(self.file, "")
+    }
+
+    fn of(file: File, suffix: &str) -> io::Result<Self> {
+        let format = Format::of(suffix);
         let line = decode(&file, format, |bytes| first_line(bytes))?;
         let start = match line.last() {
             None => Start::Empty,

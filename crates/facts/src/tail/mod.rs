@@ -59,6 +59,8 @@ pub struct Tail {
     files: Vec<Followed>,
     /// The files that need no reading as they are: old ones, copies, and what is no log.
     passed: Vec<Stamp>,
+    /// The live files that had no line yet. They may get one, and be moved away, before the next reading.
+    empty: Vec<(Listed, LogFile)>,
     /// When the last good reading began.
     read_at: Option<Instant>,
     reads_old_files: bool,
@@ -85,7 +87,14 @@ struct Found {
 impl Tail {
     pub fn new(path: &Path, positions: impl IntoIterator<Item = Position>) -> Self {
         let files = positions.into_iter().map(Followed::from).collect();
-        Self { path: path.into(), files, passed: Vec::new(), read_at: None, reads_old_files: false }
+        Self {
+            path: path.into(),
+            files,
+            passed: Vec::new(),
+            empty: Vec::new(),
+            read_at: None,
+            reads_old_files: false,
+        }
     }
 
     /// Reads the files from before `since` too, but none that turns up after a later one was read.
@@ -118,6 +127,7 @@ impl Tail {
     pub fn read(&mut self, since: SystemTime, mut each: impl FnMut(Entry<'_>)) -> io::Result<()> {
         for _ in 0..MAX_TRIES {
             let began = Instant::now();
+            self.follow_those_moved()?;
             if let Some(found) = self.find(since, &mut each)?
                 && self.read_on(found, &mut each)?
             {
@@ -126,6 +136,18 @@ impl Tail {
             }
         }
         Err(io::Error::other("it is being rotated"))
+    }
+
+    fn follow_those_moved(&mut self) -> io::Result<()> {
+        for (listed, file) in std::mem::take(&mut self.empty) {
+            let file = file.again()?;
+            let at = Position { writer: listed.writer, ..file.start() };
+            let is_in_place = || LogFile::open(&listed.path, "").is_ok_and(|it| it.holds(&at));
+            if file.has_a_line(false) && !is_in_place() {
+                self.files.push(Followed { at, stamp: None, open: Some((file, Instant::now())) });
+            }
+        }
+        Ok(())
     }
 
     /// Tells which file is which, newest first. `None` if a rotation got in the way.
@@ -153,7 +175,11 @@ impl Tail {
             }
             let file = match LogFile::open(&listed.path, &listed.suffix) {
                 Ok(file) if file.has_a_line(is_left) => file,
-                Ok(_) => continue,
+                Ok(file) => {
+                    self.empty
+                        .extend((listed.suffix.is_empty() && !is_left).then_some((listed, file)));
+                    continue;
+                }
                 Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
                 Err(error) => {
                     lost = lost.max(self.lost_with(&listed, error, since)?);

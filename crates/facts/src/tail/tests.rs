@@ -122,3 +122,20 @@ fn an_overlong_line_is_passed_on_once_and_cut_short() {
     append(&log, &format!("{}\nshort\n", "x".repeat(2 * MAX_LINE_BYTES as usize + 5)));
     assert_eq!(lines(&mut Tail::new(&log, None)), "x".repeat(MAX_LINE_BYTES as usize) + "short\n");
 }
+
+#[test]
+fn the_first_line_of_a_log_is_read_though_the_log_is_moved_at_once() {
+    for name in ["elsewhere", "eve.json.1"] {
+        let dir = tempfile::tempdir().unwrap();
+        let log = dir.path().join("eve.json");
+        append(&log, "");
+        let mut tail = Tail::new(&log, None);
+        assert_eq!(lines(&mut tail), "");
+        for line in ["one\n", "two\n"] {
+            append(&log, line);
+            fs::rename(&log, dir.path().join(name)).unwrap();
+            append(&log, "");
+            assert_eq!([lines(&mut tail), lines(&mut tail)], [line, ""]);
+        }
+    }
+}

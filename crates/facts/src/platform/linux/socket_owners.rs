@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -35,6 +35,8 @@ struct Holder {
     cpu: CpuTime,
     sockets: Result<BTreeSet<Handle>, &'static str>,
     description: Option<Value>,
+    /// Its file can be moved or deleted while it sleeps.
+    program: Option<PathBuf>,
 }
 
 impl SocketOwners {
@@ -67,9 +69,15 @@ impl SocketOwners {
                     Err(error) if error.kind() == io::ErrorKind::TimedOut => Err(TOO_MANY),
                     sockets => sockets.or(Err(WITHHELD)),
                 };
-                Holder { cpu, sockets, description: None }
+                Holder { cpu, sockets, description: None, program: None }
             });
             owners.gap = owners.gap.or(holder.sockets.as_ref().err().copied());
+            if holder.sockets.as_ref().is_ok_and(|it| !it.is_disjoint(wanted)) {
+                let program = fs::read_link(self.pids.proc.join(format!("{pid}/exe"))).ok();
+                if program != holder.program {
+                    (holder.description, holder.program) = (None, program);
+                }
+            }
             for &handle in holder.sockets.iter().flat_map(|it| it.intersection(wanted)) {
                 if holder.description.is_none() {
                     holder.description = match processes::identify(&self.pids, pid) {
@@ -116,4 +124,36 @@ fn open_sockets(process: &Path, until: Duration) -> io::Result<BTreeSet<Handle>>
 
 fn inode(target: &[u8]) -> Option<Handle> {
     str::from_utf8(target.strip_prefix(b"socket:[")?.strip_suffix(b"]")?).ok()?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::os::fd::OwnedFd;
+    use std::os::unix::net::UnixStream;
+    use std::process::Command;
+
+    use super::*;
+
+    #[test]
+    fn a_sleeping_holder_has_the_new_path_of_its_program() {
+        let (dir, (mut ours, theirs)) = (tempfile::tempdir().unwrap(), UnixStream::pair().unwrap());
+        let wanted = BTreeSet::from([rustix::fs::fstat(&theirs).unwrap().st_ino as Handle]);
+        let script = "cp /bin/sh sh; exec ./sh -c 'echo >&0; read _'";
+        let mut command = Command::new("sh");
+        command.args(["-c", script]).current_dir(&dir).stdin(OwnedFd::from(theirs));
+        let mut child = command.spawn().unwrap();
+        drop(command);
+        ours.read_exact(&mut [0]).unwrap();
+        let (mut owners, mut path) = (SocketOwners::new("/".as_ref()), dir.path().join("sh"));
+        for name in 0..20 {
+            let old = std::mem::replace(&mut path, dir.path().join(name.to_string()));
+            fs::rename(old, &path).unwrap();
+            let mut readings = (0..100).map(|_| owners.find(&wanted).unwrap());
+            let holder = readings.find_map(|mut it| it.processes.remove(&child.id())).unwrap();
+            assert_eq!(holder["path"], json!(path.canonicalize().unwrap()));
+        }
+        drop(ours);
+        child.wait().unwrap();
+    }
 }
