@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
@@ -16,28 +16,68 @@ const ROUNDS: u32 = 3;
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(1);
 /// A change that is overtaken this soon, at its first querier, only ran at the same time as the other.
 const SAME_TIME: Duration = Duration::from_secs(5);
+/// A reply that takes longer was held up, as by a querier that is frozen.
+const PROMPT: Duration = Duration::from_secs(1);
 const UNKNOWN: &str = "the change may have been made, or may yet be";
 
-/// The ID of the change that a client is making, once it has one.
-pub(super) type HeldId = Arc<Mutex<Option<Held>>>;
+pub(super) type SharedChange = Arc<Mutex<Change>>;
 
-pub(super) struct Held {
+/// The change that a client is making.
+pub(super) struct Change {
+    /// By the clock that goes on while the machine sleeps, and by the one that cannot be set back.
+    began: (SystemTime, Instant),
+    first_querier: Option<usize>,
+    held: Option<Held>,
+}
+
+struct Held {
     id: String,
     /// `None` once the change has been held up between two replies, or has had to go elsewhere.
     replied_at: Option<Instant>,
 }
 
+impl Change {
+    pub fn begin(client: &Client) -> Self {
+        let began = (SystemTime::now(), Instant::now());
+        Self { began, first_querier: client.in_order().next(), held: None }
+    }
+
+    /// Its age, if it has been held up.
+    fn delay(&self, client: &Client) -> Option<Duration> {
+        let age = self.began.0.elapsed().unwrap_or_default().max(self.began.1.elapsed());
+        let has_moved = client.in_order().next() != self.first_querier;
+        (age >= if has_moved { PROMPT } else { SAME_TIME }).then_some(age)
+    }
+
+    /// An ID must date from when the change began, and this very request may be held up.
+    fn ask_for_id(&self, client: &Client) -> Result<Reply> {
+        let mut more_rounds = 1..ROUNDS;
+        loop {
+            let told = self.delay(client).unwrap_or_default();
+            let reply = match told.as_millis() {
+                0 => client.get(CHANGE_ID_PATH)?,
+                age_ms => client.get(&format!("{CHANGE_ID_PATH}?age_ms={age_ms}"))?,
+            };
+            let is_prompt = self.delay(client).is_none_or(|it| it < told + PROMPT);
+            if is_prompt || reply.status != 200 || more_rounds.next().is_none() {
+                return Ok(reply);
+            }
+        }
+    }
+}
+
 pub(super) fn send(client: &Client, method: Method, path: &str, body: &[u8]) -> Result<Reply> {
-    let held = client.change.clone().unwrap_or_default();
-    let mut held = held.lock().expect("no panic under this lock");
+    let change = client.present_change();
+    let mut change = change.lock().expect("no panic under this lock");
     let (began, mut rounds) = (Instant::now(), 0);
     loop {
         let tried_at = Some(Instant::now());
-        let Held { id, replied_at } = match &mut *held {
+        let Held { id, replied_at } = match &mut change.held {
             Some(held) => held,
-            None => match client.get(CHANGE_ID_PATH)? {
+            None => match change.ask_for_id(client)? {
                 reply if reply.status == 200 => {
-                    held.insert(Held { id: reply.json::<NewChangeId>()?.id, replied_at: tried_at })
+                    let replied_at = tried_at.filter(|_| change.delay(client).is_none());
+                    change.held.insert(Held { id: reply.json::<NewChangeId>()?.id, replied_at })
                 }
                 // Queriers are upgraded one at a time.
                 reply if reply.status == 404 => {
@@ -56,7 +96,7 @@ pub(super) fn send(client: &Client, method: Method, path: &str, body: &[u8]) -> 
         match outcome {
             // Nothing will ever be made under that ID. If this change was held up, the later one stands.
             Ok(Reply { status: 412, .. }) if replied_at.is_some() => {
-                *held = None;
+                *change = Change::begin(client);
                 let waited = began.elapsed();
                 ensure!(waited < CHANGE_TIMEOUT, "others keep changing this: try again");
                 thread::sleep(waited.min(BETWEEN_ROUNDS).mul_f64(rand::random()));

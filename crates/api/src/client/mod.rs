@@ -60,7 +60,7 @@ pub struct Client {
     /// Set by [`Client::for_one_question`].
     deadline: Option<Instant>,
     /// Set by [`Client::for_one_change`].
-    change: Option<change::HeldId>,
+    change: Option<change::SharedChange>,
     warn: fn(),
     watcher: Option<events::Watcher>,
 }
@@ -138,7 +138,11 @@ impl Client {
 
     /// A client whose requests are all attempts of one change, so that it is made at most once.
     pub fn for_one_change(&self) -> Self {
-        Self { change: Some(self.change.clone().unwrap_or_default()), ..self.clone() }
+        Self { change: Some(self.present_change()), ..self.clone() }
+    }
+
+    fn present_change(&self) -> change::SharedChange {
+        self.change.clone().unwrap_or_else(|| Arc::new(change::Change::begin(self).into()))
     }
 
     /// Asks at whichever querier can answer, under one idempotency key, and ends within 5 s.

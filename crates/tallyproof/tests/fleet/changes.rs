@@ -272,6 +272,18 @@ fn a_change_that_is_held_up_between_two_requests_takes_no_new_id() {
 }
 
 #[test]
+fn a_change_that_is_held_up_before_it_has_an_id_yields_only_to_a_later_one() {
+    let rig = Rig::start(3, 0, 0);
+    let (paths, body) = (["/v1/questions/a", "/v1/questions/b"], |it| json!({ "where": it }));
+    let set = |path| _ = rig.client.put(path, &body("true")).unwrap().success().unwrap();
+    paths.into_iter().for_each(set);
+    let held_up = paths.map(|path| (path, rig.client.for_one_change()));
+    std::thread::sleep(std::time::Duration::from_secs(8));
+    set(paths[0]);
+    assert_eq!(held_up.map(|(path, it)| it.put(path, &body("false")).unwrap().status), [412, 200]);
+}
+
+#[test]
 fn deleting_what_is_not_there_settles_a_creation_that_was_given_up() {
     let rig = Rig::start(3, 0, 0);
     let (caller, question) = (Caller::of(&rig), json!({ "where": "true" }));

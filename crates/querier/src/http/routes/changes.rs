@@ -10,29 +10,39 @@ use axum::http::{StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures_util::TryStreamExt;
+use serde::Deserialize;
 use tallyproof_api::changes::{CHANGE_HEADER, NewChangeId, changing};
+use utoipa::IntoParams;
 
-use super::extract::{admit, bearer};
+use super::extract::{Query, admit, bearer};
 use super::replies::json_bytes;
 use crate::deadlines::ledger_deadline;
 use crate::http::state::AppState;
 use crate::refusal::Refusal;
 use crate::tables::once::{Attempt, ChangeId};
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Delay {
+    /// How long ago the change was begun, if it has been held up. The ID then dates from that time.
+    age_ms: Option<u64>,
+}
+
 /// Get an ID for one change
 ///
 /// Send it as `Tallyproof-Change` with every attempt of that change, at any querier, within an hour.
 /// The change is then made at most once, and a repeat gets the first result. A 412 means that another
 /// change to the same thing came first, and that nothing was or will be done under this ID.
-#[utoipa::path(get, path = "/v1/change-id", tag = "access", operation_id = "change_id",
+#[utoipa::path(get, path = "/v1/change-id", tag = "access", operation_id = "change_id", params(Delay),
     responses((status = 200, description = "A new ID.", body = NewChangeId)))]
 pub async fn new_id(
     State(app): State<AppState>,
     parts: Parts,
+    delay: Result<Query<Delay>, Refusal>,
 ) -> Result<Json<NewChangeId>, Refusal> {
     admit(&parts, &app).await?;
     app.ledger.sync(ledger_deadline()).await?;
-    let id = ChangeId::new(&app.ledger, app.fleet.current().await.version)?;
+    let id = ChangeId::new(&app.ledger, app.fleet.current().await.version, delay?.0.age_ms)?;
     Ok(Json(NewChangeId { id: id.to_string() }))
 }
 

@@ -9,7 +9,8 @@ use tallyproof_ledger::{Ledger, Revision, Scan};
 use crate::refusal::Refusal;
 use crate::tables::catalog::RESTORES;
 
-/// It says what the fleet was like when its caller began, so no clock decides which change is later.
+/// It says what the fleet was like when its caller began, so no clock decides which change is later,
+/// unless its caller was held up before it could ask.
 #[derive(Clone, Copy)]
 pub struct ChangeId {
     /// By the queriers' agreed time. It decides only when the change's result is forgotten.
@@ -19,17 +20,24 @@ pub struct ChangeId {
     restore: Revision,
     pub registry_version: u64,
     random: u64,
+    /// When such a caller began, by the queriers' agreed time.
+    pub began_ms: Option<u64>,
 }
 
 impl ChangeId {
     /// Sync the ledger first, or the change may be refused for one that came before it.
-    pub fn new(ledger: &Ledger, registry_version: u32) -> Result<Self, Refusal> {
+    pub fn new(
+        ledger: &Ledger,
+        registry_version: u32,
+        age_ms: Option<u64>,
+    ) -> Result<Self, Refusal> {
         Ok(Self {
             issued_s: ledger.agreed_time_ms() / 1000,
             revision: ledger.status().applied,
             restore: last_restore(ledger)?,
             registry_version: registry_version.into(),
             random: rand::random(),
+            began_ms: age_ms.map(|it| ledger.agreed_time_ms().saturating_sub(it)),
         })
     }
 
@@ -44,8 +52,9 @@ fn last_restore(ledger: &Ledger) -> Result<Revision, Refusal> {
 
 impl fmt::Display for ChangeId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { issued_s, revision, restore, registry_version, random } = self;
-        write!(f, "{issued_s:x}-{revision:x}-{restore:x}-{registry_version:x}-{random:x}")
+        let Self { issued_s, revision, restore, registry_version, random, began_ms } = self;
+        write!(f, "{issued_s:x}-{revision:x}-{restore:x}-{registry_version:x}-{random:x}")?;
+        began_ms.map_or(Ok(()), |it| write!(f, "-{it:x}"))
     }
 }
 
@@ -55,8 +64,17 @@ impl FromStr for ChangeId {
     fn from_str(text: &str) -> Result<Self, Refusal> {
         let numbers = text.split('-').map(|it| u64::from_str_radix(it, 16));
         match numbers.collect::<Result<Vec<_>, _>>().as_deref() {
-            Ok(&[issued_s, revision, restore, registry_version, random]) => {
-                Ok(Self { issued_s, revision, restore, registry_version, random })
+            Ok(&[issued_s, revision, restore, registry_version, random, ref rest @ ..])
+                if rest.len() < 2 =>
+            {
+                Ok(Self {
+                    issued_s,
+                    revision,
+                    restore,
+                    registry_version,
+                    random,
+                    began_ms: rest.first().copied(),
+                })
             }
             _ => Err(Refusal::bad_request(format!(
                 "`{CHANGE_HEADER}` must be an `id` from {CHANGE_ID_PATH}"

@@ -23,6 +23,9 @@ use crate::callers;
 use crate::deadlines::{change_deadline, ledger_deadline};
 use crate::refusal::Refusal;
 
+/// How far two queriers may differ on their agreed time.
+const CLOCK_SLACK_MS: u64 = 250;
+
 tokio::task_local! {
     static ATTEMPT: Arc<Attempt>;
 }
@@ -30,7 +33,8 @@ tokio::task_local! {
 /// One request to make a change.
 pub struct Attempt {
     ledger: Ledger,
-    subject: Option<String>,
+    /// Several share a row, which is named by the start of this.
+    subject: Option<blake3::Hash>,
     /// A request with no ID is a change of its own, and only holds back earlier ones.
     id: Option<(ChangeId, Slot)>,
     state: Mutex<State>,
@@ -47,13 +51,14 @@ struct State {
 #[derive(Default, PartialEq)]
 struct Rows {
     subject: Option<Revision>,
+    /// When this very subject was last changed, by the agreed time.
+    changed_ms: Option<u64>,
     saved: Option<(Revision, Outcome)>,
 }
 
 impl Attempt {
     pub fn without_id(ledger: Ledger, changing: Changing) -> Self {
-        let subject =
-            changing.subject.map(|it| format!("{:.4}", blake3::hash(it.as_bytes()).to_hex()));
+        let subject = changing.subject.map(|it| blake3::hash(it.as_bytes()));
         let reply = (changing.repeat == Repeat::Replayed).then(|| (204, Vec::new()));
         let state = State { outcome: Outcome { reply, ..Outcome::default() }, ..State::default() };
         Self { ledger, subject, id: None, state: state.into() }
@@ -77,6 +82,12 @@ impl Attempt {
                 return Err(Refusal::new(StatusCode::GONE, reason));
             }
             None if rows.subject > Some(id.revision) || !id.is_of_this_history(&self.ledger)? => {
+                return Err(overtaken());
+            }
+            None if id
+                .began_ms
+                .is_some_and(|it| rows.changed_ms > Some(it.saturating_add(CLOCK_SLACK_MS))) =>
+            {
                 return Err(overtaken());
             }
             None => {}
@@ -132,12 +143,16 @@ impl Attempt {
     async fn commit(&self, mut change: Change, is_later: bool) -> Result<Changed, Refusal> {
         let subject = self.subject.as_ref().filter(|_| is_later);
         if let Some(subject) = subject {
-            change = change.put(SUBJECTS, subject, Vec::new());
+            change = change.put(
+                SUBJECTS,
+                &row_of(subject),
+                [&subject.as_bytes()[..], &self.ledger.agreed_time_ms().to_be_bytes()].concat(),
+            );
         }
         if let Some((_, slot)) = &self.id {
             let State { rows, outcome, .. } = &*self.state();
             if let (Some(subject), None) = (subject, &rows.saved) {
-                change = change.expect(SUBJECTS, subject, rows.subject);
+                change = change.expect(SUBJECTS, &row_of(subject), rows.subject);
             }
             let saved = rows.saved.as_ref().map(|(revision, _)| *revision);
             change = slot.write(&self.ledger, change.expect(RESULTS, &slot.key, saved), outcome)?;
@@ -165,9 +180,12 @@ impl Attempt {
     /// The subject is read first, so that this change's own commit is never taken for another's.
     async fn read_rows(&self, slot: &Slot) -> Result<Rows, Refusal> {
         self.ledger.sync(ledger_deadline()).await?;
-        let subject = self.subject.as_ref().map(|it| self.ledger.get(SUBJECTS, it)).transpose()?;
-        let subject = subject.flatten().map(|row| row.revision);
-        Ok(Rows { subject, saved: slot.read(&self.ledger)? })
+        let row =
+            self.subject.map(|it| self.ledger.get(SUBJECTS, &row_of(&it))).transpose()?.flatten();
+        let changed_ms = row.as_ref().zip(self.subject).and_then(|(row, subject)| {
+            Some(u64::from_be_bytes(row.value.strip_prefix(subject.as_bytes())?.try_into().ok()?))
+        });
+        Ok(Rows { subject: row.map(|it| it.revision), changed_ms, saved: slot.read(&self.ledger)? })
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -227,6 +245,10 @@ pub fn check_body(body: &[u8]) -> Result<(), Refusal> {
 async fn propose(ledger: &Ledger, change: Change) -> Result<Changed, Refusal> {
     let deadline = change_deadline(change.size_bytes());
     Ok(ledger.change(change, deadline).await?)
+}
+
+fn row_of(subject: &blake3::Hash) -> String {
+    format!("{:.4}", subject.to_hex())
 }
 
 fn present() -> Option<Arc<Attempt>> {

@@ -1,0 +1,15 @@
+# A command that was held up before it had an ID undid a later change
+
+**State:** fixed
+
+**Found by** a model testing clients and connectors.
+
+**How it shows.** A frozen querier or an outage delayed `list publish` or `host revoke`. It then replaced a newer list, or revoked the host's replacement.
+
+**Cause.** Its change ID dated from after the delay.
+
+**Fix.** A client that has been held up gives its age when it asks for an ID, and takes no other. Each change notes the queriers' agreed time, and such an ID yields to any change of the same thing since the command began.
+
+**Cost.** That case goes by the clocks, with 250 ms of slack. A delay of under 5 s, or 1 s if it took another querier, still counts as none. The console gives no age. A host that was replaced with no revocation by name is not spared.
+
+**Test.** `a_change_that_is_held_up_before_it_has_an_id_yields_only_to_a_later_one`, in `crates/tallyproof/tests/fleet/changes.rs`.
