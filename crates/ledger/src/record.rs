@@ -58,6 +58,8 @@ pub struct HistoryFilter {
     pub periods: Vec<(String, Range<u64>)>,
     /// The most answers on one page that have the same expression.
     pub per_question: Option<usize>,
+    /// Tells apart the questions that share an expression, by something in their answers.
+    pub variant_of: Option<fn(&[u8]) -> String>,
     /// Exactly this expression.
     pub expression: Option<String>,
     pub asker: Option<String>,

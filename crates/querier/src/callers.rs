@@ -1,7 +1,7 @@
 //! What one token, agent or relay may make this querier do.
 //!
 //! Each caller has a share of everything that a request can use: requests in progress, processor
-//! time, threads, unread replies and changes to the ledger. Beyond it the caller waits for its own
+//! time, threads, large bodies, unread replies and changes to the ledger. Beyond it the caller waits for its own
 //! earlier requests, and then gets a 429. No other caller waits with it.
 //!
 //! The HTTP layer runs each request in a [`Visit`], so code that is far from it can charge the caller.
@@ -21,6 +21,7 @@ use crate::refusal::Refusal;
 /// A caller may use one core, and run ahead of that by this much.
 const PROCESSOR_BURST: Duration = Duration::from_millis(200);
 const THREADS: usize = 8;
+const LARGE_BODIES: usize = 8;
 /// A caller with this much unread gets no large reply. With twice as much it gets nothing done.
 const MAX_UNREAD_BYTES: usize = 128 << 20;
 
@@ -67,6 +68,7 @@ pub struct Visit {
     lane: Lane,
     /// Set once the caller has shown who it is.
     share: OnceLock<(Arc<Share>, OwnedSemaphorePermit)>,
+    large_body: OnceLock<OwnedSemaphorePermit>,
 }
 
 pub struct Share {
@@ -75,6 +77,7 @@ pub struct Share {
     door: tokio::sync::Mutex<()>,
     places: Arc<Semaphore>,
     threads: Arc<Semaphore>,
+    large_bodies: Arc<Semaphore>,
     used: Mutex<Used>,
 }
 
@@ -110,7 +113,8 @@ impl Visit {
         lane: Lane,
         handler: impl Future<Output = T>,
     ) -> (T, Option<Arc<Share>>) {
-        let visit = Arc::new(Self { callers, lane, share: OnceLock::new() });
+        let visit =
+            Arc::new(Self { callers, lane, share: OnceLock::new(), large_body: OnceLock::new() });
         let handler = tallyproof_ledger::Ledger::metered(|| Box::pin(turn_to_read()), handler);
         let reply = VISIT.scope(visit.clone(), visit.clone().time(handler)).await;
         (reply, visit.share())
@@ -148,6 +152,16 @@ pub async fn resume() -> Result<(), Refusal> {
     let visit = VISIT.try_with(|visit| Some((visit.lane, visit.share()?)));
     let Ok(Some((lane, share))) = visit else { return Ok(()) };
     lane.wait_for(share.paid_up()).await
+}
+
+/// Waits until the present caller may have another large body in memory, until its request ends.
+pub async fn hold_large_body() -> Result<(), Refusal> {
+    let Some((visit, share)) = VISIT.try_with(Arc::clone).ok().zip(present()) else {
+        return Ok(());
+    };
+    let place = visit.lane.wait_for(share.large_bodies.clone().acquire_owned()).await?;
+    visit.large_body.set(place.expect("it is never closed")).ok();
+    Ok(())
 }
 
 /// Charges the present caller for the processor time of a future that is to run as a task of its own.
@@ -221,8 +235,16 @@ impl Callers {
         let share = shares.all.entry(caller).or_insert_with(|| {
             let unread = HashMap::new();
             let used = Used { processor_until: now, changes_until: now, unread, unread_bytes: 0 };
-            let [places, threads] = [limits.in_progress, THREADS].map(|n| Semaphore::new(n).into());
-            Arc::new(Share { limits, door: Default::default(), places, threads, used: used.into() })
+            let [places, threads, large_bodies] =
+                [limits.in_progress, THREADS, LARGE_BODIES].map(|n| Semaphore::new(n).into());
+            Arc::new(Share {
+                limits,
+                door: Default::default(),
+                places,
+                threads,
+                large_bodies,
+                used: used.into(),
+            })
         });
         share.clone()
     }

@@ -142,6 +142,18 @@ pub fn fixed_sentences() -> Value {
     })
 }
 
+/// A text that differs for answers with other periods or groupings.
+pub fn options_in(answer: &[u8]) -> String {
+    #[derive(Default, serde::Deserialize)]
+    struct Options {
+        since_s: Option<u32>,
+        group_by: Option<String>,
+    }
+
+    let Options { since_s, group_by } = serde_json::from_slice(answer).unwrap_or_default();
+    format!("{since_s:?} {group_by:?}")
+}
+
 #[cfg(test)]
 mod tests {
     use tallyproof_sketch::{NO_HOST_IN_SCOPE, OUT_OF_TOUCH, Status};

@@ -14,6 +14,7 @@ mod late;
 mod ledger;
 mod lifecycle;
 mod links;
+mod listings;
 mod lists;
 mod monitor_health;
 mod monitors;

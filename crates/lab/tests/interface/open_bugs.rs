@@ -1,4 +1,4 @@
-//! Known faults of access and of listings. Each test shows one, and is expected to fail.
+//! Known faults of access. Each test shows one, and is expected to fail.
 
 use serde_json::{Value, json};
 
@@ -18,12 +18,20 @@ fn revoking_a_stolen_admin_token_ends_the_tokens_that_it_made() {
 }
 
 #[test]
-#[should_panic(expected = "taken for one question")]
-fn the_latest_answers_include_one_for_each_grouping() {
+#[should_panic(expected = "it went with the other")]
+fn withdrawing_a_list_spares_one_that_was_published_apart_under_its_name_and_a_kind() {
     let rig = Rig::with_inventory(&["--loss", "0"]);
-    for by in ["store", "region"] {
-        printed(&rig, &["ask", "n < 9", "--by", by]);
+    for (name, kind, entry) in
+        [("c2", "addresses", "192.0.2.1"), ("c2_domains", "domains", "a.test")]
+    {
+        let body =
+            json!({ "lists": [{ "name": name, "list": { "kind": kind, "entries": [entry] } }] });
+        rig.client().put(&format!("/v1/lists/{name}/family"), &body).unwrap().success().unwrap();
     }
-    let latest = printed(&rig, &["answer", "list", "--latest", "--json"]);
-    assert_eq!(latest.lines().count(), 2, "taken for one question");
+    printed(&rig, &["list", "withdraw", "c2"]);
+    assert_eq!(
+        rig.client().get("/v1/lists/c2_domains").unwrap().status,
+        200,
+        "it went with the other"
+    );
 }

@@ -64,6 +64,24 @@ fn a_silent_match_outlasts_a_rewording_unless_that_rules_it_out() {
 }
 
 #[test]
+fn a_no_that_comes_from_its_labels_cures_no_match() {
+    let rig = Rig::with_inventory(&["--loss", "0"]);
+    let set = |words: &str| put(&rig, "m", json!({ "where": words, "every_s": 1 }));
+    infect(&rig, 1);
+    set("infected");
+    await_check(&rig, "count", 1);
+    strike(&rig, "facts", 0..1, json!({}));
+    await_check(&rig, "unconfirmed", 1);
+    let host = get(&rig, "/v1/monitors/m")["unconfirmed_hosts"][0].take();
+    for (words, unconfirmed) in [("store == 's1' && infected", 0), ("infected", 1)] {
+        set(words);
+        await_check(&rig, "unconfirmed", unconfirmed);
+        let matches = get(&rig, &format!("/v1/hosts/{}/matches", host.as_str().unwrap()));
+        assert_eq!(matches["monitors"][0].is_object(), unconfirmed == 1, "{words}");
+    }
+}
+
+#[test]
 fn a_watch_follows_the_wording_of_a_named_question() {
     let rig = Rig::with_inventory(&["--loss", "0"]);
     name(&rig.client(), "n < 0");

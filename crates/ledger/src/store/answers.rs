@@ -1,5 +1,6 @@
 //! Saved answers on the disk, and their indexes by id and by idempotency key.
 
+use std::collections::HashMap;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -15,6 +16,8 @@ use crate::{AnswerPage, HistoryFilter, HistoryPage, Keyed, Summary};
 
 /// How many answers one call may look at, so that a search that finds nothing stays cheap.
 const MAX_SCANNED: usize = 50_000;
+/// Opening an answer counts as looking at this many.
+const OPENING_COST: usize = 10;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Lookup {
@@ -73,20 +76,20 @@ impl View {
         let limit = if filter.limit == 0 { 50 } else { filter.limit.min(1000) };
         let oldest = self.head.serials.start;
         let mut next = filter.before.unwrap_or(Serial::MAX).clamp(oldest, self.head.serials.end);
-        let mut items: Vec<Keyed> = Vec::new();
-        for serial in (oldest..next).rev().take(MAX_SCANNED) {
-            next = serial;
-            let summary = self.label(serial)?.summary;
-            let is_same = |later: &&Keyed| later.summary.expression == summary.expression;
-            let has_room = |most| items.iter().filter(is_same).count() < most;
-            if !summary.is_lost()
-                && filter.admits(&summary)
-                && filter.per_question.is_none_or(has_room)
-            {
-                items.push(Keyed { summary, answer: self.answer(serial)? });
-                if items.len() == limit {
-                    break;
-                }
+        let (mut items, mut listed, mut scanned) = (Vec::new(), HashMap::new(), 0);
+        while next > oldest && scanned < MAX_SCANNED && items.len() < limit {
+            (next, scanned) = (next - 1, scanned + 1);
+            let summary = self.label(next)?.summary;
+            if summary.is_lost() || !filter.admits(&summary) {
+                continue;
+            }
+            let variant =
+                filter.variant_of.map(|of| self.answer(next).map(|it| of(&it))).transpose()?;
+            scanned += variant.iter().count() * OPENING_COST;
+            let count = listed.entry((summary.expression.clone(), variant)).or_insert(0);
+            *count += 1;
+            if filter.per_question.is_none_or(|most| *count <= most) {
+                items.push(Keyed { summary, answer: self.answer(next)? });
             }
         }
         Ok(HistoryPage { items, next: (next > oldest).then_some(next) })

@@ -246,7 +246,7 @@ impl TokenStore {
         let old = &old.ok_or_else(|| Refusal::conflict(RACED))?.token;
         if old.revoked_at.is_some() {
             return Err(Refusal::conflict(format!(
-                "{name} has been revoked: create another token"
+                "the token {name} has been revoked: create another token"
             )));
         }
         let now = tables::now();
@@ -254,7 +254,7 @@ impl TokenStore {
         let token = Token { expires_at, rotated_at: Some(now), ..old.clone() };
         if token.has_expired() {
             return Err(Refusal::conflict(format!(
-                "{name} has expired: give it a new lifetime too"
+                "the token {name} has expired: give it a new lifetime too"
             )));
         }
 

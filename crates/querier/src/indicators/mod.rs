@@ -31,8 +31,9 @@ pub fn in_force(ledger: &Ledger) -> Result<Vec<Indicator>, Refusal> {
     all.retain(|it| it.withdrawn.is_none());
     all.sort_by_key(|it| it.published.version);
     let defined = |Published { name, .. }| {
-        let definition = tables::get(ledger, INDICATOR_DEFINITIONS, &name)?
-            .ok_or_else(|| Refusal::unavailable(format!("{name} has no definition yet")))?;
+        let definition = tables::get(ledger, INDICATOR_DEFINITIONS, &name)?.ok_or_else(|| {
+            Refusal::unavailable(format!("the indicator {name} has no definition yet"))
+        })?;
         Ok(Indicator { name, definition })
     };
     all.into_iter().map(defined).collect()
@@ -61,7 +62,7 @@ pub async fn publish(
         }
         Some(Published { published: Act { by, at, .. }, .. }) => {
             return Err(Refusal::conflict(format!(
-                "{by} published {name} at {at}, and a name is used only once, so that answers \
+                "the user {by} published {name} at {at}, and a name is used only once, so that answers \
                  about it mean one thing: choose another"
             )));
         }

@@ -46,7 +46,7 @@ pub async fn check(ledger: &Ledger, question: &Question) -> Result<(), Refusal> 
         let reason = match all.iter().find(|it| it.name == name) {
             Some(Published { withdrawn: Some(act), .. }) => {
                 format!(
-                    "{} withdrew `{name}` at {}, so hosts no longer scan for it",
+                    "the user {} withdrew `{name}` at {}, so hosts no longer scan for it",
                     act.by, act.at
                 )
             }

@@ -116,7 +116,7 @@ impl Prepared {
         let in_force = old.filter(|it| it.withdrawn.is_none()).map(|it| &it.list);
         if let Some(other) = in_force.map(|it| it.kind).filter(|it| it != kind) {
             return Err(Refusal::conflict(format!(
-                "{name} is a list of {}, and questions rely on that: choose another name, or withdraw it first",
+                "the existing {name} is a list of {}, and questions rely on that: choose another name, or withdraw it first",
                 other.name()
             )));
         }
@@ -159,7 +159,7 @@ pub fn named(ledger: &Ledger, name: &str) -> Result<PublishedList, Refusal> {
     match tables::get(ledger, LISTS, name)?.ok_or_else(|| unknown(ledger, name))? {
         Row { list, withdrawn: None } => Ok(list),
         Row { withdrawn: Some((by, at)), .. } => {
-            Err(Refusal::not_found(format!("{by} withdrew the list `{name}` at {at}")))
+            Err(Refusal::not_found(format!("the user {by} withdrew the list `{name}` at {at}")))
         }
     }
 }

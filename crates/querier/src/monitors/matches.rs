@@ -13,7 +13,7 @@ pub struct Matches {
     pub unconfirmed: Vec<AgentId>,
     /// Those that match now, and were not taken to before.
     pub new: Vec<AgentId>,
-    /// Those that would be unconfirmed but for their labels. They count again if the wording allows.
+    /// Those that matched before, and that their labels now rule out. They count again if the wording allows.
     pub ruled_out: Vec<AgentId>,
 }
 
@@ -25,14 +25,13 @@ impl Matches {
             false => agent,
         };
         let before = AgentSet::from_iter(before.iter().map(present));
-        // No sweep waits for a host that is ruled out, so its no may never be heard.
-        let mut rules_out = verdicts.ruling_out();
-        let is_open = |&agent: &AgentId| {
-            matches!(verdicts.of(agent), None | Some(Verdict::Error | Verdict::Lacking))
-        };
-        let (ruled_out, unconfirmed): (Vec<_>, _) =
-            before.iter().filter(is_open).partition(|&it| rules_out(it));
-        let matched = &verdicts.statement.hosts.matched;
+        // No sweep waits for a host that is ruled out, and its no may come from its labels alone.
+        let (mut rules_out, matched) = (verdicts.ruling_out(), &verdicts.statement.hosts.matched);
+        let others = before.iter().filter(|&it| !verdicts.has_left(it) && !matched.contains(it));
+        let (ruled_out, mut unconfirmed): (Vec<_>, _) = others.partition(|&it| rules_out(it));
+        unconfirmed.retain(|&it| {
+            matches!(verdicts.of(it), None | Some(Verdict::Error | Verdict::Lacking))
+        });
         Self {
             all: matched.iter().chain(unconfirmed.iter().copied()).collect(),
             new: matched.iter().filter(|&it| !before.contains(it)).collect(),

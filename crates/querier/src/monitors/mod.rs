@@ -196,7 +196,7 @@ async fn change(
             Some(old) => old.expected_by(make(Some(old))?),
             None => make(None)?.expect(DEFINITIONS, name, None),
         };
-        let conflict = format!("{name} was changed meanwhile: try again");
+        let conflict = format!("the monitor {name} was changed meanwhile: try again");
         match tables::commit(ledger, change, &conflict).await {
             Err(refusal) if refusal.reason == conflict && Instant::now() < last_try => {}
             outcome => return outcome,

@@ -123,7 +123,10 @@ impl List {
         match self.action {
             Action::Check(check) => return check.run(&client()?),
             Action::Publish(publish) if publish.dry_run => publish.print(publish.read()?)?,
-            Action::Publish(publish) => publish.run(&client()?, publish.read()?)?,
+            Action::Publish(publish) => {
+                let (client, feed) = (client()?, publish.read()?);
+                publish.run(&client.for_one_change(), feed)?;
+            }
             Action::List { json } => match client()?.get(LISTS)?.success()? {
                 reply if json => print_json(&reply.body)?,
                 reply => print(listing(&reply.json::<AllLists>()?.lists))?,
@@ -136,7 +139,7 @@ impl List {
                 }
             }
             Action::Withdraw { name } => {
-                let client = client()?;
+                let client = client()?.for_one_change();
                 let lists = named(&client, &name)?;
                 client.delete(&family_route(&name))?.success()?;
                 print(lists.iter().map(|it| format!("withdrew {}", it.list.name)))?;
@@ -272,12 +275,15 @@ impl Check {
 
     fn question(&self, client: &Client) -> Result<String> {
         let lists = named(client, &self.name)?;
-        let parts = Vec::from_iter(lists.into_iter().filter_map(|it| it.expression));
-        let list = written_name(&self.name);
-        ensure!(
-            !parts.is_empty(),
-            "say what to look up in a list of text, as in: tallyproof ask 'processes.exists(p, p.name in {list})' --hits"
-        );
+        let parts = Vec::from_iter(lists.iter().filter_map(|it| it.expression.as_deref()));
+        for text in lists.iter().filter(|it| it.expression.is_none()) {
+            let list = written_name(&text.list.name);
+            let advice = format!(
+                "say what to look up in a list of text, as in: tallyproof ask 'processes.exists(p, p.name in {list})' --hits"
+            );
+            ensure!(!parts.is_empty(), advice);
+            eprintln!("Not checked: {list}. You must {advice}");
+        }
         Ok(parts.join(" || "))
     }
 

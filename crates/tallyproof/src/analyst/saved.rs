@@ -10,6 +10,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use tallyproof_api::client::Client;
 use tallyproof_api::explain;
+use tallyproof_api::explain::options_in;
 use tallyproof_api::figures::percent;
 use tallyproof_daemon::cli::Connection;
 use tallyproof_files as files;
@@ -31,7 +32,7 @@ pub struct History {
     /// Words to find in the expression, ignoring case, or the start of an ID, or a day such
     /// as 2027-01-31
     text: Option<String>,
-    /// List only the latest answer to each question
+    /// List only the latest answer to each question, period and grouping
     #[arg(long)]
     latest: bool,
     /// Only questions asked with the token of this name
@@ -176,14 +177,15 @@ impl History {
         let search = format!("/v1/queries?text={text}&asked_by={by}&status={status}");
         let offset_min = TimeZone::system().to_offset(Timestamp::now()).seconds() / 60;
         let search = format!("{search}&utc_offset_min={offset_min}");
-        let search = if self.latest { search + "&per_question=1" } else { search };
+        let search = if self.latest { search + "&per_question=1&by_options=true" } else { search };
         let (mut found, mut next) = (Vec::new(), Some(u64::MAX));
         while let Some(before) = next.filter(|_| found.len() < self.limit) {
             let path = format!("{search}&before={before}&limit={}", self.limit - found.len());
             let page: Page = client.get(&path)?.success()?.json()?;
             for answer in page.answers {
                 let Asked { expression } = serde_json::from_str(answer.get())?;
-                found.extend((questions.insert(expression) || !self.latest).then_some(answer));
+                let question = (expression, options_in(answer.get().as_bytes()));
+                found.extend((questions.insert(question) || !self.latest).then_some(answer));
             }
             next = page.next;
         }

@@ -172,3 +172,28 @@ fn a_machine_that_was_replaced_can_still_be_revoked() {
     eventually("it is shut out", || status() == 401);
     assert!(rig.get("/v1/hosts/h0")["until"].is_null());
 }
+
+#[test]
+#[should_panic(expected = "it may have been revoked")]
+fn a_querier_that_is_cut_off_soon_serves_no_token_its_metrics_either() {
+    let mut rig = Rig::start(3, 0, 0);
+    shorten_trust(&mut rig);
+    ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    let status = |path| rig.client.get_at(2, path).unwrap().status;
+    std::thread::sleep(Duration::from_secs(TRUST_S.into()));
+    eventually("its trust has ended", || status("/v1/hosts") == 503);
+    assert_ne!(status("/metrics"), 200, "it may have been revoked");
+}
+
+#[test]
+#[should_panic(expected = "it reads on")]
+fn a_host_that_is_revoked_just_after_a_rotation_soon_stops_reading_too() {
+    let rig = Rig::start(3, 1, 3);
+    rig.run(&["host", "revoke", "h1"]);
+    gather();
+    await_rotation(&rig);
+    rig.run(&["host", "revoke", "h2"]);
+    let due: Timestamp =
+        serde_json::from_value(rig.get("/v1/keys")["rotation_due"].take()).unwrap();
+    assert!(due.duration_since(Timestamp::now()).as_mins() < 5, "it reads on");
+}

@@ -9,6 +9,7 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use futures_util::{StreamExt, stream};
 use serde::de::DeserializeOwned;
 use tallyproof_api::enrolment::Certificate;
 use tallyproof_api::signed_request::RequestSignature;
@@ -28,6 +29,9 @@ use crate::tables::once;
 /// Every other read with a token first catches up with the ledger. A saved answer never changes, a
 /// stream is refused unless it is current, and the rest describe this querier itself.
 const NEVER_BEHIND: [&str; 4] = ["/v1/queries/", "/v1/streams/", "/v1/status", "/metrics"];
+
+/// A longer body counts against its caller's share.
+const SMALL_BODY_BYTES: usize = 16 << 10;
 
 macro_rules! role {
     ($name:ident, $role:expr) => {
@@ -156,11 +160,28 @@ impl<S: Send + Sync> FromRequestParts<S> for Claimed {
     }
 }
 
+/// Reads enough of a body to tell whether it is large, since its length need not be declared.
+async fn within_share(request: Request) -> Result<Request, Refusal> {
+    let (parts, body) = request.into_parts();
+    let (mut rest, mut start, mut bytes) = (body.into_data_stream().fuse(), Vec::new(), 0);
+    while let Some(chunk) = rest.next().await {
+        let chunk = chunk.map_err(|error| Refusal::unavailable(error.to_string()))?;
+        bytes += chunk.len();
+        start.push(Ok(chunk));
+        if bytes > SMALL_BODY_BYTES {
+            callers::hold_large_body().await?;
+            break;
+        }
+    }
+    Ok(Request::from_parts(parts, axum::body::Body::from_stream(stream::iter(start).chain(rest))))
+}
+
 impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
     type Rejection = Refusal;
 
     async fn from_request(request: Request, state: &S) -> Result<Self, Refusal> {
         let signature = request.extensions().get::<RequestSignature>().copied();
+        let request = within_share(request).await?;
         let bytes =
             Bytes::from_request(request, state).await.map_err(|error| match error.status() {
                 // It broke off on the way, so another attempt may succeed.
@@ -209,6 +230,34 @@ mod tests {
 
     use super::*;
     use crate::callers::tests::{overspend, visit};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_caller_that_holds_many_large_bodies_may_send_only_small_ones() {
+        let callers = Arc::default();
+        let read = async |bytes: usize| {
+            let request = Request::new(format!("{{}}{}", " ".repeat(bytes)).into());
+            Body::<serde_json::Value>::from_request(request, &()).await.map(drop)
+        };
+        let held = (0..8).map(|_| {
+            visit(&callers, "script", async {
+                read(20_000).await.unwrap();
+                std::future::pending::<()>().await;
+            })
+        });
+        let send = async |name, bytes| {
+            visit(&callers, name, read(bytes)).await.unwrap().err().map(|it| it.code)
+        };
+        let others = async {
+            tokio::time::sleep(Duration::from_secs(60)).await;
+            [send("script", 20_000).await, send("script", 10).await, send("ann", 20_000).await]
+        };
+        let refusals = tokio::select! {
+            _ = futures_util::future::join_all(held) => unreachable!(),
+            refusals = others => refusals,
+        };
+        assert_eq!(refusals, [Some(StatusCode::TOO_MANY_REQUESTS), None, None]);
+        assert_eq!(send("script", 20_000).await, None);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_body_that_comes_after_its_caller_has_kept_a_core_busy_waits() {

@@ -85,6 +85,9 @@ pub struct Search {
     utc_offset_min: i16,
     /// The most answers to any one expression on this page, so that a watch cannot fill it.
     per_question: Option<usize>,
+    /// Whether `per_question` takes each period and grouping for a question of its own.
+    #[serde(default)]
+    by_options: bool,
     /// Only answers to exactly this expression.
     #[serde(rename = "where")]
     expression: Option<String>,
@@ -258,6 +261,7 @@ pub async fn history(
         periods: days_in(&text, search.utc_offset_min),
         text: given(Some(text)),
         per_question: search.per_question,
+        variant_of: search.by_options.then_some(explain::options_in),
         expression: given(search.expression),
         asker: given(search.asked_by),
         status: given(search.status),

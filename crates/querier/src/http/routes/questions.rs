@@ -121,7 +121,7 @@ async fn change_by(
     let old: Option<NamedQuestion> = row.as_ref().map(tables::decode).transpose()?;
     if let Some(old) = old.filter(|it| !by.may_act_for(&it.named_by)) {
         return Err(Refusal::forbidden(format!(
-            "{} named {name}, so only they or an admin can change it",
+            "the user {} named {name}, so only they or an admin can change it",
             old.named_by
         )));
     }

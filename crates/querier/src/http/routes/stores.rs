@@ -69,7 +69,7 @@ pub async fn spare_relays(
     let chosen = overlay.running(best, needed, (needed, received + CHOOSE_WITHIN)).await?;
     if chosen.len() < needed {
         return Err(Refusal::conflict(format!(
-            "{name} needs {needed} other relays, and {} can take it and answer pings: \
+            "the store {name} needs {needed} other relays, and {} can take it and answer pings: \
              start or enrol more, or name them",
             chosen.len()
         )));
@@ -96,7 +96,7 @@ pub async fn move_store(
     let (registry, store) = (&known.registry, find(&known.registry, &name)?);
     let (present, lowest) = (&registry.stores[store.index()].relays, registry.lowest_relays());
     if wanted.len() != present.len() {
-        let reason = format!("{name} has {} relays, so name that many", present.len());
+        let reason = format!("the store {name} has {} relays, so name that many", present.len());
         return Err(Refusal::bad_request(reason));
     }
     let (quarantined, mut relays) = (quarantine::names(&ledger)?, Vec::new());
