@@ -63,6 +63,7 @@ fn a_relay_that_a_restore_gave_another_id_gets_back_in_after_a_rotation() {
     rig.run(&["keys", "rotate"]);
     rig.stop("r2", Signal::TERM);
     restore_whole(&mut rig);
+    eventually("the old key is retired", || rig.run(&["audit"]).contains("keys.retire"));
     assert_eq!(rig.relay("r2")["state"], "waiting");
     rig.launch("r2");
     rig.await_placed("r2");
@@ -82,4 +83,20 @@ fn no_analyst_takes_a_lost_list_that_an_admins_monitor_reads() {
     eventually("its token works", || analyst.get("/v1/monitors/m").unwrap().status == 200);
     assert_eq!(analyst.put("/v1/lists/c2", &list).unwrap().status, 403);
     assert_eq!(rig.client.put("/v1/lists/c2", &list).unwrap().status, 201);
+}
+
+#[test]
+fn named_questions_that_were_too_large_to_keep_are_named_by_a_second_restore_too() {
+    let mut rig = Rig::start(3, 1, 0);
+    ledger(&rig, "backup");
+    let question = json!({ "where": "true", "description": "d".repeat(15_000) });
+    for n in 0..80 {
+        rig.client.until_done(|it| it.put(&format!("/v1/questions/q{n}"), &question)).unwrap();
+    }
+    for _ in 0..2 {
+        pass_all_on(&rig, &["r0"]);
+        restart_from_backup(&mut rig);
+        await_unconfirmed(&rig);
+        assert_eq!(rig.get("/v1/restore").to_string().matches("named question").count(), 80);
+    }
 }

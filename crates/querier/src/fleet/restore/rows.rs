@@ -76,11 +76,15 @@ impl<'a> Merge<'a> {
             let table = declared.table;
             match declared.in_restore {
                 InRestore::Kept if table == TOKENS => change = self.with_tokens(change)?,
-                InRestore::Kept if table == QUESTIONS && self.kept.lacks_questions => {
+                InRestore::Kept
+                    if table == QUESTIONS && (self.kept.lacks_questions || self.owes(table)) =>
+                {
                     lost.extend(self.lost_in(table, "named question")?)
                 }
                 // The restore may be meant to undo just that.
-                InRestore::Kept if table == RETENTION && self.shortens_retention()? => {
+                InRestore::Kept
+                    if table == RETENTION && (self.shortens_retention()? || self.owes(table)) =>
+                {
                     lost.extend(self.lost_in(table, "ledger's setting")?)
                 }
                 InRestore::Kept => change = self.with_table(change, table)?,
@@ -149,17 +153,18 @@ impl<'a> Merge<'a> {
         Ok(done.subjects(deletion).map(String::from).collect())
     }
 
+    /// A keepsake from an unfinished restore lacks what that did not bring back, and only names it.
+    fn owes(&self, table: Table) -> bool {
+        self.kept.owed.iter().filter_map(|it| it.row.as_ref()).any(|it| it.0 == table.name())
+    }
+
     fn shortens_retention(&self) -> Result<bool, Refusal> {
         let period = |row: Option<&[u8]>| {
             row.and_then(|it| serde_json::from_slice(it).ok()).unwrap_or(u64::MAX)
         };
-        // A keepsake from an unfinished restore lacks the shorter period too, and only names it.
-        let mut owed = self.kept.owed.iter().filter_map(|it| it.row.as_ref());
-        Ok(owed.any(|it| it.0 == RETENTION.name())
-            || self.sides(RETENTION)?.values().any(|(held, kept)| {
-                period(kept.map(|it| it.value.bytes()))
-                    < period(held.as_ref().map(|it| &it.value[..]))
-            }))
+        Ok(self.sides(RETENTION)?.values().any(|(held, kept)| {
+            period(kept.map(|it| it.value.bytes())) < period(held.as_ref().map(|it| &it.value[..]))
+        }))
     }
 
     fn with_tokens(&self, mut change: Change) -> Result<Change, Refusal> {
