@@ -72,7 +72,7 @@ enum Habit {
     Usual,
     /// The same, if it has kept them since the clocks went back. In its first week, its other workdays'.
     Latest,
-    /// Any that were once usual. They never get shorter, or a flood would teach them.
+    /// Any that were once usual, and in more than one week. They never get shorter, or a flood would teach them.
     Longest,
 }
 
@@ -179,6 +179,7 @@ impl Hours {
                 *if was_open { &mut open } else { &mut closed } += 1;
                 still_holds |= was_open && (habit != Habit::Latest || self.set_back_at <= then);
             }
+            still_holds &= habit != Habit::Longest || open > 1;
             (open + closed > 0).then_some(still_holds && (closed == 0 || open == WEEKS - 1))
         };
         let mut weeks = (1..=WEEKS).filter_map(|weeks| earlier(weeks * WEEK));

@@ -225,7 +225,7 @@ fn a_chain_whose_stores_all_open_together_is_never_suspect_even_when_the_clocks_
 
 #[test]
 fn a_fifth_of_the_fleet_is_flagged_as_soon_as_the_rest_has_opened_and_is_never_learned() {
-    for weeks in [1, 4] {
+    for weeks in [2, 4] {
         let (mut fleet, monday) = (chain(), slot("2027-06-07T00:00Z"));
         fleet.learn(monday - weeks * 7 * DAY..monday);
         for day in 0..8 * 7 {
@@ -262,4 +262,14 @@ fn it_is_flagged_from_a_fleets_second_workday() {
 #[should_panic(expected = "the stores pass for closed")]
 fn it_is_flagged_on_a_fleets_first_saturday() {
     assert!(is_flagged_in_the_first_week(5), "the stores pass for closed");
+}
+
+#[test]
+fn a_fleet_that_was_installed_on_a_sunday_is_expected_on_only_one_more() {
+    let (mut fleet, sunday) = (chain(), slot("2027-06-06T00:00Z"));
+    fleet.learn(sunday..sunday + DAY);
+    let open = vec![Look::Open; fleet.stores.len()];
+    fleet.hours.looks.extend((sunday + 40..sunday + 64).map(|it| (it, open.clone())));
+    let suspect = fleet.suspect(sunday + DAY..sunday + 36 * DAY, |_| false, HOSTS);
+    assert!(suspect.iter().all(|it| (it - sunday) / DAY == 7), "{suspect:?}");
 }
