@@ -8,7 +8,7 @@
 
 **Cause.** This round made keepsakes bring back settings, LANs and moves, and they did so whatever had been chosen since.
 
-**Fix.** A choice stays out if the audit log shows that the same setting, store or relay has been changed since the restore.
+**Fix.** A choice stays out if the audit log shows that the same setting, store or relay has been changed since the restore. If the two tolerances then clash, the earlier gives way. A first fix dropped every kept setting then, which another tester found.
 
 **Test.** `a_keepsake_that_comes_late_undoes_no_setting_that_was_chosen_meanwhile` in `crates/tallyproof/tests/fleet/restored_choices.rs`.
 

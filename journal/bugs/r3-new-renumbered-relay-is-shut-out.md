@@ -4,7 +4,7 @@
 
 **Found by** a model testing restores.
 
-**How it showed.** It enrolled after the backup and before a rotation, and was down during the restore. It was then refused, since a retired key had signed its certificate.
+**How it showed.** It enrolled after the backup and before a rotation, and was down during the restore. It was then refused, since a retired key had signed its certificate. After a start on empty disks, that could strike every relay.
 
 **Cause.** It must ask for readmission to learn its ID, and that demanded a current key even of a member.
 

@@ -8,6 +8,6 @@
 
 **Cause.** Any ended entry passed for a revoked one.
 
-**Fix.** Such a key is barred, as an expired one is, and a barred key gets no reply but 401.
+**Fix.** Such a key is barred, as an expired one is, and a barred key gets no reply but 401. A clone that it has already reported stays listed until it is dismissed.
 
 **Test.** `a_machine_that_was_replaced_can_still_be_revoked` in `crates/tallyproof/tests/fleet/revocation.rs`.

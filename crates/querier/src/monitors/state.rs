@@ -72,8 +72,10 @@ pub struct State {
     pub events: u64,
     /// The number of the last `firing` or `spread` event.
     pub last_alarm: u64,
-    /// Whether the webhook has moved since it accepted that event, or the ledger was restored.
+    /// Whether the webhook has moved since it accepted that event.
     pub has_new_webhook: bool,
+    /// Whether the ledger has been restored since that event.
+    pub was_restored: bool,
     /// Whether the webhook has yet to hear of `health`.
     pub owes_health: bool,
     /// The number of the last `suspect` or `stopped` event.
@@ -222,7 +224,7 @@ impl State {
 
     /// Notes that the next event tells the webhook of the alarm.
     fn call(&mut self, kind: EventType) -> EventType {
-        (self.has_new_webhook, self.last_alarm) = (false, self.events);
+        (self.has_new_webhook, self.was_restored, self.last_alarm) = (false, false, self.events);
         kind
     }
 }

@@ -153,7 +153,7 @@ impl Stored {
         let state_revision = row.map(|it| it.revision);
         // The webhook may have heard anything between the backup and the restore.
         if state_revision.is_some() && state_revision < last_restore(ledger)? {
-            (state.has_new_webhook, state.owes_health) = (true, true);
+            (state.was_restored, state.owes_health) = (true, true);
         }
         Ok(Self {
             definition: tables::decode(definition)?,
@@ -189,13 +189,15 @@ impl Stored {
     }
 
     /// Whether the last alarm has reached the webhook or still may, and covers this check. A new
-    /// question needs an alarm of its own once its own matches are too many.
+    /// question, or a restore, needs an alarm of its own once its own matches are too many.
     pub fn has_told(&self, ledger: &Ledger, check: &Check) -> Result<bool, Refusal> {
         let Definition { expression, since_s, above, webhook, .. } = &self.definition;
         Ok(self.alarm(ledger)?.is_some_and(|Event { payload, delivery, .. }| {
             let is_sent = delivery.is_some_and(|it| it.state != DeliveryState::Failed)
                 && !self.state.has_new_webhook;
-            (payload.data.expression == *expression && payload.data.since_s == *since_s
+            (payload.data.expression == *expression
+                && payload.data.since_s == *since_s
+                && !self.state.was_restored
                 || check.count <= Some((*above).into()))
                 && (is_sent || webhook.is_none())
         }))

@@ -14,28 +14,34 @@ fn a_keepsake_that_comes_late_undoes_no_setting_that_was_chosen_meanwhile() {
     let mut rig = Rig::start(3, 1, 0);
     rig.enrol_all(&["h0".into()]);
     ledger(&rig, "backup");
-    rig.run(&["settings", "--tolerated-offline", "0.1", "--tolerated-absent", "0.5"]);
+    rig.run(&["settings", "--tolerated-offline", "0.01", "--tolerated-absent", "0.03"]);
     pass_all_on(&rig, &["r0"]);
+    let check_in_s = rig.get("/v1/settings")["check_in_s"].take();
     rig.signal("r0", Signal::STOP);
     restart_from_backup(&mut rig);
     await_unconfirmed(&rig);
-    rig.run(&["settings", "--tolerated-offline", "0.01"]);
+    rig.run(&["settings", "--tolerated-offline", "0.04"]);
     rig.run(&["store", "lan", "s0", "off"]);
     rig.signal("r0", Signal::CONT);
     await_whole(&rig);
     let settings = rig.get("/v1/settings");
     assert_eq!(
-        json!([settings["tolerated_offline"], settings["tolerated_absent"]]),
-        json!([0.01, 0.5])
+        json!([
+            settings["tolerated_offline"],
+            settings["tolerated_absent"],
+            settings["check_in_s"]
+        ]),
+        json!([0.04, 0.04, check_in_s])
     );
     let again = rig.client.put("/v1/stores/s0/lan", &json!({ "lan": false })).unwrap();
     assert_eq!(again.status, 204, "the LAN had been turned on");
 }
 
 #[test]
-fn an_alarm_that_a_restore_opens_again_fires_again() {
+fn an_alarm_that_a_restore_opens_again_fires_again_only_if_a_host_matches() {
     let mut rig = Rig::start(3, 1, 1);
-    rig.run(&["monitor", "set", "m", "true", "--every", "2s"]);
+    rig.set_facts("h0", json!({ "infected": true }));
+    rig.run(&["monitor", "set", "m", "infected", "--every", "2s"]);
     let firings = |rig: &Rig| {
         let events = rig.get("/v1/monitors/m/history")["events"].take();
         events.as_array().unwrap().iter().filter(|it| it["type"] == "monitor.firing").count()
@@ -50,6 +56,13 @@ fn an_alarm_that_a_restore_opens_again_fires_again() {
         eventually("it is checked", || checked_at() != before);
     }
     assert_eq!(firings(&rig), 2);
+
+    rig.set_facts("h0", json!({ "infected": false }));
+    let has_recovered = |rig: &Rig| rig.get("/v1/monitors/m")["state"] == "ok";
+    eventually("it recovers", || has_recovered(&rig));
+    restore_whole(&mut rig);
+    eventually("it recovers again", || has_recovered(&rig));
+    assert_eq!(firings(&rig), 1);
 }
 
 #[test]

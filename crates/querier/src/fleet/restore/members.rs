@@ -252,8 +252,14 @@ fn with_later_choices(kept: Settings, present: Settings, done: &DoneSince) -> Se
             kept[name] = value.clone();
         }
     }
-    // One tolerance may not exceed the other.
-    serde_json::from_value(kept).ok().filter(|it: &Settings| it.check().is_ok()).unwrap_or(present)
+    let mut settings: Settings = serde_json::from_value(kept).expect("it is made of settings");
+    // One tolerance may not exceed the other, so the earlier choice gives way.
+    let Settings { tolerated_offline: offline, tolerated_absent: absent, .. } = &mut settings;
+    match done.changed("settings.change", "tolerated_offline") {
+        true => *absent = absent.max(*offline),
+        false => *offline = offline.min(*absent),
+    }
+    settings
 }
 
 fn stopgap_name(host: &KeptHost) -> String {
