@@ -15,3 +15,4 @@
 **Cost.** A pattern that is not a full path used to exclude nothing, and now applies at any depth. On Windows a pattern is not followed through junctions, whose owner the scanner cannot tell.
 
 **Checked.** Another model found that `~/` took in services' homes, such as `/bin` and `/dev`, and so blinded the scan there. A bare `~`, a mount of an excluded directory's subdirectory, and a link that a wildcard names were still read. Those are mended: `homes_are_those_of_people_and_of_root` and its neighbours. A pattern for any depth now finds root's links too, in the top four levels: `a_link_that_is_excluded_at_any_depth_excludes_its_target`. Each scan on a host with such a pattern first lists those directories. Deeper links would take a walk of every disk before each scan, so `so_does_one_that_lies_deep` is expected to fail.
+A third model found that `*/secrets` then added a pattern for every link, and slowed a scan twentyfold. Those that the pattern covers anyway are dropped.

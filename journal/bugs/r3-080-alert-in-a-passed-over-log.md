@@ -15,3 +15,5 @@
 **Test.** `an_alert_in_an_odd_file_or_a_damaged_line_is_not_denied`, in `crates/facts/tests/log_faults.rs`.
 
 **Checked.** A tester saved an extract as `results.log.txt`, which the fix read as more runs, and so denied a row. A new file with no number or date is now passed over unless the log has been rotated: `an_extract_beside_the_log_is_not_read_as_more_runs`.
+
+Another model found that an indented copy, such as `eve.json.pretty`, then took `signatures` away. It is no log, and is passed over.

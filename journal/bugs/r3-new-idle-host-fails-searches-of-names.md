@@ -13,3 +13,5 @@
 **Cost.** Such a row has its whole `name`, which still equals the cut one, and `name_is_cut: false`. Any other program that gives itself a long name still fails those searches, as does a row with neither column.
 
 **Test.** `an_ordinary_hosts_rows_deny_a_name_that_none_of_them_has`, in `crates/facts/tests/log_faults.rs`.
+
+**Checked.** Another model found names that were restored wrongly: through a link, with a space, or of a program that the kernel starts. `cmdline` now comes first, and a name stays cut unless its end is sure. `matches` tries the cut name too. A text that is computed from the name, as by `lowerAscii()`, has only the whole one.

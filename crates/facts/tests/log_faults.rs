@@ -86,6 +86,7 @@ fn an_alert_in_an_odd_file_or_a_damaged_line_is_not_denied() {
         ("eve.json.old", format!("{line}\n"), Some(true)),
         ("eve.json.bak", format!("@cee: {line}\n"), Some(true)),
         ("eve.json.1", line.clone(), Some(true)),
+        ("eve.json.pretty", format!("{:#}\n", alert(2)), Some(false)),
         ("eve.json.pos", "/var/log/eve.json\t0000\n".into(), Some(false)),
         (
             "eve.json",
@@ -223,6 +224,17 @@ fn a_query_that_counts_on_in_the_new_database_brings_back_no_rows_of_the_old() {
 }
 
 #[test]
+fn rows_of_a_new_database_stand_once_a_slower_query_shows_it() {
+    let logs = Logs::new();
+    ["users", "busy"].into_iter().for_each(|it| logs.row(it, 900, (0, 0), "a"));
+    logs.row("busy", 800, (0, 1), "-a");
+    logs.row("first", 60, (0, 0), "x");
+    logs.row("busy", 30, (0, 1), "x");
+    logs.row("users", 5, (0, 0), "a");
+    assert_eq!(["first", "busy"].map(|it| logs.says(&has_row(it, "x"))), [Some(true); 2]);
+}
+
+#[test]
 fn a_torn_snapshot_is_missed_only_until_every_query_has_had_the_time_to_run_again() {
     let too_long = "x".repeat(2 << 20);
     for (lost, age_s, epoch, has_changes, expected) in [
@@ -249,15 +261,21 @@ fn a_torn_snapshot_is_missed_only_until_every_query_has_had_the_time_to_run_agai
 fn an_ordinary_hosts_rows_deny_a_name_that_none_of_them_has() {
     let logs = Logs::new();
     let rows = json!([
-        {"pid": "3", "name": "rcu_tasks_kthre", "parent": "2"},
+        {"pid": "3", "name": "rcu_tasks_kthre", "parent": "2", "path": ""},
         {"pid": "4", "name": "ecryptfs-kthrea", "cmdline": "", "path": ""},
         {"pid": "5", "name": "systemd-journal", "cmdline": "/lib/systemd/systemd-journald"},
         {"pid": "6", "name": "accounts-daemon", "path": "/usr/libexec/accounts-daemon"},
-        {"pid": "7", "name": "unattended-upgr", "cmdline": "python3 /bin/unattended-upgrade pin"},
+        {"pid": "7", "name": "unattended-upgr", "cmdline": "python3 /bin/unattended-upgrade --pin"},
+        {"pid": "9", "name": "checkout-servic", "cmdline": "checkout-service -d", "path": "/checkout-service-2"},
         {"pid": "8", "name": "Isolated Web Co", "path": "/usr/lib/firefox/firefox"},
     ]);
     logs.snapshot("procs", 5, 0, rows);
-    logs.snapshot("bare", 5, 0, json!([{"pid": "9", "name": "till-agent-upda", "cmdline": "a"}]));
+    let unknown = json!([
+        {"pid": "9", "name": "till-agent-upda", "cmdline": "a"},
+        {"pid": "8", "name": "systemd-coredum", "parent": "2"},
+        {"pid": "7", "name": "FreshLaneChecko", "cmdline": "/opt/FreshLaneCheckout Service"},
+    ]);
+    logs.snapshot("bare", 5, 0, unknown);
     for (question, expected) in [
         (
             "osquery.procs.exists(p, p.name.contains('xmrig') || p.name.endsWith('pin'))",
@@ -265,7 +283,9 @@ fn an_ordinary_hosts_rows_deny_a_name_that_none_of_them_has() {
         ),
         ("osquery.procs.exists(p, p.name.endsWith('journald'))", Some(true)),
         ("osquery.procs.exists(p, p.name == 'systemd-journal')", Some(true)),
-        ("osquery.bare.exists(p, p.name.contains('skimmer'))", None),
+        ("osquery.procs.exists(p, p.name.matches('^systemd-journal$'))", Some(true)),
+        ("osquery.procs.exists(p, p.name == 'checkout-service')", Some(true)),
+        ("osquery.bare.all(p, p.name.contains('skimmer'))", None),
     ] {
         assert_eq!(logs.says(question), expected, "{question}");
     }

@@ -223,6 +223,9 @@ impl<'a, S: Scope<'a>> Evaluation<'a, S> {
                         pattern.is_match(text, meter)? || pattern.is_match(rest, meter)?,
                     ))
                 }
+                Value::Marked(name, Mark::LongName) => Ok(Value::Bool(
+                    pattern.is_match(name, meter)? || pattern.is_match(texts::cut(name), meter)?,
+                )),
                 Value::Marked(name, Mark::CutName) => match pattern.is_match(name, meter)? {
                     false if pattern.may_match_more_than(texts::cut(name)) => Err(texts::CUT_NAME),
                     is_match => Ok(Value::Bool(is_match)),

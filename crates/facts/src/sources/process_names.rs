@@ -19,15 +19,15 @@ pub fn complete_row(mut row: Value) -> Value {
     let text = |column| row.get(column).and_then(Value::as_str);
     let name = text("name").filter(|it| it.len() == NAME_BYTES && row.get("pid").is_some());
     let Some(name) = name.filter(|_| cfg!(unix)) else { return row };
-    let is_kernel_thread = match row.get("parent") {
-        Some(parent) => parent == "2" || parent == 2,
-        None => text("cmdline") == Some("") && text("path").is_none_or(str::is_empty),
-    };
-    // osquery joins the arguments with spaces.
-    let separator = if name.contains(' ') { " " } else { "\0" };
-    let arguments = text("cmdline").unwrap_or_default().replace(' ', separator);
-    let whole = completed(name, "", || text("path").map(Into::into))
-        .or_else(|| completed(name, &arguments, || None))
+    let (command, path) = (text("cmdline"), text("path"));
+    let is_kernels_child = row.get("parent").is_some_and(|it| it == "2" || it == 2);
+    let is_kernel_thread = matches!((command, path), (Some(""), None | Some("")))
+        || is_kernels_child && (command, path) == (None, Some(""));
+    // osquery joins the arguments with spaces. Only before an option or a path is one surely a joint.
+    let parts = command.unwrap_or_default().split(" -").flat_map(|it| it.split(" /"));
+    let mut names = parts.take(3).filter_map(|it| it.rsplit('/').next());
+    let named = names.find(|it| it.starts_with(name)).unwrap_or_default();
+    let whole = completed(name, named, || path.map(Into::into))
         .or_else(|| is_kernel_thread.then(|| name.into()));
     if let Some(whole) = whole {
         (row["name"], row["name_is_cut"]) = (whole.into(), false.into());

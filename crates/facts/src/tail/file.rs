@@ -80,7 +80,9 @@ impl LogFile {
         let mut bytes = line.iter().skip_while(|it| **it == 0).peekable();
         let is_json =
             bytes.peek().is_none() || bytes.find(|it| !matches!(it, b' '..=b'z')) == Some(&b'{');
-        if format == Format::Plain && !suffix.is_empty() && !is_json {
+        // As `jq` prints a log.
+        let is_indented = line.trim_ascii() == b"{" && start == Start::Line;
+        if format == Format::Plain && !suffix.is_empty() && (!is_json || is_indented) {
             return Err(io::Error::new(Unsupported, "its format is unknown"));
         }
         Ok(Self { file, format, first_line: hash(&line), start })

@@ -45,8 +45,13 @@ impl Exclusions {
                 Some(top) => tracer.add(&platform::locate(root, top), pattern.strip_prefix(top)?),
                 None if pattern.as_os_str().is_empty() => {}
                 None => {
-                    tracer.trace_below(root, &pattern, LINK_LEVELS);
-                    tracer.patterns.insert(Path::new(ANY_DEPTH).join(pattern));
+                    let mut links = Tracer { root, mounts, patterns: BTreeSet::new() };
+                    links.trace_below(root, &pattern, LINK_LEVELS);
+                    let own = BTreeSet::from([Path::new(ANY_DEPTH).join(pattern)]);
+                    // Every path is held against every pattern, and most of these add nothing.
+                    let covered = Self::of(&own)?;
+                    links.patterns.retain(|it| !covered.cover(it));
+                    tracer.patterns.extend(own.into_iter().chain(links.patterns));
                 }
             }
         }

@@ -13,6 +13,8 @@ use super::line::{Changes, Run};
 const MAX_ROWS: usize = 5_000;
 /// Before 5.19, osquery deletes a query's counter once it is this old, and keeps its rows.
 const COUNTER_LIFETIME_S: i64 = 592_200;
+/// Most queries run within this long, so one soon shows a new database.
+const USUAL_INTERVAL_S: i64 = 3600;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Table {
@@ -32,7 +34,10 @@ pub struct Table {
 
 /// What is known of the database that a query's earlier rows were in.
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
 struct Database {
+    /// When the query was first logged, if it has not started again since.
+    first_logged_s: i64,
     /// Whether it is taken to have been kept, so that the rows in doubt are given.
     is_presumed: bool,
     /// It was still there at this time.
@@ -97,7 +102,7 @@ impl Table {
             counted_from_s: None,
             restart: None,
             in_doubt: None,
-            database: Database::default(),
+            database: Database { first_logged_s: run.time_s, ..Database::default() },
         };
         table.start_afresh();
         table
@@ -135,7 +140,11 @@ impl Table {
     /// Sets aside the rows of the database that went in these `times`. A query that is empty in the
     /// new one logs nothing.
     pub fn doubt(&mut self, times: &Range<i64>) {
-        if !self.run.is_snapshot && self.database.renewed_by_s <= times.start {
+        // A query that first logs shortly before the news is taken to have run in the new one.
+        let shortly_s = (times.end.saturating_sub(times.start) / 2).min(USUAL_INTERVAL_S);
+        let is_in_new = self.database.renewed_by_s > times.start
+            || self.database.first_logged_s > times.end.saturating_sub(shortly_s);
+        if !self.run.is_snapshot && !is_in_new {
             self.in_doubt = Some((self.known(), times.end));
             (self.known, self.restart) = Default::default();
             (self.database.kept_until_s, self.database.is_gone) = (times.start, true);
@@ -200,10 +209,13 @@ impl Table {
                 is_presumed: is_news,
                 kept_until_s: last.time_s,
                 renewed_by_s,
-                is_gone: false,
+                ..Database::default()
             };
         } else if run.counter - 1 != last.counter {
             self.forget(Gap::LacksRuns);
+            if run.counter <= last.counter {
+                self.database.renewed_by_s = run.time_s;
+            }
         }
     }
 
