@@ -284,6 +284,17 @@ fn a_change_that_is_held_up_before_it_has_an_id_yields_only_to_a_later_one() {
 }
 
 #[test]
+fn a_revocation_that_is_held_up_before_it_has_an_id_spares_the_replacement() {
+    let rig = Rig::start(3, 1, 1);
+    let held_up = rig.client.for_one_change();
+    std::thread::sleep(std::time::Duration::from_secs(8));
+    rig.run(&["host", "revoke", "h0"]);
+    rig.run(&["enrol", "agent", "--host", "h0", "--store", "s0", "--dir", "rebuilt"]);
+    let outcome = held_up.until_done(|it| it.delete("/v1/hosts/h0"));
+    assert!(rig.get("/v1/hosts/h0")["until"].is_null(), "{outcome:?}");
+}
+
+#[test]
 fn deleting_what_is_not_there_settles_a_creation_that_was_given_up() {
     let rig = Rig::start(3, 0, 0);
     let (caller, question) = (Caller::of(&rig), json!({ "where": "true" }));

@@ -9,6 +9,9 @@ use tallyproof_ledger::{Ledger, Revision, Scan};
 use crate::refusal::Refusal;
 use crate::tables::catalog::RESTORES;
 
+/// A version's number is the Unix time at which it was made, give or take this.
+const VERSION_SLACK_S: u64 = 1;
+
 /// It says what the fleet was like when its caller began, so no clock decides which change is later,
 /// unless its caller was held up before it could ask.
 #[derive(Clone, Copy)]
@@ -39,6 +42,15 @@ impl ChangeId {
             random: rand::random(),
             began_ms: age_ms.map(|it| ledger.agreed_time_ms().saturating_sub(it)),
         })
+    }
+
+    pub fn began_before(self, version: u64) -> bool {
+        // A number that is ahead of the clocks says nothing of when its version was made.
+        let delay = |began_ms: u64| began_ms / 1000 + 1..=self.issued_s;
+        self.registry_version < version
+            || self
+                .began_ms
+                .is_some_and(|it| delay(it).contains(&version.saturating_sub(VERSION_SLACK_S)))
     }
 
     pub fn is_of_this_history(self, ledger: &Ledger) -> Result<bool, Refusal> {

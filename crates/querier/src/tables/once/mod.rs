@@ -229,7 +229,7 @@ pub fn meant() -> Option<String> {
 /// Whether the caller began this change before this version of the registry was made.
 pub fn began_before(version: u32) -> bool {
     let id = present().and_then(|it| Some(it.id.as_ref()?.0));
-    id.is_some_and(|id| id.registry_version < version.into())
+    id.is_some_and(|id| id.began_before(version.into()))
 }
 
 /// Refuses to begin on something that joined in this registry version, if its caller began before.
