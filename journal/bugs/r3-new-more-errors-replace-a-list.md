@@ -8,7 +8,7 @@
 
 **Cause.** Each of those made the file pass for a feed.
 
-**Fix.** A file with at most three entries may be a message whenever it has other words, or in JSON a member for a message.
+**Fix.** A file with at most three entries may be a message whenever a line has three other words or speaks of an error, or in JSON a member for a message.
 
 **Cost.** Such a file does not replace a larger list with which it shares nothing, until its entries are given alone.
 

@@ -8,7 +8,7 @@
 
 **Cause.** A table was known only by its delimiter, and only the other kinds were tidied.
 
-**Fix.** If every line is one quoted cell, the quotes go. Invisible marks go too.
+**Fix.** If every line is one quoted cell, the quotes go. So do invisible marks at a line's ends. Those within it stay, since they may make a look-alike name.
 
 **Cost.** Entries that really have those must be given as JSON.
 

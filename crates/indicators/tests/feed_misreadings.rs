@@ -19,7 +19,9 @@ fn entries(read: &FeedLists) -> String {
 fn a_list_of_text_has_no_quotes_of_a_table_and_nothing_invisible() {
     for (feed, column, expected) in [
         ("#TYPE Process\r\n\"xmrig\"\r\n\"a,b\"\r\n\"c,\"\"d\"\r\n", None, "xmrig a,b c,\"d"),
-        ("\u{feff}xmrig\n\u{feff}kin\u{200b}sing\n", None, "xmrig kinsing"),
+        ("\u{feff}xmrig\n\u{feff}kinsing\u{200b}\n", None, "xmrig kinsing"),
+        ("svc\u{200b}host", None, "svc\u{200b}host"),
+        (r#""a.exe" "b""#, None, r#""a.exe" "b""#),
         ("xmrig\nsh\n\"a b\"\n", None, "xmrig sh \"a b\""),
         ("```\nname,pid\nxmrig,7\n```\n", Some("name"), "xmrig"),
     ] {
@@ -31,7 +33,9 @@ fn a_list_of_text_has_no_quotes_of_a_table_and_nothing_invisible() {
 fn a_few_entries_among_other_words_may_be_a_servers_message() {
     for (feed, expected) in [
         ("203.0.113.9 has exceeded the rate limit. Try again later.", true),
-        ("203.0.113.9 ist gesperrt", true),
+        ("203.0.113.9 ist jetzt gesperrt", true),
+        ("203.0.113.9 Cobalt Strike", false),
+        (r#"[{"ip": "203.0.113.9", "msg": "Beacon"}]"#, false),
         (r#"{"message": "Slow down", "client_ip": "203.0.113.9", "limits": ["1/hour"]}"#, true),
         (r#"[{"errorCode": "LIMIT", "ip": "203.0.113.9"}]"#, true),
         ("请求过于频繁，您的IP 203.0.113.9 已被限制", true),
@@ -52,12 +56,20 @@ fn a_domain_is_never_taken_for_its_parent_or_its_neighbour() {
         assert_eq!(entries(&read(feed, None, None)), "evil.com.br", "{feed}");
     }
     assert_eq!(entries(&read("my\u{2011}till[.]com", None, None)), "my-till.com");
-    for start in ["<redacted>.", "{tenant}[.]", "%s.", "*-cdn.", "It called evil [.]"] {
+    for start in ["<redacted>.", "{tenant}[.]", "%s.", "*-cdn."] {
         let read = read(&format!("203.0.113.9\n{start}tills[.]net"), None, None);
         assert_eq!(entries(&read), "203.0.113.9", "{start}");
         assert!(read.remarks.concat().contains("tills[.]net"), "{start}");
     }
-    for feed in ["*.tills[.]net", ".tills.net", "hxxp://tills[.]net/%s.php", "**tills[.]net**"] {
+    for feed in [
+        "1[.] tills[.]net",
+        "tills[.]net[.] tills[.]net",
+        "domain [.]tills[.]net",
+        "*.tills[.]net",
+        ".tills.net",
+        "hxxp://tills[.]net/%s.php",
+        "**tills[.]net**",
+    ] {
         assert_eq!(entries(&read(feed, None, None)), "tills.net", "{feed}");
     }
 }

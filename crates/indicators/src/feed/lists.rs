@@ -56,7 +56,9 @@ impl FeedLists {
         let mut text = as_text(bytes, MAX_FILE_BYTES)?;
         // JSON is the way to give a text just as it is.
         if wanted.kind == Some(ListKind::Text) && !json::is_json(&text) {
-            text = text::without_invisibles(&text).into();
+            // Within a name, such a mark may be what makes it a look-alike.
+            let lines = text.lines().map(|it| it.trim_matches(['\u{feff}', '\u{200b}']));
+            text = Vec::from_iter(lines).join("\n").into();
         }
         let heading = wanted.column.as_deref();
         let column = heading.map(|it| Column::of(&text, it)).transpose()?;

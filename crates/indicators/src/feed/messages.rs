@@ -34,7 +34,7 @@ static ERROR: LazyLock<Regex> = LazyLock::new(|| {
     )
 });
 static MESSAGE_MEMBER: LazyLock<Regex> =
-    LazyLock::new(|| regex(r#"(?i)"(?:message|msg|detail|error\w*)"\s*:\s*\[?\s*"[^"]"#));
+    LazyLock::new(|| regex(r#"(?i)"(?:message|error\w*)"\s*:\s*\[?\s*"[^"]"#));
 static DATE_OR_TIME: LazyLock<Regex> =
     LazyLock::new(|| regex(r"^\W?(?:[0-9]+[-/]\w+[-/][0-9]|[0-9]{2}:[0-9]{2})"));
 static SENTENCE: LazyLock<Regex> =
@@ -84,11 +84,12 @@ pub fn could_be_one(text: &str, entries: usize) -> bool {
         // Some scripts put no spaces between their words.
         words
             .filter(is_plain)
-            .map(|it| if it.contains(|it| it >= '\u{e00}') { 2 } else { 1 })
+            .map(|it| if it.contains(|it| it >= '\u{e00}') { 3 } else { 1 })
             .sum::<usize>()
-            > 1
+            > 2
     };
-    !is_table && content(text).any(|it| is_prose(it) || has_few && has_words(it))
+    !is_table
+        && content(text).any(|it| is_prose(it) || has_few && (has_words(it) || ERROR.is_match(it)))
 }
 
 fn content(text: &str) -> impl Iterator<Item = &str> {

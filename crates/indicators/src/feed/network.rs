@@ -33,9 +33,8 @@ static LIKE_AN_ADDRESS: LazyLock<Regex> =
 static SCHEME: LazyLock<Regex> =
     LazyLock::new(|| regex(r"(?i)^[^/\\.]*(?:\w\w\W?:/{2,}|(?:https?|ftp)(?::[/\\]+|//))"));
 /// What stands for the unknown start of a domain, up to the first letter of the rest.
-static UNKNOWN_START: LazyLock<Regex> = LazyLock::new(|| {
-    regex(r"(?:(?:<[\w -]{3,}>|\{[\w -]*\}|%[sd])(?:\[\.\]|[.-])|\*-|\w \[\.\])\w")
-});
+static UNKNOWN_START: LazyLock<Regex> =
+    LazyLock::new(|| regex(r"(?:(?:<[\w -]{3,}>|\{[\w -]*\}|%[sd])(?:\[\.\]|[.-])|\*-)\w"));
 /// Windows writes `example.com@SSL@443`, where a browser would see a user's name.
 static WEBDAV_PORT: LazyLock<Regex> =
     LazyLock::new(|| regex(r"^([^/\\@]+)(?:@(?i:ssl)|@[0-9]{1,5})+($|[/\\])"));

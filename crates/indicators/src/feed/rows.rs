@@ -163,7 +163,9 @@ pub fn plain_lines(text: &str) -> Result<Vec<(usize, String)>> {
     let is_entry = |it: &(usize, &str)| !it.1.trim().is_empty() && !it.1.starts_with('#');
     let all = Vec::from_iter(lines(text).filter(is_entry));
     let unquoted = |&(number, line): &(usize, &str)| match &Row::first_in(line, b',').cells[..] {
-        [cell] if line.starts_with('"') && cell != line => Some((number, cell.trim().to_owned())),
+        [cell] if line.trim_end() == format!("\"{}\"", cell.trim_end().replace('"', "\"\"")) => {
+            Some((number, cell.trim().to_owned()))
+        }
         _ => None,
     };
     // A table of one column.

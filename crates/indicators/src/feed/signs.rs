@@ -8,6 +8,7 @@ use regex::{Captures, Regex};
 use tallyproof_question::list::ListKind;
 use tallyproof_question::spelling::{Addresses, has_real_ending, refang};
 
+use super::labels::Place;
 use super::regex;
 use super::text::without_invisibles;
 
@@ -23,11 +24,13 @@ static ODD_DOT: LazyLock<Regex> = LazyLock::new(|| {
 /// Such as `example[.com`.
 static HALF_DEFANGED: LazyLock<Regex> =
     LazyLock::new(|| regex(r"([[:alnum:]])(?:\[\.|\.\]|\]\.\[|\[,\])([[:alnum:]])"));
-/// Such as `example[.] com`. A capital there would start a sentence.
-static SPACE_AFTER_DOT: LazyLock<Regex> = LazyLock::new(|| regex(r"\b\[\.\] ([a-z0-9])"));
-/// Such as `example [.]com`, with no word before it that could be part of a sentence instead.
-static SPACES_BEFORE_DOTS: LazyLock<Regex> =
-    LazyLock::new(|| regex(r"(?:(?:^|[,;:|\t])\W*|\[\.\])[\w-]+(?: \[\.\][\w-]+)+"));
+/// Such as `example[.] com` or `example [.]com` at the start of a cell. Elsewhere, or after a number, a
+/// capital or a few letters, the space may end a sentence, an item's number or a label.
+static SPACED_DOT: LazyLock<Regex> = LazyLock::new(|| {
+    regex(
+        r"((?:^|[,;:|\t])[ *•-]*)([a-z][a-z0-9-]{3,})((?:\[\.\] [a-z][\w-]*)|(?: \[\.\][a-z][\w-]*)+)",
+    )
+});
 static ODD_COLON: LazyLock<Regex> = LazyLock::new(|| regex(r"[\[(]:(//)?[\])]"));
 /// Scripts that put no spaces round a name share no label with others.
 static DOTTED: LazyLock<Regex> = LazyLock::new(|| {
@@ -56,8 +59,10 @@ pub fn tidy(text: &str) -> String {
         return text;
     }
     let text = ODD_DOT.replace_all(&text, "[.]");
-    let text = SPACE_AFTER_DOT.replace_all(&text, "[.]$1");
-    let text = SPACES_BEFORE_DOTS.replace_all(&text, |it: &Captures| it[0].replace(" [.]", "[.]"));
+    let text = SPACED_DOT.replace_all(&text, |it: &Captures| match Place::after_cell(&it[2]) {
+        Some(_) => it[0].to_owned(),
+        None => [&it[1], &it[2], &it[3].replace(' ', "")].concat(),
+    });
     let text = ODD_COLON.replace_all(&text, "[:]$1");
     HALF_DEFANGED.replace_all(&text, "$1[.]$2").into()
 }
