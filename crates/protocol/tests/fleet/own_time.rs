@@ -2,6 +2,7 @@
 
 use tallyproof_sketch::Status;
 
+use crate::overload::ask_steadily;
 use crate::world::{BUDGET, World, assert_exactly, ms};
 
 /// A `suspect` answer that is not complete is refused by the querier that took the question.
@@ -41,4 +42,28 @@ fn a_querier_that_is_frozen_at_any_point_of_a_sweep_still_hears_every_host() {
         world.pass(BUDGET);
         assert_exactly(world.replies[&ticket].as_ref().unwrap(), 20);
     }
+}
+
+#[test]
+fn a_new_leader_takes_a_burst_of_questions_after_its_predecessor_froze() {
+    let mut world = World::new(240, 12, 3, 4);
+    world.warm_up();
+    for n in 0..12 {
+        world.submit(&format!("n < 200 && n != {n}")).unwrap();
+        world.pass(ms(60));
+        if n % 4 == 3 {
+            world.now = world.now + ms(1000);
+        }
+    }
+    world.pass(ms(500));
+    world.hand_over(2);
+    assert_eq!(ask_steadily(&mut world, 30, 20), "v".repeat(30));
+}
+
+#[test]
+fn no_question_is_refused_just_after_a_sixth_of_the_hosts_have_crashed() {
+    let mut world = World::new(244, 12, 3, 5);
+    world.warm_up();
+    world.unplug(|n| n >= 204);
+    assert_eq!(ask_steadily(&mut world, 30, 150), "x".repeat(30));
 }

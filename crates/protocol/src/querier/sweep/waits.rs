@@ -24,7 +24,18 @@ impl OpenSweep {
             _ => (self.flows.iter().enumerate())
                 .all(|(part, it)| !query.waits_for(part) || (it.expected | it.absent).is_empty()),
         };
-        Some(if has_come { WaitedFor::Replies } else { query.last_wait })
+        Some(match has_come {
+            true => self.wait_just_given_up(now, query).unwrap_or(WaitedFor::Replies),
+            false => query.last_wait,
+        })
+    }
+
+    /// The last witnesses are requested only once missing hosts are given up, and so come after them.
+    fn wait_just_given_up(&self, now: Time, query: &OpenQuery) -> Option<WaitedFor> {
+        let short = self.short.iter().filter(|&&it| query.waits_for(it));
+        let flow = short.map(|&it| &self.flows[it]).max_by_key(|it| it.holds_until(query))?;
+        let ended_at = flow.holds_until(query);
+        (ended_at - self.usually_done_at > now - ended_at).then(|| flow.wait())
     }
 
     fn open_wait(&self, now: Time, index: usize) -> Option<WaitedFor> {
