@@ -13,3 +13,5 @@
 **Test.** `no_short_timeout_makes_a_healthy_fleet_suspect` in `crates/protocol/tests/fleet/own_time.rs`, `a_new_leader_with_just_over_half_of_the_time_blames_no_host_of_a_far_fleet` in `batching.rs` beside it, and `a_short_timeout_saves_no_suspect_answer` in `crates/lab/tests/interface/own_trouble.rs`.
 
 **Cost.** A caller who allows less than a round trip and 1.33 s gets 503 during a real outage too, since the two look alike.
+
+**Still open.** A model testing this fix found that relays which trickle receipts can keep a sweep from being complete. A question with under 3.4 s then gets 503 where it was `suspect`, and `tallyproof ask` has that little once it has left a frozen querier. A lower limit would again blame a healthy fleet whose sweeps take that long. The limit should follow the fleet's usual sweep.

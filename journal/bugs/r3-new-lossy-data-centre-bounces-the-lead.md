@@ -13,3 +13,5 @@
 **Test.** `the_lead_leaves_a_data_centre_that_loses_packets` in `crates/ledger/tests/cluster/succession.rs`.
 
 **Cost.** Ten small exchanges a second between each two queriers, each way. Earlier releases refuse them, and are not handed the lead.
+
+**Still open.** A model testing this fix found that a peer's short pauses count as losses. If most followers keep pausing, a sound leader hands over to one of them.
