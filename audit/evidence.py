@@ -294,7 +294,7 @@ def examine(evidence, registry):
         "estimate": scaled(m, cutoff) if has_count else None,
         "complement": fleet["heard"] - matched - failed + coverage["not_asked"] if has_count else None,
         "complement_estimate": scaled(noes, complement_cutoff) + coverage["not_asked"] if has_count else None,
-        "interval": [matched, most + strangers],
+        "interval": [matched, 2**32 - 1 if is_restored and coverage.get("open_ended") else most + strangers],
         "exact": has_count
         and not is_restored
         and m == matched

@@ -137,6 +137,9 @@ class ForgeryTest(LabTest):
         self.assertEqual(most - least, 207)
         forgery.coverage["registry_incomplete"] = True
         self.assert_only_incomplete(forgery)
+        forgery.coverage["open_ended"] = True
+        self.assert_accepted(forgery)
+        self.assertEqual(verify(forgery.evidence, self.registry)["interval"], [least, 2**32 - 1])
 
     def assert_only_incomplete(self, forgery):
         self.assert_rejected(forgery, "result is wrong")

@@ -68,7 +68,8 @@ def result(evidence, members):
         answer["certain"] = answer["status"] == "verified" and answer["interval"] == [matched, matched]
         answer |= {name: coverage[name] for name in ("dormant", "unregistered")}
     if coverage["registry_incomplete"]:
-        answer |= {"interval": [matched, len(members) + coverage["unregistered"]], "exact": False}
+        most = 2**32 - 1 if coverage["open_ended"] else len(members) + coverage["unregistered"]
+        answer |= {"interval": [matched, most], "exact": False}
         answer.pop("likely_interval", None)
     return answer
 
@@ -77,7 +78,7 @@ def with_defaults(evidence: dict[str, Any]) -> dict[str, Any]:
     """A copy that has the fields which evidence leaves out while they are empty."""
     nobody = zlib.compress(b"").hex()
     coverage = {"dormant": 0, "dormant_in_scope": 0, "unregistered": 0, "registry_incomplete": False}
-    coverage |= {"lacking_in_scope": 0, "lacking_stores": 0}
+    coverage |= {"lacking_in_scope": 0, "lacking_stores": 0, "open_ended": False}
     coverage["direct_path"] = {"heard": 0, "left_out": 0, "was_down": False}
     return {
         "ruled_out": nobody,

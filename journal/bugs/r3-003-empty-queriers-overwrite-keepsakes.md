@@ -14,4 +14,4 @@
 
 **Cost.** Keepsakes have new fields, and those of earlier releases still open. A relay of an earlier release drops the stamp, so it sends its whole keepsake to each querier that starts. Starting again on empty disks with no backup takes `restore confirm`.
 
-**Still open.** Until the first node calls, empty disks look like a fleet's first start, and give the first admin token a `verified` 0 of 0 hosts. `empty_queriers_that_no_node_has_called_yet_rule_out_no_host` is expected to fail.
+**Checked.** Another model found that until the first node calls, empty disks look like a fleet's first start, and gave a `verified` 0 of 0 hosts. Nothing tells the two apart, so an answer over a registry that has never had a host, or a restore, is now `incomplete`, and warns why. Its test is `empty_queriers_that_no_node_has_called_yet_rule_out_no_host`.

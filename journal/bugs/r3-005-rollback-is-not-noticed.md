@@ -14,4 +14,7 @@
 
 **Cost.** After a restart of every querier, serving waits for the keepers, who call four times a second. If most are down, it waits 3 s.
 
-**Still open.** If no keeper calls in those 3 s, the old disks are served until one does, or a later node shows its certificate. Waiting longer would make every restart depend on 16 untrusted machines. A rollback that loses only answers and check-ins, and no term, session or kept change, is not noticed.
+**Second fix.** If no keeper called in those 3 s, answers were verified from the old disks. They are now `incomplete` until one keeper has called, or none is left in the registry. One is enough, so that no minority of relays can hold answers up. Its test is `rolled_back_queriers_verify_nothing_until_a_keeper_has_called`.
+
+**Still open.** Meanwhile a token that was revoked since the snapshot works. A restart on the right disks with the relays down gives the same bytes, and refusing every token then would lock out the admin who has to replace those relays.
+A rollback that loses only answers and check-ins, and no term, session or kept change, is not noticed. That takes snapshots of the running processes, since a restart begins a term.

@@ -14,4 +14,4 @@
 
 **Cost.** An answer whose scope has such a host is not `certain` for those 3 s.
 
-**Still open.** For those 3 s a match that has moved is still counted under its old labels too. The evidence names the version that gave them.
+**Checked.** Another model found that for those 3 s a match which had moved was still a certain match of its old store. A move is now reported only once sweeps use it, as a revocation is, so it takes 3 s longer.

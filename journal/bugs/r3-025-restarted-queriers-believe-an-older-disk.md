@@ -19,4 +19,5 @@ A row for each host would have meant 400,000 writes whenever the leader lost its
 
 **Checked.** Another model found that a leader which had been paused for over a minute saved its old dates, and that those passed for a clock that was set back. A date now goes back only if it lies in the future. It also found that an old leader in a rolling upgrade left a gap. Saved answers that are newer than every date now give theirs.
 
-**Still open.** Answers since the backup are lost in a restore, and their dates with them. A copy from that time is believed after its ten minutes. A querier that sweeps without a majority, and restarts before it rejoins, loses those dates too.
+**Still open.** Answers since the backup are lost in a restore, and their dates with them. A copy from that time is believed after its ten minutes. To the restored ledger it is byte for byte a host that was switched off on its own disk, so a lasting doubt would fail every virtual machine that was off.
+Only the dates would tell, and they change with every sweep, while each keeper fetches its whole keepsake at every change.

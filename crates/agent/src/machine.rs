@@ -71,7 +71,20 @@ impl Machine {
 
     /// Whether no other machine can have its [`Self::fingerprint`]. A virtual machine's cards are
     /// part of its files, and can be copied with its disk.
-    pub fn is_physical(&self) -> bool {
+    pub fn is_physical(&self, root: &Path) -> bool {
+        self.has_a_makers_card() && !platform::reports_a_hypervisor(root)
+    }
+
+    /// Whether all its cards have been replaced since it was read, as when it is cloned while it runs.
+    /// A card that appears beside a known one is its own from then on.
+    pub fn has_become_another(&mut self, root: &Path) -> bool {
+        let mut now = Self { cards: platform::network_cards(root), id: None };
+        let differs = self.differs_from(&now);
+        self.cards.append(&mut now.cards);
+        differs
+    }
+
+    fn has_a_makers_card(&self) -> bool {
         self.cards.iter().any(|address| {
             // Any other second digit marks an address that software chose, or a group's.
             let is_a_makers = matches!(address.as_bytes().get(1), Some(b'0' | b'4' | b'8' | b'c'));
@@ -128,9 +141,10 @@ mod tests {
             "",
         ];
         assert!(
-            !machine(&made_up, Some("1")).is_physical() && !machine(&[], Some("1")).is_physical()
+            !machine(&made_up, Some("1")).has_a_makers_card()
+                && !machine(&[], Some("1")).has_a_makers_card()
         );
-        assert!(machine(&["00:15:5d:01:02:03", "3c:52:82:4e:10:9b"], None).is_physical());
+        assert!(machine(&["00:15:5d:01:02:03", "3c:52:82:4e:10:9b"], None).has_a_makers_card());
     }
 
     #[test]

@@ -58,7 +58,8 @@ impl Notices {
         let (url, ca_cert) = (config.queriers.clone(), Some(config.ca_cert.clone()));
         let notifier = Notifier::new(credentials.agent, key.clone());
         notifier.claim(|it| {
-            (it.hardware, it.is_physical) = (machine.fingerprint(), machine.is_physical())
+            (it.hardware, it.is_physical) =
+                (machine.fingerprint(), machine.is_physical(&config.facts.root))
         });
         Self {
             notifier: notifier.into(),
@@ -69,9 +70,10 @@ impl Notices {
         }
     }
 
-    /// Starts a thread that asks for leave until it is given or refused.
-    pub fn switch_on(&self, agent: &Agent) {
-        self.notifier.claim(|it| it.lacks_leave = true);
+    /// Starts a thread that asks for leave until it is given or refused. `last_run` is what this
+    /// process had until now.
+    pub fn switch_on(&self, agent: &Agent, last_run: Leave) {
+        self.notifier.claim(|it| (it.lacks_leave, it.had_leave) = (true, last_run == Leave::Held));
         self.ask(agent, Progress::SilentUntil(Instant::now() + START_ANYWAY_AFTER));
     }
 
@@ -88,7 +90,10 @@ impl Notices {
     }
 
     fn ask(&self, agent: &Agent, progress: Progress) {
-        self.notifier.claim(|it| it.swept_s = agent.swept_s());
+        self.notifier.claim(|it| {
+            it.swept_s = agent.swept_s();
+            (it.unsure_run, it.unsure_s) = agent.swept_without_leave().unzip();
+        });
         *self.progress() = progress;
         let notices = self.clone();
         spawn(move || notices.keep_sending());

@@ -1,6 +1,7 @@
 //! The agent service: answers signed questions from facts that are gathered in the background.
 
 use std::io;
+use std::num::NonZeroU32;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use tallyproof_daemon::saver::{LAST_WAIT, Saver};
 use tallyproof_daemon::stop::Stop;
 use tallyproof_files as files;
 use tallyproof_net::{Driver, UdpLink, Waker};
-use tallyproof_protocol::{Agent, Silent, SweepCache};
+use tallyproof_protocol::{Agent, Leave, Silent, SweepCache};
 use tallyproof_question::Host;
 use tallyproof_registry::SecretKey;
 
@@ -30,11 +31,14 @@ use crate::why::WhyReporter;
 use crate::window::{LONGEST_WRITE, WindowFile};
 use crate::{first_boot, identity};
 
+/// It does not wake up for this, so an idle agent looks with each keepalive.
+const LOOK_AT_CARDS_EVERY: Duration = Duration::from_secs(10);
+
 /// Why an agent is no longer answering.
 enum Ended {
     Stopped,
     /// It must start afresh, with this identity.
-    Changed(Box<Identity>),
+    Changed(Box<Identity>, Leave),
     IsClone(Box<Found>),
 }
 
@@ -54,11 +58,12 @@ pub fn run_until(config: AgentConfig, stop: impl FnOnce(&Waker) -> io::Result<St
     link.set_offload(config.udp_offload);
     let stop = stop(&link.waker())?;
     let (waker, mut driver) = (link.waker(), Driver::new(LanLink::new(link, &config)));
-    let saver = Saver::default();
+    let (saver, mut last_run) = (Saver::default(), Leave::Lacking);
     while !stop.requested() {
-        match answer_as(identity.clone(), &config, &key, &mut driver, (&waker, &stop), &saver)? {
+        let own = (identity.clone(), std::mem::replace(&mut last_run, Leave::Lacking));
+        match answer_as(own, &config, &key, &mut driver, (&waker, &stop), &saver)? {
             Ended::Stopped => {}
-            Ended::Changed(next) => identity = *next,
+            Ended::Changed(next, leave) => (identity, last_run) = (*next, leave),
             Ended::IsClone(found) => {
                 driver.link().reset();
                 let own = (&identity, was_enrolled_at);
@@ -79,7 +84,7 @@ pub fn run_until(config: AgentConfig, stop: impl FnOnce(&Waker) -> io::Result<St
 
 /// One run of the agent.
 fn answer_as(
-    identity: Identity,
+    (identity, last_run): (Identity, Leave),
     config: &AgentConfig,
     key: &SecretKey,
     driver: &mut Driver<LanLink>,
@@ -89,7 +94,7 @@ fn answer_as(
     let mut updater =
         StoreConfigUpdater::new(config, key, identity.clone(), waker.clone(), saver.clone());
     let Identity { host, store, region, credentials, .. } = identity;
-    let machine = Machine::read(&config.facts.root);
+    let mut machine = Machine::read(&config.facts.root);
     let notices = Notices::new(config, key, &credentials, &machine, waker.clone());
     let (no_facts, now) = (Host::new(&host, &store, &region, <_>::default()).into(), driver.now());
     let cache = SweepCache::default();
@@ -101,7 +106,7 @@ fn answer_as(
     if machine.is_foreign_to(key.public(), config) {
         return is_clone(Sign::OtherHardware, agent);
     }
-    machine.keep(key.public(), config);
+    machine.clone().keep(key.public(), config);
 
     config.facts.check()?;
     let mut content = ContentKeeper::new(config, &mut agent, waker.clone(), saver.clone());
@@ -126,7 +131,7 @@ fn answer_as(
     let window = WindowFile::open(&config.data_dir, longest, move || on_synced.wake())
         .context("cannot start a thread")?;
     agent.restore_replay_window(driver.now(), window.saved());
-    notices.switch_on(&agent);
+    notices.switch_on(&agent, last_run);
     while let Some(until) = notices.silent_until().filter(|_| !stop.requested()) {
         driver
             .run_once_until(&mut Silent(&mut agent), Some(until))
@@ -142,11 +147,20 @@ fn answer_as(
     agent.end_silence(driver.now());
     let (mut gate, mut backlog) = (Gate::new(window), Backlog::default());
     driver.link().reset();
+    let mut looked_at = driver.now();
     while !stop.requested() {
         if notices.is_refused() {
             return is_clone(Sign::HeardElsewhere, agent);
         }
         let now = driver.now();
+        if now - looked_at >= LOOK_AT_CARDS_EVERY {
+            looked_at = now;
+            if machine.has_become_another(&config.facts.root) {
+                // As a run of its own, since its original still has this one.
+                agent.begin_run(now, rand::random::<NonZeroU32>().get());
+                return is_clone(Sign::OtherHardware, agent);
+            }
+        }
         notices.follow(now, &mut agent);
         updater.save_if_retired(agent.retire_keys(now));
         driver.link().update(&mut agent, updater.credentials(), now);
@@ -162,7 +176,7 @@ fn answer_as(
         findings.update(&agent, &watcher, updater.caller());
         why.update(&agent, &watcher, updater.caller());
         if let Some(next) = updater.update(&mut agent, &notices) {
-            return Ok(Ended::Changed(next.into()));
+            return Ok(Ended::Changed(next.into(), notices.leave()));
         }
     }
     if files::read_key(&config.key_file).is_ok_and(|it| it.public() != key.public()) {

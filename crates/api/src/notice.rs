@@ -64,6 +64,15 @@ pub struct Claim {
     /// that sweep's own clock. 0 if there is none, and not given if the disk does not say.
     #[param(maximum = 4294967295u32)]
     pub swept_s: Option<u32>,
+    /// A run that has since answered from that disk, and never heard that it had leave.
+    #[param(maximum = 4294967295u32)]
+    pub unsure_run: Option<u32>,
+    /// What `swept_s` would be if that run had heard.
+    #[param(maximum = 4294967295u32)]
+    pub unsure_s: Option<u32>,
+    /// Whether the caller's process had leave until just now, when its host was given another ID.
+    #[serde(default)]
+    pub had_leave: bool,
     /// Another run that has shown the caller that it has the same key.
     #[param(maximum = 4294967295u32)]
     pub twin: Option<u32>,
@@ -79,12 +88,19 @@ pub struct Claim {
 
 impl Claim {
     fn query(self) -> String {
-        let Self { lacks_leave, swept_s, twin, hardware, is_physical, has_other_key } = self;
-        let [swept_s, twin] = [swept_s, twin].map(|it| it.map(|it| it.to_string()));
-        let given = [("swept_s", swept_s), ("twin", twin), ("hardware", hardware)];
-        let given = given.into_iter().filter_map(|(name, it)| Some(format!("&{name}={}", it?)));
+        let Self { lacks_leave, had_leave, is_physical, has_other_key, .. } = self;
+        let numbers = [
+            ("swept_s", self.swept_s),
+            ("unsure_run", self.unsure_run),
+            ("unsure_s", self.unsure_s),
+            ("twin", self.twin),
+        ];
+        let numbers = numbers.map(|(name, it)| (name, it.map(|it| it.to_string())));
+        let given = numbers.into_iter().chain([("hardware", self.hardware)]);
+        let given = given.filter_map(|(name, it)| Some(format!("&{name}={}", it?)));
         format!(
-            "lacks_leave={lacks_leave}&is_physical={is_physical}&has_other_key={has_other_key}{}",
+            "lacks_leave={lacks_leave}&had_leave={had_leave}&is_physical={is_physical}\
+             &has_other_key={has_other_key}{}",
             String::from_iter(given)
         )
     }

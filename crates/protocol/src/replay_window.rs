@@ -22,6 +22,9 @@ const DATE: QuerierId = QuerierId(u8::MAX);
 /// The slot with this one says that another machine has the key whose first bytes are its `boot`.
 const TWIN: QuerierId = QuerierId(u8::MAX - 1);
 
+/// The slot with this one holds a run as its `boot`, and the date of its last sweep without leave.
+const DATE_WITHOUT_LEAVE: QuerierId = QuerierId(u8::MAX - 2);
+
 /// The queriers' clocks differ by less than this, unless one has been set.
 pub const CLOCKS_APART_S: u32 = 60;
 
@@ -43,13 +46,15 @@ pub struct ReplayWindow {
     windows: SmallVec<[Window; 1]>,
     /// See [`Self::date`]. It is 0 on an empty disk, and `None` on one of an earlier release.
     swept_s: Option<u32>,
+    /// The last run that answered without leave, and when. It may have been given leave and never heard so.
+    pub without_leave: Option<(u32, u32)>,
     /// The start of the key that had a twin when this was saved.
     twin_of: Option<Bytes<4>>,
 }
 
 impl Default for ReplayWindow {
     fn default() -> Self {
-        Self { windows: SmallVec::new(), swept_s: Some(0), twin_of: None }
+        Self { windows: SmallVec::new(), swept_s: Some(0), without_leave: None, twin_of: None }
     }
 }
 
@@ -70,11 +75,16 @@ impl ReplayWindow {
     pub fn to_bytes_with(&self, twin_of: Option<PublicKey>) -> Vec<u8> {
         let twin = |key| Serial { querier: TWIN, boot: start_of(key), number: 0 };
         let twin = twin_of.map(|it| Window { newest: twin(it), seen: 0 });
+        let without_leave = self.without_leave.map(|(run, number)| {
+            let newest =
+                Serial { querier: DATE_WITHOUT_LEAVE, boot: Bytes(run.to_be_bytes()), number };
+            Window { newest, seen: 0 }
+        });
         let mut bytes = HEADER.to_vec();
         let date = |number| Serial { querier: DATE, boot: Bytes([0; 4]), number };
         let date = self.swept_s.map(|it| Window { newest: date(it), seen: 0 });
         for Window { newest: Serial { querier, boot, number }, seen } in
-            date.iter().chain(&self.windows).chain(&twin)
+            date.iter().chain(&self.windows).chain(&twin).chain(&without_leave)
         {
             bytes.extend([querier.0].into_iter().chain(boot.0).chain(number.to_be_bytes()));
             bytes.extend(seen.to_be_bytes());
@@ -96,9 +106,12 @@ impl ReplayWindow {
             Some(Window { newest, seen: u128::from_be_bytes(*rest.first_chunk()?) })
         };
         let windows = slots.as_chunks().0.iter().filter_map(window);
-        let twin_of = windows.clone().find(|it| it.newest.querier == TWIN).map(|it| it.newest.boot);
+        let slot = |querier| windows.clone().map(|it| it.newest).find(|it| it.querier == querier);
+        let twin_of = slot(TWIN).map(|it| it.boot);
+        let without_leave =
+            slot(DATE_WITHOUT_LEAVE).map(|it| (u32::from_be_bytes(it.boot.0), it.number));
         let windows = windows.filter(|it| it.seen != 0 || it.newest.querier == DATE);
-        Self { twin_of, ..Self::from_windows(windows.collect()) }
+        Self { twin_of, without_leave, ..Self::from_windows(windows.collect()) }
     }
 
     pub fn had_a_twin(&self, key: PublicKey) -> bool {
@@ -108,16 +121,22 @@ impl ReplayWindow {
     fn from_windows(mut windows: SmallVec<[Window; 1]>) -> Self {
         let date = windows.iter().position(|it| it.newest.querier == DATE);
         let swept_s = date.map(|at| windows.remove(at).newest.number);
-        Self { swept_s: swept_s.or(windows.is_empty().then_some(0)), windows, twin_of: None }
+        Self { swept_s: swept_s.or(windows.is_empty().then_some(0)), windows, ..Self::default() }
     }
 
     /// Records when a sweep began that is about to be marked. The date only grows, unless a querier's
     /// newest sweep shows that its clock has been set back.
     pub fn date(&mut self, serial: Serial, began_s: u32) {
+        self.without_leave = None;
         let is_later = |it: &Window| it.is_for(serial) && it.newest.number > serial.number;
         if self.swept_s <= Some(began_s) || !self.windows.iter().any(is_later) {
             self.swept_s = Some(next_date(self.swept_s, began_s));
         }
+    }
+
+    pub fn date_without_leave(&mut self, run: u32, began_s: u32) {
+        let known_s = self.without_leave.filter(|it| it.0 == run).map(|it| it.1);
+        self.without_leave = Some((run, next_date(known_s, began_s)));
     }
 
     pub fn swept_s(&self) -> Option<u32> {

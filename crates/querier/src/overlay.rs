@@ -12,6 +12,7 @@ use tallyproof_protocol::{
     Collected, Cores, Event, Health, LastHeard, Late, Outbox, Progress, Prompt, Querier, Scope,
     Ticket, Time, Topology,
 };
+use tallyproof_question::KnownLists;
 use tallyproof_registry::{AgentId, QuerierId, RelayId};
 use tallyproof_sketch::{Proof, QueryId};
 use tokio::sync::mpsc::error::TryRecvError;
@@ -110,20 +111,20 @@ impl Overlay {
         asker: Asker,
         until: Instant,
     ) -> Result<Box<Collected>, Refusal> {
-        Ok(self.ask_and_listen(prompt, asker, until).await?.0)
+        Ok(self.ask_and_listen((prompt, Vec::new()), asker, until).await?.0)
     }
 
     /// Like [`Self::ask`], for a caller who also wants the verdicts that come too late.
     pub async fn ask_and_listen(
         &self,
-        prompt: Prompt,
+        (prompt, lists): (Prompt, KnownLists),
         asker: Asker,
         until: Instant,
     ) -> Result<Outcome, Refusal> {
         let halfway = Instant::now() + until.saturating_duration_since(Instant::now()) / 2;
         let scope = self.scopes.work_out(
             self.read(Querier::topology).await?,
-            prompt.expression.clone(),
+            (prompt.expression.clone(), lists),
             &asker.name,
         );
         let scope =
@@ -448,7 +449,7 @@ mod tests {
             let topology = overlay.read(Querier::topology).await.unwrap();
             let prefixes = Vec::from_iter((0..45).map(|n| format!("p{n}-")));
             let list = format!("{prefixes:?}.exists(p, host.lowerAscii().startsWith(p))");
-            overlay.scopes.work_out(topology, list, "bob").await.unwrap();
+            overlay.scopes.work_out(topology, (list, Vec::new()), "bob").await.unwrap();
             assert_eq!(overlay.read(Querier::load).await.unwrap().sweeps_started, 0);
         };
         tokio::select! {

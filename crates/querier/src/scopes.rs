@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, Weak};
 
 use futures_util::future::join_all;
 use tallyproof_protocol::{Scope, Scoping, Topology};
+use tallyproof_question::KnownLists;
 use tokio::sync::Semaphore;
 
 use crate::blocking::run_blocking;
@@ -40,13 +41,13 @@ impl Scopes {
     pub async fn work_out(
         &self,
         topology: Arc<Topology>,
-        expression: String,
+        (expression, lists): (String, KnownLists),
         asker: &str,
     ) -> Result<Scope, Refusal> {
         let turns = self.turns_of(asker);
         let turn = turns.to_begin.acquire().await;
         let begin = move || {
-            let scoping = Arc::new(Scoping::new(topology, &expression));
+            let scoping = Arc::new(Scoping::new(topology, &expression, lists));
             (scoping.work(), scoping)
         };
         let (has_more, scoping) = self.on_a_core(begin).await;

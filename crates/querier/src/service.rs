@@ -28,6 +28,7 @@ use crate::asking::earlier_matches::SavedMatches;
 use crate::asking::handover::Handover;
 use crate::asking::learning;
 use crate::asking::pipeline::Pipeline;
+use crate::asking::spool::Spool;
 use crate::asking::standing::Standing;
 use crate::asking::sweeper::Sweeper;
 use crate::config::QuerierConfig;
@@ -142,7 +143,8 @@ async fn serve<L: Link>(
     let clones =
         Clones::new(core.ledger(), core.fleet(), core.overlay(), leases.clone(), core.name());
     let clones = Arc::new(clones);
-    let outsiders = Outsiders::start(core.ledger(), core.fleet(), presence.expired.clone());
+    let outsiders =
+        Outsiders::start(core.ledger(), core.fleet(), roll_call.clone(), presence.expired.clone());
     let standing = Arc::new(Standing {
         ledger: core.ledger(),
         fleet: core.fleet(),
@@ -153,6 +155,7 @@ async fn serve<L: Link>(
         clones: clones.clone(),
         outsiders: outsiders.clone(),
         matches,
+        spool: Spool::start(core.ledger(), &core.config.data_dir),
         reign: Default::default(),
     });
     let store_lists = opening.store_lists.clone();

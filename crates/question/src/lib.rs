@@ -72,6 +72,9 @@ pub use version::{Scheme, compare_versions};
 /// The longest expression, so that a signed query fits one datagram.
 pub const MAX_EXPRESSION_BYTES: usize = 768;
 
+/// The bytes of published lists, by name.
+pub type KnownLists = Vec<(String, std::sync::Arc<[u8]>)>;
+
 /// An expression that is known to be cheap to evaluate on any host.
 #[derive(Debug)]
 pub struct Question {
@@ -81,7 +84,8 @@ pub struct Question {
     /// In order, each once.
     lists: Vec<String>,
     reads_history: bool,
-    /// Only a querier needs it.
+    /// Only a querier needs these two.
+    known_lists: KnownLists,
     shared: std::sync::OnceLock<partial::Shared>,
     /// Only a host that has gaps needs it.
     sought: std::sync::OnceLock<signature_sources::Sought>,
@@ -103,6 +107,7 @@ impl Question {
             names,
             reads_packages,
             reads_history,
+            known_lists: Vec::new(),
             shared: Default::default(),
             sought: Default::default(),
         })
@@ -233,6 +238,11 @@ impl Question {
         self.prospect([host, store, region], &mut { usize::MAX }) == Prospect::Open
     }
 
+    /// Lets [`Self::prospect`] look labels up in these lists.
+    pub fn knowing(self, known_lists: KnownLists) -> Self {
+        Self { known_lists, ..self }
+    }
+
     /// What these [`Host::LABELS`] say about a host. The work is taken from `steps`, and whatever
     /// they do not pay for is left open.
     pub fn prospect(&self, labels: [&str; 3], steps: &mut usize) -> Prospect {
@@ -240,7 +250,9 @@ impl Question {
         let allowed = meter.steps_left();
         let shared =
             self.shared.get_or_init(|| partial::Shared::of(&self.plan, &meter::Meter::new()));
-        let prospect = partial::prospect(&self.plan, shared, labels, &meter);
+        let known = self.known_lists.iter();
+        let lists = Vec::from_iter(known.filter_map(|it| Some((&*it.0, list::List::open(&it.1)?))));
+        let prospect = partial::prospect(&self.plan, shared, (labels, &lists), &meter);
         *steps -= allowed - meter.steps_left();
         prospect
     }

@@ -9,19 +9,22 @@ use self::Prospect::{Open, RuledOut, Spoiled};
 use crate::error::{Failure, Outcome};
 use crate::evaluate::{self, Scope};
 use crate::host::Host;
-use crate::list::List;
+use crate::list::{List, Lists};
 use crate::meter::Meter;
 use crate::plan::{Goal, Loop, Node};
 use crate::value::Value;
 
 /// The labels are in the order of [`Host::LABELS`].
-pub fn prospect(plan: &Node, shared: &Shared, labels: [&str; 3], meter: &Meter) -> Prospect {
-    possible(plan, shared, labels, meter).yes
+type Known<'a> = ([&'a str; 3], Lists<'a>);
+
+pub fn prospect(plan: &Node, shared: &Shared, known: Known<'_>, meter: &Meter) -> Prospect {
+    possible(plan, shared, known, meter).yes
 }
 
-fn possible(node: &Node, shared: &Shared, labels: [&str; 3], meter: &Meter) -> Possible {
+fn possible(node: &Node, shared: &Shared, (labels, lists): Known<'_>, meter: &Meter) -> Possible {
     let met_unknown = &Cell::new(false);
-    Labels { labels: &labels, unknown_variables: 0, met_unknown }.possible(node, shared, meter)
+    Labels { labels: &labels, lists, unknown_variables: 0, met_unknown }
+        .possible(node, shared, meter)
 }
 
 /// The results of a plan's parts that read no label, which all hosts share.
@@ -36,7 +39,7 @@ impl Shared {
     pub fn of(node: &Node, meter: &Meter) -> Self {
         match node {
             _ if !reads_a_label(node) => {
-                Self::Result(possible(node, &Self::Nothing, [""; 3], meter))
+                Self::Result(possible(node, &Self::Nothing, ([""; 3], &[]), meter))
             }
             Node::Not(_) | Node::And(_) | Node::Or(_) | Node::Conditional(_) => {
                 Self::Operands(node.children().iter().map(|it| Self::of(it, meter)).collect())
@@ -96,6 +99,7 @@ impl Possible {
 #[derive(Clone, Copy)]
 struct Labels<'a> {
     labels: &'a [&'a str; 3],
+    lists: Lists<'a>,
     /// How many enclosing loops run over unknown items.
     unknown_variables: usize,
     met_unknown: &'a Cell<bool>,
@@ -163,8 +167,8 @@ impl<'a> Scope<'a> for Labels<'a> {
         }
     }
 
-    fn list(self, _: &'a str) -> Outcome<'a, &'a List<'a>> {
-        self.unknown()
+    fn list(self, name: &'a str) -> Outcome<'a, &'a List<'a>> {
+        self.lists.iter().find(|it| it.0 == name).map_or_else(|| self.unknown(), |it| Ok(&it.1))
     }
 
     fn check_variable(self, variable: usize) -> Outcome<'a, ()> {

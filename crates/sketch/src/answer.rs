@@ -26,9 +26,13 @@ pub const CANNOT_RULE_OUT: &str =
 pub const ALL_SWITCHED_OFF: &str = "the hosts that could match, by their labels, are switched off \
     or dormant, so none gave a verdict; ask again when they are on";
 
-/// Why an answer is `incomplete` after a restore.
-pub const REGISTRY_INCOMPLETE: &str = "the ledger was restored, and the registry may lack hosts; see \
-    `tallyproof restore status`";
+/// Why an answer is `incomplete` while the ledger may have forgotten enrolments. Earlier releases' reason
+/// ends with the same words.
+pub const REGISTRY_INCOMPLETE: &str =
+    "the registry may lack hosts; see `tallyproof restore status`";
+
+/// The upper end of an interval that nothing bounds. No registry can number more hosts.
+pub const ANY_NUMBER: u64 = u32::MAX as u64;
 
 /// What the analyst is told.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -88,6 +92,7 @@ pub struct Answer {
     /// Holds the true count, whoever chose the hosts that were not heard. It allows that every
     /// host in scope matches that was unheard, away or switched off, or on which the question failed.
     /// If the querier was out of touch with the others, it runs up to `registered`.
+    /// While the registry may lack hosts, as after a restore, it runs up to 4,294,967,295.
     pub interval: Option<[u64; 2]>,
     /// Holds the true count 95% of the time, but only if chance chose the scattered hosts that were
     /// not heard. Like `interval`, it allows that all match which are switched off, or in an unheard
@@ -215,8 +220,12 @@ impl Answer {
         let Some([_, most]) = self.interval else { return };
         let all = self.registered + self.unregistered;
         let ruled_out = all.saturating_sub(most);
-        self.upper_ends().for_each(|most| *most = all.min(*most + ruled_out));
+        self.upper_ends().for_each(|most| *most = all.min(*most + ruled_out).max(*most));
         self.certain = Some(false);
+    }
+
+    pub(crate) fn allow_for_any_number(&mut self) {
+        self.upper_ends().for_each(|most| *most = ANY_NUMBER);
     }
 
     /// Widens every interval by some machines whose labels are not known.
@@ -238,6 +247,10 @@ impl Answer {
     /// Whether some hosts match, and `group_by` failed on all of them.
     pub fn has_no_group_value(&self) -> bool {
         matches!(self.groups.as_deref(), Some([only]) if only.failed)
+    }
+
+    pub fn may_lack_hosts(&self) -> bool {
+        self.reason.as_ref().is_some_and(|it| it.ends_with(REGISTRY_INCOMPLETE))
     }
 
     pub fn is_out_of_touch(&self) -> bool {

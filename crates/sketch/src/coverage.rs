@@ -60,6 +60,9 @@ pub struct Coverage {
     /// Whether the registry may lack more machines than those, as after a restore.
     #[serde(default, skip_serializing_if = "is_default")]
     pub registry_incomplete: bool,
+    /// Whether the intervals allow for any number of those. Earlier releases' allowed for none.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub open_ended: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub direct_path: DirectPath,
 }

@@ -21,7 +21,7 @@ mod witness;
 
 pub use agent_set::AgentSet;
 pub use answer::{
-    ALL_SWITCHED_OFF, Answer, CANNOT_RULE_OUT, NamedRelay, OUT_OF_TOUCH, Offence,
+    ALL_SWITCHED_OFF, ANY_NUMBER, Answer, CANNOT_RULE_OUT, NamedRelay, OUT_OF_TOUCH, Offence,
     REGISTRY_INCOMPLETE, Status,
 };
 pub use ask_options::{AskOptions, ListVersion, Wording};

@@ -297,6 +297,11 @@ fn the_interval_allows_for_dormant_hosts_and_for_those_that_the_registry_lacks()
     });
     assert_eq!((restored.likely_interval, restored.certain), (None, Some(false)));
     assert_eq!(outcome(restored), (Status::Incomplete, [60, 204], 3, 0));
+    let mut open_ended = answer_after(|it| {
+        (it.coverage.registry_incomplete, it.coverage.open_ended) = (true, true);
+    });
+    open_ended.allow_for_every_host();
+    assert_eq!(outcome(open_ended), (Status::Incomplete, [60, u32::MAX.into()], 3, 0));
 }
 
 #[test]

@@ -13,7 +13,7 @@ mod waiting;
 use clap::ValueEnum;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
-use tallyproof_sketch::{Answer, CANNOT_RULE_OUT, Offence};
+use tallyproof_sketch::{ANY_NUMBER, Answer, CANNOT_RULE_OUT, Offence};
 use utoipa::ToSchema;
 
 pub use self::groups::*;
@@ -95,7 +95,7 @@ impl Explanation {
             listed_status: listed_status(answer),
             figure: figure(answer),
             ranges: ranges(answer),
-            at_most: sure_interval(answer).map(|[_, most]| most),
+            at_most: sure_interval(answer).map(|[_, most]| most).filter(|&it| it < ANY_NUMBER),
             likely: likely_interval(answer),
             group_figures: groups
                 .map(|(count, range)| group_figure(answer, count, range))

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Serialize, Serializer};
-use tallyproof_sketch::{Answer, MAX_LISTED_HOSTS, Status};
+use tallyproof_sketch::{ANY_NUMBER, Answer, MAX_LISTED_HOSTS, Status};
 use utoipa::ToSchema;
 
 use crate::figures::number;
@@ -145,6 +145,7 @@ impl fmt::Display for Total {
 /// How many hosts may match, and how many are likely to. A suspect answer's reason says that instead.
 pub fn ranges(answer: &Answer) -> Vec<String> {
     let words = |[low, high]: [u64; 2]| match low < high {
+        true if high == ANY_NUMBER => Total::AtLeast(low).to_string(),
         true => format!("{} to {}", number(low), number(high)),
         false => number(low),
     };

@@ -107,6 +107,11 @@ impl Agent {
         self.evaluated.swept_s()
     }
 
+    /// The last run that answered from this disk without leave, and when, unless one has since with leave.
+    pub fn swept_without_leave(&self) -> Option<(u32, u32)> {
+        self.evaluated.without_leave
+    }
+
     /// The record of which sweeps have been evaluated, of the last one's date, and of any twin. Save it
     /// across restarts, so that old sweeps cost nothing, and a restart can be told from an older copy.
     pub fn replay_window(&self) -> Vec<u8> {

@@ -5,7 +5,7 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use tallyproof_question::{Prospect, Question};
+use tallyproof_question::{KnownLists, Prospect, Question};
 use tallyproof_registry::AgentId;
 
 use super::{Topology, topology::Place};
@@ -54,8 +54,8 @@ struct Found(Seats, Seats);
 pub struct TooCostly;
 
 impl Scoping {
-    pub fn new(topology: Arc<Topology>, expression: &str) -> Self {
-        let question = Question::compile(expression).ok().map(Arc::new);
+    pub fn new(topology: Arc<Topology>, expression: &str, lists: KnownLists) -> Self {
+        let question = Question::compile(expression).ok().map(|it| Arc::new(it.knowing(lists)));
         let left = topology.parts.iter().map(|it| it.seats).enumerate().collect();
         let progress = Mutex::new(Progress { left, found: Vec::new(), steps: 0 });
         Self { topology, question, progress }
@@ -125,9 +125,9 @@ impl Found {
 }
 
 impl Scope {
-    /// Works it out on this thread.
+    /// Works it out on this thread, knowing no list.
     pub fn new(topology: Arc<Topology>, expression: &str) -> Result<Self, TooCostly> {
-        Scoping::new(topology, expression).finish()
+        Scoping::new(topology, expression, Vec::new()).finish()
     }
 
     pub(super) fn contains(&self, agent: AgentId) -> bool {

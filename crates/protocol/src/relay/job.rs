@@ -82,6 +82,9 @@ pub struct Job {
     /// Those that the latest round has yet to list, since a long list comes in several orders.
     unlisted: Seats,
     ask_at: Option<Time>,
+    /// The hosts that were passed over and have since said hello, and when to ask the next of them.
+    returned: Seats,
+    ask_returned_at: Option<Time>,
     report_at: Option<Time>,
 }
 
@@ -143,6 +146,8 @@ impl Job {
             queue,
             unlisted: Seats::default(),
             ask_at,
+            returned: Seats::default(),
+            ask_returned_at: None,
             report_at,
         }
     }
@@ -232,6 +237,29 @@ impl Job {
         }
     }
 
+    /// Takes a hello that was overdue. If the host was not asked for that reason, it is now, once, even
+    /// if the orders have ended: the late record must not lack it.
+    pub fn take_return(&mut self, now: Time, seat: u8) {
+        if matches!(&self.goods, Goods::Receipts(it) if it.has_passed_over(seat)) {
+            self.returned.insert(seat);
+            self.ask_returned_at.get_or_insert(now);
+        }
+    }
+
+    /// They get only what the store's budget has left for repeats.
+    fn ask_returned(&mut self, cx: &mut Context<'_>, out: &mut Outbox) {
+        for seat in self.returned.iter() {
+            if cx.budget.ready_at(true) > cx.now {
+                break;
+            }
+            if matches!(&self.goods, Goods::Receipts(it) if it.has_passed_over(seat)) {
+                self.ask(seat, false, cx, out);
+            }
+            self.returned -= Seats::only(seat);
+        }
+        self.ask_returned_at = (!self.returned.is_empty()).then(|| cx.budget.ready_at(true));
+    }
+
     /// Returns whether it still lacks any receipt.
     pub fn stop_asking(&mut self) -> bool {
         (self.expires_at, self.ask_at) = (Time::default(), None);
@@ -239,7 +267,7 @@ impl Job {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        self.ask_at.into_iter().chain(self.report_at).min()
+        [self.ask_at, self.ask_returned_at, self.report_at].into_iter().flatten().min()
     }
 
     /// Asks if that is due, and returns any news to send upward.
@@ -247,6 +275,10 @@ impl Job {
         if self.ask_at.is_some_and(|due| due <= cx.now) {
             self.pass(cx, out);
             self.set_timer(cx);
+        }
+        let is_heeded = cx.now - self.started_at < TUNING.listen_for;
+        if self.ask_returned_at.take_if(|due| *due <= cx.now).is_some() && is_heeded {
+            self.ask_returned(cx, out);
         }
         if self.report_at.take_if(|due| *due <= cx.now).is_none() {
             return Vec::new();
@@ -461,7 +493,8 @@ impl Job {
         let sweep = if let Request::Witness(_) = request { &[][..] } else { &cx.sweep.bytes };
         let is_bulk = self.unanswered <= 1 && matches!(self.goods, Goods::Receipts(_));
         // The last few hosts have little time left, so only the budget thins their repeats.
-        let is_last = self.passes > 1 && self.wanted(cx).in_turn.len() <= TUNING.few_hosts;
+        let is_last = self.returned.contains(seat)
+            || (self.passes > 1 && self.wanted(cx).in_turn.len() <= TUNING.few_hosts);
         let least = if is_last && !cx.budget.is_short(cx.now) { TUNING.copies } else { 1 };
         // Chance loses few hosts twice in every copy. Copies do not help with an outage, a queue or a
         // dead host, and a queue they make worse.

@@ -391,9 +391,12 @@ impl Relay {
             FromAgent::Hello { keepalive_s, segment, freshness } => {
                 let contact = Contact { address: from, segment };
                 let hello = Hello { contact, keepalive_s, freshness };
-                let before = link.contact;
+                let (before, was_overdue) = (link.contact, link.hello_due_at < now);
                 link.take_hello(now, hello, (&self.view, self.seed), out);
                 self.has_new_contact |= link.contact != before;
+                if was_overdue && now <= link.hello_due_at {
+                    self.take_return(now, part, seat);
+                }
                 return Some(());
             }
             FromAgent::Want(want) => {
@@ -433,6 +436,14 @@ impl Relay {
         jobs.for_each(|job| job.take_reply(seat, &message, &mut cx));
         self.sweeps[at].set_timer();
         Some(())
+    }
+
+    fn take_return(&mut self, now: Time, part: PartId, seat: u8) {
+        for sweep in self.sweeps.iter_mut().chain(&mut self.listening).filter(|it| !it.is_doubted) {
+            let jobs = sweep.jobs.iter_mut().filter(|job| job.part == part);
+            jobs.for_each(|job| job.take_return(now, seat));
+            sweep.set_timer();
+        }
     }
 
     /// A reply that is so late says nothing of the store's link, so its budget is not told.

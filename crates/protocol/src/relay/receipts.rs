@@ -193,6 +193,11 @@ impl Receipts {
         Wanted { collectors, in_turn }
     }
 
+    /// Whether it lacks this host's receipt, and has taken the host to be out of reach.
+    pub fn has_passed_over(&self, seat: u8) -> bool {
+        (self.missing() - self.in_reach - self.asked).contains(seat)
+    }
+
     pub fn lacks_few(&self) -> bool {
         (1..=TUNING.few_hosts).contains(&(self.missing() & self.expected).len())
     }

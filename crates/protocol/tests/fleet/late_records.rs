@@ -119,9 +119,7 @@ fn a_record_that_lacks_most_of_a_slow_store_is_not_complete() {
     );
 }
 
-/// See journal/bugs/r3-041-complete-record-lacks-a-host-that-woke.md.
 #[test]
-#[should_panic(expected = "a complete record lacks the host that woke")]
 fn a_host_that_was_long_frozen_and_wakes_in_time_is_in_a_complete_record() {
     let mut world = World::new(120, 3, 3, 5);
     world.warm_up();

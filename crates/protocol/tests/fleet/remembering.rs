@@ -141,3 +141,27 @@ fn hosts_that_are_cured_while_a_list_stays_are_cured_for_its_earlier_versions_to
         assert_eq!(ask(&mut world, &with_list(version)).status, Status::Verified);
     }
 }
+
+#[test]
+fn a_no_to_a_list_that_a_host_never_matched_cures_no_other_version() {
+    let mut world = World::new(2400, 12, 3, 8);
+    assert_exactly(&ask(&mut world, &with_list(1)), 20);
+    world.set_fact(0..20, 99);
+    world.querier.set_doubted((0..20).map(AgentId).collect());
+    ask(&mut world, &with_list(2));
+    world.querier.set_doubted([].into());
+    assert_exactly(&ask(&mut world, &with_list(2)), 0);
+    world.unplug(|n| n < 20);
+    assert_all_are_missed(&ask(&mut world, &with_list(1)));
+}
+
+#[test]
+fn an_old_no_over_one_period_hides_no_newer_match_over_another() {
+    let mut world = World::new(2400, 12, 3, 9);
+    for (since_s, fact, count) in [(86_400, 1, 20), (3600, 99, 0), (600, 1, 20)] {
+        world.set_fact(0..20, fact);
+        assert_exactly(&ask(&mut world, &over(since_s)), count);
+    }
+    world.unplug(|n| n < 20);
+    assert_all_are_missed(&ask(&mut world, &over(3600)));
+}

@@ -319,3 +319,16 @@ fn a_receipt_dates_its_host_however_late_it_comes_and_nothing_else_does() {
         assert_eq!(world.querier.take_dates()[..3], [None, swept_s, swept_s], "{late_ms}");
     }
 }
+
+#[test]
+fn a_disk_keeps_the_date_of_a_run_that_never_heard_that_it_had_leave() {
+    let mut world = World::new(24, 3, 3, 7);
+    restart(&mut world, &[0], 5);
+    world.querier.set_runs(Arc::new(vec![5]));
+    world.wait(20);
+    assert_exactly(&world.ask("true"), 24);
+    let mut next = new_run(&world, 0, 6);
+    next.restore_replay_window(world.now, &world.agents[0].replay_window());
+    let dated_s = world.querier.take_dates()[0].unwrap();
+    assert_eq!((next.swept_s(), next.swept_without_leave()), (Some(0), Some((5, dated_s))));
+}

@@ -14,12 +14,13 @@ use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan};
 use tallyproof_protocol::{Asked, Collected, EarlierMatches, Prompt, Terms};
 use tokio::sync::Mutex;
 
+use super::spool;
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::fleet::registry::Fleet;
 use crate::overlay::Overlay;
 use crate::refusal::Refusal;
-use crate::tables::{self, EARLIER_MATCHES, PUSHED_OUT};
+use crate::tables::{self, EARLIER_MATCHES, HANDED_IN_MATCHES, PUSHED_OUT};
 use crate::write_behind::WriteBehind;
 
 /// The leader also saves with each answer. The others read what it has saved this often.
@@ -141,7 +142,44 @@ impl SavedMatches {
     /// Has the leader save the questions whose matches have changed, and the others read them.
     pub async fn follow(self: Arc<Self>, fleet: Arc<Fleet>) {
         fleet.settled().await;
-        self.saves.run("the earlier matches", SAVE_EVERY, || self.save_or_read()).await
+        let mut handed_in = self.ledger.watch(HANDED_IN_MATCHES);
+        let hurry = async {
+            while handed_in.changed().await.is_ok() {
+                self.saves.flush().await;
+            }
+        };
+        tokio::join!(
+            self.saves.run("the earlier matches", SAVE_EVERY, || self.save_or_read()),
+            hurry
+        );
+    }
+
+    /// What this querier remembers of a question, for the leader.
+    pub async fn to_hand_in(&self, prompt: Prompt) -> Option<spool::Row> {
+        let terms = Terms::from(&prompt.options);
+        let asked =
+            self.overlay.read(move |it| it.earlier_matches().of((&prompt.expression, terms)));
+        let asked = asked.await.ok()??;
+        let name = row_key(asked.question()).replace('/', "-");
+        Some(spool::Row { table: HANDED_IN_MATCHES, name, value: tables::pack(&*asked) })
+    }
+
+    /// Returns the change that deletes the rows which the protocol now has.
+    async fn take_handed_in(&self) -> Result<Option<Change>, Refusal> {
+        let (ledger, some) =
+            (self.ledger.clone(), Scan { limit: ROWS_PER_CHANGE, ..Scan::default() });
+        let read = move || {
+            let rows = ledger.scan(HANDED_IN_MATCHES, some)?;
+            Ok::<_, Refusal>((Vec::from_iter(rows.iter().flat_map(tables::unpack)), rows))
+        };
+        let (asked, rows) = run_blocking(read).await?;
+        if rows.is_empty() {
+            return Ok(None);
+        }
+        self.overlay
+            .tell(|querier, _, _| asked.into_iter().for_each(|it| querier.add_matches(it)))
+            .await;
+        Ok(Some(rows.iter().fold(Change::new(), |all, it| all.delete(HANDED_IN_MATCHES, &it.key))))
     }
 
     async fn save_or_read(&self) -> Result<(), Refusal> {
@@ -161,12 +199,13 @@ impl SavedMatches {
                 Vec::from_iter(rows.values().map(|it| it.1.clone()))[..].into()
             }
         };
+        let taken = self.take_handed_in().await?;
         let new = overlay.read(|it| it.earlier_matches().clone()).await?;
         let (now, shared) = (new.clone(), ledger.clone());
         let plan = move || {
             let pushed_out_ms = tables::get(&shared, PUSHED_OUT, LATEST)?;
             let changes = changes(&old, &new, Recalled { now_ms, pushed_out_ms });
-            Ok::<_, Refusal>(changes.into_iter().chain(trim(&shared, now_ms)?))
+            Ok::<_, Refusal>(changes.into_iter().chain(trim(&shared, now_ms)?).chain(taken))
         };
         for change in run_blocking(plan).await? {
             ledger.change(change, ledger_deadline()).await?;

@@ -8,5 +8,6 @@ pub mod late;
 pub mod learning;
 pub mod pipeline;
 mod spelling;
+pub mod spool;
 pub mod standing;
 pub mod sweeper;

@@ -7,16 +7,18 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use futures_util::{FutureExt, future::join};
+use futures_util::FutureExt;
+use futures_util::future::{OptionFuture, join};
 use tallyproof_api::notice::{START_ANYWAY_AFTER, longest_retry};
 use tallyproof_ledger::{Change, Ledger};
 use tallyproof_presence::State;
-use tallyproof_protocol::Collected;
+use tallyproof_protocol::{Collected, Prompt};
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{Answer, CANNOT_RULE_OUT, OUT_OF_TOUCH, Status};
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
 use super::earlier_matches::SavedMatches;
+use super::spool::{Row, Spool};
 use crate::deadlines::ledger_deadline;
 use crate::fleet::clones::Clones;
 use crate::fleet::leases::Leases;
@@ -27,7 +29,7 @@ use crate::fleet::restore::mark::Mark;
 use crate::fleet::rollout::Rollout;
 use crate::overlay::{Overlay, unix_ms};
 use crate::refusal::Refusal;
-use crate::tables::{self, RESTORES, SETTLING};
+use crate::tables::{self, ANSWER_DATES, RESTORES, SETTLING};
 
 const JUST_BACK: &str = "The queriers have just come back from an outage. Hosts may have switched \
     on during it, so those that were off before it count as unheard for up to 80 seconds.";
@@ -56,6 +58,7 @@ pub struct Standing {
     pub clones: Arc<Clones>,
     pub outsiders: Arc<Outsiders>,
     pub matches: Arc<SavedMatches>,
+    pub spool: Arc<Spool>,
     pub reign: Mutex<Reign>,
 }
 
@@ -195,10 +198,27 @@ impl Standing {
     }
 
     /// Begins to save what this querier's sweeps have shown of each host. The future resolves once
-    /// the next leader would know that, or the ledger has proved slow.
-    pub fn pass_on(&self, by: Instant) -> impl Future<Output = ()> + use<> {
+    /// the next leader would know that, or the ledger has proved slow. Any querier but a leader that is
+    /// in touch also keeps it on its own disk.
+    pub fn pass_on(
+        self: &Arc<Self>,
+        prompt: &Prompt,
+        known: &Known,
+        by: Instant,
+    ) -> impl Future<Output = ()> + use<> {
+        let spooled = (known.is_out_of_touch || self.term_led().is_none()).then(|| {
+            let rows = self.clone().heard_alone(prompt.clone());
+            tokio::spawn(self.spool.clone().add(rows))
+        });
         let saved = join(self.clones.dates.saves.flush(), self.matches.saves.flush());
-        timeout_at(by.min(Instant::now() + PASSED_ON_WITHIN).into(), saved).map(drop)
+        let both = join(saved, OptionFuture::from(spooled));
+        timeout_at(by.min(Instant::now() + PASSED_ON_WITHIN).into(), both).map(drop)
+    }
+
+    async fn heard_alone(self: Arc<Self>, prompt: Prompt) -> Vec<Row> {
+        let dates = self.clones.dates.unsaved_row().await;
+        let dates = dates.map(|value| Row { table: ANSWER_DATES, name: "dates".into(), value });
+        dates.into_iter().chain(self.matches.to_hand_in(prompt).await).collect()
     }
 
     /// Gives the protocol all that the ledger has. The last leader may have

@@ -35,9 +35,9 @@ use crate::deadlines::ledger_deadline;
 use crate::fleet::clones::{Clones, Listened, Newcomer};
 use crate::fleet::presence::hosts::LastSweep;
 use crate::fleet::registry::Fleet;
-use crate::freshness;
 use crate::overlay::{Asker, Overlay, WatchId, unix_ms};
 use crate::refusal::Refusal;
+use crate::{freshness, lists};
 
 /// The time that a sweep on trial gets, which is about that of a question.
 const TRIAL_TIME: Duration = Duration::from_millis(3900);
@@ -567,12 +567,17 @@ impl Sweeper {
         let mut leaders = self.ledger.watch_leader();
         let had_leader = leaders.borrow_and_update().is_some();
         let first_ping = self.overlay.read(Querier::latest_ping).await?;
+        let lists = lists::for_sweep(&self.ledger, &prompt).await;
         let (mut collected, late, mut known, asked) = loop {
             let led = self.standing.prepare(Instant::now() + within / 4).await;
             let (asker, asked) =
                 (Asker { held, name: asker.clone(), goes_first, watched }, Instant::now());
             let ((mut collected, late), known) = tokio::try_join!(
-                self.overlay.ask_and_listen(prompt.clone(), asker, until),
+                self.overlay.ask_and_listen(
+                    (prompt.clone(), lists.clone().unwrap_or_default()),
+                    asker,
+                    until
+                ),
                 async { Ok(self.standing.confirm(led, until).await) },
             )?;
             if led.is_none() {
@@ -584,10 +589,13 @@ impl Sweeper {
                 break (collected, late, known, asked);
             }
         };
-        let passed_on = self.standing.pass_on(until);
         // Relays can take a querier's routes, but not its leader too.
         let was_cut_off = (!had_leader || leaders.borrow().has_changed())
             && !self.overlay.read(move |it| it.has_kept_its_routes_since(first_ping)).await?;
+        if lists.is_none() {
+            collected.cut_short();
+        }
+        let passed_on = self.standing.pass_on(&prompt, &known, until);
         let (doubts, was_interrupted) = (self.clones.doubts(asked), collected.was_interrupted);
         let fleet = self.fleet.clone();
         let outsiders = known.outsiders.take().unwrap_or(outsiders);

@@ -48,7 +48,7 @@ fn run_row(key: PublicKey) -> String {
     format!("last-run-of/{}", key.0)
 }
 
-fn home_of(ledger: &Ledger, key: PublicKey) -> Result<Option<String>, Refusal> {
+pub fn home_of(ledger: &Ledger, key: PublicKey) -> Result<Option<String>, Refusal> {
     tables::get(ledger, HARDWARE, &home_row(key))
 }
 

@@ -12,16 +12,18 @@ use tallyproof_question::{Host, Prospect, Question};
 use tallyproof_registry::{AgentEntry, AgentId, Edit, PublicKey, Registry};
 use tokio::sync::watch;
 
+use super::bars::last_restore;
 use super::edits::{Grant, Pending, Queued, pending_key};
 use super::expired::Expired;
 use super::presence::dormant::Dormancy;
 use super::registry::Fleet;
 use super::restore::mark::Mark;
+use super::restore::roll_call::RollCall;
 use super::turned_away::{self, Applicant};
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::refusal::Refusal;
-use crate::tables::{self, BARS, PENDING, TURNED_AWAY, TURNED_AWAY_UNLISTED, once};
+use crate::tables::{self, BARS, PENDING, RESTORES, TURNED_AWAY, TURNED_AWAY_UNLISTED, once};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const NAMED_IN_A_WARNING: usize = 5;
@@ -29,9 +31,15 @@ const NAMED_IN_A_WARNING: usize = 5;
 const SCOPE_STEPS: usize = 5_000_000;
 const MAX_READMITTED_AT_ONCE: usize = 10_000;
 
+const NEVER_HAD_A_HOST: &str = "This ledger has never had a host. Either none has enrolled yet, or \
+    the queriers have lost their disks and need a backup restored.";
+const NO_KEEPER_HAS_CALLED: &str = "Every querier has restarted, and none of the 16 oldest relays has \
+    called since to show that their disks are the latest. Start one of those, or remove them.";
+
 pub struct Outsiders {
     ledger: Ledger,
     fleet: Arc<Fleet>,
+    roll_call: Arc<RollCall>,
     pub expired: Arc<Expired>,
     /// `None` until the ledger has been read.
     known: watch::Sender<Option<Known>>,
@@ -44,22 +52,30 @@ pub struct Known {
     expired: Arc<Vec<AgentId>>,
     /// Those that have called, which some of `expired` may be.
     pub turned_away: Arc<Vec<Applicant>>,
-    /// Whether a restore may have forgotten any number of others.
+    /// Whether the ledger may have forgotten any number of others.
     may_lack_more: bool,
+    was_restored: bool,
     /// What it was read from.
     sources: Sources,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 struct Sources {
-    revisions: [Revision; 3],
+    revisions: [Revision; 4],
     registry_version: u32,
     is_restore_unfinished: bool,
+    awaits_a_keeper: bool,
 }
 
 impl Outsiders {
-    pub fn start(ledger: Ledger, fleet: Arc<Fleet>, expired: Arc<Expired>) -> Arc<Self> {
-        let outsiders = Arc::new(Self { ledger, fleet, expired, known: watch::Sender::new(None) });
+    pub fn start(
+        ledger: Ledger,
+        fleet: Arc<Fleet>,
+        roll_call: Arc<RollCall>,
+        expired: Arc<Expired>,
+    ) -> Arc<Self> {
+        let outsiders =
+            Arc::new(Self { ledger, fleet, roll_call, expired, known: watch::Sender::new(None) });
         let shared = outsiders.clone();
         tokio::spawn(async move {
             shared.fleet.settled().await;
@@ -80,22 +96,27 @@ impl Outsiders {
 
     /// As this querier's copy of the ledger has them now.
     pub async fn refresh(self: &Arc<Self>) -> Result<Known, Refusal> {
-        let revisions =
-            [TURNED_AWAY, TURNED_AWAY_UNLISTED, BARS].map(|it| *self.ledger.watch(it).borrow());
+        let revisions = [TURNED_AWAY, TURNED_AWAY_UNLISTED, BARS, RESTORES]
+            .map(|it| *self.ledger.watch(it).borrow());
         let (registry_version, shared) = (self.fleet.current().await.version, self.clone());
         let read = move || {
-            let Self { ledger, fleet, expired, known } = &*shared;
+            let Self { ledger, fleet, roll_call, expired, known } = &*shared;
+            // In this order, since a keeper that shows a loss is noted only once the mark is set.
+            let awaits_a_keeper = roll_call.is_unanswered();
             let is_restore_unfinished = Mark::read(ledger)?.is_some();
-            let sources = Sources { revisions, registry_version, is_restore_unfinished };
+            let sources =
+                Sources { revisions, registry_version, is_restore_unfinished, awaits_a_keeper };
             if let Some(known) = known.borrow().clone().filter(|it| it.sources == sources) {
                 return Ok((known, None));
             }
             let progress = expired.refresh(ledger, fleet)?;
             let turned_away = turned_away::missing(ledger, fleet, expired)?.into();
-            let may_lack_more = is_restore_unfinished || turned_away::has_overflowed(ledger)?;
+            let may_lack_more =
+                is_restore_unfinished || awaits_a_keeper || turned_away::has_overflowed(ledger)?;
+            let was_restored = last_restore(ledger)?.is_some();
             let (expired, registry) = (expired.agents(), fleet.registry());
             Ok::<_, Refusal>((
-                Known { registry, expired, turned_away, may_lack_more, sources },
+                Known { registry, expired, turned_away, may_lack_more, was_restored, sources },
                 progress,
             ))
         };
@@ -201,10 +222,14 @@ impl Known {
         fleet: &Fleet,
     ) -> Option<String> {
         collected.allow_for(self.could_match(collected, prompt, fleet).len() as u32);
-        if self.may_lack_more {
+        // Empty disks look just like a fleet's first start.
+        let is_blank = self.registry.agents.is_empty() && !self.was_restored;
+        if self.may_lack_more || is_blank {
             collected.allow_for_any_number();
         }
-        self.warning()
+        (self.sources.awaits_a_keeper.then(|| NO_KEEPER_HAS_CALLED.into()))
+            .or_else(|| self.warning())
+            .or_else(|| is_blank.then(|| NEVER_HAD_A_HOST.into()))
     }
 
     /// The keys that could match, and for which the sweep does not speak. Only the registry's word on a

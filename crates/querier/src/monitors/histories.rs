@@ -100,7 +100,7 @@ impl World {
                 let (registry, members) = (self.fleet.registry(), (0..HOSTS as u32).map(AgentId));
                 let members = Vec::from_iter(members);
                 let answer = &statement.clone().conclude(&registry, &members, &key()).0;
-                let verdicts = Verdicts { statement, registry };
+                let verdicts = Verdicts { statement, registry, lists: Vec::new() };
                 let (turned_away, doubted) = Default::default();
                 let sighting = Sighting { at, monitor, answer, verdicts, turned_away, doubted };
                 let found = saved.clone().take_in(sighting, &self.fleet);

@@ -356,9 +356,9 @@ impl Schedule {
         }
         let turned_away = self.standing.outsiders.known().await?.turned_away();
         let (fleet, doubted) = (self.fleet.clone(), self.standing.clones.doubted());
-        let monitor = monitor.clone();
+        let (monitor, ledger) = (monitor.clone(), self.standing.ledger.clone());
         run_blocking(move || {
-            let verdicts = Verdicts::read(&counted.evidence, fleet.registry())?;
+            let verdicts = Verdicts::read(&ledger, &counted.evidence, fleet.registry())?;
             let (answer, doubted) = (&counted.answer, doubted.into_iter().collect());
             let sighting =
                 Sighting { at, monitor: &monitor, answer, verdicts, turned_away, doubted };

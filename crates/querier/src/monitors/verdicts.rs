@@ -3,10 +3,12 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use tallyproof_question::{Prospect, Question};
+use tallyproof_ledger::Ledger;
+use tallyproof_question::{KnownLists, Prospect, Question};
 use tallyproof_registry::{AgentEntry, AgentId, Registry};
 use tallyproof_sketch::{Evidence, Statement, Verdict};
 
+use crate::lists;
 use crate::refusal::Refusal;
 
 /// The most hosts that a monitor names in one list.
@@ -18,16 +20,22 @@ const SCOPE_STEPS: usize = 200_000_000;
 pub struct Verdicts {
     pub statement: Statement,
     pub registry: Arc<Registry>,
+    pub lists: KnownLists,
 }
 
 impl Verdicts {
-    pub fn read(evidence: &[u8], registry: Arc<Registry>) -> Result<Self, Refusal> {
+    pub fn read(
+        ledger: &Ledger,
+        evidence: &[u8],
+        registry: Arc<Registry>,
+    ) -> Result<Self, Refusal> {
         let unreadable = |_| Refusal::unavailable("cannot read the evidence: upgrade this querier");
         let statement = Evidence::from_json(evidence).map_err(unreadable)?.statement;
         if statement.registry_version > registry.version {
             return Err(Refusal::unavailable("this querier's registry is older than the answer's"));
         }
-        Ok(Self { statement, registry })
+        let lists = lists::for_scope(ledger, &statement.expression, &statement.lists);
+        Ok(Self { statement, registry, lists: lists.unwrap_or_default() })
     }
 
     /// `None` if the host was not heard. One that had left the registry counts as a no.
@@ -45,8 +53,9 @@ impl Verdicts {
 
     /// Tells whether a host's labels rule out a match. Evidence does not list the hosts in scope.
     pub fn ruling_out(&self) -> impl FnMut(AgentId) -> bool {
+        let question = Question::compile(&self.statement.expression).ok();
         let (question, registry) =
-            (Question::compile(&self.statement.expression).ok(), &self.registry);
+            (question.map(|it| it.knowing(self.lists.clone())), &self.registry);
         let (mut steps, mut known) = (SCOPE_STEPS, HashMap::new());
         move |agent| {
             let (Some(question), Some(host)) = (&question, self.entry(agent)) else {

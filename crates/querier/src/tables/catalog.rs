@@ -61,7 +61,7 @@ tables! {
     /// One packed row with the imported stores and their subnets, and one with their hours.
     STORE_LIST = "store-list", Kept, ByItself;
     /// From a machine's fingerprint to its key, and back. See [`crate::fleet::hardware`].
-    HARDWARE = "hardware", Lost, OwnRule;
+    HARDWARE = "hardware", Remade, OwnRule;
     /// Each agent's version and platform, as text, by its ID.
     BUILDS = "agent-builds", Relearned, Dropped;
     /// What became of each recent change that had an ID, by when that was issued. See [`super::once`].
@@ -95,6 +95,8 @@ tables! {
     SILENCES = "silences", Relearned, Dropped;
     /// What is remembered of each recent question's matches, packed, by the hash of its text.
     EARLIER_MATCHES = "earlier-matches", Lost, Dropped;
+    /// The same as another querier heard them, in the order of writing, until the leader has taken them in.
+    HANDED_IN_MATCHES = "handed-in-matches", Lost, Dropped;
     /// The same for the questions that a full memory has pushed out, by the day of that and the hash.
     PUSHED_OUT = "pushed-out-matches", Lost, Dropped;
     /// Each answer's late record, as packed JSON, by the answer's ID. See [`crate::asking::late`].
@@ -107,7 +109,7 @@ tables! {
     SETTLING = "settling", Relearned, Dropped;
     /// When sweeps heard each host, packed, in the order of writing. See [`crate::fleet::clones`].
     ANSWER_DATES = "answer-dates", Lost, Dropped;
-    /// One row, with the restore since which those have been kept.
+    /// The restore since which those have been kept, and its time.
     ANSWER_DATES_SINCE = "answer-dates-since", Remade, Dropped;
     /// Clones' reports of themselves, by their key and run. See [`crate::fleet::clones`].
     CLONES = "clones", Kept, Dropped;

@@ -99,6 +99,9 @@ impl Statement {
         if registry_incomplete {
             answer.allow_for_every_host();
         }
+        if registry_incomplete && self.coverage.open_ended {
+            answer.allow_for_any_number();
+        }
         answer
     }
 

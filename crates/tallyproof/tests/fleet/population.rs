@@ -63,6 +63,8 @@ fn a_host_is_inside_the_interval_as_soon_as_it_has_enrolled_or_moved() {
 
     rig.run(&["enrol", "agent", "--move", "--dir", "h0", "--host", "h0", "--store", "s1"]);
     eventually("the host is counted in its new store", || {
+        let left = saved(&rig, json!({ "where": "store == 's0' && host == 'h0'" }));
+        assert_eq!(left["interval"][0], 0, "it is counted in its old store: {left}");
         let there = saved(&rig, json!({ "where": "store == 's1'" }));
         assert_eq!(there["interval"][1], 4, "{there}");
         let anywhere = saved(&rig, json!({ "where": "true" }));
@@ -111,19 +113,4 @@ fn nothing_is_verified_once_more_machines_have_called_than_can_be_listed() {
     assert_ne!(saved(&rig, json!({ "where": QUESTION }))["status"], "verified");
     rig.run(&["restore", "confirm"]);
     await_verified(1000);
-}
-
-/// A scope is worked out from the question's text, without the lists that it reads.
-#[test]
-#[should_panic(expected = "hosts that the list rules out are in scope")]
-fn a_published_list_of_hosts_gives_a_question_its_scope() {
-    let rig = Rig::start(3, 1, 3);
-    rig.client
-        .put("/v1/lists/servers", &json!({ "kind": "text", "entries": ["h0"] }))
-        .unwrap()
-        .success()
-        .unwrap();
-    let scope = saved(&rig, json!({ "where": "host in lists.servers" }))["in_scope"].take();
-    let hosts: u64 = scope.as_object().unwrap().values().filter_map(Value::as_u64).sum();
-    assert_eq!(hosts, 1, "hosts that the list rules out are in scope");
 }

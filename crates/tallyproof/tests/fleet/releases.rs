@@ -135,7 +135,11 @@ fn assert_opens_whole(release: &str, source: Source) {
     let matches = |expression| rig.ask(expression).1["hosts"].take();
     eventually("the old agents are heard", || matches(r#"patch == "7.2""#) == json!(["h0", "h1"]));
     eventually("the indicator is found", || matches(r#"indicators["skimmer"]"#) == json!(["h0"]));
-    assert_eq!(rig.get("/v1/clones")["clones"], json!([]));
+    // A backup cannot show that its hosts gave no later answer.
+    for clone in rig.get("/v1/clones")["clones"].as_array().unwrap() {
+        let is_undated = clone["machine"] == "a disk whose host's last answer is not known";
+        assert!(is_undated && matches!(source, Source::Backup), "{clone}");
+    }
     let audit = rig.get("/v1/audit").to_string();
     assert!(!audit.contains("readmit"), "a node had to enrol again: {audit}");
     let enrolling = read(&rig, "tokens/enrolling");

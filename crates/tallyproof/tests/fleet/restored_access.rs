@@ -1,6 +1,8 @@
 //! Whoever was shut out before a restore, or during it, stays out.
 
 use rustix::process::Signal;
+use tallyproof_api::enrolment::AgentApplication;
+use tallyproof_registry::SecretKey;
 
 use crate::recovery::{await_whole, status};
 use crate::regaining::{expire_as_of_old, pass_all_on, restore_whole};
@@ -149,4 +151,41 @@ fn a_revocation_while_a_restore_waits_for_a_list_outlasts_the_next_restores() {
     restart_from_backup(&mut rig);
     await_whole(&rig);
     eventually("the token is refused", || status(&rig, &fired) == 401);
+}
+
+#[test]
+fn a_revocation_while_too_few_keepsakes_are_back_outlasts_the_next_restore() {
+    let mut rig = Rig::start(3, 3, 0);
+    let fired = rig.run(&["token", "create", "fired", "--role", "admin"]);
+    ledger(&rig, "backup");
+    pass_all_on(&rig, &["r0", "r1", "r2"]);
+    ["r1", "r2"].iter().for_each(|relay| _ = rig.stop(relay, Signal::KILL));
+    restart_from_backup(&mut rig);
+    await_unconfirmed(&rig);
+    rig.run(&["token", "revoke", "fired"]);
+    pass_all_on(&rig, &["r0"]);
+
+    restart_from_backup(&mut rig);
+    ["r1", "r2"].iter().for_each(|relay| rig.launch(relay));
+    await_unconfirmed(&rig);
+    rig.run(&["restore", "confirm"]);
+    eventually("the token is refused", || status(&rig, &fired) == 401);
+}
+
+#[test]
+fn a_host_that_enrolled_since_the_backup_is_still_known_by_its_hardware() {
+    let mut rig = Rig::start(3, 1, 0);
+    let token =
+        rig.run(&["token", "create", "image", "--role", "agent", "--reimage", "same-hardware"]);
+    ledger(&rig, "backup");
+    let apply = |rig: &Rig, key: &SecretKey| {
+        let mut application = AgentApplication::new(key, "till".into(), "s0".into(), "".into());
+        application.hardware = Some("0123456789abcdef".repeat(2));
+        rig.client_with(&token).signing(key).post("/v1/hosts", &application).unwrap()
+    };
+    let [old, new] = [(); 2].map(|()| SecretKey::generate());
+    eventually("it has enrolled", || apply(&rig, &old).status == 200);
+    restore_whole(&mut rig);
+    let refusal = String::from_utf8(apply(&rig, &new).body).unwrap();
+    assert!(refusal.contains("may still be running"), "it is taken for another machine: {refusal}");
 }

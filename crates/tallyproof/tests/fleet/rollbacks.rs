@@ -4,8 +4,9 @@ use std::fs;
 use std::process::Command;
 
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 
+use crate::population::saved;
 use crate::recovery::{await_keepsakes, await_whole, status};
 use crate::restore::{QUERIERS, ask_back_in, ledger, restart_from_backup};
 use crate::rig::{QUESTION, Rig, eventually};
@@ -84,11 +85,30 @@ fn disks_that_are_all_rolled_back_honour_no_revoked_token_and_rule_out_no_later_
 }
 
 #[test]
+fn rolled_back_queriers_verify_nothing_until_a_keeper_has_called() {
+    let (mut rig, fired) = with_changes_after(snapshot_every_disk);
+    rig.stop("r0", Signal::KILL);
+    roll_every_disk_back(&mut rig);
+    let answer = saved(&rig, json!({ "where": "host == 'h0'" }));
+    let evidence = rig.get(&format!("/v1/queries/{}/evidence", answer["id"].as_str().unwrap()));
+    assert_eq!(evidence["coverage"]["registry_incomplete"], true, "{answer}");
+    rig.launch("r0");
+    await_unconfirmed(&rig);
+    rig.run(&["restore", "confirm"]);
+    await_whole_without_ruling_out(&rig, &fired);
+    eventually("the interval has an end", || rig.ask("host == 'h2'").1["interval"][1] == 1);
+}
+
+#[test]
 fn queriers_that_start_on_empty_disks_wait_for_a_restore_and_leave_the_keepsakes_alone() {
     let (mut rig, fired) = with_changes_after(|rig| ledger(rig, "backup"));
     while_all_are_stopped(&mut rig, |rig| fs::remove_dir_all(rig.path("data")).unwrap());
     assert!(await_unconfirmed(&rig).to_string().contains("every saved answer"));
-    assert_eq!(status(&rig, &fired), 401);
+    eventually("the token is refused for good", || {
+        let status = status(&rig, &fired);
+        assert_ne!(status, 200, "a revoked token works");
+        status == 401
+    });
     assert_ne!(rig.ask(QUESTION).1["status"], "verified");
 
     restart_from_backup(&mut rig);
@@ -182,7 +202,6 @@ fn assert_both_are_inside_the_interval(rig: &Rig) {
 }
 
 #[test]
-#[should_panic(expected = "a host is outside the interval")]
 fn an_unfinished_restore_allows_for_hosts_that_nothing_records() {
     assert_both_are_inside_the_interval(&restored_with_no_keepsake());
 }
@@ -224,7 +243,6 @@ fn the_end_of_a_session_makes_a_new_keepsake() {
 }
 
 #[test]
-#[should_panic(expected = "a host is ruled out")]
 fn empty_queriers_that_no_node_has_called_yet_rule_out_no_host() {
     let mut rig = Rig::start(3, 0, 0);
     rig.enrol_all(&["h0".into()]);

@@ -18,6 +18,16 @@ pub fn network_cards(root: &Path) -> BTreeSet<String> {
     cards.filter_map(|card| permanent_address(card.path())).collect()
 }
 
+/// By the processor's flag on x86, and otherwise by what Xen or a device tree says.
+pub fn reports_a_hypervisor(root: &Path) -> bool {
+    let processors = line(root.join("proc/cpuinfo")).unwrap_or_default();
+    let flags = processors.lines().find(|it| it.starts_with("flags")).unwrap_or_default();
+    flags.split_whitespace().any(|it| it == "hypervisor")
+        || ["sys/hypervisor/type", "sys/firmware/devicetree/base/hypervisor"]
+            .iter()
+            .any(|it| root.join(it).exists())
+}
+
 /// See machine-id(5).
 pub fn machine_id(root: &Path) -> Option<String> {
     line(root.join("etc/machine-id")).filter(|id| id.len() == 32)

@@ -21,6 +21,11 @@ pub fn network_cards(_root: &Path) -> BTreeSet<String> {
     permanent.map(|address| address.to_string()).collect()
 }
 
+/// Physical machines have one too, for virtualisation-based security, so it would show nothing.
+pub fn reports_a_hypervisor(_root: &Path) -> bool {
+    false
+}
+
 /// Setup and Sysprep each make a new one.
 pub fn machine_id(_root: &Path) -> Option<String> {
     HKLM.open_subkey(r"SOFTWARE\Microsoft\Cryptography").ok()?.get_value("MachineGuid").ok()

@@ -6,7 +6,7 @@ use std::io::{self, Seek, Write};
 use std::path::Path;
 
 pub use self::lan::{NetworkChanges, Sockets, discover, wait};
-pub use self::machine::{host_name, machine_id, network_cards};
+pub use self::machine::{host_name, machine_id, network_cards, reports_a_hypervisor};
 
 /// Opens or creates a file, which is as private as its directory.
 pub fn open_private(path: &Path) -> io::Result<File> {

@@ -69,7 +69,7 @@ pub struct Asked {
     pub(super) unix_ms: u64,
     /// `matches` and `decoys` both list the most recent hosts first.
     pub(super) matches: Vec<AgentId>,
-    decoys: Vec<AgentId>,
+    decoys: Box<[AgentId]>,
     /// How many hosts matched, of which `matches` may be only a sample.
     matched: u32,
     /// Matches whose witnesses were withheld in a *spoiled* query, meaning a query that lacked the
@@ -84,7 +84,10 @@ pub struct Asked {
     terms: Terms,
     /// Hosts that matched the same words on other terms, and have said no on these.
     #[serde(deserialize_with = "if_any")]
-    denied: Vec<AgentId>,
+    denied: Box<[AgentId]>,
+    /// Hosts that are listed only since they matched the same words on other terms.
+    #[serde(deserialize_with = "if_any")]
+    inherited: Box<[AgentId]>,
 }
 
 /// For the end of a postcard row, where rows of earlier releases have nothing.
@@ -108,6 +111,7 @@ struct Exposure {
 /// What a query shows about an earlier match of its question.
 #[derive(Clone, Copy, PartialEq)]
 enum Finding {
+    Match,
     MayMatch,
     NoMatch,
     Unheard,
@@ -165,6 +169,7 @@ impl EarlierMatches {
         let exposure = Exposure { matches, withheld, decoys, matched: query.matched, silence };
         let finding = |agent| match receipts.verdict(agent, query.index) {
             Some(Verdict::NoMatch) if !doubted.contains(&agent) => Finding::NoMatch,
+            Some(Verdict::Match) => Finding::Match,
             Some(_) => Finding::MayMatch,
             None if receipts.presence(agent) == Some(Presence::Unheard) => Finding::Unheard,
             None if receipts.presence(agent) == Some(Presence::Away) => Finding::Away,
@@ -197,7 +202,8 @@ impl EarlierMatches {
         let finding = |agent| match hosts.outcome(agent) {
             _ if !was_member(agent) => Finding::Unknown,
             Heard(Verdict::NoMatch) => Finding::NoMatch,
-            Heard(Verdict::Match | Verdict::Error | Verdict::Lacking) => Finding::MayMatch,
+            Heard(Verdict::Match) => Finding::Match,
+            Heard(Verdict::Error | Verdict::Lacking) => Finding::MayMatch,
             Absent(Absence::Unheard) => Finding::Unheard,
             Absent(Absence::Away) => Finding::Away,
             Absent(Absence::SwitchedOff | Absence::NotAsked | Absence::Dormant) => Finding::Unknown,
@@ -255,12 +261,21 @@ impl EarlierMatches {
         let has_others = self.worded(expression).next().is_some();
         let denied = match (has_others, old.terms == terms) {
             (false, _) => Vec::new(),
-            (true, false) => noes,
+            (true, false) => {
+                latest(noes, old.denied.iter().copied().filter(|it| !may_match(it)), MAX_MATCHES)
+            }
             (true, true) => {
-                self.cure_for_other_lists(question, &noes.iter().copied().collect());
+                let mut cured = HashSet::<_>::from_iter(noes.iter().copied());
+                old.inherited.iter().for_each(|it| _ = cured.remove(it));
+                self.cure_for_other_lists(question, &cured);
                 latest(noes, old.denied.iter().copied(), MAX_MATCHES)
             }
         };
+        let has_matched = |&agent: &AgentId| finding(agent) == Finding::Match;
+        self.end_denials(expression, has_matched);
+        let mut inherited =
+            if old.terms == terms { old.inherited.to_vec() } else { old.listed().collect() };
+        inherited.retain(|it| may_match(it) && !has_matched(it));
         let is_still_missing = |agent: &AgentId| may_match(agent) && !matches.contains(agent);
         let spoiled =
             latest(withheld, old.spoiled.iter().copied().filter(is_still_missing), MAX_MATCHES);
@@ -284,13 +299,14 @@ impl EarlierMatches {
                 expression,
                 unix_ms,
                 matches,
-                decoys,
+                decoys: decoys.into(),
                 matched,
                 spoiled,
                 excused,
                 cured,
                 terms,
-                denied,
+                denied: denied.into(),
+                inherited: inherited.into(),
             };
             self.recent.push_back(Arc::new(asked));
         }
@@ -298,6 +314,16 @@ impl EarlierMatches {
         self.recent.retain(is_current);
         self.older.expire(is_current);
         self.make_room();
+    }
+
+    /// A host that matches again may have changed since its no on any other terms.
+    fn end_denials(&mut self, expression: &str, has_matched: impl Fn(&AgentId) -> bool) {
+        for asked in self.recent.iter_mut().filter(|it| it.expression == expression) {
+            if asked.denied.iter().any(&has_matched) {
+                let denied = asked.denied.iter().copied().filter(|it| !has_matched(it)).collect();
+                Arc::make_mut(asked).denied = denied;
+            }
+        }
     }
 
     /// A host that matched and then said no with the same lists has changed, and they have not.
@@ -443,14 +469,14 @@ impl Asked {
 
     /// With each host under the ID that it has now. One that is moved or renamed gets a new one.
     fn renumbered(&self, Topology { moved, .. }: &Topology) -> Cow<'_, Self> {
-        let lists = [&self.matches, &self.decoys, &self.spoiled, &self.excused];
+        let lists: [&[AgentId]; 4] = [&self.matches, &self.decoys, &self.spoiled, &self.excused];
         if moved.is_empty() || !lists.into_iter().flatten().any(|it| moved.contains_key(it)) {
             return Cow::Borrowed(self);
         }
         let [matches, decoys, spoiled, excused] = lists.map(|hosts| {
             latest(Vec::new(), hosts.iter().map(|it| *moved.get(it).unwrap_or(it)), MAX_MATCHES)
         });
-        Cow::Owned(Self { matches, decoys, spoiled, excused, ..self.clone() })
+        Cow::Owned(Self { matches, decoys: decoys.into(), spoiled, excused, ..self.clone() })
     }
 
     /// With the hosts of an `earlier` asking that this one did not know of. They stay until they say no.
@@ -473,12 +499,13 @@ impl Asked {
 
     /// Without the decoys, and with no more matches than one query reveals.
     fn abridged(&self) -> Self {
-        let [mut matches, spoiled, excused, denied] =
-            [&self.matches, &self.spoiled, &self.excused, &self.denied]
+        let [mut matches, spoiled, excused, denied, inherited] =
+            [&self.matches[..], &self.spoiled, &self.excused, &self.denied, &self.inherited]
                 .map(|it| it[..it.len().min(Sketch::MATCHES)].to_vec());
         matches.sort_unstable();
-        let (expression, decoys) = (self.expression.clone(), Vec::new());
-        Self { expression, matches, decoys, spoiled, excused, denied, ..*self }
+        let (expression, decoys) = (self.expression.clone(), Box::default());
+        let [denied, inherited] = [denied, inherited].map(Into::into);
+        Self { expression, matches, decoys, spoiled, excused, denied, inherited, ..*self }
     }
 
     /// Whether `matches` has all that its latest query counted, and is no mere sample.
@@ -493,8 +520,15 @@ impl Asked {
 
     /// About how much memory it takes.
     pub(super) fn bytes(&self) -> usize {
-        let hosts =
-            [&self.matches, &self.decoys, &self.spoiled, &self.excused, &self.denied].map(Vec::len);
+        let hosts = [
+            &self.matches[..],
+            &self.decoys,
+            &self.spoiled,
+            &self.excused,
+            &self.denied,
+            &self.inherited,
+        ]
+        .map(<[_]>::len);
         size_of::<Self>()
             + self.expression.len()
             + size_of::<AgentId>() * hosts.iter().sum::<usize>()

@@ -30,6 +30,14 @@ impl Querier {
         self.earlier.take_in(&saved);
     }
 
+    /// Takes in what another querier heard while it did not lead. Neither knew of the other's
+    /// askings, so the hosts of both stay.
+    pub fn add_matches(&mut self, other: Asked) {
+        let own = self.earlier.of(other.question()).filter(|own| own.unix_ms < other.unix_ms);
+        let both = own.map(|own| other.joined(&own)).unwrap_or(other);
+        self.earlier.take_in(&EarlierMatches::from_iter([both]));
+    }
+
     /// Forgets a saved question that the leader has deleted, unless it has been asked since.
     pub fn forget_matches(&mut self, deleted: &Asked) {
         if self.earlier.find(deleted.question()).is_some_and(|it| it.unix_ms <= deleted.unix_ms) {
@@ -48,6 +56,10 @@ impl Querier {
 }
 
 impl EarlierMatches {
+    pub fn of(&self, question: (&str, Terms)) -> Option<Arc<Asked>> {
+        self.find(question).cloned()
+    }
+
     /// A saved question takes the place of one that was asked before it, and adds its hosts to any other.
     pub fn take_in(&mut self, saved: &Self) {
         for saved in saved.older.iter().chain(&saved.recent) {

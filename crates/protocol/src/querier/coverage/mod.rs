@@ -298,6 +298,7 @@ impl Collected {
             dormant_in_scope: dormant.map(|it| it.len() as u32).sum(),
             unregistered: self.unregistered,
             registry_incomplete: self.is_registry_incomplete,
+            open_ended: self.is_registry_incomplete,
             ..coverage
         }
     }

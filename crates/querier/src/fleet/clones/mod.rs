@@ -315,8 +315,20 @@ impl Clones {
         clones
     }
 
-    /// For a question that was put to the fleet at `asked`.
+    /// For a question that was put to the fleet at `asked`. A doubt is about a key, and the sweep may know
+    /// a host that has just moved by an earlier ID.
     pub fn doubts(&self, asked: Instant) -> Doubts {
+        let Doubts { reported, newcomers, older_disks, registry } =
+            self.doubts_by_present_id(asked);
+        let every_id = |agents: Vec<AgentId>| {
+            let entries = agents.iter().filter_map(|it| registry.agents.get(it.index()));
+            entries.flat_map(|it| self.fleet.agents_with_key(&registry, &it.key)).collect()
+        };
+        let [reported, newcomers, older_disks] = [reported, newcomers, older_disks].map(every_id);
+        Doubts { reported, newcomers, older_disks, registry }
+    }
+
+    fn doubts_by_present_id(&self, asked: Instant) -> Doubts {
         // The newcomers come first, since one that is found to be a clone goes on to report itself.
         let (mut listed, listening) = (self.listed(), self.listening());
         // No leader has let these in. One that has started all the same is beside the other agent.
@@ -337,7 +349,8 @@ impl Clones {
 
     /// Every host for which a machine may be running that no sweep hears.
     pub fn doubted(&self) -> Vec<AgentId> {
-        let Doubts { reported, newcomers, older_disks, .. } = self.doubts(Instant::now());
+        let Doubts { reported, newcomers, older_disks, .. } =
+            self.doubts_by_present_id(Instant::now());
         [reported, newcomers, older_disks].concat()
     }
 

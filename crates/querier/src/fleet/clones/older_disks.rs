@@ -9,7 +9,7 @@ use jiff::SignedDuration;
 use tallyproof_api::clones::{CloneReport, Sign};
 use tallyproof_api::notice::Claim;
 use tallyproof_ledger::{Change, Changed};
-use tallyproof_registry::{AgentEntry, PublicKey};
+use tallyproof_registry::{AgentEntry, AgentId, PublicKey};
 
 use super::dates::LastAnswer;
 use super::{Clones, Lease, MAX_PER_HOST, row_key};
@@ -23,9 +23,9 @@ use crate::tables::{self, CLONES, HARDWARE};
 /// A disk that is this far behind its host's last answer may only have been syncing when the power
 /// was cut. Sweeps are dated in whole seconds.
 const SYNCED_WITHIN_S: u32 = 1;
-/// A drive that reports writes which it has yet to make can lose this much. So the doubt about a disk
-/// that is no older, or whose age is not known, lasts for one lease, and about any other until an admin
-/// dismisses it.
+/// A drive that reports writes which it has yet to make can lose this much in a power cut. So the doubt
+/// lasts for one lease if a power cut may explain the disk, or its age is not known. Any other lasts until
+/// an admin dismisses it.
 const WRITTEN_WITHIN_S: u32 = 60;
 
 struct Doubt {
@@ -35,7 +35,12 @@ struct Doubt {
 
 impl Doubt {
     /// `None` if a disk of this date has its host's `last` answer, or is behind by too little to tell.
-    fn about(swept_s: u32, lacks_leave: bool, last: LastAnswer) -> Option<Self> {
+    fn about(
+        swept_s: u32,
+        is_unjudged: bool,
+        last: LastAnswer,
+        was_shut_down: bool,
+    ) -> Option<Self> {
         let behind_s = last.recorded_s().and_then(|it| it.checked_sub(swept_s));
         let machine = match (behind_s.filter(|&it| it > SYNCED_WITHIN_S), last) {
             (Some(_), _) if swept_s == 0 => "a disk with no record of any answer".into(),
@@ -43,13 +48,14 @@ impl Doubt {
                 format!("a disk that is {:#} behind", SignedDuration::from_secs(it.into()))
             }
             (None, LastAnswer::Never | LastAnswer::At(_)) => return None,
-            // The ledger that a restore has lost gave this run leave, and so had judged its disk.
-            (None, LastAnswer::Unknown { .. }) if !lacks_leave => return None,
+            // The ledger that a restore has lost gave this process leave, and so had judged its disk.
+            (None, LastAnswer::Unknown { .. }) if !is_unjudged => return None,
             (None, LastAnswer::Unknown { .. }) => {
                 "a disk whose host's last answer is not known".into()
             }
         };
-        Some(Self { machine, is_lasting: behind_s > Some(WRITTEN_WITHIN_S) })
+        let may_have_lost_s = if was_shut_down { SYNCED_WITHIN_S } else { WRITTEN_WITHIN_S };
+        Some(Self { machine, is_lasting: behind_s > Some(may_have_lost_s) })
     }
 }
 
@@ -68,15 +74,28 @@ impl Clones {
             return Ok(());
         }
         let has_same_cards = hardware::last_run_on(&self.ledger, host.key)? == claim.hardware;
-        if let Some((earlier, swept_s)) = earlier.zip(claim.swept_s)
+        let run_before = earlier.map(|it| it.run);
+        let unsure_s =
+            claim.unsure_s.filter(|_| run_before.is_some() && run_before == claim.unsure_run);
+        // Only a run that has given notice dates its disk, so a date with no notice is from a lost one,
+        // or from under another key.
+        if let Some(swept_s) = unsure_s.or(claim.swept_s).filter(|&it| earlier.is_some() || it > 0)
             && !(has_same_cards && claim.is_physical)
             // It lacks only the answers that an older copy gave in its place.
             && !self.was_left_behind(&host.key, run)
-            && tables::get(&self.ledger, HARDWARE, &departed_row(&host.key))? != Some(earlier.run)
-            && let Some(doubt) =
-                Doubt::about(swept_s, claim.lacks_leave, self.dates.of(agents).await?)
+            && tables::get(&self.ledger, HARDWARE, &departed_row(&host.key))?.is_none_or(|it: u32| Some(it) != run_before)
         {
-            self.note_disk(host, (earlier, swept_s), doubt, address).await?;
+            let last = match self.dates.of(agents).await? {
+                LastAnswer::Never if earlier.is_none() && self.dates.may_have_lost(swept_s)? => {
+                    LastAnswer::Unknown { not_before: None }
+                }
+                last => last,
+            };
+            let (is_unjudged, was_shut_down) =
+                (claim.lacks_leave && !claim.had_leave, earlier.is_some_and(|it| it.lease_s > 0));
+            if let Some(doubt) = Doubt::about(swept_s, is_unjudged, last, was_shut_down) {
+                self.note_disk(host, (earlier, swept_s), doubt, address).await?;
+            }
         }
         if !has_same_cards {
             hardware::note_run(&self.ledger, claim.hardware.as_deref(), host.key).await?;
@@ -97,14 +116,14 @@ impl Clones {
     async fn note_disk(
         &self,
         AgentEntry { host, key, .. }: &AgentEntry,
-        (earlier, swept_s): (Entry, u32),
+        (earlier, swept_s): (Option<Entry>, u32),
         Doubt { machine, is_lasting }: Doubt,
         address: String,
     ) -> Result<(), Refusal> {
-        let (judged_row, case) = (
-            format!("disk-judged/{}", key.0),
-            tables::encode(&(earlier.agent, earlier.serial, swept_s)),
-        );
+        let (agent, serial, run) =
+            earlier.map_or((AgentId(0), 0, 0), |it| (it.agent, it.serial, it.run));
+        let (judged_row, case) =
+            (format!("disk-judged/{}", key.0), tables::encode(&(agent, serial, swept_s)));
         let judged = self.ledger.get(HARDWARE, &judged_row)?;
         let (held, now) = (self.rows_of(key)?, tables::now());
         // One that lasts says all that there is to say, so a host adds at most one such row.
@@ -114,7 +133,7 @@ impl Clones {
         {
             return Ok(());
         }
-        let (subject, run) = (format!("{host} on {machine}, at {address}"), earlier.run);
+        let subject = format!("{host} on {machine}, at {address}");
         let report = CloneReport { run, sign: Sign::OlderDisk, machine, running: true };
         let lease = Lease { key: *key, report, address, since: now, renewed: now, is_lasting };
         let change = tables::audited(&self.own_name, "host.older-disk", &subject)
@@ -148,4 +167,21 @@ impl Clones {
 
 fn departed_row(key: &PublicKey) -> String {
     format!("departed-from/{}", key.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_doubt_lasts_unless_a_power_cut_may_explain_the_disk() {
+        let lasts = |was_shut_down| {
+            let doubt = |behind_s: u32| {
+                Doubt::about(1000 - behind_s, true, LastAnswer::At(1000), was_shut_down)
+            };
+            [1, 2, 60, 61].map(|behind_s| doubt(behind_s).map(|it| it.is_lasting))
+        };
+        assert_eq!(lasts(false), [None, Some(false), Some(false), Some(true)]);
+        assert_eq!(lasts(true), [None, Some(true), Some(true), Some(true)]);
+    }
 }

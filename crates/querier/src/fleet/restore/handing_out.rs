@@ -16,6 +16,7 @@ use super::keepsake::{Contents, DATED_BY, tables_in_it};
 use super::mark::Mark;
 use crate::blocking::run_blocking;
 use crate::fleet::expired::Expired;
+use crate::fleet::hardware;
 use crate::fleet::registry::Fleet;
 use crate::tables::AMENDMENTS;
 
@@ -119,9 +120,11 @@ fn make(ledger: &Ledger, fleet: &Fleet, expired: &Expired) -> Option<Keepsake> {
     let newest = fleet.newest();
     expired.refresh(ledger, fleet).ok()?;
     let mut contents = Contents::gather(ledger, &newest.registry).ok()?;
-    let mark = Mark::read(ledger).ok()?.map(|(mark, _)| (mark.owed(ledger), mark.rotated_in));
-    if let Some((owed, rotated_in)) = mark {
-        contents.owed = owed;
+    for key in contents.hosts.iter().filter(|it| it.until.is_none()).map(|it| it.key) {
+        contents.hardware.extend(hardware::home_of(ledger, key).ok()?.map(|home| (key, home)));
+    }
+    if let Some((mark @ Mark { rotated_in, .. }, _)) = Mark::read(ledger).ok()? {
+        (contents.owed, contents.may_be_stale) = (mark.owed(ledger), !mark.tokens_known);
         contents.layout.iter_mut().for_each(|it| it.rotated_in = it.rotated_in.max(rotated_in));
     }
     contents

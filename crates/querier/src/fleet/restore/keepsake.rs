@@ -53,6 +53,10 @@ pub struct Contents {
     /// What the ledger that made it was still waiting for, after a restore.
     pub owed: Vec<Loss>,
     pub lacks_questions: bool,
+    /// Whether that ledger had got too few keepsakes back to know that it had every revocation.
+    pub may_be_stale: bool,
+    /// Where the keys of `hosts` were enrolled, oldest first. See [`crate::fleet::hardware`].
+    pub hardware: Vec<(PublicKey, String)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -11,6 +11,7 @@ use super::done_since::DoneSince;
 use super::keepsake::{Contents, KeptHost, Layout, MovedStore};
 use crate::fleet::bars::{Barred, last_restore};
 use crate::fleet::edits::{Grant, HOST_REMOVAL, Pending, Queued, RELAY_REMOVAL, pending_key};
+use crate::fleet::hardware;
 use crate::fleet::registry::Fleet;
 use crate::fleet::turned_away::Applicant;
 use crate::refusal::Refusal;
@@ -79,6 +80,21 @@ impl Members<'_> {
         for bar in bars {
             if !bar.refuses(ledger, 0)? {
                 change = bar.write(ledger, change, registry.version);
+            }
+        }
+        Ok(change)
+    }
+
+    /// Notes the hardware of the hosts that the ledger has none for, unless a later key has enrolled on it.
+    pub fn with_hardware(&self, mut change: Change) -> Result<Change, Refusal> {
+        let is_later = |key: PublicKey| {
+            self.entry_of(&key).is_some_and(|(_, entry)| entry.since > self.kept.made_at.0)
+        };
+        for (key, home) in &self.kept.hardware {
+            if hardware::home_of(self.ledger, *key)?.is_none()
+                && !hardware::key_on(self.ledger, home)?.is_some_and(is_later)
+            {
+                change = hardware::record(change, home, *key);
             }
         }
         Ok(change)

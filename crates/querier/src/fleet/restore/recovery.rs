@@ -335,11 +335,12 @@ impl Recovery {
             let change = self.adding(change, &mut mark, registry, kept)?;
             return Ok(Step::Commit(mark.write(change)));
         }
-        if newest.is_some() && !mark.tokens_known {
-            mark.may_be_stale = last_touch::may_be_stale(
-                &last_touch::of(&self.ledger, keepers(registry))?,
-                &last_touch::of(&self.ledger, last_touch::bystanders(registry))?,
-            );
+        if let Some(newest) = newest.filter(|_| !mark.tokens_known) {
+            mark.may_be_stale = newest.may_be_stale
+                || last_touch::may_be_stale(
+                    &last_touch::of(&self.ledger, keepers(registry))?,
+                    &last_touch::of(&self.ledger, last_touch::bystanders(registry))?,
+                );
             mark.tokens_known = 2 * returns.sound() > returns.keepers && !mark.may_be_stale;
         }
         // Each restore leaves a history behind, so there may be several that the ledger lacks.
@@ -396,7 +397,8 @@ impl Recovery {
         }
         mark.rotated_in = mark.rotated_in.max(kept.layout.as_ref().map_or(0, |it| it.rotated_in));
         (mark.stage, mark.at_work_on, mark.rounds) = (Stage::Removing, Some(kept.made_at), 0);
-        self.members(registry, kept).removing(change)
+        let members = self.members(registry, kept);
+        members.removing(members.with_hardware(change)?)
     }
 
     /// Queues the edits that are still needed. Those that several versions have not made are named.

@@ -1,9 +1,11 @@
 //! Queriers that have all started afresh cannot tell from their disks that those are the latest.
 //!
 //! So each waits until most of the keepers have shown it nothing that its ledger lacks. Keepers may be
-//! down, so it serves after a short wait all the same. Deleting an answer can wait much longer.
+//! down, so it serves after a short wait all the same, but verifies no answer until one has called.
+//! Deleting an answer can wait much longer.
 
 use std::collections::HashSet;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -21,7 +23,11 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 const LOOK_AT_FIRST_EVERY: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
-pub struct RollCall(Mutex<HashSet<RelayId>>);
+pub struct RollCall {
+    present: Mutex<HashSet<RelayId>>,
+    /// Whether nothing else shows that the disk is the latest.
+    is_needed: AtomicBool,
+}
 
 impl RollCall {
     /// `on_disk` is where the last term began that this querier's disk had at its start.
@@ -40,17 +46,25 @@ impl RollCall {
         self.present().contains(&keeper)
     }
 
+    /// Whether this querier serves although no keeper has seen its ledger.
+    pub fn is_unanswered(&self) -> bool {
+        self.is_needed.load(SeqCst) && self.present().is_empty()
+    }
+
     async fn follow(self: Arc<Self>, ledger: Ledger, fleet: Arc<Fleet>, on_disk: Revision) {
         fleet.settled().await;
         let terms = ledger.terms().ok();
         let has_joined_others =
             terms.is_some_and(|all| all.iter().all(|it| !it.is_fresh || it.first <= on_disk));
-        let (began, mut is_answered) = (Instant::now(), false);
+        let (began, mut is_answered, mut was_marked) = (Instant::now(), false, false);
         loop {
             let keepers = keepers(&fleet.registry()).count();
             is_answered |= keepers == 0 || 2 * self.present().len() > keepers;
             let is_marked = Mark::read(&ledger).ok().map(|it| it.is_some());
+            // The end of a restore, on the keepers' word or an admin's, settles the matter.
+            was_marked |= is_marked == Some(true);
             let serves = has_joined_others || is_answered || began.elapsed() > SERVE_AFTER;
+            self.is_needed.store(!(has_joined_others || is_answered || was_marked), SeqCst);
             if serves || is_marked == Some(true) {
                 fleet.end_roll_call();
             }
@@ -61,6 +75,6 @@ impl RollCall {
     }
 
     fn present(&self) -> MutexGuard<'_, HashSet<RelayId>> {
-        self.0.lock().expect("nothing panics while holding the roll")
+        self.present.lock().expect("nothing panics while holding the roll")
     }
 }

@@ -61,6 +61,12 @@ pub async fn agent(
     tokens.learn_voucher_key(&signed.token).await?;
     let id = enroller.apply(token, application, connection.source, sweeper.last_sweep()).await?;
     let Some(id) = id else { return Ok(pending()) };
+    // A host that has moved is counted under its old labels until sweeps have the new ones.
+    if fleet.agents_with_key(&fleet.registry(), &key).len() > 1
+        && !sweeper.is_in_force(|it| id.index() < it.agents.len()).await
+    {
+        return Ok(pending());
+    }
     let warrants = tokens.warrants(&signed.token)?;
     Ok(encrypted_json(key, &Identity { warrants, ..fleet.newest().identity(id)? }))
 }

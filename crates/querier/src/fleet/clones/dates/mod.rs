@@ -30,14 +30,15 @@ const SAVE_EVERY: Duration = Duration::from_secs(1);
 const MAX_ROWS: usize = 128;
 const ANSWERS_AT_FIRST: usize = 1000;
 const SINCE: &str = "restore";
+const LOST_UNTIL: &str = "lost-until";
 
 pub struct Dates {
     ledger: Ledger,
     fleet: Arc<Fleet>,
     overlay: Arc<Overlay>,
     read: Mutex<Read>,
-    /// A row that the ledger has yet to take.
-    unsaved: tokio::sync::Mutex<Option<Vec<u8>>>,
+    /// The dates that the ledger has yet to take, and their row.
+    unsaved: tokio::sync::Mutex<Option<(Table, Vec<u8>)>>,
     /// The term in which this querier last looked for undated answers as the leader, and the newest that it saw.
     looked: tokio::sync::Mutex<(u64, u32)>,
     pub saves: WriteBehind,
@@ -76,29 +77,44 @@ impl Dates {
         tokio::spawn(run_queued(look_up)).await.map_err(|_| Refusal::not_ready(None))?
     }
 
+    /// Whether a restore may have lost the answers of this date. Call it after [`Self::of`].
+    pub fn may_have_lost(&self, date_s: u32) -> Result<bool, Refusal> {
+        Ok(tables::get(&self.ledger, ANSWER_DATES_SINCE, LOST_UNTIL)? >= Some(date_s))
+    }
+
     async fn save(self: &Arc<Self>) -> Result<(), Refusal> {
-        let mut unsaved = self.unsaved.lock().await;
         let shared = self.clone();
         if let Some(change) = run_blocking(move || shared.beginning()).await? {
             self.begin(change).await?;
         }
         self.date_undated_answers().await?;
-        self.append(&mut unsaved).await?;
+        if let Some(row) = self.unsaved_row().await {
+            self.append(row.clone()).await?;
+            self.unsaved.lock().await.take_if(|it| it.1 == row);
+        }
+        Ok(())
+    }
+
+    /// All the dates that this querier's sweeps have given, and that the ledger may lack.
+    pub async fn unsaved_row(&self) -> Option<Vec<u8>> {
+        let mut unsaved = self.unsaved.lock().await;
         let (reply, dates) = oneshot::channel();
         self.overlay.tell(|querier, _, _| _ = reply.send(querier.take_dates())).await;
         if let Some(dates) = dates.await.ok().filter(|it| !it.is_empty()) {
             let news = dates.into_iter().map(|it| it.map_or(LastAnswer::Never, LastAnswer::At));
-            let pack = || tables::pack(&Stretches::of(&Vec::from_iter(news)));
-            *unsaved = Some(run_blocking(pack).await);
+            let (mut table, now_s) = (unsaved.take().unwrap_or_default().0, self.now_s());
+            let add = move || {
+                table.add(Stretches::of(&Vec::from_iter(news)), now_s);
+                let row = tables::pack(&Stretches::of(&table.0));
+                (table, row)
+            };
+            *unsaved = Some(run_blocking(add).await);
         }
-        self.append(&mut unsaved).await
+        unsaved.as_ref().map(|it| it.1.clone())
     }
 
-    async fn append(&self, unsaved: &mut Option<Vec<u8>>) -> Result<(), Refusal> {
-        if let Some(row) = unsaved.clone() {
-            self.ledger.change(Change::new().append(ANSWER_DATES, row), ledger_deadline()).await?;
-        }
-        *unsaved = None;
+    async fn append(&self, row: Vec<u8>) -> Result<(), Refusal> {
+        self.ledger.change(Change::new().append(ANSWER_DATES, row), ledger_deadline()).await?;
         Ok(())
     }
 
@@ -121,7 +137,7 @@ impl Dates {
                 let nothing = vec![LastAnswer::Never; self.fleet.current().await.agents.len()];
                 let dates = self.with_saved_answers(nothing, dated_s.max(Some(looked.1))).await?;
                 let row = run_blocking(move || tables::pack(&Stretches::of(&dates))).await;
-                self.append(&mut Some(row)).await?;
+                self.append(row).await?;
             }
         }
         *looked = (if leads { term } else { 0 }, newest_s);
@@ -139,7 +155,7 @@ impl Dates {
     }
 
     /// Has the leader note that every host may have given answers that the log lacks.
-    async fn begin(&self, change: Change) -> Result<(), Refusal> {
+    async fn begin(&self, mut change: Change) -> Result<(), Refusal> {
         if !self.ledger.is_leader() {
             return Err(Refusal::unavailable("the leader has yet to begin their log"));
         }
@@ -147,6 +163,12 @@ impl Dates {
         let mut dates = vec![LastAnswer::Unknown { not_before: None }; hosts];
         if self.ledger.get(ANSWER_DATES_SINCE, SINCE)?.is_none() {
             dates = self.with_saved_answers(dates, None).await?;
+        }
+        if last_restore(&self.ledger)?.is_some() {
+            change = change.put(ANSWER_DATES_SINCE, LOST_UNTIL, tables::encode(&self.now_s()));
+            dates
+                .iter_mut()
+                .for_each(|it| *it = LastAnswer::Unknown { not_before: it.recorded_s() });
         }
         let row = run_blocking(move || tables::pack(&Stretches::of(&dates))).await;
         tables::commit(&self.ledger, change.append(ANSWER_DATES, row), "another has begun it").await

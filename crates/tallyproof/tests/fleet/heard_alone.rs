@@ -1,0 +1,46 @@
+//! What a querier hears while it has no majority.
+
+use std::thread;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::forgetting::copy_of;
+use crate::population::saved;
+use crate::rig::{Rig, eventually};
+
+const INFECTED: &str = "patch == 'infected'";
+
+#[test]
+fn a_match_and_its_date_reach_the_ledger_although_their_lone_querier_restarts_and_follows() {
+    let mut rig = Rig::start(3, 3, 3);
+    eventually("every host says no", || rig.ask(INFECTED).1["certain"] == true);
+    ["q1", "q2"].iter().for_each(|querier| rig.signal(querier, Signal::STOP));
+    copy_of(&rig, "h0", "copy");
+    // Sweeps are dated in whole seconds, and a disk may be behind by one.
+    thread::sleep(Duration::from_secs(3));
+    rig.set_facts("h0", json!({ "patch": "infected" }));
+    eventually("the lone querier hears the match", || {
+        let answer = rig.client.ask_at(2, INFECTED, None).and_then(|it| it.json::<Value>());
+        answer.is_ok_and(|it| it["count"] == 1)
+    });
+    rig.stop("h0", Signal::KILL);
+    rig.stop("q3", Signal::TERM);
+    ["q1", "q2"].iter().for_each(|querier| rig.signal(querier, Signal::CONT));
+    eventually("one of the others leads", || {
+        let status = rig.client.get_at(0, "/v1/status").and_then(|it| it.json::<Value>());
+        status.is_ok_and(|it| it["leader"] == "q1" || it["leader"] == "q2")
+    });
+    rig.launch("q3");
+
+    eventually("the leader knows of the match", || {
+        saved(&rig, json!({ "where": INFECTED }))["silent_hosts"] == json!(["h0"])
+    });
+    rig.launch("copy");
+    eventually("the copy is listed", || {
+        let answer = saved(&rig, json!({ "where": INFECTED }));
+        assert_ne!(answer["interval"][1], 0, "the original is ruled out: {answer}");
+        rig.run(&["host", "clones", "--json"]).contains("older_disk")
+    });
+}

@@ -1,0 +1,17 @@
+# A copy of an agent's memory is never found
+
+**State:** partly fixed
+
+**Found by** a model working on [runs](../runs.md).
+
+**How it showed.** A virtual machine that was cloned while it ran had its original's run, and either one's no counted.
+
+**Cause.** An agent read its network cards only when it started.
+
+**Fix.** It reads them again at most every 10 s. If it has none of those that it had, it reports itself as a clone, under a new run.
+
+**Test.** `a_guest_that_is_cloned_while_it_runs_reports_itself_once_it_has_other_cards` in `crates/tallyproof/tests/fleet/virtual_machines.rs`. It changes the cards under a running agent, and clones no real machine.
+
+**Cost.** A host whose only card is replaced while it runs is listed at once, and not at its next start.
+
+**Still open.** The copy can answer until it has looked. One that keeps the cards' addresses is never found.

@@ -1,0 +1,16 @@
+# A confirmed restore lacks a host that nothing records
+
+**State:** open
+
+**Found by** a model testing restores.
+
+**How it showed.** With the keepsakes lost, or over 16,384 hosts changed since the backup, a later host is outside every answer after `restore confirm`, until it calls.
+
+**Cause.** Only the host itself has a record of its enrolment.
+
+**Fix.** None is possible where the keepsakes are lost: the queriers have the same bytes as if that host had never enrolled. [Until an admin confirms](r3-k23-interval-of-an-unfinished-restore.md), answers allow for any number of hosts. Going on after that would mean never verifying one again.
+A keepsake with every host would have 12.8 MB of keys alone at 400,000 hosts, for 16 keepers to fetch at each change. Keepsakes in pieces would avoid that, and have not been built. `restore status` names the overflow.
+
+**Test.** `a_confirmed_restore_allows_for_hosts_that_nothing_records` in `crates/tallyproof/tests/fleet/rollbacks.rs`, which is expected to fail.
+
+**Cost.** None.
