@@ -7,13 +7,17 @@
 //! 4. Take the first answer that stands, whatever its status. So nothing replaces a sound `suspect`.
 //! 5. An answer does not stand if a querier's trouble cost it time. It may still be given when no
 //!    better one is coming, but never to blame hosts.
-//! 6. Nor are hosts blamed by a sweep that had less than the usual time, and was still waiting for them.
+//! 6. Nor are hosts blamed by a sweep that had too little time, and was still waiting for them.
 
 use std::time::Duration;
 
 use tallyproof_sketch::Status;
 
 use crate::{Time, tuning::TUNING};
+
+/// A caller who allows this long is told of missing hosts. Relays can keep a sweep waiting, so with the
+/// usual time here they could have a caller refused who has only had to leave a frozen querier.
+const TIME_TO_BLAME: Duration = Duration::from_millis(2200);
 
 /// Kept back from a forwarded question's time, for the reply to travel.
 pub const REPLY_TRAVEL: Duration = Duration::from_millis(100);
@@ -246,9 +250,13 @@ impl<Id: Copy + PartialEq, A: Clone, R> Forwarding<Id, A, R> {
         }
         let until = self.times.collect_until;
         let had_under = |time| answer.was_interrupted || until - attempt.began < time;
+        let began_late = attempt.began - self.times.asked_at > REPLY_TRAVEL;
+        let fair_time = if began_late { TUNING.usual_time } else { TIME_TO_BLAME };
         let used_it_all = until - now < REPLY_TRAVEL * 3 / 2;
         match answer.status {
-            Status::Suspect if answer.ran_out_of_time && had_under(TUNING.usual_time) => {
+            Status::Suspect
+                if answer.ran_out_of_time && had_under(fair_time) =>
+            {
                 Err(Refused::OutOfTime)
             }
             Status::Suspect => Ok(Worth::Stands),
