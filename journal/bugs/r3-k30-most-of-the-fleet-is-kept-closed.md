@@ -16,7 +16,7 @@
 
 **Test.** `a_fifth_of_the_fleet_is_flagged_as_soon_as_the_rest_has_opened_and_is_never_learned` and its neighbours in `crates/presence/tests/opening.rs`. Two honest fleets there, of 2,000 stores in five zones and of 200 that open together, are never suspect in 13 and 10 weeks with changes of the clocks. `opening.rs` in `crates/tallyproof/tests/fleet/` shows it on real processes.
 
-**Cost.** A fifth of a fleet that really opens over 15 minutes late makes answers `suspect`, and in a fleet of five stores that is one store. So does a fifth that shortens its hours by over 90 minutes, until they are listed. The record gains a value that earlier releases cannot read.
+**Cost.** A fifth of a fleet that really opens over 15 minutes late makes answers `suspect`, and in a fleet of five stores that is one store. So does a fifth that shortens its hours by over 90 minutes, until they are listed. Each row of the record gains a second list. With `Missed` in the first, a querier that had yet to be upgraded stopped following the hours.
 
 **Still open.** A closed store and a flooded one both send nothing, so only an expectation tells them apart. Where there is none, the answer claims what both allow: its interval holds every switched-off host.
 That leaves the first 15 minutes, or up to 30 with learned hours, holidays, and floods that begin in a fleet's first two weeks, which are learned. With learned hours it also leaves the first day and weekend (`it_is_flagged_on_a_fleets_first_saturday` is expected to fail), and 90 minutes in about five weeks a year, or after two flagged weeks of floods that end by then.

@@ -70,7 +70,8 @@ impl Opening {
         let mut hours = Hours { set_back_at, ..Hours::default() };
         for slot in Hours::slots_needed(now) {
             if let Some(row) = self.ledger.get(OPEN_STORES, &row_key(slot))? {
-                hours.looks.insert(slot, tables::unpack(&row)?);
+                let both = tables::unpack::<(Vec<Look>, Vec<Look>)>(&row);
+                hours.looks.insert(slot, both.map(|it| it.1).or_else(|_| tables::unpack(&row))?);
             }
         }
         let list = self.store_lists.current()?;
@@ -94,18 +95,21 @@ impl Opening {
         rows.iter().map(|row| Ok((row.key.clone(), tables::decode(row)?))).collect()
     }
 
-    /// Puts `new` in place of any holiday of this name. What has passed of that, before `new` begins,
-    /// still counts, under a key that no holiday can be given.
+    /// Puts `new` in place of any holiday of this name, or cancels that. What has passed of it, before
+    /// `new` begins, still counts, under a key that no holiday can be given.
     pub fn put_holiday(
         &self,
         change: Change,
         name: &str,
-        new: &Holiday,
+        new: Option<&Holiday>,
     ) -> Result<Change, Refusal> {
-        let change = change.put(HOLIDAYS, name, tables::encode(new));
+        let change = match new {
+            Some(new) => change.put(HOLIDAYS, name, tables::encode(new)),
+            None => change.delete(HOLIDAYS, name),
+        };
         let Some(mut past) = self.all_holidays()?.remove(name) else { return Ok(change) };
         let now = Timestamp::UNIX_EPOCH + Duration::from_secs(self.now_s().into());
-        past.until = past.until.min(new.from).min(now);
+        past.until = past.until.min(new.map_or(now, |it| it.from)).min(now);
         Ok(match past.from < past.until {
             true => change.put(HOLIDAYS, &format!("{name} {}", past.from), tables::encode(&past)),
             false => change,
@@ -143,7 +147,14 @@ impl Opening {
                     change = change.delete(HOLIDAYS, &name);
                 }
             }
-            Ok::<_, Refusal>(change.put(OPEN_STORES, &key, tables::pack(&shared.looks(slot)?)))
+            // Earlier releases wrote, and read, only the first list, which has no `Missed`.
+            let looks = shared.looks(slot)?;
+            let plain = looks.iter().map(|&it| if it == Look::Missed { Look::Closed } else { it });
+            Ok::<_, Refusal>(change.put(
+                OPEN_STORES,
+                &key,
+                tables::pack(&(Vec::from_iter(plain), &looks)),
+            ))
         };
         self.ledger.change(run_blocking(plan).await?, ledger_deadline()).await?;
         Ok(())

@@ -102,8 +102,9 @@ fn a_notice_grows_no_older_in_a_holiday_even_one_that_is_set_again_or_has_ended(
         days.go_to((day + 5) * 96 + 4);
         days.await_answer("verified", 1);
     }
+    days.0.run(&["store", "holiday", "cancel", "refit"]);
+    days.go_to(12 * 96);
     days.go_to(13 * 96);
-    days.go_to(14 * 96);
     days.await_answer("verified", 1);
     assert_eq!(days.0.get("/v1/hosts/h0")["state"], "switched_off");
     days.go_to(16 * 96);

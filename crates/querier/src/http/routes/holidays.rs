@@ -14,7 +14,7 @@ use super::extract::{Admin, Body, Path, Reader, check_name};
 use crate::deadlines::ledger_deadline;
 use crate::fleet::opening::Opening;
 use crate::refusal::Refusal;
-use crate::tables::{self, HOLIDAYS};
+use crate::tables;
 
 /// Room for the names of thousands of stores.
 pub const MAX_BODY_BYTES: usize = 1 << 20;
@@ -78,7 +78,7 @@ pub async fn set(
     let subject =
         format!("{name}: {} from {from} until {until}", places.as_deref().unwrap_or("all"));
     let change = tables::audited(&admin.name, "holiday.set", &subject);
-    save(&opening, opening.put_holiday(change, &name, &holiday)?).await
+    save(&opening, opening.put_holiday(change, &name, Some(&holiday))?).await
 }
 
 /// Cancel a holiday
@@ -96,7 +96,7 @@ pub async fn cancel(
         return Err(Refusal::not_found(format!("no holiday is named {name:?}")));
     }
     let change = tables::audited(&admin.name, "holiday.cancel", &name);
-    save(&opening, change.delete(HOLIDAYS, &name)).await
+    save(&opening, opening.put_holiday(change, &name, None)?).await
 }
 
 async fn save(
