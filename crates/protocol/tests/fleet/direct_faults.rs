@@ -103,3 +103,39 @@ fn an_answer_says_that_the_path_was_down_if_a_hosts_address_was_only_a_saved_one
     let answer = world.ask("n == 7");
     assert!(says_it_was_down(&answer), "{answer:?}");
 }
+
+/// A store's hosts reply this far apart, and ten of them are dead. Its direct path seems long.
+fn with_a_trickling_store(apart_ms: u64, seed: u64) -> World {
+    let mut world = World::with_stores(3000, 60, 40, 3, seed);
+    let first = world.agent_port(0);
+    let seat = move |port: usize| port.checked_sub(first).filter(|n| n % 60 == 7).map(|n| n / 60);
+    world.loss = 0.0;
+    world.queue = Box::new(move |sent| {
+        Some(ms(seat(sent.from).filter(|_| is_direct(sent)).map_or(0, |_| 230)))
+    });
+    world.open_direct_paths();
+    world.warm_up();
+    world.unplug(|n| n % 60 == 7 && n / 60 >= 40);
+    world.queue = Box::new(move |sent| {
+        Some(ms(seat(sent.from)
+            .map_or(0, |it| if is_direct(sent) { 230 } else { apart_ms * it as u64 })))
+    });
+    world
+}
+
+/// As one has that was queued behind other sweeps.
+#[test]
+fn a_question_with_little_time_left_has_the_missing_hosts_asked_soon_enough() {
+    let mut world = with_a_trickling_store(25, 41);
+    let ticket = world.submit_within("n < 100", ms(1540)).unwrap();
+    assert_exactly(&world.answer(ticket, |_| ()), 100);
+}
+
+#[test]
+fn a_question_is_not_held_past_its_deadline_for_the_sake_of_a_later_one() {
+    let mut world = with_a_trickling_store(40, 42);
+    let ticket = world.submit_within("n < 100", ms(1700)).unwrap();
+    world.submit("n < 200");
+    hide(&mut world, |n| n % 60 == 7 && n / 60 > 30);
+    assert_exactly(&world.answer(ticket, |_| ()), 100);
+}

@@ -59,8 +59,11 @@ pub struct Direct {
     /// By part, its unheard hosts that have a path, once that has been looked up.
     reachable: Vec<Option<Seats>>,
     asked: BTreeMap<usize, Asked>,
-    /// The parts that an answer must still wait for, as of the last tick.
-    awaited: Vec<usize>,
+    /// The parts with hosts that have yet to have their first tries, as of the last tick.
+    untried: Vec<usize>,
+    /// The other parts whose replies were still coming, and when that tick was.
+    replying: Vec<usize>,
+    ticked_at: Time,
     /// How many hosts of each part the bound has left unasked.
     left_out: Vec<(usize, usize)>,
     canaries: Option<Canaries>,
@@ -107,14 +110,19 @@ impl Direct {
             latest_at: started_at + spread + AT_THE_LATEST,
             reachable: vec![None; receipts.topology.parts.len()],
             asked: BTreeMap::new(),
-            awaited: Vec::new(),
+            untried: Vec::new(),
+            replying: Vec::new(),
+            ticked_at: started_at,
             left_out: Vec::new(),
             canaries: None,
         }
     }
 
+    /// Only first tries outlast the query's last moment. That is its own, since a later question of
+    /// the same sweep may have its last moment after this one's deadline.
     pub fn holds_up(&self, query: &OpenQuery) -> bool {
-        self.awaited.iter().any(|&part| query.waits_for(part))
+        let replying = self.replying.iter().filter(|_| self.ticked_at < query.last_moment);
+        self.untried.iter().chain(replying).any(|&part| query.waits_for(part))
     }
 
     /// Whether each host that it could ask has had its tries, or else too many were missing for a verified
@@ -143,7 +151,6 @@ impl Direct {
         })
     }
 
-    /// Until hosts have said how far away they are, the `flow`'s round trip stands in.
     fn part(
         &mut self,
         (part, flow): (usize, &Flow),
@@ -155,10 +162,7 @@ impl Direct {
             receipts: Chore::default(),
             witnesses: Chore::default(),
             method: topology.method(part),
-            round_trip: paths
-                .round_trip(topology.agents(part, topology.parts[part].seats))
-                .unwrap_or(flow.round_trip)
-                .min(LONGEST_TRIP),
+            round_trip: round_trip((part, flow), topology, paths),
             asked_at: Time::default(),
             heard_at: Time::default(),
             has_had_its_tries: false,
@@ -180,9 +184,9 @@ impl Asked {
         self.asked_at + self.round_trip + TRIES
     }
 
-    /// Each reply shows that more may come, but only the first tries outlast `last_moment`.
-    fn waits_until(&self, last_moment: Time) -> Time {
-        (self.heard_at + self.round_trip + TRIES).min(last_moment).max(self.tried_at())
+    /// Each reply shows that more may come.
+    fn is_replying(&self, now: Time) -> bool {
+        now < self.heard_at + self.round_trip + TRIES
     }
 }
 
@@ -225,10 +229,12 @@ impl OpenSweep {
         for (&part, asked) in &mut self.direct.asked {
             let (id, method) = (topology.parts[part].id, asked.method);
             let expected = asked.receipts.seats - receipts.seats(part, Presence::Heard);
-            if !expected.is_empty() && now < asked.waits_until(self.last_moment) {
-                self.direct.awaited.push(part);
-            }
             asked.has_had_its_tries = asked.tried_at() <= now;
+            if !expected.is_empty() && !asked.has_had_its_tries {
+                self.direct.untried.push(part);
+            } else if !expected.is_empty() && asked.is_replying(now) {
+                self.direct.replying.push(part);
+            }
             let budget = paths.budgets.entry(id.store).or_default();
             let cx = &mut context(now, &self.signed, &mut asked.links, budget);
             let task = |round, work| Task {
@@ -260,17 +266,25 @@ impl OpenSweep {
     }
 
     /// Hosts are asked once their relays have gone quiet, while that costs little of the bound. The rest
-    /// are asked when the relays are given up, or at the latest time.
+    /// are asked when the relays are given up, at the latest time, or when their tries only just fit
+    /// before a query's deadline.
     fn choose_hosts(&mut self, now: Time, paths: &Paths, rng: &mut impl Rng, out: &mut Outbox) {
         let (direct, receipts) = (&mut self.direct, &*self.receipts);
         let topology = &*receipts.topology;
         let is_final = direct.latest_at <= now || self.awaited.is_empty();
+        let open = self.queries.iter().filter(|it| !it.is_answered);
+        let deadline = open.map(|it| it.request.deadline).min().unwrap_or(Time::NEVER);
+        let only_just_fits = |trip: Duration| deadline <= now + trip + TRIES + TUNING.longest_pause;
         let (mut due, mut in_use) = (Vec::new(), 0);
         for (part, flow) in self.flows.iter_mut().enumerate() {
             let unheard = receipts.seats(part, Presence::Unheard);
             let asked = direct.asked.get(&part).map(|it| it.receipts.seats).unwrap_or_default();
             in_use += (asked & (unheard | receipts.bypassed[part])).len();
-            let is_needed = is_final || self.awaited.binary_search(&part).is_err();
+            let is_pressed = only_just_fits(LONGEST_TRIP)
+                && !(unheard - asked).is_empty()
+                && flow.should_have_replied(now)
+                && only_just_fits(round_trip((part, flow), topology, paths));
+            let is_needed = is_final || is_pressed || self.awaited.binary_search(&part).is_err();
             if !(unheard - asked).is_empty() && (is_needed || flow.is_quiet(now, unheard.len())) {
                 let has_path = |&seat: &u8| paths.contact(topology.host(part, seat).0).is_some();
                 let reachable = direct.reachable[part]
@@ -298,7 +312,8 @@ impl OpenSweep {
             due.sort_by_key(|&(part, seats, _)| (seats & receipts.cut_off[part]).is_empty());
             room = if is_final && !is_strained { room } else { 0 };
         }
-        (direct.awaited, direct.left_out) = (Vec::new(), Vec::new());
+        (direct.untried, direct.replying, direct.left_out) = Default::default();
+        direct.ticked_at = now;
         for (part, seats, is_needed) in due {
             let is_early = !is_needed && !is_strained && seats.len() <= direct.early;
             let taken: Seats =
@@ -307,7 +322,7 @@ impl OpenSweep {
             direct.early -= if is_early { taken.len() } else { 0 };
             if taken != seats {
                 direct.left_out.push((part, (seats - taken).len()));
-                direct.awaited.extend((!is_final).then_some(part));
+                direct.untried.extend((!is_final).then_some(part));
             }
             if !taken.is_empty() {
                 let asked = direct.part((part, &self.flows[part]), topology, paths);
@@ -508,6 +523,12 @@ impl OpenSweep {
             .flat_map(|&part| topology.agents(part, receipts.bypassed[part]))
             .collect()
     }
+}
+
+/// Until hosts have said how far away they are, the `flow`'s round trip stands in.
+fn round_trip((part, flow): (usize, &Flow), topology: &Topology, paths: &Paths) -> Duration {
+    let measured = paths.round_trip(topology.agents(part, topology.parts[part].seats));
+    measured.unwrap_or(flow.round_trip).min(LONGEST_TRIP)
 }
 
 /// The querier reads the hosts' replies itself, so its jobs sign no reports.
