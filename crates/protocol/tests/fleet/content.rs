@@ -45,6 +45,10 @@ impl Store {
     fn new(seed: u64) -> Self {
         let mut world = World::with_stores(HOSTS, 1, 12, 3, seed);
         (10..HOSTS).for_each(|n| world.plug(n, n as u32 % 3));
+        Self::of(world)
+    }
+
+    fn of(mut world: World) -> Self {
         world.wait(3);
         Self { world, items: Vec::new(), version: 0, pieces: BTreeMap::new(), downloads: 0 }
     }
@@ -308,4 +312,23 @@ fn a_recorded_request_soon_makes_a_relay_send_no_piece() {
     recorded.into_iter().for_each(|(from, to, bytes)| store.world.inject(from, to, bytes));
     store.pass(ms(2000));
     assert_eq!(pieces.try_iter().count(), 0);
+}
+
+#[test]
+fn the_stores_of_a_large_fleet_begin_on_a_new_list_in_turn_unless_it_is_small() {
+    let mut stores = Store::of(World::with_stores(HOSTS, 20, 12, 3, 1));
+    // Hosts that have just started do not wait.
+    stores.publish(&[&noise(40_000)]);
+    stores.all_have_it_within(15);
+    stores.publish(&[&noise(500)]);
+    stores.all_have_it_within(15);
+
+    stores.publish(&[&noise(41_000)]);
+    for _ in 0..4 {
+        let before = stores.holders();
+        stores.pass(ms(10_000));
+        assert!(stores.holders() - before < HOSTS / 2, "{before}, then {}", stores.holders());
+    }
+    stores.all_have_it_within(15);
+    assert_eq!(stores.downloads, 0);
 }

@@ -51,6 +51,9 @@ const LAN_PASSES: u32 = 5;
 const SMALL_FLEET: Duration = Duration::from_millis(100);
 const SMALL_BYTES_PER_STORE: usize = 256 << 10;
 
+/// Stores begin on this much or more over the whole of the spread, and on less over a part of it.
+const BYTES_PER_SPREAD: usize = 32 << 10;
+
 pub struct Fetch {
     pub assembly: Rc<Assembly>,
     pub label: Label,
@@ -65,6 +68,8 @@ pub struct Fetch {
     pub since: Time,
     /// Its size, with that of all that the host fetches before it.
     pub bytes_ahead: usize,
+    /// The time over which the fleet's stores begin on a large item.
+    stagger: Duration,
     /// Where in the queriers' spread this host calls, from 0 to 1.
     place: f32,
 }
@@ -94,7 +99,7 @@ struct Followed {
 }
 
 impl Fetch {
-    pub fn new(assembly: Rc<Assembly>, around: &mut Neighbourhood<'_>) -> Self {
+    pub fn new(assembly: Rc<Assembly>, stagger: Duration, around: &mut Neighbourhood<'_>) -> Self {
         Self {
             label: assembly.download.label(),
             has: vec![false; pieces_for(assembly.download.goal.bytes())],
@@ -105,6 +110,7 @@ impl Fetch {
             has_company: false,
             since: around.now,
             bytes_ahead: 0,
+            stagger,
             place: around.rng.random(),
         }
     }
@@ -130,7 +136,8 @@ impl Fetch {
             Role::Waiting if is_active => {
                 let callers = if around.lan.is_some() { 0 } else { around.store.seats };
                 let start = around.within(LISTEN_WITHIN + LISTEN_PER_SEAT * callers);
-                self.role = Role::Listening(start + AFTER_SWEEP);
+                let wait = AFTER_SWEEP.max(self.begins_at(around.store) - around.now);
+                self.role = Role::Listening(start + wait);
             }
             _ if is_active => {}
             _ => self.role = Role::Waiting,
@@ -154,7 +161,15 @@ impl Fetch {
             true => Duration::ZERO,
             false => 2 * self.turn(store) + LAN_PASSES * pass_time(pieces_for(self.bytes_ahead)),
         };
-        self.since + patience + spread.mul_f32(self.place)
+        self.begins_at(store) + patience + spread.mul_f32(self.place)
+    }
+
+    /// When the store first turns to its relays. If all did at once, the machines that they share
+    /// would have no time for questions.
+    fn begins_at(&self, store: &StoreConfig) -> Time {
+        let place = f64::from(store.store.0.reverse_bits()) / f64::from(u32::MAX);
+        let share = (self.bytes_ahead as f64 / BYTES_PER_SPREAD as f64).min(1.0);
+        self.since + self.stagger.mul_f64(place * share)
     }
 
     fn turn(&self, store: &StoreConfig) -> Duration {

@@ -46,6 +46,8 @@ pub struct Holdings {
     assemblies: Assemblies,
     /// From the latest sweep.
     spread: Option<Duration>,
+    /// The same if the latest news came while the host ran, and so to the whole fleet at once.
+    stagger: Duration,
     /// Who has just sent a false piece, and until when it is not heard. The LAN is `None`.
     distrusted: Vec<(Option<u32>, Time)>,
     may_download_at: Time,
@@ -69,6 +71,7 @@ impl Holdings {
             sources: Vec::new(),
             assemblies: Assemblies::default(),
             spread: None,
+            stagger: Duration::ZERO,
             distrusted: Vec::new(),
             may_download_at: Time::default(),
             retry_after: RETRY_AFTER.0,
@@ -122,7 +125,11 @@ impl Holdings {
     pub(crate) fn hear_of(&mut self, hint: Hint) -> bool {
         let Some(edition) = hint.edition else { return false };
         let is_first = self.spread.replace(hint.spread()).is_none();
-        self.shelf.hear_of(edition) || is_first || !self.fetches.is_empty()
+        let is_news = self.shelf.hear_of(edition);
+        if is_news && !is_first {
+            self.stagger = hint.spread();
+        }
+        is_news || is_first || !self.fetches.is_empty()
     }
 
     /// Makes the fetches agree with what is lacking.
@@ -137,7 +144,7 @@ impl Holdings {
             let download = Download { goal, cover };
             let mut fetch = match old.iter().position(|it| it.assembly.download == download) {
                 Some(at) => old.swap_remove(at),
-                None => Fetch::new(self.assemblies.begin(download), around),
+                None => Fetch::new(self.assemblies.begin(download), self.stagger, around),
             };
             if let (Goal::Newer(_), Some(since)) = (goal, behind_since) {
                 fetch.since = since;
