@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use rayon::ThreadPoolBuilder;
 use tallyproof_net::{Driver, Link, QuerierLink, Waker};
 use tallyproof_protocol::{
-    Collected, Cores, Event, Health, LastHeard, Late, Outbox, Progress, Prompt, Querier, Scope,
-    Ticket, Time, Topology,
+    Collected, Cores, Event, Health, LastHeard, Late, Node, Outbox, Progress, Prompt, Querier,
+    Scope, Ticket, Time, Topology,
 };
 use tallyproof_question::KnownLists;
 use tallyproof_registry::{AgentId, QuerierId, RelayId};
@@ -25,7 +25,8 @@ use crate::scopes::Scopes;
 const MAX_WAITING_COMMANDS: usize = 1024;
 /// A finding that does not fit is dropped. The next sweep finds it again.
 const MAX_WAITING_FINDINGS: usize = 4096;
-/// After this long at commands, the thread reads its socket and runs its timers.
+/// After this long at commands, the thread reads its socket and runs its timers. If it is behind with
+/// those, commands get as long as they last took.
 const COMMANDS_TURN: Duration = Duration::from_millis(1);
 /// The least time between two reads of one kind that go through the whole fleet.
 const SHARED_READS_APART: Duration = Duration::from_millis(25);
@@ -274,20 +275,26 @@ impl<L: Link> Thread<L> {
                 Ok(command) => {
                     self.handle(command);
                     if turn_ends <= Instant::now() {
-                        self.driver.run_once_until(&mut self.querier, Some(turn_ends))?;
-                        turn_ends = Instant::now() + COMMANDS_TURN;
+                        turn_ends = self.run_protocol(Some(turn_ends))?;
                     }
                 }
-                Err(TryRecvError::Empty) => {
-                    self.driver.run_once(&mut self.querier)?;
-                    turn_ends = Instant::now() + COMMANDS_TURN;
-                }
+                Err(TryRecvError::Empty) => turn_ends = self.run_protocol(None)?,
                 Err(TryRecvError::Disconnected) => return Ok(()),
             }
             while let Some(event) = self.querier.poll() {
                 self.pass_on(event);
             }
         }
+    }
+
+    /// Returns when the commands' next turn ends. With a fixed one, busy sweeps would leave them a
+    /// hundredth of the thread, and a question's time would run out before it was queued.
+    fn run_protocol(&mut self, until: Option<Instant>) -> io::Result<Instant> {
+        let began = Instant::now();
+        let is_behind = self.querier.wake_at().is_some_and(|due| due <= self.driver.now());
+        self.driver.run_once_until(&mut self.querier, until)?;
+        let worked = if is_behind { began.elapsed() } else { Duration::ZERO };
+        Ok(Instant::now() + worked.max(COMMANDS_TURN))
     }
 
     fn handle(&mut self, command: Command) {
@@ -360,8 +367,8 @@ mod tests {
 
     use super::*;
 
-    /// Counts the times that the socket is read.
-    struct Counting(QuerierLink, Arc<AtomicUsize>);
+    /// Counts the times that the socket is read, and has each take this long.
+    struct Counting(QuerierLink, Arc<AtomicUsize>, Duration);
 
     impl Link for Counting {
         fn send(&mut self, _: &Outbox) {}
@@ -372,11 +379,16 @@ mod tests {
             each: &mut dyn FnMut(SocketAddr, &[u8]),
         ) -> io::Result<()> {
             self.1.fetch_add(1, SeqCst);
+            std::thread::sleep(self.2);
             self.0.receive(until, each)
         }
     }
 
     fn start(hosts: usize) -> (Overlay, Arc<AtomicUsize>) {
+        start_with_reads_of(Duration::ZERO, hosts)
+    }
+
+    fn start_with_reads_of(time: Duration, hosts: usize) -> (Overlay, Arc<AtomicUsize>) {
         let key = SecretKey::from_seed([1; 32]);
         let mut registry = Registry::new(key.public(), Settings::default());
         let store = registry.add_store("s0".into());
@@ -389,7 +401,10 @@ mod tests {
         let reads = Arc::new(AtomicUsize::new(0));
         let counted = reads.clone();
         let own = (QuerierId(0), NonZeroUsize::MIN);
-        (Overlay::start(own, topology, link, |it| Counting(it, counted)).unwrap().0, reads)
+        (
+            Overlay::start(own, topology, link, move |it| Counting(it, counted, time)).unwrap().0,
+            reads,
+        )
     }
 
     #[test]
@@ -417,6 +432,23 @@ mod tests {
         open.send(()).unwrap();
         let counts = Vec::from_iter(noted.iter().take(5));
         assert!(counts.is_sorted_by(|a, b| a < b), "{counts:?}");
+    }
+
+    #[tokio::test]
+    async fn commands_are_not_starved_by_sweeps_that_keep_the_thread_busy() {
+        let (overlay, reads) = start_with_reads_of(200 * COMMANDS_TURN, 1);
+        let (note, noted) = std::sync::mpsc::channel();
+        for _ in 0..20 {
+            let (reads, note) = (reads.clone(), note.clone());
+            let slow = move |querier: &mut Querier, now, _: &mut _| {
+                querier.put(now, unix_ms(), "true".into(), Duration::from_secs(5)).ok();
+                std::thread::sleep(2 * COMMANDS_TURN);
+                note.send(reads.load(SeqCst)).unwrap();
+            };
+            overlay.tell(slow).await;
+        }
+        let counts = Vec::from_iter(noted.iter().take(20));
+        assert!(!counts.is_sorted_by(|a, b| a < b), "each waited for a turn: {counts:?}");
     }
 
     #[tokio::test]
