@@ -1,0 +1,18 @@
+# Answers are `suspect` while many hosts switch off in one instant
+
+**State:** open.
+
+**Found by** a model measuring [a day at full size](../opening-hours.md#a-day-at-full-size).
+
+**Cause.** A host stops answering before it gives notice, since a later receipt would end that notice. `fault switch-off` silences all its hosts at once, and their notices are saved at about 3,000 a second. Until then they are unheard, just as hidden hosts are.
+
+**Measured.** Three stores in ten of 400,000 uneven hosts closed, by [this method](r3-k47-a-list-spoils-answers.md).
+
+| Seed | Closing | Verified, until 3 s after it |
+|---|---|--:|
+| 71001 | All at once, with notices for 43 s | 7 of 39 |
+| 71011 | 3,000 hosts at a time, over 70 s, twice | 62 of 62, and 61 of 61 |
+
+**Not built.** An agent could go on answering until a querier is ready for its notice. But it has 3 s to stop, in which about a tenth of those notices fit. One notice for a whole store would fit, and needs a host that may speak for the others.
+
+**Test.** None, since it takes the full size.
