@@ -254,9 +254,7 @@ impl<Id: Copy + PartialEq, A: Clone, R> Forwarding<Id, A, R> {
         let fair_time = if began_late { TUNING.usual_time } else { TIME_TO_BLAME };
         let used_it_all = until - now < REPLY_TRAVEL * 3 / 2;
         match answer.status {
-            Status::Suspect
-                if answer.ran_out_of_time && had_under(fair_time) =>
-            {
+            Status::Suspect if answer.ran_out_of_time && had_under(fair_time) => {
                 Err(Refused::OutOfTime)
             }
             Status::Suspect => Ok(Worth::Stands),

@@ -241,3 +241,14 @@ proptest! {
         prop_assert!(now <= at(4750));
     }
 }
+
+#[test]
+fn relays_that_keep_a_sweep_waiting_get_no_caller_refused_who_allows_half_of_the_time() {
+    for (ms, expected) in [(2400, Step::Reply(Ok((Suspect, 0)))), (900, OUT_OF_TIME)] {
+        let times = Times { asked_at: at(0), collect_until: at(ms), reply_by: at(ms + 400) };
+        let mut question = Question::new(0, times);
+        assert_asks(question.next(at(0), led_by(1)), Sweeper::Leader(1));
+        answer(&mut question, ms, 0, ran_out(Suspect, ms));
+        assert_eq!(question.next(at(ms), led_by(1)), expected);
+    }
+}
