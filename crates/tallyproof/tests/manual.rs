@@ -41,3 +41,11 @@ fn output_that_cannot_be_written_is_no_crash() {
         assert!(code == Some(1) && error.contains("No space left"), "{code:?} {error}");
     }
 }
+
+/// A package manager installs nothing over a package of the same version.
+#[test]
+fn the_version_is_that_of_the_changelogs_newest_release() {
+    let releases = include_str!("../../../CHANGELOG.md").lines();
+    let mut releases = releases.filter_map(|it| it.strip_prefix("## "));
+    assert_eq!(releases.find(|it| *it != "Unreleased"), Some(env!("CARGO_PKG_VERSION")));
+}
