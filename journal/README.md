@@ -184,3 +184,5 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [scoreboard](scoreboard.md) | Fixed scenes on fresh seeds, with prices for computing, and one judge | It found two faults of `23f36eb5`. Near saturation it is kinder than real sockets. |
 | [checking](checking.md) | Recording first, and judging afterwards | It caught a querier that was weakened on purpose, within 75 faults. |
 | [judging-counts](judging-counts.md) | Holding every count against the truth | `bench` had passed exact counts that lacked 9 of 80. |
+| [promises-up-to-9816bd34](promises-up-to-9816bd34.md) | Past runs against the promises | Three of the five were known to fail against an attacker. |
+| [contradictions-about-answers](contradictions-about-answers.md), [about hosts](contradictions-about-hosts.md) | Settling 28 places where documents disagreed | The weaker side stands in most, each with its reason. |

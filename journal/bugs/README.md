@@ -182,7 +182,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | 38 | [Groups hide that a list is lacking](r3-038-groups-hide-that-a-list-is-lacking.md) | fixed | `a_match_that_lacks_a_list_is_in_no_group_but_may_be_in_any` |
 | 39 | [Two SHA-256 values are one group](r3-039-group-value-is-cut.md) | fixed | `hashes_that_differ_in_their_last_digit_are_two_groups_and_are_shown_whole` |
 | 40 | [A querier that was cut off signs a late record as complete](r3-040-cut-off-querier-signs-a-complete-record.md) | fixed | `a_querier_that_was_cut_off_or_frozen_meanwhile_calls_no_record_complete` |
-| 41 | [A complete late record lacks a host that woke in time](r3-041-complete-record-lacks-a-host-that-woke.md) | open | `a_host_that_was_long_frozen_and_wakes_in_time_is_in_a_complete_record` |
+| 41 | [A complete late record lacks a host that woke in time](r3-041-complete-record-lacks-a-host-that-woke.md) | fixed | `a_host_that_was_long_frozen_and_wakes_in_time_is_in_a_complete_record` |
 | 42 | [A dormant host's late match is dropped from a complete record](r3-042-late-match-of-a-dormant-host.md) | fixed | `a_dormant_hosts_late_verdict_is_kept_like_an_away_ones` |
 | 43 | [An unfinished upgrade is verified, and not named](r3-043-unfinished-upgrade-is-unnamed.md) | fixed | `a_verified_answer_says_that_it_lacks_an_agent_of_another_release` |
 | 44 | [A host that is just back takes direct requests for replays](r3-044-calls-without-a-stamp.md) | fixed | `a_hidden_host_that_is_just_back_is_counted_at_any_time_of_the_clock` |
@@ -271,7 +271,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | J14 | [A damaged Mach-O program was clean where YARA matches](r3-j14-damaged-mach-o.md) | fixed for `macho` | `a_mach_o_program_with_a_damaged_command_is_not_clean` |
 | J16 | ["Not in the count" names hosts that the question is not about](r3-j16-account-counts-the-whole-fleet.md) | fixed | `only_hosts_in_scope_are_said_to_be_missing_from_the_count` |
 | J37 | [A leader's death empties its open late records](r3-j37-late-matches-die-with-the-leader.md) | fixed | `a_late_match_outlives_a_sweeper_that_dies_before_the_record_closes` |
-| J9 | [Advisories' own numbering is not known outside `packages`](r3-j9-versions-outside-packages.md) | open | `a_version_in_an_osquery_row_is_numbered_as_its_products_advisories_are` |
+| J9 | [Advisories' own numbering is not known outside `packages`](r3-j9-versions-outside-packages.md) | fixed | `a_version_in_an_osquery_row_is_numbered_as_its_products_advisories_are` |
 | K2 | [A restore passes for whole when every keeper was cut off](r3-k02-every-keeper-is-cut-off.md) | partly fixed | `a_certificate_that_is_later_than_every_keepsake_makes_a_finished_restore_unfinished` |
 | K4 | [Damage destroys the last copy of a revocation or a monitor](r3-k04-destroyed-change.md) | fixed | `a_destroyed_revocation_and_a_destroyed_monitor_come_back_from_a_keepsake` |
 | K1 | [A querier that is resumed from a snapshot of its memory votes as if it had forgotten nothing](r3-k1-resumed-querier-votes.md) | fixed where the snapshot holds the machine's clock | `queriers_whose_clocks_show_that_they_were_resumed_lose_no_change_and_deny_no_answer` |
@@ -299,8 +299,6 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 |  | [A keepsake undoes a later deletion, or shortens the retention](r3-new-late-keepsake-undoes-deletions.md) | fixed | `a_late_keepsake_neither_undoes_a_deletion_nor_shortens_the_retention` |
 |  | [A querier that outlives the others makes current keepsakes look stale](r3-new-lone-querier-makes-keepsakes-look-stale.md) | fixed | `a_querier_that_outlived_the_others_does_not_count_as_the_lost_ledgers_end` |
 |  | [An older sweep's no's wipe newer matches from memory](r3-new-older-no-wipes-newer-matches.md) | fixed | `the_noes_of_a_sweep_that_ends_last_cure_no_match_of_a_later_one` |
-|  | [Open faults that the fixes to facts and scans brought](r3-new-open-faults-of-facts.md) | open |  |
-|  | [Open faults of paths, notices and packages](r3-new-open-faults-of-paths-and-packages.md) | open |  |
 |  | [A new osquery database kept the old rows](r3-new-osquery-database.md) | fixed | `rows_outlast_a_reset_once_osquery_shows_that_it_kept_its_database` |
 |  | [An agent that was paused over two rotations denied the file between them](r3-new-paused-agent-skips-a-log.md) | fixed | `a_file_that_was_moved_away_is_followed_by_a_loss_unless_it_was_watched` |
 |  | [A literal among records, a slip behind `filter` or `map`, and a number for a version were a certain 0](r3-new-plain-slips.md) | fixed | `a_slip_is_refused_or_warned_of_in_every_list_and_behind_filter_and_map` |
@@ -315,28 +313,93 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 |  | [A new webhook never gets `monitor.firing`](r3-new-webhook-never-gets-firing.md) | fixed | `a_new_webhook_hears_that_a_monitor_is_firing_although_a_spread_was_pending` |
 |  | [An original that wakes is taken for an older disk](r3-new-woken-original-is-an-older-disk.md) | fixed | `the_run_that_an_older_disk_replaced_is_not_itself_doubted_when_it_turns_up` |
 |  | [Tests that fail by chance](r3-tests-that-fail-by-chance.md) | partly fixed | `many_open_calls_end_once_a_silent_leader_has_a_successor` |
+| 106 | [An outbreak in a slow store is refused as "the leader was lost"](r3-106-outbreak-in-a-slow-store-is-refused.md) | fixed | `a_trial_refutes_only_an_answer_that_lacks_what_it_has_brought` |
+| 107 | [A querier that is briefly cut off saves a false `suspect`](r3-107-briefly-cut-off-querier-saves-suspect.md) | fixed | `a_querier_that_is_briefly_cut_off_saves_no_suspect_answer` |
+| 108 | [A question with little time blames a healthy fleet](r3-108-short-timeout-is-saved-as-suspect.md) | fixed | `no_short_timeout_makes_a_healthy_fleet_suspect` |
+| J28 | [Answers are `suspect` while many hosts switch off in one instant](r3-j28-hosts-switch-off-together.md) | open | none |
+| J35 | [The path with no relay outlasts a question that has queued](r3-j35-direct-path-outlasts-a-question.md) | fixed in virtual time, and not confirmed at full size | `a_question_with_little_time_left_has_the_missing_hosts_asked_soon_enough` |
+| J38 | [`waited_for` says `replies` although silent hosts held the answer up](r3-j38-waited-for-says-replies.md) | fixed | `witnesses_that_follow_a_long_wait_for_silent_stores_do_not_hide_it` |
+| K5 | [A copy that has every answer says no for its original](r3-k05-copy-that-is-as-new-as-its-original.md) | open | `a_copy_that_has_every_answer_does_not_say_no_for_its_original` |
+| K6 | [A copy that is under a minute older is believed after ten minutes](r3-k06-slightly-older-copy.md) | partly fixed | `a_doubt_lasts_unless_a_power_cut_may_explain_the_disk` |
+| K7 | [A guest whose card has a maker's address passes for physical](r3-k07-guest-with-a-makers-address.md) | partly fixed | `an_older_copy_of_a_guest_is_doubted_although_its_card_has_a_makers_address` |
+| K8 | [A copy of an agent's memory is never found](r3-k08-copy-of-the-memory.md) | partly fixed | `a_guest_that_is_cloned_while_it_runs_reports_itself_once_it_has_other_cards` |
+| K9 | [Relays hide hosts that the path with no relay has yet to reach](r3-k09-hosts-with-no-direct-path-yet.md) | partly fixed | `a_querier_that_has_just_started_on_an_empty_disk_lets_no_match_be_hidden` |
+| K19 | [An honest relay is named after a restart, or after it moves](r3-k19-relay-named-after-a-move.md) | fixed | `a_querier_that_starts_just_after_a_move_does_not_name_the_new_relay` |
+| K23 | [The interval of an unfinished restore lacks hosts](r3-k23-interval-of-an-unfinished-restore.md) | fixed | `an_unfinished_restore_allows_for_hosts_that_nothing_records` |
+| K24 | [A confirmed restore lacks a host that nothing records](r3-k24-confirmed-restore-lacks-a-host.md) | open | `a_confirmed_restore_allows_for_hosts_that_nothing_records` |
+| K26 | [Some access outlasts a revocation or a demotion](r3-k26-access-that-outlasts-its-end.md) | open | `revoking_a_stolen_admin_token_ends_the_tokens_that_it_made` |
+| K30 | [Most of the fleet is kept switched off under `verified` answers](r3-k30-most-of-the-fleet-is-kept-closed.md) | partly fixed | `a_fifth_of_the_fleet_is_flagged_as_soon_as_the_rest_has_opened_and_is_never_learned` |
+| K32 | [A relay that invents a host in another's name is not named](r3-k32-invented-host-names-nobody.md) | partly fixed | `a_relay_is_named_for_passing_on_an_unknown_host_even_just_after_a_restore` |
+| K33 | [A narrow question is `verified` with a fifth of the fleet hidden](r3-k33-narrow-question-with-a-fifth-hidden.md) | fixed | none |
+| K34 | [At 600 a minute, questions run out of time before they are queued](r3-k34-questions-starve-behind-sweeps.md) | partly fixed | `commands_are_not_starved_by_sweeps_that_keep_the_thread_busy` |
+| K36 | [A hidden fifth of a busy fleet is refused, and not flagged](r3-k36-hiding-under-load-is-refused.md) | partly fixed | `hiding_in_a_larger_late_fleet_has_few_questions_refused_in_the_end` |
+| K45 | [A leader whose own link queues replies takes that for overload](r3-k45-queued-link-passes-for-overload.md) | open | `so_does_the_leader_of_a_large_fleet` |
+| K47 | [A new list spoils answers while it spreads](r3-k47-a-list-spoils-answers.md) | fixed for 10,000 addresses | `the_stores_of_a_large_fleet_begin_on_a_new_list_in_turn_unless_it_is_small` |
+| K50 | [A leader's short freeze is blamed on the hosts, or on load](r3-k50-short-freeze-blames-hosts.md) | fixed | `a_querier_that_is_frozen_at_any_point_of_a_sweep_still_hears_every_host` |
+|  | [Any analyst can take a list that a restore lost](r3-new-analyst-takes-a-lost-list.md) | fixed | `no_analyst_takes_a_lost_list_that_an_admins_monitor_reads` |
+|  | [Asking for gaps failed on every healthy host](r3-new-asking-for-gaps-fails.md) | fixed | `a_host_with_no_gaps_denies_having_one` |
+|  | [Large request bodies counted against no share](r3-new-bodies-count-against-no-share.md) | fixed | `a_caller_that_holds_many_large_bodies_may_send_only_small_ones` |
+|  | [Changes made while too few keepsakes are back reach none](r3-new-changes-while-keepsakes-are-missing.md) | fixed | `a_revocation_while_too_few_keepsakes_are_back_outlasts_the_next_restore` |
+|  | [`list check` left out a list of text, unsaid](r3-new-check-skips-a-list-of-text.md) | fixed | `a_check_names_the_list_of_text_that_it_cannot_look_up` |
+|  | [A command that was held up before it had an ID undid a later change](r3-new-command-held-up-before-its-id.md) | fixed | `a_change_that_is_held_up_before_it_has_an_id_yields_only_to_a_later_one` |
+|  | [A copy from before a move is never greeted](r3-new-copy-from-before-a-move.md) | open | none |
+|  | [A domain was taken for its parent, or for another](r3-new-domain-becomes-its-parent.md) | fixed | `a_domain_is_never_taken_for_its_parent_or_its_neighbour` |
+|  | [An excluded file was read through a second mount](r3-new-excluded-file-under-a-second-mount.md) | fixed | `a_mount_is_excluded_with_its_later_copies_in_a_container_too` |
+|  | [The first line of a quiet log was denied](r3-new-first-line-of-a-quiet-log.md) | fixed | `the_first_line_of_a_log_is_read_though_the_log_is_moved_at_once` |
+|  | [What a querier hears without a majority is lost](r3-new-heard-without-a-majority.md) | fixed | `a_match_and_its_date_reach_the_ledger_although_their_lone_querier_restarts_and_follows` |
+|  | [A command that was held up takes a new ID, and undoes a later change](r3-new-held-command-takes-a-new-id.md) | fixed | `a_change_that_is_held_up_between_two_requests_takes_no_new_id` |
+|  | [An ordinary host failed every search of process names](r3-new-idle-host-fails-searches-of-names.md) | fixed | `an_ordinary_hosts_rows_deny_a_name_that_none_of_them_has` |
+|  | [Knocks overflow the queriers' sockets when a whole fleet starts](r3-new-knocks-overflow-at-the-start.md) | open | none |
+|  | [Narrowing a monitor for a moment erased a failing match](r3-new-labels-no-cures-a-match.md) | fixed | `a_no_that_comes_from_its_labels_cures_no_match` |
+|  | [A late keepsake undoes a setting](r3-new-late-keepsake-undoes-settings.md) | fixed | `a_keepsake_that_comes_late_undoes_no_setting_that_was_chosen_meanwhile` |
+|  | [`answer list --latest` took other periods and groupings for one question](r3-new-latest-answers-merge-questions.md) | fixed | `the_latest_answers_include_one_for_each_grouping_and_period` |
+|  | [A removed snap's empty folder took `packages` away](r3-new-leftover-snap-folder.md) | fixed | `an_empty_folder_is_a_snap_only_while_its_image_is_there` |
+|  | [A link to another site matched a list of domains](r3-new-link-ends-like-a-listed-domain.md) | fixed | `a_domain_holds_its_subdomains_in_any_case_and_alphabet` |
+|  | [A published list of hosts gives a question no scope](r3-new-list-of-hosts-is-no-scope.md) | fixed | `a_published_list_of_hosts_gives_a_question_its_scope` |
+|  | [A long question never reaches a store with a small MTU](r3-new-long-question-misses-a-narrow-link.md) | fixed | `a_datagram_crosses_a_link_with_a_smaller_mtu` |
+|  | [The lead bounces between the two queriers of a lossy data centre](r3-new-lossy-data-centre-bounces-the-lead.md) | fixed | `the_lead_leaves_a_data_centre_that_loses_packets` |
+|  | [A lost reply makes a host's own disk older](r3-new-lost-reply-ages-a-disk.md) | fixed | `a_disk_keeps_the_date_of_a_run_that_never_heard_that_it_had_leave` |
+|  | [More kinds of a server's error replaced a list](r3-new-more-errors-replace-a-list.md) | fixed | `a_few_entries_among_other_words_may_be_a_servers_message` |
+|  | [A move lifts the doubt about an older disk](r3-new-move-lifts-a-doubt.md) | fixed | `an_older_copy_stays_doubted_all_through_a_move_of_its_original` |
+|  | [Agents ignore a querier that has moved](r3-new-moved-querier-is-ignored.md) | partly fixed | `an_agent_saves_a_queriers_new_address` |
+|  | [No's to another list or period hide matches](r3-new-noes-on-other-terms.md) | fixed | `a_no_to_a_list_that_a_host_never_matched_cures_no_other_version` |
+|  | [Notices lapse on the fifth day of a holiday](r3-new-notices-lapse-in-a-holiday.md) | fixed | `a_notice_grows_no_older_in_a_holiday_even_one_that_is_set_again_or_has_ended` |
+|  | [After a disk fault, a querier gives an old fleet as current](r3-new-old-fleet-given-as-current.md) | fixed | none |
+|  | [A keepsake of `9816bd34` finishes a restore as whole](r3-new-old-keepsake-finishes-a-restore.md) | fixed | `a_keepsake_of_9816bd34_gives_back_what_an_earlier_backup_lacks` |
+|  | [A packager's suffix was compared though the question lacked it](r3-new-packagers-suffix.md) | fixed | `what_a_packager_adds_is_not_compared_unless_the_question_has_it` |
+|  | [A path lost its case in a fact such as `hostPath`](r3-new-path-loses-its-case.md) | fixed | `a_path_keeps_its_case_in_a_fact_that_is_named_for_a_host` |
+|  | [A proof that a restore brought back spoils all evidence](r3-new-regained-proof-spoils-evidence.md) | fixed | `a_proof_that_no_longer_holds_is_left_out_of_evidence_and_its_relay_is_still_named` |
+|  | [A relay with another ID is shut out after a restore](r3-new-renumbered-relay-is-shut-out.md) | fixed | `a_relay_that_a_restore_gave_another_id_gets_back_in_after_a_rotation` |
+|  | [A replaced machine's key cannot be revoked](r3-new-replaced-key-cannot-be-revoked.md) | fixed | `a_machine_that_was_replaced_can_still_be_revoked` |
+|  | [Replies leave from another address than the one that was called](r3-new-replies-leave-from-another-address.md) | fixed | `a_server_replies_to_each_peer_from_the_address_that_it_called` |
+|  | [A restore believes a later host's older disk](r3-new-restore-believes-a-later-hosts-older-disk.md) | fixed | `an_older_copy_of_a_host_that_enrolled_since_the_backup_is_doubted_after_a_restore` |
+|  | [A restored alarm swallows the next firing](r3-new-restored-alarm-swallows-a-firing.md) | partly fixed | `an_alarm_that_a_restore_opens_again_fires_again_only_if_a_host_matches` |
+|  | [A rolling restart loses the questions that were forwarded to the leader](r3-new-rolling-restart-loses-questions.md) | fixed | `a_leader_that_retires_finishes_the_calls_that_it_has_taken` |
+|  | [A cleaned host went on matching after osquery got a new database](r3-new-row-outlives-its-database.md) | fixed | `a_quiet_querys_row_does_not_outlive_its_database_but_outlasts_anothers_edit` |
+|  | [`rpm -U` installs nothing](r3-new-rpm-upgrade-installs-nothing.md) | fixed | `the_version_is_that_of_the_changelogs_newest_release` |
+|  | [A second restore stops naming lost questions](r3-new-second-restore-forgets-lost-questions.md) | fixed | `named_questions_that_were_too_large_to_keep_are_named_by_a_second_restore_too` |
+|  | [`sockets` kept a sleeping process's old path](r3-new-sleeping-holders-old-path.md) | fixed | `a_sleeping_holder_has_the_new_path_of_its_program` |
+|  | [Two faults that blame the wrong node, and two finds that stay](r3-new-small-open-faults.md) | open | none |
+|  | [With only snapshot queries, one torn line left a gap for good](r3-new-snapshot-gap-never-ends.md) | fixed | `a_torn_snapshot_is_missed_only_until_every_query_has_had_the_time_to_run_again` |
+|  | [A stalled `data_dir` took `osquery` away](r3-new-stalled-disk-stops-osquery.md) | fixed | `a_rotated_log_is_read_on_while_the_disk_for_its_rows_is_stalled` |
+|  | [A list of text kept its quotes and invisible marks](r3-new-text-list-keeps-quotes.md) | fixed | `a_list_of_text_has_no_quotes_of_a_table_and_nothing_invisible` |
+|  | [Rows that MISP marks as not for detection were taken](r3-new-to-ids-is-ignored.md) | fixed | `a_row_that_is_not_for_detection_is_left_out_by_every_reader` |
+|  | [osquery's weekly reset left an idle host with a gap](r3-new-weekly-reset-leaves-a-gap.md) | fixed | `a_run_whose_counter_is_back_at_0_denies_no_row_that_may_still_be_there` |
+|  | [A wrapped SHA-256, and some ways of writing a path, gave `clean`](r3-new-wrapped-hash-and-paths.md) | fixed | `a_sha256_that_is_wrapped_in_its_middle_is_taken_whole` |
+|  | [Faults that later fixes brought, or left](r3-new-faults-left-by-later-fixes.md) | open | none |
 
 ### Still open
 
-[The README](../../README.md#known-issues) also has the older bugs of load and timing, which have not been attempted again.
+[The README](../../README.md#known-issues) also has the older bugs of load and timing, most of which have not been attempted again.
 
 | | Bug | Expected failure | What was tried |
 |--:|---|---|---|
-| 41 | A host that was frozen through earlier questions, and wakes within 10 s of one, can be missing from a `complete` late record. | `a_host_that_was_long_frozen_and_wakes_in_time_is_in_a_complete_record` | No fix tried. Relays skip hosts whose hello is overdue; the script's 10 s case may have a second cause. r3-041-complete-record-lacks-a-host-that-woke.md |
-| new | `host in lists.x` gives a question no scope, so it can be a `verified` 0 while all those hosts are unheard or fail. The interval holds. | `a_published_list_of_hosts_gives_a_question_its_scope` | No fix tried. Scoping and monitors' clearing both need the pinned lists. |
-| new | What a querier hears without a majority is not passed on: its matches never, and its dates not if it restarts first. An older disk can then give a certain 0. | none | No fix tried. docs/threat-model.md says so. |
-| 25 | After a restore, a copy of a disk that is newer than the backup is doubted for ten minutes only, if its original has not been heard since. | none | The dates are too large and change too often for keepsakes. |
 | 31 | A restore forgets matches first heard since its backup. They stay in the interval, but their silence makes no answer `suspect`. | none | The rows are large, and name hosts by ID. The table's restore test takes its backup after the match. |
-| 23 | For 3 s after a move, a match is still counted under its old labels too. | none | not tried |
 | new | Most hosts of a store that is over 3 s slow are not asked, so they are in no late record. It says that it is not complete if it lacks most of the store. | none | not tried: it touches the relays' guard against overload |
-| J9 | Products' own numbering (ImageMagick, Java...) is not known in osquery's rows or your own facts, nor Azul's and IBM's Java. | `a_version_in_an_osquery_row_is_numbered_as_its_products_advisories_are` | `+really` with `startsWith` is fixed. The rest was only weighed on paper (r3-j9-versions-outside-packages.md). |
 | K18 | Sockets in a network namespace that only a mount or a socket holds are not seen. | `a_listener_in_a_namespace_that_no_thread_is_in_is_seen` | Threads' namespaces are fixed. The rest needs privileges; not built. |
 | K17 | Before osquery 5.19, a new agent takes the weekly reset for a first run if nothing in the log shows that its start is gone. | none: the log is byte for byte a first run's | Tables are saved, and a log that lacks its start gives a gap. |
-| J11 | `seen` has no gap for early boot, a boot with neither recorder nor agent, or a clock that is never set right. | none: they leave no trace | A boot with only the agent is now a gap. |
 | new | With one row a line, an osquery that stalls for over 1 s within a run passes for finished until the next reading. | none | Nothing marks a run's end; readings wait for 1 s of stillness. |
 | 78 | On a host with any `exclude`, an overlay with relative layers is not hashed, as before. | none | Undone, since a layer may be excluded. |
-| new | An excluded mount that is also mounted at a second path is read there: exclude both. | none | Following it would let `/chroot/home` blind `/home`. |
-| 62 | A pattern for any depth in `exclude`, such as `keys`, does not exclude the target of a link with that name: give the full path. | `a_link_that_is_excluded_at_any_depth_excludes_its_target` | Not built: it takes a walk of every disk before any reading. |
 | 87, 96 | Before Linux 6.8, a partition that is rewritten with an image of fixed times, and mounted again within one boot, may keep its old hashes. | none (needs an older kernel) | The boot's ID, the mount's ID and the disk's sequence number are used, but the mount's ID is not unique there. |
 | 83 | A program that is changed through a memory map on an overlay over tmpfs, or on Windows with its size and time kept, keeps its old `sha256`. From reading the code. | none | An overlay does not say what its upper layer is, and doubting all would fail every container host. |
 | 82 | In a fact whose name does not speak of domains or hosts, `Bad.zip` still differs from `bad.zip`. | none: an existing test demands it | It may be a file's name. |
@@ -349,16 +412,49 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | K26 | Tokens and webhooks that a revoked admin made still work. | `revoking_a_stolen_admin_token_ends_the_tokens_that_it_made` | Not attempted: a cascade would end every token when the first admin token is retired. |
 | console 6 | A saved answer has 64 bytes of a host's entries; the console now offers to ask the host for the rest. | none | The test checks the request, not a real agent's reply. |
 | console 7 | An answer does not say which question its earlier matches matched, and its signed reason says "probably match". | none | Reworded only (r3-console-07). |
-| console 19 | A message that begins with a token's or list's plain name still capitalises it. | none | Monitors' messages and names with digits or signs are fixed. The permanent link and the excuse note have no test. |
-| new | `answer list --latest` takes other periods or groups for one question. | `the_latest_answers_include_one_for_each_grouping` | The ledger's summary has only the words. |
-| new | `list check NAME` leaves out a text list of the family, unsaid. Large request bodies count against no share. | none | Not attempted. |
 | new | A quiet monitor that is given an unrelated question can fire on the old one's silent matches. | none | The cost of row 53. |
 | K2 | If every keeper is cut off and no other relay shows that, a restore finishes without that time's revocations, unless a host or relay that enrolled then calls. | `a_revocation_that_no_node_outside_the_ledger_heard_of_outlasts_a_restore` | A later certificate now reopens the restore; r3-k02-every-keeper-is-cut-off.md says why the rest cannot be found. |
-| K23 | While a restore is unfinished, answers are `incomplete`, and their intervals can lack hosts that nothing records. | `an_unfinished_restore_allows_for_hosts_that_nothing_records` | Tokens but the first admin's now wait until the keepsake's hosts are in force. No upper end needs a new evidence version: not built. |
-| K24 | With no keepsakes, or over 16,384 changed hosts, a later host is outside every answer after `restore confirm` until it calls. | `a_confirmed_restore_allows_for_hosts_that_nothing_records` | The overflow is named by `restore status`. Splitting keepsakes: not built. |
-| 5 | Rolled-back queriers serve their old disks if no keeper calls within 3 s, until one does. A rollback that loses only answers is not noticed. | none | r3-005 |
-| 3 | Until a relay or host calls, queriers on empty disks give the first admin token a `verified` 0 of 0 hosts. | `empty_queriers_that_no_node_has_called_yet_rule_out_no_host` | Not tried: verify nothing over a registry that never had a host. |
-| new | Changes made while too few keepsakes are back reach none, and a restore forgets the hardware of hosts that enrolled since the backup. | none | Known from reading only. |
-| 106 | An outbreak in a store that is 2 s slow is refused as "the leader was lost", since a trial of another question seems ahead. | none | Not attempted. |
-| 107 | A querier that is briefly cut off saves a false `suspect`. | none | Not attempted. |
-| 108 | A short `timeout_ms` is saved as `suspect`, since witnesses that are not yet due count as withheld. | none | Not attempted. |
+| K5 | A copy of a virtual machine that has every answer, and its cards' addresses, says no for an original that is off. | a_copy_that_has_every_answer_does_not_say_no_for_its_original | Same bytes as a restart: r3-k05. |
+| K6 | A copy under a minute older than a host that gave no notice is believed after ten minutes. | none | Same bytes as a power cut: r3-k06. |
+| K7 | On Windows, or under a hidden hypervisor, a guest with a maker's address passes for physical. | none | r3-k07 |
+| K8 | A copy of an agent's memory that keeps its cards' addresses is never found. | none | r3-k08 |
+| K24 | With no keepsakes, or over 16,384 changed hosts, a later host is outside every answer after `restore confirm` until it calls. | a_confirmed_restore_allows_for_hosts_that_nothing_records | The first is impossible (r3-k24). Keepsakes in pieces: not built. |
+| 5 | Until a keeper calls, rolled-back queriers honour tokens that were revoked since. A rollback that loses only answers is not noticed. | none | Answers are now `incomplete` meanwhile: r3-005. |
+| 25 | After a restore, a copy of a disk that is newer than the backup is doubted for ten minutes only. One from before a later host's first answer is not doubted. | none | Same bytes as a host that was off: r3-025. |
+| new | What a lone querier heard counts only once it has rejoined with its disk. | none | r3-new-heard-without-a-majority.md |
+| new | A copy from before its host was moved or renamed, which reaches relays and no querier, is outside a certain 0. | none | Not tried: r3-new-copy-from-before-a-move.md. |
+| new | For 3 s after a store's first hosts enrol, a question about it warns that no enrolled host could match. The interval holds them. | none | Not tried. |
+| 62 | A pattern for any depth does not follow a link below the fourth level. | `so_does_one_that_lies_deep` | Deeper takes a walk of every disk before each scan. |
+| new | An excluded mount is still read through a copy that is nearer the root, or has only a subdirectory of it. | none | Other copies are now excluded. |
+| J9 | A bare fact of your own, with no `name` beside it, has no product's numbering. | none | Records are fixed. Azul's and IBM's numbers fail against an update. |
+| J11 | `seen` has no gap for early boot, a boot with neither program on a system with no wtmp, or a clock that is never set right. | none: no trace | |
+| new | `list publish x` and `list withdraw x` also replace or end a list that was published apart as `x_domains`. | `withdrawing_a_list_spares_one_that_was_published_apart_under_its_name_and_a_kind` | Not tried: families go by name, and `list check x` relies on that. |
+| new | `LIST[0]` is answered on a list with a gap. `== "5.6.1."` is a no. | none: existing tests demand both | Both fixed, then undone for gaps.rs and version_order.rs. |
+| new | After a new osquery database, an emptied query can keep its rows if no query repeats a row, or if it first logged within the hour before. | none | The logs are the same as healthy ones'. |
+| new | A program other than Firefox that gives itself a name of 15 bytes or more still fails `name.contains(...)`. | none | Nothing shows the rest. |
+| new | The console does not backdate a change whose request for an ID was held up. | none | The command line is fixed. |
+| K30 | A flood can keep a fifth of the fleet switched off for the first 15 to 30 minutes of the day, and on holidays. Unless hours are listed, also on a fleet's first day and weekend, and for 90 minutes in a week after clocks go back or after two flagged weeks of short floods. The interval holds them. | `it_is_flagged_on_a_fleets_first_saturday` | A closed store sends the same: r3-k30. |
+| J21 | Relays that keep late receipts coming until the deadline, or hide only from shared sweeps, or hide under a fifth of a late fleet, still get refusals and not `suspect`. Never `verified`. | none: the same bytes as overload | r3-k36 |
+| K31 | A relay is not named for forgeries beyond its quota, which reach no querier. | `a_relay_that_forges_only_after_using_up_its_quota_is_named` | Sampling weighed on paper, not built: r3-k32. |
+| K21 | A forgotten, stolen agent whose seat was reused can have a relay with a lost registry version named as an unproven forger. | `a_stolen_agent_that_the_queriers_forgot_cannot_get_its_relay_named` | The same bytes as an unsigned forgery: r3-k32. |
+| K20 | A relay that changes its address twice in a day is named the second time. | none; the K20 test pins it | Or a dropper could renew the wait. |
+| new | If most followers keep pausing for 0.3 s, a sound leader hands over to one of them. | none | Not built: a querier that notices its own pauses should not be offered the lead. r3-new-lossy-data-centre-bounces-the-lead.md |
+| K45 | A busy leader whose own link queues replies can refuse questions without handing over. | `so_does_the_leader_of_a_large_fleet` | Late pongs showed the queue, but the doubt did not last. Undone: r3-k45-queued-link-passes-for-overload.md |
+| J29, J30 | 429 at a new leader, or after a crash of many hosts, was seen on the draft core. | none | Like scenes pass in virtual time (own_time.rs). The seeds were not replayed. The first 429s of the audit of 5e564613 look like K49's pace, copied to the new leader; the audit was not repeated. |
+| K48 | While a store is down, a question gets 503 if lost or frozen leaders leave it under about 1.7 s. | `a_question_is_answered_even_if_its_leader_is_lost_for_good_late_in_an_outage` | A complete answer now stands however late it began. With less time, down and late hosts look alike. With a quarter hidden and leaders frozen in turn, one run refused 33 of 173, and 9816bd34 (a release build) 20 of 172. |
+| K52 | Relays that hide a little from each leader in turn can move the lead after each sweep that they let through. | `they_do_so_even_if_they_let_a_sweep_through_between_the_moves` | Not attempted: it looks just like links that fail in turn. |
+| K53, K54 | Hosts that come back, or go dark again, during a trial can cost a 503 or move the lead for nothing. | `nor_is_it_if_the_leaders_sweep_takes_a_second`, `nor_do_they_just_after_another_outage` | Not built. Starting both sweeps together would double each trial's load, and make a lone question count as shared. |
+| J15 | A leader that gives way disowns its `suspect`, and its successor's `verified` can replace it. | none | Unchanged: saving it would blame hosts for that leader's link. The successor is told who testified. |
+| J31 | The lead moved twice after a leader was killed, and three questions got 503. | none | Not reproduced or traced. |
+| J46 | A host that starts in an outage of the queriers fails questions for up to 75 s after it. | none | Not built: a retry at the first sweep would have every such host call at once. |
+| K34 | At 400,000 uneven agents and 600 a minute, one run verified 96%, where 23f36eb5 had over 99%. | none | r3-k34 |
+| K35 | With loss in bursts of 200 ms at that size and rate, 39% were verified and the rest refused. | none | r3-k34: sweeps count as overloaded with half the cores idle |
+| K47 | Items much larger than 10,000 addresses probably still spoil answers at 400,000 hosts on one machine. | none | not measured again |
+| J28 | If 30% of 400,000 hosts stop in one instant, answers are `suspect` for 40 s, until their notices are saved. Over 70 s, all are verified. | none | traced, no fix: r3-j28-hosts-switch-off-together.md |
+| new | If 400,000 hosts start within seconds, queriers drop millions of knocks, which are repeated. | none | traced, no fix: r3-new-knocks-overflow-at-the-start.md |
+| J32 | Answers warn that the path with no relay was down while any unheard host has not knocked since the querier started. | none | Left: such a host looks like one that is hidden behind a firewall, and tests require that warning. |
+| K57 | On a slow link the direct path can leave a host in reach unheard. | so_do_those_with_a_large_store_on_a_slow_link | not traced |
+| K28, J18, J19 | A session keeps its role for eight hours. A revoked host reads questions until a rotation. A querier that is cut off serves a revoked token for five minutes, and its metrics for longer. | `a_host_that_is_revoked_just_after_a_rotation_soon_stops_reading_too`, `a_querier_that_is_cut_off_soon_serves_no_token_its_metrics_either` | Only weighed: r3-k26. |
+| K10, K12, K15 | Where the path with no relay is blocked or flooded, relays can hide some matches from a `verified` count. | none: the same bytes, or bounded memory | Only reasoned about: r3-k09. |
+| J26, J33, J34 | Lists reach a large store slowly on a slow link, and its knocks may be rarer than a NAT remembers. | none | Not attempted. |
+| new | A slow clock makes a host's own disk older, and an honest top relay can be named. | none | r3-new-small-open-faults.md |

@@ -21,5 +21,6 @@ Each of the first two passed 100 times of 100 on three cores that 12 fleets kept
 - Eight tests of keys, monitors and one host failed once each at a load of 150 to 260, when starved queriers lost their lease. The product is right to refuse then, and the tests assume a leader. They are unchanged.
 - `an_expired_host_is_dormant_…` and `strangers_hold_few_connections_…` failed once at that load, and are not traced. Each needs the machine not to stall for over 10 s.
 - `relays_that_withhold_or_alter_a_list_…` gave up once, with three suites running, before its store had the list. `a_last_copy_comes_back_although_an_entry_before_it_is_lost` failed once then too, and passed 16 more runs. Neither is traced.
+- `an_exact_copy_is_never_clean_…` failed once at a load of about 400. A `suspect` answer lacked the original, whose own readings were overdue just then.
 - Four of the lab's benchmarks' tests failed on overloaded cores, and are not traced.
 - Three more of the lab's tests failed once on four overloaded cores, and are not traced: `a_leader_gives_way_for_one_store_although_…`, `no_answer_confirms_itself_…` and `monitors_due_every_second_leave_room_…`.
