@@ -13,6 +13,7 @@
 | `every_change_is_back_or_named_…` | The test. It compared `looked_at` too, and so failed across a quarter of an hour. | It compares the holidays themselves, with their names. |
 | `…_that_follows_a_start_on_empty_disks`, in 13 runs of 16 | The product. A keepsake from an unfinished restore only names a shorter retention, and the next restore dropped that name. | It is named again. |
 | `every_querier_says_whether_a_hosts_path_with_no_relay_is_open` | The test. It gave one host two minutes to confirm its path at 20% loss, with knocks 25 s apart. Shortly before that time, 11 hosts of 1,000 had not, and as many on `9816bd34`. | It waits for 180 of the 200 hosts, and then asks every querier about one of them. |
+| `a_last_copy_comes_back_although_an_entry_before_it_is_lost` | The test. It slept 4 s for a rebuild, as it had when it was an expected failure. With syncs of 110 ms it failed 3 times of 3, on a right "being rebuilt", and the answer was back 6 s later. | It waits until the queriers are ready. The read and its deadline are the same. |
 
 Each of the first two passed 100 times of 100 on three cores that 12 fleets kept busy. The first fails if calls keep their allowance for a busy leader, and the second if the copy does not greet. Another model judged both, and they were then made stricter. Those two faults were planted before that. A second model found the first as strict as ever, and the second a little weaker: a real agent that took 1 to 3 s to greet would pass.
 
@@ -20,7 +21,7 @@ Each of the first two passed 100 times of 100 on three cores that 12 fleets kept
 
 - Eight tests of keys, monitors and one host failed once each at a load of 150 to 260, when starved queriers lost their lease. The product is right to refuse then, and the tests assume a leader. They are unchanged.
 - `an_expired_host_is_dormant_…` and `strangers_hold_few_connections_…` failed once at that load, and are not traced. Each needs the machine not to stall for over 10 s.
-- `relays_that_withhold_or_alter_a_list_…` gave up once, with three suites running, before its store had the list. `a_last_copy_comes_back_although_an_entry_before_it_is_lost` failed once then too, and passed 16 more runs. Neither is traced.
+- `relays_that_withhold_or_alter_a_list_…` gave up once, with three suites running, before its store had the list. It is not traced.
 - `an_exact_copy_is_never_clean_…` failed once at a load of about 400. A `suspect` answer lacked the original, whose own readings were overdue just then.
 - Four of the lab's benchmarks' tests failed on overloaded cores, and are not traced.
 - Three more of the lab's tests failed once on four overloaded cores, and are not traced: `a_leader_gives_way_for_one_store_although_…`, `no_answer_confirms_itself_…` and `monitors_due_every_second_leave_room_…`.
