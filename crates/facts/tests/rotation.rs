@@ -144,6 +144,17 @@ fn signatures_are_missing_for_just_as_long_as_lines_that_were_never_read_could_c
 }
 
 #[test]
+fn an_empty_logs_first_alert_is_not_denied_once_it_is_in_another_directory() {
+    let host = Host::new();
+    host.run("mkdir old; : >eve.json");
+    host.signatures();
+    host.alert("a", 0);
+    host.run("mv eve.json old/");
+    host.alert("b", 0);
+    assert_eq!([host.signatures(), host.signatures()], [None, None]);
+}
+
+#[test]
 fn a_recent_rotated_file_that_cannot_be_read_is_not_passed_over() {
     for name in ["eve.json.1.gz", "eve.json.1.xz", "eve.json.1.zip"] {
         let host = Host::new();

@@ -5,7 +5,6 @@ use std::io::ErrorKind::{InvalidData, InvalidInput, Other, UnexpectedEof, Unsupp
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::time::SystemTime;
 
 use flate2::read::MultiGzDecoder;
 
@@ -98,8 +97,7 @@ impl LogFile {
     }
 
     pub fn start(&self) -> Position {
-        let (file, written) = (self.first_line, SystemTime::UNIX_EPOCH);
-        Position { file, offset: 0, written, writer: 0, is_left: false, is_finished: false }
+        Position::start_of(self.first_line)
     }
 
     /// Whether this is the position's file, and a line still ends there.

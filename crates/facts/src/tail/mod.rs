@@ -5,6 +5,7 @@
 //! changed is read on from there. Lines are reported as lost if the file that was being written
 //! went while nobody watched.
 
+mod empty;
 mod file;
 mod rotated;
 #[cfg(test)]
@@ -52,6 +53,9 @@ pub struct Position {
     /// Whether all of it has been passed on, even an unfinished line, or been reported as lost.
     #[serde(default)]
     is_finished: bool,
+    /// Whether it stands for the log while that is empty. `file` is then its [`Listed::identity`].
+    #[serde(default)]
+    is_empty: bool,
 }
 
 pub struct Tail {
@@ -61,6 +65,8 @@ pub struct Tail {
     passed: Vec<Stamp>,
     /// The live files that had no line yet. They may get one, and be moved away, before the next reading.
     empty: Vec<(Listed, LogFile)>,
+    /// The log itself, if it was empty at the last reading.
+    was_empty: Option<Position>,
     /// When the last good reading began.
     read_at: Option<Instant>,
     reads_old_files: bool,
@@ -86,12 +92,13 @@ struct Found {
 
 impl Tail {
     pub fn new(path: &Path, positions: impl IntoIterator<Item = Position>) -> Self {
-        let files = positions.into_iter().map(Followed::from).collect();
+        let (empty, files): (Vec<_>, _) = positions.into_iter().partition(|it| it.is_empty);
         Self {
             path: path.into(),
-            files,
+            files: files.into_iter().map(Followed::from).collect(),
             passed: Vec::new(),
             empty: Vec::new(),
+            was_empty: empty.first().copied(),
             read_at: None,
             reads_old_files: false,
         }
@@ -107,13 +114,13 @@ impl Tail {
     }
 
     pub fn positions(&self) -> Vec<Position> {
-        self.files.iter().map(|it| it.at).collect()
+        self.files.iter().map(|it| it.at).chain(self.was_empty).collect()
     }
 
     /// Whether files have come, gone or been left. If not, a restart can read on from `earlier`.
     pub fn was_rotated_since(&self, earlier: &[Position]) -> bool {
-        let role = |at: &Position| (at.file, at.is_left);
-        !self.files.iter().map(|it| role(&it.at)).eq(earlier.iter().map(role))
+        let role = |at: &Position| (at.file, at.is_left, at.is_empty.then_some(at.written));
+        !self.positions().iter().map(role).eq(earlier.iter().map(role))
     }
 
     /// When the last line that was read was written, at the latest.
@@ -136,6 +143,10 @@ impl Tail {
             }
         }
         Err(io::Error::other("it is being rotated"))
+    }
+
+    fn was_watched(&self) -> bool {
+        self.read_at.is_some_and(|it| it.elapsed() < WATCHED)
     }
 
     fn follow_those_moved(&mut self) -> io::Result<()> {
@@ -206,8 +217,16 @@ impl Tail {
                 _ => found.push(Found { listed, file: Some(file), known, is_left }),
             }
         }
-        if !rotated::are_in_place(&list, &rotated::list(&self.path)?) {
+        let again = rotated::list(&self.path)?;
+        if !rotated::are_in_place(&list, &again) {
             return Ok(None);
+        }
+        let [before, log] = [&list, &again].map(|it| it.first().filter(|it| it.path == self.path));
+        let others = &again[usize::from(log.is_some())..];
+        if let Some(was) = std::mem::replace(&mut self.was_empty, before.and_then(empty::position))
+            && empty::may_have_lost_lines(&was, log, others, self.was_watched())
+        {
+            lost = Some(SystemTime::now());
         }
         if lost.is_some() {
             each(Entry::Lost(lost));
@@ -254,7 +273,7 @@ impl Tail {
 
     /// False if a file was truncated meanwhile.
     fn read_on(&mut self, found: Vec<Found>, each: &mut dyn FnMut(Entry<'_>)) -> io::Result<bool> {
-        let was_watched = self.read_at.is_some_and(|it| it.elapsed() < WATCHED);
+        let was_watched = self.was_watched();
         let (mut is_kept, mut with_losses) = (Vec::new(), Vec::new());
         for (index, followed) in self.files.iter_mut().enumerate() {
             let writer = followed.at.writer;
@@ -306,6 +325,14 @@ impl Tail {
             !is_gone || it.open.is_some()
         });
         Ok(true)
+    }
+}
+
+impl Position {
+    fn start_of(file: FirstLine) -> Self {
+        let (is_left, is_finished, is_empty) = Default::default();
+        let written = SystemTime::UNIX_EPOCH;
+        Self { file, offset: 0, written, writer: 0, is_left, is_finished, is_empty }
     }
 }
 

@@ -139,3 +139,52 @@ fn the_first_line_of_a_log_is_read_though_the_log_is_moved_at_once() {
         }
     }
 }
+
+/// What is read of a log that was empty at the last reading, once `script` has run beside it.
+fn after_being_empty(script: &str, restarts: bool) -> String {
+    let dir = tempfile::tempdir().unwrap();
+    let run = |script| {
+        let mut shell = std::process::Command::new("sh");
+        assert!(shell.args(["-ec", script]).current_dir(&dir).status().unwrap().success());
+    };
+    run("mkdir old; touch -d '1 hour ago' log; touch -d '1 week ago' log.9");
+    let mut tail = Tail::new(&dir.path().join("log"), None);
+    assert_eq!(lines(&mut tail), "");
+    run(script);
+    let [read, again] = [(); 2].map(|()| {
+        if restarts {
+            tail = Tail::new(tail.path(), tail.positions());
+        }
+        // However slow this machine is, the log was watched.
+        tail.read_at = tail.read_at.map(|_| Instant::now());
+        lines(&mut tail)
+    });
+    assert_eq!(again, "", "{script}");
+    read
+}
+
+#[test]
+fn the_first_line_of_an_empty_log_is_read_or_reported_as_lost() {
+    for (script, expected) in [
+        ("echo one >>log; cp log old/; : >log", ["LOST\n", "LOST\n"]),
+        ("echo one >>log; mv log old/; : >log", ["one\n", "LOST\n"]),
+        ("echo one >>log; mv log old/", ["one\n", "LOST\n"]),
+        ("echo one >>log; mv log old/; echo two >log", ["one\ntwo\n", "LOST\ntwo\n"]),
+        ("echo one >>log; cp log log.1; : >log", ["one\n"; 2]),
+        ("echo one >>log; mv log log.1; gzip log.1; : >log", ["one\n"; 2]),
+        ("echo one >>log", ["one\n"; 2]),
+        ("chmod 600 log; : >>log", [""; 2]),
+        ("cp log log.1; : >log", [""; 2]),
+        ("mv log log.1; gzip log.1; : >log", [""; 2]),
+        ("mv log old/; : >log", ["", "LOST\n"]),
+    ] {
+        assert_eq!([false, true].map(|it| after_being_empty(script, it)), expected, "{script}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "passed over")]
+fn so_is_one_that_is_cut_off_and_followed_by_another_before_the_next_reading() {
+    let read = after_being_empty("echo one >>log; cp log old/; echo two >log", false);
+    assert_ne!(read, "two\n", "the first line was passed over");
+}

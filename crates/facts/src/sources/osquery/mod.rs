@@ -257,6 +257,8 @@ impl Tables {
             && !follows_loss
         {
             (self.gap, self.lost_s) = Default::default();
+            // A log that no query uses gets no next line.
+            self.after_loss.retain(|it| self.last_logged_s.contains_key(it));
         }
         if let Some(kept) = self.by_name.get(&name).and_then(|it| it.counts_on(run)) {
             self.by_name.values_mut().for_each(|it| it.trust(&kept));
