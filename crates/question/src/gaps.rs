@@ -155,7 +155,10 @@ impl<'a> Gaps<'a> {
                 Goal::Collect(_) => return Ok(Some(Gap::Any(reason))),
             },
             (Node::Has(..), 0) | (Node::Operator(Operator::In, _), 1) => is(true),
-            (Node::Field(..) | Node::Operator(Operator::Index, _), 0) => true,
+            // A missing item may belong before any place in a list.
+            (Node::Field(..) | Node::Operator(Operator::Index, _), 0) => {
+                !matches!(operands.first[0], Some(Value::List(_)))
+            }
             (Node::Operator(operator, _), 0 | 1) => {
                 holds_for_more(*operator, place, operands.first)
             }

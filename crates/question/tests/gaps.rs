@@ -31,7 +31,7 @@ fn with_gaps() -> Value {
 fn what_the_known_items_settle_is_answered() {
     let yes = [
         "22 in ports && ports != [] && has(osquery.none)",
-        "osquery['a.b'].exists(r, r.n == 2) && osquery['a.b'][0].n == 1",
+        "osquery['a.b'].exists(r, r.n == 2) && osquery.whole[0].n == 1",
         "size(ports) > 0 && ports.size() >= 1 && 1 <= size(ports) && size(ports) != 0",
         "size(osquery['a.b'].filter(r, r.n > 1)) > 0 && 3 in osquery['a.b'].map(r, r.n + 1)",
         "osquery.exists(name, osquery[name].exists(r, r.n == 2))",
@@ -56,6 +56,9 @@ fn what_a_further_item_could_change_fails() {
         "size(ports) - 1 > 0",
         "size(ports) > size(osquery.none)",
         "ports == [22]",
+        "ports[0] == 21",
+        "osquery['a.b'][0].n == 1",
+        "osquery['a.b'].filter(r, r.n > 1)[0].n == 3",
         "23 in ports + [24]",
         "23 in (true ? ports : [])",
         "[ports].exists(l, 23 in l)",
