@@ -13,3 +13,5 @@
 **Cost.** In those records `version` is compared as a version by every operator. A bare fact such as `{"java": "8u392"}` still names no product.
 
 **Test.** `a_version_in_an_osquery_row_is_numbered_as_its_products_advisories_are` and `a_vendors_own_number_says_nothing_of_which_update_of_java_it_is`, in `crates/question/tests/false_answers.rs`.
+
+**Checked.** Another model found that IBM's `8.0.8.15` then failed `== "8.0.8.x"`, since only four numbers showed IBM's numbering. `8.0.8` and `1.8.0.8` are now its series, as the second test shows. So against those two vendors' packages, an update below 20 must be written as `8u11` or `1.8.0_11`.

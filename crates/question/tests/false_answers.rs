@@ -104,7 +104,6 @@ fn a_version_that_cannot_be_read_is_not_just_unequal() {
         &[
             ("packages.xz == 'xz-5.6.0-2.fc40.x86_64'", FAILS),
             ("packages.xz == '5.6.0\u{2011}2.fc40'", FAILS),
-            ("packages.xz == '5.6*'", FAILS),
             ("packages.xz == '5.x.0'", FAILS),
             ("packages.xz == '5.6.1,5.6.0'", FAILS),
             ("packages.xz in ['5.6.1', ' 5.6.0'] && packages.xz == '5.x.x'", YES),
@@ -112,6 +111,25 @@ fn a_version_that_cannot_be_read_is_not_just_unequal() {
             ("packages.xz in ['', 'unknown', '4.*.*']", NO),
         ],
     );
+}
+
+#[test]
+fn a_sentences_full_stop_is_no_part_of_a_version() {
+    for manager in ["dpkg", "rpm", "apk", "windows"] {
+        let packages = json!({"xz": "5.6.1-1", "jre": "8u392-ga-1", "odd": "2.-1"});
+        check(
+            json!({"package_manager": manager, "packages": packages, "app": "7.2"}),
+            &[
+                ("packages.xz == '5.6.1.' && packages.xz in ['5.6.0', '5.6.1-1.']", YES),
+                ("packages.xz == '5.6.x.' && packages.jre == '1.8.0_392.'", YES),
+                ("version(app) == '7.2.' && packages.odd == '2.'", YES),
+                ("packages.xz < '5.6.1.' || '5.6.1.' != packages.xz", NO),
+                ("packages.xz == '5.6.0.'", NO),
+                ("packages.xz == '5.6.1:'", FAILS),
+                ("packages.xz == '5.6.1-'", FAILS),
+            ],
+        );
+    }
 }
 
 #[test]
@@ -186,6 +204,12 @@ fn a_vendors_own_number_says_nothing_of_which_update_of_java_it_is() {
                 YES,
             ),
             ("packages['zulu21-jre'] < '21.0.2'", YES),
+            ("packages['ibm-java80-jre'] == '8.0.8.x' && packages['zulu-8'] == '8.74.x'", YES),
+            ("packages['java-1.8.0-ibm'] == '1.8.0.8.*'", YES),
+            ("packages['java-1.8.0-ibm'] == '8.0.8' && packages['ibm-java80-jre'] < '8.0.9'", YES),
+            ("packages['ibm-java80-jre'] == '8.0.7.x'", NO),
+            ("packages['ibm-java80-jre'] < '8u11'", FAILS),
+            ("packages['ibm-java80-jre'] == '8.0.391.x'", FAILS),
         ],
     );
 }

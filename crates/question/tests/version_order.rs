@@ -403,7 +403,10 @@ fn agrees_with(manager: &str, part: &'static str, arguments: [&str; 3]) {
     for [ours, theirs] in random_pairs(part) {
         for kept in [[true, true], [false, true], [true, false], [false, false]] {
             cases.push((format!("{}{}-{}", ours[0], ours[1], ours[2]), spell(&theirs, kept)));
-            lines += &format!("{} {}\n", spell(&ours, kept), spell(&theirs, kept));
+            // A final dot is a sentence's, unless the installed version has one too.
+            let ends = if ours.iter().any(|it| it.ends_with('.')) { &[][..] } else { &['.'] };
+            let meant = spell(&theirs, kept);
+            lines += &format!("{} {}\n", spell(&ours, kept), meant.trim_end_matches(ends));
         }
     }
     let mut oracle = Command::new(arguments[0]);

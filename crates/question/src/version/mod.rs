@@ -67,6 +67,7 @@ pub fn parse<'a>(value: Value<'a>, meter: &Meter) -> Outcome<'a, Value<'a>> {
 pub fn order<'a>(left: Value<'a>, right: Value<'a>, meter: &Meter) -> Outcome<'a, Ordering> {
     let (left, right) = (read(left, meter)?, read(right, meter)?);
     meter.spend(SETUP_STEPS + (left.0.len() + right.0.len()) / BYTES_PER_STEP)?;
+    let (left, right) = (without_full_stop(left, right), without_full_stop(right, left));
     for ((text, origin), (_, other)) in [(left, right), (right, left)] {
         if origin.may_omit(other) && !is_one_version(text) && left.0 != right.0 {
             return Err(UNREADABLE);
@@ -98,12 +99,24 @@ pub fn equal<'a>(
     }
 }
 
-/// False for several versions in one text, or a wildcard anywhere but at the end of the numbers.
+/// A version that was copied from a sentence may have brought its full stop. Managers allow such an
+/// end too, so it stays if the `other` has one.
+fn without_full_stop<'a>(
+    (text, origin): (&'a str, Origin),
+    other: (&str, Origin),
+) -> (&'a str, Origin) {
+    let is_meant = !origin.may_omit(other.1) || other.0.ends_with('.') || other.0.contains(".-");
+    (if is_meant { text } else { text.trim_end_matches('.') }, origin)
+}
+
+/// False for several versions in one text, one that breaks off, or a wildcard anywhere but at the end
+/// of the numbers.
 fn is_one_version(text: &str) -> bool {
     let text = parts::series(text).filter(|it| !it.contains('-')).unwrap_or(text).as_bytes();
     text.iter().all(|it| {
         it.is_ascii_alphanumeric() || matches!(it, b'.' | b'+' | b'-' | b'~' | b'_' | b':' | b'^')
     }) && !text.windows(3).any(|it| matches!(it, [b'.', b'x' | b'X', b'.']))
+        && !matches!(text, [.., b'-' | b':'])
 }
 
 /// False if the two are certainly not the same version, going by their first numbers. It spares a

@@ -165,12 +165,12 @@ fn by_java_release(installed: &str, asked: &str, product: Product) -> Option<Ord
 }
 
 /// If `text` names an update: its major release, and whether its number is a vendor's own. Azul
-/// counts in the second place, as in `8.74.0.17`, and IBM in the last two, as in `8.0.8.15`.
+/// counts in the second place, as in `8.74.0.17`, and IBM in the last two, as in `8.0.8.15`,
+/// which is one of the series `8.0.8`.
 fn java_update(text: &str) -> Option<(u64, bool)> {
     match (&numbers(text, ".").0[..], &java(text).0[..]) {
-        ([major @ (2..), (1..), ..], _) | (_, [major @ 0..=8, 0, 0..20, _, ..]) => {
-            Some((*major, true))
-        }
+        ([major @ (2..), (1..), ..] | [major @ 2..=8, 0, 1..20] | [1, major, 0, 1..20], _)
+        | (_, [major @ 0..=8, 0, 0..20, _, ..]) => Some((*major, true)),
         (_, [major, 0, (1..), ..]) => Some((*major, false)),
         _ => None,
     }
