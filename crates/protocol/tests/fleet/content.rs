@@ -315,6 +315,22 @@ fn a_recorded_request_soon_makes_a_relay_send_no_piece() {
 }
 
 #[test]
+fn a_list_that_is_replaced_before_a_stores_turn_does_not_put_that_turn_off() {
+    let mut stores = Store::of(World::with_stores(HOSTS, 20, 12, 3, 1));
+    stores.publish(&[&noise(40_000)]);
+    stores.all_have_it_within(15);
+    let mut reached = BTreeSet::new();
+    for version in 1..=3 {
+        let list = noise(40_000 + version);
+        stores.publish(&[&list]);
+        stores.pass(ms(30_000));
+        let has_it = |n: &usize| stores.world.agents[*n].content().get(&id_of(&list)).is_some();
+        reached.extend((0..HOSTS).filter(has_it));
+    }
+    assert_eq!((reached.len(), stores.downloads), (HOSTS, 0));
+}
+
+#[test]
 fn the_stores_of_a_large_fleet_begin_on_a_new_list_in_turn_unless_it_is_small() {
     let mut stores = Store::of(World::with_stores(HOSTS, 20, 12, 3, 1));
     // Hosts that have just started do not wait.

@@ -70,6 +70,8 @@ pub struct Fetch {
     pub bytes_ahead: usize,
     /// The time over which the fleet's stores begin on a large item.
     stagger: Duration,
+    /// The store's turn for an item that was replaced before it came. This one waits no longer.
+    begins_by: Time,
     /// Where in the queriers' spread this host calls, from 0 to 1.
     place: f32,
 }
@@ -99,7 +101,11 @@ struct Followed {
 }
 
 impl Fetch {
-    pub fn new(assembly: Rc<Assembly>, stagger: Duration, around: &mut Neighbourhood<'_>) -> Self {
+    pub fn new(
+        assembly: Rc<Assembly>,
+        (stagger, begins_by): (Duration, Time),
+        around: &mut Neighbourhood<'_>,
+    ) -> Self {
         Self {
             label: assembly.download.label(),
             has: vec![false; pieces_for(assembly.download.goal.bytes())],
@@ -111,6 +117,7 @@ impl Fetch {
             since: around.now,
             bytes_ahead: 0,
             stagger,
+            begins_by,
             place: around.rng.random(),
         }
     }
@@ -166,10 +173,10 @@ impl Fetch {
 
     /// When the store first turns to its relays. If all did at once, the machines that they share
     /// would have no time for questions.
-    fn begins_at(&self, store: &StoreConfig) -> Time {
+    pub fn begins_at(&self, store: &StoreConfig) -> Time {
         let place = f64::from(store.store.0.reverse_bits()) / f64::from(u32::MAX);
         let share = (self.bytes_ahead as f64 / BYTES_PER_SPREAD as f64).min(1.0);
-        self.since + self.stagger.mul_f64(place * share)
+        (self.since + self.stagger.mul_f64(place * share)).min(self.begins_by.max(self.since))
     }
 
     fn turn(&self, store: &StoreConfig) -> Duration {

@@ -139,12 +139,17 @@ impl Holdings {
         let behind_since =
             old.iter().find(|it| matches!(it.goal(), Goal::Newer(_))).map(|it| it.since);
         let (mut bytes_ahead, mut active) = (0, 0);
-        for goal in self.shelf.goals() {
+        let goals = self.shelf.goals();
+        let is_replaced =
+            |it: &&Fetch| matches!(it.goal(), Goal::Item(_)) && !goals.contains(&it.goal());
+        let turn = old.iter().filter(is_replaced).map(|it| it.begins_at(around.store)).min();
+        let start = (self.stagger, turn.unwrap_or(Time::NEVER));
+        for goal in goals {
             let cover = Cover::new(around.keys.fleet_key, &around.keys.question_secret, goal.id());
             let download = Download { goal, cover };
             let mut fetch = match old.iter().position(|it| it.assembly.download == download) {
                 Some(at) => old.swap_remove(at),
-                None => Fetch::new(self.assemblies.begin(download), self.stagger, around),
+                None => Fetch::new(self.assemblies.begin(download), start, around),
             };
             if let (Goal::Newer(_), Some(since)) = (goal, behind_since) {
                 fetch.since = since;
