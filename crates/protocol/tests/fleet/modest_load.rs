@@ -2,7 +2,7 @@
 
 use crate::{
     overload::{ask_steadily, overload_briefly},
-    world::{World, ms, on_every_seed, on_most_seeds},
+    world::{World, ms},
 };
 
 /// A small fleet whose machines have just been busy with something else, for two seconds.
@@ -72,20 +72,30 @@ fn questions_wait_for_a_dead_host_side_by_side_even_just_after_an_overload() {
     assert!(waits.len() == 2 && waits[1] < waits[0] + ms(1200), "{waits:?}");
 }
 
-/// Three stores are hidden and the rest are late, as if the questions were too many. Every answer is
-/// flagged, but on some seeds questions go on being refused.
+/// Three stores are hidden and the rest are late, as if the questions were too many.
 #[test]
 fn hiding_that_looks_like_overload_is_soon_flagged_in_every_answer() {
-    for (late_ms, rate) in [(500, (2, 2)), (900, (4, 6))] {
-        on_most_seeds(rate, 1, |seed| {
-            let mut world = World::new(600, 12, 3, seed);
-            world.querier.set_term(seed);
-            let letters = hide_in_a_late_fleet(world, late_ms);
-            let is_flagged = !letters.contains('v') && letters[60..].contains('x');
-            on_every_seed(|| assert!(is_flagged, "{letters}"));
-            assert!(letters.ends_with(&"x".repeat(40)), "questions are still refused: {letters}");
-        });
+    for (seed, late_ms) in [(7, 500), (8, 900)] {
+        assert_soon_flagged(seed, None, late_ms);
     }
+    for (seeds, late_ms) in [(1..=2, 500), (1..=6, 900)] {
+        seeds.for_each(|seed| assert_soon_flagged(seed, Some(seed), late_ms));
+    }
+}
+
+#[test]
+fn so_it_is_in_any_term() {
+    (1..=12).for_each(|term| assert_soon_flagged(8, Some(term), 900));
+}
+
+fn assert_soon_flagged(seed: u64, term: Option<u64>, late_ms: u64) {
+    let mut world = World::new(600, 12, 3, seed);
+    if let Some(term) = term {
+        world.querier.set_term(term);
+    }
+    let letters = hide_in_a_late_fleet(world, late_ms);
+    assert!(!letters.contains('v') && letters[60..].contains('x'), "{letters}");
+    assert!(letters.ends_with(&"x".repeat(40)), "questions are still refused: {letters}");
 }
 
 fn hide_in_a_late_fleet(mut world: World, late_ms: u64) -> String {

@@ -206,29 +206,35 @@ fn stores_that_dead_relays_cut_off_delay_only_the_first_few_questions() {
 /// An order reaches a live relay of the store, which then asks the hosts, well within a round trip.
 #[test]
 fn stores_with_two_dead_relays_have_found_the_third_before_the_next_question() {
-    on_most_seeds((2, 3), 3, |seed| {
-        let (mut world, _) = lose_half_of_the_store_relays(seed);
-        let (first, is_in_reach) =
-            (world.agent_port(0), |it: &usize| !world.store_relays(*it).iter().all(is_killed));
-        let in_reach = Vec::from_iter((0..120).filter(is_in_reach));
-        for _ in 0..2 {
-            world.wait(4);
-            let ordered = world.tap(|sent| {
-                Vec::from_iter(
-                    sent.orders().iter().map(|it| (it.task.part.store.index(), sent.now)),
-                )
-            });
-            let asked = world
-                .tap(move |sent| sent.request().map(|_| ((sent.to() - first) % 120, sent.now)));
-            world.time_to_hear_without_loss(50 * in_reach.len() as u64);
-            let [ordered, asked] = [ordered, asked]
-                .map(|it| BTreeMap::from_iter(Vec::from_iter(it.try_iter()).into_iter().rev()));
-            let slow = in_reach.iter().filter(|it| asked[it] - ordered[it] >= ROUND_TRIP).count();
-            assert!(slow <= 3, "{slow} stores waited for a dead relay");
-            // Loss must not send a store back to one.
-            world.ask("n < 0");
-        }
-    });
+    on_most_seeds((2, 3), 3, |seed| find_the_third(seed, 3));
+}
+
+#[test]
+#[should_panic(expected = "waited for a dead relay")]
+fn every_such_store_has_found_it() {
+    (3..15).for_each(|seed| find_the_third(seed, 0));
+}
+
+fn find_the_third(seed: u64, may_wait: usize) {
+    let (mut world, _) = lose_half_of_the_store_relays(seed);
+    let (first, is_in_reach) =
+        (world.agent_port(0), |it: &usize| !world.store_relays(*it).iter().all(is_killed));
+    let in_reach = Vec::from_iter((0..120).filter(is_in_reach));
+    for _ in 0..2 {
+        world.wait(4);
+        let ordered = world.tap(|sent| {
+            Vec::from_iter(sent.orders().iter().map(|it| (it.task.part.store.index(), sent.now)))
+        });
+        let asked =
+            world.tap(move |sent| sent.request().map(|_| ((sent.to() - first) % 120, sent.now)));
+        world.time_to_hear_without_loss(50 * in_reach.len() as u64);
+        let [ordered, asked] = [ordered, asked]
+            .map(|it| BTreeMap::from_iter(Vec::from_iter(it.try_iter()).into_iter().rev()));
+        let slow = in_reach.iter().filter(|it| asked[it] - ordered[it] >= ROUND_TRIP).count();
+        assert!(slow <= may_wait, "{slow} stores waited for a dead relay");
+        // Loss must not send a store back to one.
+        world.ask("n < 0");
+    }
 }
 
 #[test]
@@ -252,6 +258,12 @@ fn aggregates_that_stolen_agents_spoil_are_not_taken_for_congestion() {
     on_most_seeds((3, 8), 3, |seed| spoil_aggregates(World::with_stores(3000, 20, 45, 3, seed)));
 }
 
+#[test]
+#[should_panic(expected = "the store is slower")]
+fn stolen_agents_depose_no_primary_whatever_is_lost() {
+    (4..64).for_each(|seed| spoil_aggregates(World::with_stores(3000, 20, 45, 3, seed)));
+}
+
 fn spoil_aggregates(mut world: World) {
     world.warm_up();
     let before = (world.time_to_hear_without_loss(3000), world.time_to_sign(0));
@@ -268,5 +280,5 @@ fn spoil_aggregates(mut world: World) {
     world.wait(2);
     let after = (world.time_to_hear_without_loss(3000), world.time_to_sign(0));
     let is_as_fast = after.0 < before.0 + ROUND_TRIP && after.1 < before.1 * 11 / 10;
-    assert!(is_as_fast, "{before:?}, then {after:?}");
+    assert!(is_as_fast, "the store is slower: {before:?}, then {after:?}");
 }

@@ -378,6 +378,12 @@ fn questions_that_queue_behind_a_deep_overload_are_seldom_suspect() {
     on_most_seeds((3, 8), 2, |seed| assert_none_is_suspect(on_thirty_lans(1500, seed, None), 350));
 }
 
+#[test]
+#[should_panic(expected = "1500 hosts, 350 µs")]
+fn they_are_suspect_on_no_seed() {
+    (3..30).for_each(|seed| assert_none_is_suspect(on_thirty_lans(1500, seed, None), 350));
+}
+
 fn assert_none_is_suspect(mut world: World, micros: u64) {
     share_a_processor(&mut world, 1, micros);
     let letters = ask_steadily(&mut world, 110, 60);
@@ -611,22 +617,30 @@ fn a_store_that_is_lost_with_a_top_relay_starts_one_there_only_if_it_stays_lost(
 /// The leader's own link is slow, and loses the orders for six stores. Another querier would do well.
 #[test]
 fn answers_that_are_saved_as_suspect_start_one_however_late_the_other_replies_are() {
-    on_most_seeds((2, 6), 22, |seed| {
-        let mut world = near_its_limit(seed);
-        let mut processor = std::mem::replace(&mut world.queue, Box::new(|_| None));
-        world.queue =
-            Box::new(move |sent| if sent.to() == 0 { Some(ms(900)) } else { processor(sent) });
-        world.meddle(|sent, out| match sent.message(Kind::FromQuerier) {
-            Some(Down::Orders { sweep, orders }) => {
-                let mut orders = orders.into_owned();
-                orders.retain(|it| it.task.part.store.index() >= 6);
-                sent.rewrite(&Down::Orders { sweep, orders: orders.into() }, out);
-            }
-            _ => sent.pass(out),
-        });
-        wants_a_trial(&mut world, 4);
-        assert!(wants_a_trial(&mut world, 10), "they stay suspect");
+    on_most_seeds((2, 6), 22, lose_orders_on_a_slow_link);
+}
+
+#[test]
+#[should_panic(expected = "they stay suspect")]
+fn such_answers_start_one_on_every_seed() {
+    (23..40).for_each(lose_orders_on_a_slow_link);
+}
+
+fn lose_orders_on_a_slow_link(seed: u64) {
+    let mut world = near_its_limit(seed);
+    let mut processor = std::mem::replace(&mut world.queue, Box::new(|_| None));
+    world.queue =
+        Box::new(move |sent| if sent.to() == 0 { Some(ms(900)) } else { processor(sent) });
+    world.meddle(|sent, out| match sent.message(Kind::FromQuerier) {
+        Some(Down::Orders { sweep, orders }) => {
+            let mut orders = orders.into_owned();
+            orders.retain(|it| it.task.part.store.index() >= 6);
+            sent.rewrite(&Down::Orders { sweep, orders: orders.into() }, out);
+        }
+        _ => sent.pass(out),
     });
+    wants_a_trial(&mut world, 4);
+    assert!(wants_a_trial(&mut world, 10), "they stay suspect");
 }
 
 /// A minute at ten a second, in which one machine stalls for a second three times.

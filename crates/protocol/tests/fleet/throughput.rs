@@ -58,19 +58,26 @@ fn a_querier_sends_and_answers_exactly_the_same_on_any_number_of_threads() {
 
 #[test]
 fn the_more_questions_share_a_sweep_the_fewer_bytes_each_costs_the_queriers_link() {
-    on_most_seeds((3, 5), 2, |seed| {
-        for (questions, most_kb_each) in [(11, 280), (12, 235), (40, 220)] {
-            let mut world = World::new(1200, 12, 3, seed);
-            let bytes = world.tap(|sent| {
-                (sent.to() == 0)
-                    .then(|| sent.datagram.bytes.len() * usize::from(sent.datagram.copies))
-            });
-            let answers = on_every_seed(|| ask_together(&mut world, questions));
-            assert!(answers.iter().all(|it| it.unheard_count == 0));
-            let each = bytes.try_iter().sum::<usize>() as u64 / questions;
-            assert!(each < 1000 * most_kb_each, "{each} bytes for each of {questions}");
-        }
-    });
+    on_most_seeds((3, 5), 2, share_a_sweep);
+}
+
+#[test]
+#[should_panic(expected = "bytes for each of")]
+fn each_costs_that_little_on_every_seed() {
+    (3..30).for_each(share_a_sweep);
+}
+
+fn share_a_sweep(seed: u64) {
+    for (questions, most_kb_each) in [(11, 280), (12, 235), (40, 220)] {
+        let mut world = World::new(1200, 12, 3, seed);
+        let bytes = world.tap(|sent| {
+            (sent.to() == 0).then(|| sent.datagram.bytes.len() * usize::from(sent.datagram.copies))
+        });
+        let answers = on_every_seed(|| ask_together(&mut world, questions));
+        assert!(answers.iter().all(|it| it.unheard_count == 0));
+        let each = bytes.try_iter().sum::<usize>() as u64 / questions;
+        assert!(each < 1000 * most_kb_each, "{each} bytes for each of {questions}");
+    }
 }
 
 #[test]

@@ -95,7 +95,7 @@ fn a_slow_store_is_counted() {
 /// The first time, it looks like one of the hosts that crash all the time in a large fleet.
 #[test]
 fn a_very_slow_host_in_a_fast_store_is_allowed_for_and_then_counted() {
-    on_most_seeds((4, 5), 4, |seed| {
+    on_most_seeds((5, 5), 4, |seed| {
         for delay_ms in [300, 400, 1200] {
             let mut world = World::new(1200, 40, 3, seed);
             world.warm_up();

@@ -96,8 +96,9 @@ fn add_due(nodes: &[impl Node], first_port: usize, now: Time, due: &mut Vec<usiz
     }
 }
 
-/// For an outcome that chance now and then spoils: `scene` must not panic on at least `needed` of
-/// `of` seeds, which count up from `first`. It stops once enough have passed.
+/// For an outcome that chance now and then spoils: `scene` must not panic on `first`, nor on
+/// at least `needed` of the `of` seeds that count up from it. It stops once enough have passed.
+/// If `needed` is less than `of`, a twin that is expected to fail plays every seed.
 #[track_caller]
 pub fn on_most_seeds((needed, of): (u64, u64), first: u64, scene: impl Fn(u64) + RefUnwindSafe) {
     // `SEEDS=100` plays that many, and fails with the rate.
@@ -114,6 +115,7 @@ pub fn on_most_seeds((needed, of): (u64, u64), first: u64, scene: impl Fn(u64) +
             Err(_) => failed.push(seed),
         }
         assert!(!BROKE_A_PROMISE.get(), "seed {seed} broke what must hold on every seed");
+        assert!(!failed.contains(&first), "the first seed failed");
         assert!(failed.len() as u64 <= of - needed, "seeds {failed:?} failed, of {of}");
         if passed == needed {
             return;
