@@ -65,13 +65,13 @@ impl Case<'_> {
         }
         let signers = HashSet::<&String>::from_iter(&answer.hosts);
         ensure!(signers.len() == answer.hosts.len(), "it lists a host twice");
+        // Dormant hosts excuse matches and count against no tolerance.
+        ensure!(answer.dormant == 0, "it has dormant hosts, and the lab expires none");
 
         match record {
             Record::Collected(evidence) => {
                 let proven = evidence.verify(self.registry)?;
                 ensure!(proven == *answer, "its evidence gives another answer");
-                // Dormant hosts excuse matches and count against no tolerance.
-                ensure!(answer.dormant == 0, "it has dormant hosts, and no simulation expires any");
                 self.read_evidence(answer, evidence)
             }
             Record::Saved(evidence) => {

@@ -92,7 +92,13 @@ mod tests {
     #[test]
     #[should_panic(expected = "is in reach over links that lose nothing, and is unheard")]
     fn so_do_those_with_a_large_store_on_a_slow_link() {
-        assert_kept_by_default(FleetProfile::Uneven, &[9_704_651, 9_801_022]);
+        assert_kept_by_default(FleetProfile::Uneven, &[9_704_651]);
+    }
+
+    #[test]
+    #[should_panic(expected = "is in reach over links that lose nothing, and is unheard")]
+    fn so_does_the_one_with_such_a_store_in_two_sweeps() {
+        assert_kept_by_default(FleetProfile::Uneven, &[9_801_022]);
     }
 
     /// A store closes but for its away hosts, an agent stops flooding, and a host is slow.
