@@ -20,13 +20,10 @@ const HOSTS = Array.from({ length: 1200 }, (_, n) => ({
   facts: { n, patch: n % 100 === 7 ? "7.2" : "7.3", infected: n === 50 },
 }));
 
-/** With a path round them, hostile relays could not cause the answers that these tests read. */
-const RELAYS_ALONE = "--no-direct-path";
-
 let lab, browser, context, page, mishaps;
 
 before(async () => {
-  [lab, browser] = await Promise.all([startLab(HOSTS, RELAYS_ALONE), startBrowser()]);
+  [lab, browser] = await Promise.all([startLab(HOSTS), startBrowser()]);
 });
 
 after(() => Promise.all([browser?.close(), lab?.stop()]));
@@ -446,6 +443,7 @@ test("a forger is named, its proof is a click away, and an admin can lift its qu
 });
 
 test("when relays drop, the answer is suspect and leads with the silence", async () => {
+  await restartWithRelaysAlone();
   const cutOff = lab.stores.slice(0, 4);
   await lab.fault("corrupt", "drop", ...new Set(cutOff.flatMap(({ relays }) => relays)));
   assert.match(
@@ -479,10 +477,7 @@ test("when relays drop, the answer is suspect and leads with the silence", async
 
 test("hosts that are switched off or unplugged are counted apart, and earlier matches named", async () => {
   // If a busy machine made an earlier test's witnesses late, the queriers would name those hosts too.
-  await page.goto("about:blank");
-  await lab.stop();
-  lab = await startLab(HOSTS, RELAYS_ALONE);
-  await openConsole();
+  await restartWithRelaysAlone();
 
   const question = "n >= 1000 && n < 1100";
   assert.equal(await ask(question), "100 hosts match");
@@ -544,6 +539,14 @@ test("a dead or frozen querier is worked around, and with none left there is no 
   assert.equal(await ask('patch == "7.2"'), "No answer");
   assert.deepEqual(await figures(), []);
 });
+
+/** With a path round them, hostile relays could not cause the answers that some tests read. */
+async function restartWithRelaysAlone() {
+  await page.goto("about:blank");
+  await lab.stop();
+  lab = await startLab(HOSTS, "--no-direct-path");
+  await openConsole();
+}
 
 async function openConsole() {
   await page.goto(lab.queriers[0].url);

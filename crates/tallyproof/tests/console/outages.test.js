@@ -11,9 +11,15 @@ const HOSTS = Array.from({ length: 600 }, (_, n) => ({
   facts: { n },
 }));
 
-test("a store that is down is told from one that is hidden, and can be confirmed", async (t) => {
+test("a store that is down is told from one that is hidden, and can be confirmed", (t) =>
+  tellDownFromHidden(t));
+
+test("so it is where the path with no relay is blocked", (t) =>
+  tellDownFromHidden(t, "--no-direct-path"));
+
+async function tellDownFromHidden(t, ...flags) {
   const [lab, browser] = await Promise.all([
-    startLab(HOSTS, "--check-in-s", "10", "--no-direct-path"),
+    startLab(HOSTS, "--check-in-s", "10", ...flags),
     startBrowser(),
   ]);
   const page = await openPage(t, browser);
@@ -46,4 +52,4 @@ test("a store that is down is told from one that is hidden, and can be confirmed
   await page.getByText("All its relays are down").first().waitFor();
   await page.getByRole("navigation").getByRole("link", { name: "Fleet" }).click();
   await page.locator(".tile", { hasText: /Relays down[1-9]/ }).waitFor();
-});
+}
