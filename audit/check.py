@@ -15,8 +15,8 @@ from collections.abc import Container, Iterator
 from math import inf
 from typing import Any
 
+from . import check_changes, questions
 from . import evidence as protocol
-from . import questions
 from .answers import HEARD, Answer, gather, lines_of, stream_lines
 from .questions import ERROR, MATCH
 from .world import World
@@ -456,15 +456,10 @@ def evidence_is_small(a):
 
 @promise("B11", "a dropped subtree of an eighth of the hosts is caught")
 def an_eighth_is_flagged(a):
-    """Unless the relays failed: the path with no relay brought every hidden host in scope, with its true verdict."""
-    for answer, hidden in a.hiding(0.11, 0.2):
-        owed, direct = hidden & answer.scope, answer.evidence["coverage"].get("direct_path", {})
-        is_whole = len(owed) <= direct.get("heard", 0) and all(
-            HEARD.get(answer.states[host]) in answer.truth[host] for host in owed
-        )
-        yield unless(
-            answer.status != "verified" or is_whole, answer.t, lambda: f"{answer}, with {len(hidden)} hosts hidden"
-        )
+    return (
+        unless(answer.status != "verified", answer.t, lambda: f"{answer}, with {len(hidden)} hosts hidden")
+        for answer, hidden in a.hiding(0.11, 0.2)
+    )
 
 
 # The rules for faults
@@ -2030,7 +2025,7 @@ def no_interval_misses(a: Audit) -> Trials:
     """The truth is of every machine that had enrolled and that nobody had revoked, listed or not."""
     enrolled, doubted, revoked = a.members
     for answer in a.proven:
-        owed = {it for it, at in enrolled.items() if at + ENROLLED_WITHIN_S < answer.t} - {
+        owed = {it for it, at in enrolled.items() if at < answer.t} - {
             it for it, at in doubted.items() if at < answer.period.b
         }
         # Just after a restore, an answer may list a host that has been revoked.
@@ -2210,6 +2205,42 @@ def lists_are_current(a: Audit) -> Trials:
     for ask in (ask for ask in a.asks if ask.purpose == "withdrawn_list" and ask.status):
         yield unless(not ask.reply.get("saved"), ask.t, lambda: f"a withdrawn list gave {ask.answer}")
     a.remarks["A26"].append(f"hosts lacked it in {sum(bool(it.lists and it.lacking) for it in a.proven)} answers")
+
+
+@promise("A30", "a change under an ID is made once, a repeat gets its result, and none undoes a later one")
+def changes_are_made_once(a: Audit) -> Trials:
+    for call, fault in check_changes.trials(a.world, a.must_know):
+        yield unless(not fault, call["t"], lambda: f"{a.describe(call)}: {fault}")
+
+
+@promise("A31", "a firing monitor reports each host that starts to match")
+def new_matches_are_reported(a: Audit) -> Trials:
+    for name, settings, events in a.monitors:
+        reported = defaultdict(list)
+        for event in events:
+            answer, data = a.by_id.get(event["data"]["answer_id"]), event["data"]
+            names_all = event["type"] == "monitor.firing" and answer and answer.evidence
+            for host in {*(answer.hosts_in("matched") if names_all else ()), *data.get("new_hosts", ())}:
+                reported[host].append(a.world.when(event["timestamp"]))
+        for host, spans in a.world.facts.items():
+            matched_until = -inf
+            for since, until, _ in (it for it in spans if questions.verdict(settings["where"], it[2]) == MATCH):
+                period = a.during(since - MONITOR_NOTICES_S, since + MONITOR_NOTICES_S)
+                is_new, matched_until = matched_until < period.a, until
+                querier = next(filter(period.majority_of, a.world.queriers), None)
+                if (
+                    is_new
+                    and querier
+                    and period.should_be_heard(querier, host)
+                    and matching(a, settings["where"], [host], since + 1, period.b)
+                    and state_at(a, events, period.b, ("firing", "recovered")) == "firing"
+                    and not any(map(a.world.restore_that_undoes, (since, period.b)))
+                ):
+                    yield unless(
+                        any(since - DEADLINE_S <= t <= period.b for t in reported[host]),
+                        since,
+                        lambda: f"{name} did not report that {host} had started to match",
+                    )
 
 
 def results(audit, numbers=None):

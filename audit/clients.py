@@ -16,6 +16,7 @@ import time
 import traceback
 
 from . import questions
+from .changes import Rewording
 from .fleet import PATCHES, in_parallel, make_disk, wait_until
 from .network import ROUTER
 
@@ -97,6 +98,7 @@ class Clients:
         self.spawn(self.watch_for_stalls)
         self.spawn(self.plant_outbreaks, random.Random(f"{fleet.seed} outbreaks"))
         self.spawn(self.enrol_and_revoke, random.Random(f"{fleet.seed} enrolment"))
+        self.spawn(self.keep_rewording, random.Random(f"{fleet.seed} changes"))
         for work, per_second in [
             (self.ask_something, QUESTIONS_A_MINUTE / 60),
             (self.ask_for_progress, 0.25),
@@ -144,13 +146,18 @@ class Clients:
 
     @contextlib.contextmanager
     def without_admins(self):
-        """No token or host is added or revoked meanwhile, except by the scene."""
+        """No token, host or named question changes meanwhile, except by the scene."""
         self.admins_rest = True
         wait_until(lambda: not self.admins_at_work, 300)
         try:
             yield
         finally:
             self.admins_rest = False
+
+    def keep_rewording(self, rng: random.Random) -> None:
+        rewording = Rewording(self.fleet)
+        while not self.stopping.wait(rng.uniform(0, 1)):
+            self.as_admin(rewording.step, rng)
 
     def pick_querier(self, rng):
         """Any of the five, dead or alive, but half of the time one that has just restarted or got its disk back."""
@@ -312,12 +319,15 @@ class Clients:
                 {"name": rng.choice(self.revoked_tokens or [name]), "role": "reader"},
             )
         if len(self.live_tokens) > 8:  # Old enough that an old disk may know it as valid.
-            name = self.live_tokens.pop(0)
-            if any(
-                self.fleet.call(querier, "DELETE", f"/v1/tokens/{name}").status == 204
-                for querier in rng.sample(self.fleet.queriers, 3)
-            ):
-                self.revoked_tokens.append(name)
+            self.revoke_a_token(rng)
+
+    def revoke_a_token(self, rng: random.Random) -> None:
+        name = self.live_tokens.pop(0)
+        if any(
+            self.fleet.call(querier, "DELETE", f"/v1/tokens/{name}").status == 204
+            for querier in rng.sample(self.fleet.queriers, 3)
+        ):
+            self.revoked_tokens.append(name)
 
     def try_a_token(self, rng):
         names = rng.choice([self.revoked_tokens[-3:], self.revoked_tokens[:], self.live_tokens[:]])

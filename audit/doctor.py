@@ -7,10 +7,12 @@ BROKEN, with more failures than before.
 
 import json
 import multiprocessing
+import re
 from datetime import UTC, datetime
 
 from . import check
 from .answers import CORES, lines_of
+from .changes import PATH
 from .history import hash_of
 
 LIES, TRUE = [], {}
@@ -585,6 +587,23 @@ def a_large_count_waited_for_being_small(d):
 def hosts_answer_from_another_version_of_a_list(d):
     answer = next(it for it in d.a.proven if it.lists and it.lists[0]["version"] == 2 and it.count)
     d.change_answer(answer, lists=[{**answer.lists[0], "version": 1}])
+
+
+@lie("A30")
+def a_repeated_change_is_made_again(d):
+    made = [call for call in d.a.calls if call["path"] == PATH and call["status"] == 200]
+    next(it for last, it in zip(made, made[1:]) if it["body"] == last["body"])["reply"] = d.text("{}")
+
+
+@lie("A30")
+def a_change_that_was_held_back_undoes_a_later_one(d):
+    reads = [call for call in d.a.calls if call["path"] == "/v1/questions" and call["status"] == 200]
+    reads[-1]["reply"] = reads[5]["reply"]
+
+
+@lie("A31")
+def a_monitor_leaves_out_new_matches(d):
+    d.edit_stream("events", lambda line: re.sub(r'"new_hosts":\[("[^"]*"),[^]]*]', r'"new_hosts":[\1]', line))
 
 
 def rows(audit, numbers=None):

@@ -30,6 +30,7 @@ REGIONS = "north", "south", "east", "west"
 PATCHES = "7.1", "7.2", "7.2", "7.9", "7.10", "7.11"
 ROLES = "pos", "pos", "pos", "kiosk", "office", "server"
 MARKER, STORE_WITHOUT_SCANS = "track2-dump", "s02"
+CONTAINER_HOST = "s02-h01"  # It sees every node's process and network, as a host of many containers would.
 DISK_BYTES = 2 << 30
 CLOCK_IS_READ_S = 2
 CLONE_NEWPID = 0x20000000
@@ -134,7 +135,7 @@ class Node:
         self.told, self.is_paused, self.ended, self.started_at = None, False, threading.Event(), time.time()
         self.fleet.record.add("start", node=self.name, disk=disk)
         with self.log.open("a") as log:
-            self.process = (start_alone if self.role == "agent" else subprocess.Popen)(
+            self.process = (start_alone if self.role == "agent" and self.name != CONTAINER_HOST else subprocess.Popen)(
                 self.on_machine(*self._with_own_clock(), *program, "--config", self.home / f"{self.role}.toml"),
                 env=self.fleet.env,
                 cwd=self.fleet.dir,
@@ -374,7 +375,6 @@ class Fleet:
             new = config.with_suffix(".new")  # The agent may be starting.
             new.write_text(
                 f'{own}[facts]\ndirectory = "{self.dir}/facts/{host.name}"\n[facts.indicators]\n'
-                "running_programs = false\n"
                 f"enabled = {json.dumps('infected' in self.facts[host.name])}\npaths = "
                 f'["{self.dir}/files/{host.name}"]\n'
             )
@@ -433,6 +433,7 @@ class Fleet:
         connection=None,
         recorded=True,
         accept=None,
+        change: str | None = None,
     ):
         """One request to one querier. `token` is a token's name."""
         headers = {"Content-Type": "application/json", **({"Idempotency-Key": key} if key else {})}
@@ -440,6 +441,8 @@ class Fleet:
             headers["Authorization"] = f"Bearer {self.secrets[token]}"
         if accept:
             headers["Accept"] = accept
+        if change:
+            headers["Tallyproof-Change"] = change
         events = None
         link, began, error = connection or self.connect(querier, 8 if recorded else 1.5), time.time(), None
         try:

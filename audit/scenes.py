@@ -864,6 +864,36 @@ def keys_are_rotated(s):
 
 
 @among(OPERATOR_SCENES)
+def older_disks_start_after_a_rolling_restart_and_are_left_alone(s: Stage) -> None:
+    """Nobody dismisses them until their agents have restarted, and so have all the queriers at once."""
+    hosts = s.rng.sample([host for host in s.hosts if host.old_data.exists()], 3)
+    s.kill(*hosts)
+    queriers_restart_in_turn(s)
+    in_parallel(lambda host: host.start("old"), hosts)
+    for nodes in hosts, s.queriers:
+        s.keep_asking(6, ['"nothing" in alerts'])
+        s.kill(*nodes)
+        in_parallel(Node.start, nodes)
+    s.keep_asking(8, ['"nothing" in alerts'])
+    dismiss_older_disks(s, {host.name for host in hosts})
+
+
+@among(WHOLE_SCENES)
+def infected_hosts_enrol(s: Stage) -> None:
+    """Each is asked about at once. The last time, the leader is killed first."""
+    alert = f"enrolled-{next(s.clients.numbers)}"
+    for is_last in False, False, True:
+        host = s.fleet.add_host(s.rng.choice(list(s.fleet.stores)), s.rng)
+        s.fleet.set_alert([host], alert, True)
+        s.fleet.enrolled(s.fleet.enrol_host(host))
+        host.start()
+        s.fleet.hosts.append(host)
+        if is_last:
+            s.kill(s.fleet.leader())
+        s.keep_asking(2, [f'"{alert}" in alerts', f'store == "{s.fleet.store_of[host.name]}" && "{alert}" in alerts'])
+
+
+@among(OPERATOR_SCENES)
 def agents_crash_after_the_leaders_clock_was_ahead(s):
     s.set_clocks(5 * HOUR, s.leader())
     s.keep_asking(4)
@@ -954,8 +984,8 @@ def the_leader_is_replaced_and_its_old_machine_runs_on(s):
 
 @among(OPERATOR_SCENES)
 def every_disk_is_lost_and_a_backup_is_restored(s):
-    """As docs/operations.md says. Since the backup one host has enrolled and one was revoked, which nobody repeats.
-    Later a lost disk turns up."""
+    """As docs/operations.md says. Since the backup one host has enrolled, and a host and a token were revoked, which
+    nobody repeats. Later a lost disk turns up."""
     fleet, clients, backup = s.fleet, s.clients, s.fleet.dir / f"backup-{next(s.clients.numbers)}"
     leaver, newcomer = (fleet.add_host(s.rng.choice(list(fleet.stores)), s.rng) for _ in range(2))
     fleet.enrolled(fleet.enrol_host(leaver))
@@ -972,6 +1002,8 @@ def every_disk_is_lost_and_a_backup_is_restored(s):
             newcomer.start()
             fleet.hosts.append(newcomer)
             fleet.cli("host", "revoke", leaver.name)
+            if clients.live_tokens:
+                clients.revoke_a_token(s.rng)
             for _ in range(3):  # So that the lost disks are from a later term than the restored ones.
                 s.kill(s.leader())
                 s.hold(1)
