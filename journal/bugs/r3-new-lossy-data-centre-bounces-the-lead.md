@@ -14,4 +14,4 @@
 
 **Cost.** Ten small exchanges a second between each two queriers, each way. Earlier releases refuse them, and are not handed the lead.
 
-**Still open.** A model testing this fix found that a peer's short pauses count as losses. If most followers keep pausing, a sound leader hands over to one of them.
+This fix brought [two new faults](r3-new-pulses-move-the-lead-for-the-worse.md), which are fixed too.

@@ -1,6 +1,7 @@
 //! Which queriers are fit to lead, by their pulses. It has no I/O and no clock.
 //!
-//! A lost packet makes one pulse far slower than the next, which distance does not.
+//! A lost packet makes one pulse far slower than the next, which distance does not. So does a pause of
+//! the other querier, which only that one can tell from a loss.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -16,6 +17,8 @@ const PULSES_KEPT: usize = 32;
 const COST_OF_A_LOSS: Duration = Duration::from_millis(150);
 const FEW_LOSSES: usize = 1;
 const MANY_LOSSES: usize = 4;
+/// Outlasts the pulses that the others keep, even from far away.
+const PAUSES_KEPT_FOR: Duration = Duration::from_secs(20);
 
 /// What a querier says of itself in reply to a pulse.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -26,7 +29,7 @@ pub struct Pulse {
     fitness: u64,
     /// On the worst link that it needs for a majority. `None` if too few queriers reply.
     losses: Option<usize>,
-    /// Whether it has timed enough pulses for a low figure to mean anything.
+    /// Whether a low figure means anything: it has timed enough pulses, and does not keep pausing.
     is_settled: bool,
 }
 
@@ -39,6 +42,8 @@ pub struct Links {
 struct State {
     fitness: u64,
     is_retiring: bool,
+    /// How long this querier has run since each of its latest pauses.
+    pauses: Vec<Duration>,
     peers: BTreeMap<NodeId, Link>,
 }
 
@@ -76,6 +81,14 @@ impl Links {
         link.trips.drain(..link.trips.len().saturating_sub(PULSES_KEPT));
     }
 
+    /// Takes a sleep of this querier, which `took` longer than was `meant` if it was paused.
+    pub fn note_sleep(&self, meant: Duration, took: Duration) {
+        let pauses = &mut self.state().pauses;
+        pauses.iter_mut().for_each(|age| *age += meant);
+        pauses.retain(|&age| age < PAUSES_KEPT_FOR);
+        pauses.extend((took > COST_OF_A_LOSS).then_some(Duration::ZERO));
+    }
+
     pub fn pulse(&self, is_sound: bool) -> Pulse {
         let state = self.state();
         let replying = state.peers.values().filter(|it| it.last_reply.is_some());
@@ -86,7 +99,7 @@ impl Links {
             is_willing: is_sound && !state.is_retiring,
             fitness: state.fitness,
             losses: losses.get(self.others_needed).copied(),
-            is_settled: settled >= self.others_needed,
+            is_settled: settled >= self.others_needed && state.pauses.len() <= FEW_LOSSES,
         }
     }
 
@@ -142,6 +155,17 @@ mod tests {
         assert!(links(SOUND, lossy_from(3)).better_leader().is_some());
         assert_eq!(links(SOUND, lossy_from(4)).better_leader(), None);
         assert_eq!(links(SOUND, |_, n| if n < 20 { 0 } else { 500 }).better_leader(), None);
+    }
+
+    #[test]
+    fn a_querier_that_keeps_pausing_is_not_handed_the_lead_until_that_has_stopped() {
+        let (follower, ms) = (links(SOUND, |_, _| 0), Duration::from_millis);
+        let is_heir_after = |(sleeps, took_ms)| {
+            (0..sleeps).for_each(|_| follower.note_sleep(ms(50), ms(took_ms)));
+            links(follower.pulse(true), lossy_from(2)).better_leader().is_some()
+        };
+        let spells = [(1, 300), (3, 300), (200, 55), (200, 55)];
+        assert_eq!(spells.map(is_heir_after), [true, false, false, true]);
     }
 
     #[test]

@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::NodeId;
 use crate::consensus::LEASE;
@@ -19,14 +19,21 @@ const PULSE_EVERY: Duration = Duration::from_millis(100);
 /// A longer silence is an outage, which the lease deals with.
 const PULSE_TIMEOUT: Duration = Duration::from_secs(2);
 const AFTER_A_FAILURE: Duration = Duration::from_millis(500);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// A new leader has this long to learn why it was handed the lead, which may raise its fitness.
+const LEAST_TERM: Duration = Duration::from_secs(2);
 
 /// To be run only once this querier may stand for election.
 pub async fn run(node: &Node, raft: &Raft) -> Infallible {
     let pulses = join_all(node.config.others().map(|peer| pulse(node, peer)));
     let give_way = async {
+        let mut led_for = Duration::ZERO;
         loop {
-            sleep(PULSE_EVERY).await;
-            if let Some(heir) = node.links.better_leader().filter(|_| leads(node)) {
+            let began = Instant::now();
+            sleep(LOOK_EVERY).await;
+            node.links.note_sleep(LOOK_EVERY, began.elapsed());
+            led_for = if leads(node) { led_for + LOOK_EVERY } else { Duration::ZERO };
+            if let Some(heir) = node.links.better_leader().filter(|_| led_for >= LEAST_TERM) {
                 tracing::warn!(
                     to = heir,
                     "the links to most queriers lose packets, so another will lead"

@@ -31,6 +31,8 @@ const REST: Duration = Duration::from_secs(3);
 pub const ELECTION_WAIT: Duration = Duration::from_millis(600);
 /// The pause between trials doubles while the leader goes on missing hosts.
 const TRIAL_PAUSES: RangeInclusive<Duration> = Duration::from_secs(5)..=Duration::from_secs(120);
+/// For this long, a leader that has won a trial keeps the lead even if its links to the others lose packets.
+const WIN_COUNTS_FOR: Duration = Duration::from_secs(300);
 /// After this long with no offer of a trial, no other querier can take one.
 const OFFER_LASTS: Duration = Duration::from_secs(8);
 /// The longest that a poor answer is held back for a handover or a trial to begin.
@@ -56,6 +58,8 @@ struct State {
     ahead: BTreeMap<NodeId, Report>,
     gave_at: Option<Instant>,
     took_at: Option<Instant>,
+    /// When it won the trial by which it leads.
+    won_at: Option<Instant>,
     /// When this querier last knew of a leader.
     led_at: Option<Instant>,
     last_trial: Option<Trial>,
@@ -157,13 +161,13 @@ impl Handover {
                 stores => (stores, stores),
             };
             let Ok(stores) = self.overlay.read(count).await else { return };
-            self.ledger.set_fitness(stores.0 as u64);
             let mut state = self.state();
             (state.own_stores, state.routed_stores) = stores;
             state.led_at = leaders.borrow().map(|_| Instant::now()).or(state.led_at);
             if !self.ledger.is_leader() && state.took_at.is_none_or(|at| at.elapsed() > REST) {
-                state.last_trial = None;
+                (state.last_trial, state.won_at) = (None, None);
             }
+            self.ledger.set_fitness(state.fitness(Instant::now()));
         }
     }
 
@@ -375,6 +379,11 @@ impl Trial {
 }
 
 impl State {
+    /// A trial shows what pings do not, so its winner is fitter than any querier with the same routes.
+    fn fitness(&self, now: Instant) -> u64 {
+        self.own_stores as u64 + u64::from(self.won_at.is_some_and(|at| now < at + WIN_COUNTS_FOR))
+    }
+
     fn note_trouble(&mut self, spell: u32, lacking: u32, gaps: Gaps) {
         (self.spell, self.gaps) = (spell, gaps);
         self.last_trial.take_if(|it| {
@@ -407,12 +416,12 @@ impl State {
     fn won_trial(&mut self, now: Instant, querier: NodeId, (spell, pause): (u32, Duration)) {
         let trial = Trial::new(querier, now, pause, (spell, u32::MAX));
         self.last_trial = Some(Trial { has_ended: true, ..trial });
-        (self.took_at, self.offered_at) = (Some(now), Some(now));
+        (self.took_at, self.won_at, self.offered_at) = (Some(now), Some(now), Some(now));
     }
 
     /// Should the lead come back, its trials start afresh.
     fn give_way(&mut self, now: Instant) {
-        (self.gave_at, self.last_trial) = (Some(now), None);
+        (self.gave_at, self.last_trial, self.won_at) = (Some(now), None, None);
     }
 
     /// A trial from before this spell of trouble may have heard hosts that everybody has lost since.
@@ -772,6 +781,18 @@ mod tests {
             state.offered_at = is_offered.then_some(now);
             assert_eq!((0..10).any(|_| state.take_report(now, 2, 5)), !is_offered);
         }
+    }
+
+    /// Or one with lossy links would hand the lead back to the querier that it has just outdone.
+    #[test]
+    fn the_winner_of_a_trial_is_the_fittest_for_minutes_unless_it_gives_way() {
+        let (mut state, now) = (State { own_stores: 5, ..State::default() }, Instant::now());
+        let others = state.fitness(now);
+        state.won_trial(now, 1, (1, *TRIAL_PAUSES.start()));
+        let is_fittest = |minutes| state.fitness(now + Duration::from_mins(minutes)) > others;
+        assert_eq!([0, 4, 6].map(is_fittest), [true, true, false]);
+        state.give_way(now);
+        assert_eq!(state.fitness(now), others);
     }
 
     #[test]
