@@ -433,7 +433,8 @@ impl Querier {
             return true;
         }
         self.fleet.changed_paths.date(now);
-        self.fleet.droppers.update(now, sweep, &self.fleet.quarantined, &self.fleet.changed_paths);
+        let FleetState { droppers, pings, quarantined, changed_paths, .. } = &mut self.fleet;
+        droppers.update(now, (sweep, pings), quarantined, changed_paths);
         self.fleet.note_late_receipts(sweep, sweep.end_direct(now, &mut self.paths));
         let back_on = sweep.back_on();
         self.events
@@ -503,7 +504,7 @@ impl Querier {
             false if pings::weigh(topology, unheard, 0).1 => {}
             false => self.fleet.shortfalls.note_sound(now, sweep.started_at, is_calm),
         }
-        self.fleet.droppers.clear(now, sweep);
+        self.fleet.droppers.clear(now, sweep, &self.fleet.pings);
         (collected.proofs, collected.suspected_forgers, collected.suspected_relays) =
             Accusations::new(topology, &self.fleet, &sweep.reports.proofs)
                 .for_evidence(&topology.registry);

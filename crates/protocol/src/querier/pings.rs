@@ -135,6 +135,9 @@ struct Link {
     has_answered: bool,
     /// The number of the ping that ended its latest spell out of reach. Pongs that are only late make none.
     back_at: u64,
+    /// By how many pings its quickest pong was behind, and the value of `sent` when one last was by far more.
+    least_lag: u64,
+    lagged_at: Option<u64>,
     /// How many pings the relay has been sent since it was last heard.
     missed: u64,
 }
@@ -157,6 +160,17 @@ impl Pings {
     pub fn has_stayed_in_reach(&self, top: RelayId, since: u64) -> bool {
         self.was_heard_within(top, PONGS_ON_THEIR_WAY)
             && self.links.get(&top).is_none_or(|link| link.back_at <= since)
+    }
+
+    /// Whether a pong since this ping has shown that the relay, or the link to it, is behind with its work.
+    pub fn has_lagged(&self, top: RelayId, since: u64) -> bool {
+        self.links.get(&top).is_some_and(|link| link.lagged_at >= Some(since))
+    }
+
+    /// Whether the relay is running, but may not have had the orders since this ping in time, or at all.
+    pub fn has_faltered(&self, top: RelayId, since: u64) -> bool {
+        let is_steady = self.is_in_reach(top) && self.has_stayed_in_reach(top, since);
+        !self.is_down(top) && (!is_steady || self.has_lagged(top, since))
     }
 
     fn was_heard_within(&self, top: RelayId, pings: u64) -> bool {
@@ -201,7 +215,11 @@ impl Pings {
         let is_new = link.answered < number && number <= self.sent;
         (is_new && topology.relay_key(top)?.verifies(frame)).then_some(())?;
         let back_at = if number - link.answered > MISSES + 1 { number } else { link.back_at };
+        let lag = self.sent - number;
+        let least_lag = lag.min(link.least_lag);
         *link = Link {
+            least_lag,
+            lagged_at: (lag > least_lag + MISSES).then_some(self.sent).or(link.lagged_at),
             answered: number,
             heard_after: self.sent,
             has_answered: true,
@@ -257,6 +275,8 @@ impl Querier {
                 heard_after: before,
                 has_answered: false,
                 back_at: 0,
+                least_lag: u64::MAX,
+                lagged_at: None,
                 missed: 0,
             });
             link.missed += 1;

@@ -15,7 +15,7 @@ use tallyproof_sketch::Proof;
 use super::ChangedPaths;
 use crate::{
     Time,
-    querier::{Topology, fleet_state::FleetState, sweep::OpenSweep},
+    querier::{Topology, fleet_state::FleetState, pings::Pings, sweep::OpenSweep},
     wire::Route,
 };
 
@@ -64,30 +64,33 @@ struct Suspicion {
 }
 
 impl Droppers {
-    /// Drops the suspicions that are old, or that witnesses in this sweep have disproved.
-    pub fn clear(&mut self, now: Time, sweep: &OpenSweep) {
-        let works = |relay: RelayId| sweep.reports.has_crossed(relay);
+    /// Drops the suspicions that are old, or that witnesses in this sweep have disproved, or
+    /// that a late pong explains.
+    pub fn clear(&mut self, now: Time, sweep: &OpenSweep, pings: &Pings) {
+        let works = |it| sweep.reports.has_crossed(it) || pings.has_lagged(it, sweep.first_ping);
         self.0.retain(|&relay, it| !works(relay) && now - it.updated_at < FORGOTTEN_AFTER);
     }
 
     /// Learns from a sweep that is over. A route that brought nothing counts against its highest
-    /// relay that brought nothing over any route, unless the store's hosts may not know that route.
+    /// relay that brought nothing over any route, unless the store's hosts may not know that route,
+    /// or its top relay has faltered. A dropper gains nothing by that which one witness would not give it.
     pub fn update(
         &mut self,
         now: Time,
-        sweep: &OpenSweep,
+        (sweep, pings): (&OpenSweep, &Pings),
         quarantined: &BTreeMap<RelayId, Proof>,
         changed: &ChangedPaths,
     ) {
         let topology = &sweep.receipts.topology;
         let works = |relay: RelayId| sweep.reports.has_crossed(relay);
-        self.clear(now, sweep);
+        self.clear(now, sweep, pings);
         let mut failed = BTreeSet::new();
         for (part, hosts) in sweep.witnessed() {
             let is_open = |route: &&Route| !route.iter().any(|it| quarantined.contains_key(it));
             let store = topology.parts[part].id.store;
             let is_settled = |route: &&Route| {
                 route.last().is_some_and(|&it| changed.is_settled(sweep.started_at, store, it))
+                    && !pings.has_faltered(route[0], sweep.first_ping)
             };
             for route in topology.routes(part).iter().filter(is_open).filter(is_settled) {
                 let Some(at) = route.iter().position(|&relay| !works(relay)) else { continue };

@@ -77,6 +77,8 @@ pub struct OpenSweep {
     pub signed: SignedSweep,
     pub started_at: Time,
     pub unix_ms: u64,
+    /// The number of the latest ping when it began.
+    pub first_ping: u64,
     pub receipts: Arc<Receipts>,
     /// The hosts whose receipts have been given their date, by part.
     pub dated: Vec<Seats>,
@@ -191,6 +193,7 @@ impl OpenSweep {
             signed,
             started_at: now,
             unix_ms,
+            first_ping: fleet.pings.latest(),
             direct: Direct::new(now, spread, &receipts),
             listeners: Vec::new(),
             receipts: Arc::new(receipts),
