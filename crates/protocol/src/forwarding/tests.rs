@@ -206,6 +206,18 @@ fn a_question_is_answered_even_if_its_leader_is_lost_for_good_late_in_an_outage(
     assert!(is_given(ran_out(Suspect, 1200), 4000), "the outage was not reported");
 }
 
+/// Relays that hid hosts from the first leader alone look just like a fault of its link.
+#[test]
+#[should_panic(expected = "the first finding is gone")]
+fn what_a_leader_found_before_it_gave_way_is_not_replaced_by_a_verified_answer() {
+    let mut question = forwarded();
+    question.ended(at(2000), 0, Outcome::CutShort(Some(((Suspect, 0), swept(Suspect, 1500)))));
+    assert_asks(question.next(at(2000), led_by(2)), Sweeper::Leader(2));
+    answer(&mut question, 2500, 1, swept(Verified, 500));
+    let reply = question.next(at(2500), led_by(2));
+    assert_eq!(reply, Step::Reply(Ok((Suspect, 0))), "the first finding is gone");
+}
+
 proptest! {
     #[test]
     fn whatever_other_queriers_do_one_sweeps_at_a_time_and_the_reply_is_in_time(

@@ -282,3 +282,18 @@ fn spoil_aggregates(mut world: World) {
     let is_as_fast = after.0 < before.0 + ROUND_TRIP && after.1 < before.1 * 11 / 10;
     assert!(is_as_fast, "the store is slower: {before:?}, then {after:?}");
 }
+
+/// At full size, the queriers save a tenth of these notices in a question's time.
+#[test]
+#[should_panic(expected = "closing time looks like hiding")]
+fn answers_are_verified_while_the_notices_of_hosts_that_stopped_together_come_in() {
+    let mut world = World::new(400, 12, 3, 1);
+    world.warm_up();
+    world.unplug(|n| n < 120);
+    let began = world.now;
+    let answer = world.ask_while("n >= 390", |world| {
+        world.switch_off(0..((world.now - began).as_millis() * 3 / 1000) as u32);
+    });
+    assert_eq!(answer.count, Some(10));
+    assert_eq!(answer.status, Status::Verified, "closing time looks like hiding");
+}
