@@ -47,7 +47,7 @@ fn progress_comes_from_the_sweeper_and_ends_with_what_a_plain_request_gets() {
 
 #[test]
 fn every_querier_says_whether_a_hosts_path_with_no_relay_is_open() {
-    for (flags, state, fewest) in [(&[][..], "open", 180), (&["--no-direct-path"], "closed", 200)] {
+    for (flags, state, fewest) in [(&[][..], "open", 192), (&["--no-direct-path"], "closed", 200)] {
         let rig = Rig::with_inventory(flags);
         rig.verified("true");
         let client = rig.client();

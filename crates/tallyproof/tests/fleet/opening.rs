@@ -39,22 +39,41 @@ impl Drop for Days {
     }
 }
 
-#[test]
-fn a_store_that_does_not_open_when_it_did_last_week_is_unheard_unless_it_has_a_holiday() {
-    const WEEK: i64 = 7 * 96;
-    let mut rig = Rig::start(3, 1, 2);
+const WEEK: i64 = 7 * 96;
+
+/// Both stores are seen open from quarter 10, and `s0` has closed for the night a week later.
+fn closed_a_week_later(mut rig: Rig) -> Days {
     fake_clocks(&mut rig);
     let mut days = Days(rig);
     (10..=20).for_each(|quarter| days.go_to(quarter));
     days.go_to(WEEK - 20);
     days.0.stop("h0", Signal::TERM);
     days.await_answer("verified", 1);
+    days
+}
+
+#[test]
+fn a_store_that_is_over_a_fifth_of_the_fleet_may_not_open_as_late() {
+    let days = closed_a_week_later(Rig::start(3, 1, 2));
     days.go_to(WEEK + 9);
     days.await_answer("verified", 1);
-    // It is over a fifth of this fleet, and so has no 90 minutes.
     days.go_to(WEEK + 13);
     days.await_answer("suspect", 0);
+    assert_unheard_unless_it_has_a_holiday(days);
+}
 
+#[test]
+fn a_store_that_does_not_open_when_it_did_last_week_is_unheard_unless_it_has_a_holiday() {
+    let mut rig = Rig::start(3, 1, 2);
+    rig.add(&["h3", "h5", "h7", "h9"].map(String::from));
+    (0..3).for_each(|querier| rig.await_hosts(querier, 6));
+    let days = closed_a_week_later(rig);
+    days.go_to(WEEK + 13);
+    days.await_answer("verified", 1);
+    assert_unheard_unless_it_has_a_holiday(days);
+}
+
+fn assert_unheard_unless_it_has_a_holiday(mut days: Days) {
     days.go_to(WEEK + 18);
     days.await_answer("suspect", 0);
     assert_eq!(days.0.get("/v1/hosts/h0")["state"], "unheard");
@@ -92,6 +111,17 @@ fn hours_in_the_list_of_stores_hold_from_the_first_day() {
 
 #[test]
 fn a_notice_grows_no_older_in_a_holiday_even_one_that_is_set_again_or_has_ended() {
+    assert_lapses_on(15, &on_the_last_of_eleven_days_off());
+}
+
+#[test]
+fn nor_in_the_past_days_of_one_that_is_cancelled() {
+    let days = on_the_last_of_eleven_days_off();
+    days.0.run(&["store", "holiday", "cancel", "refit"]);
+    assert_lapses_on(14, &days);
+}
+
+fn on_the_last_of_eleven_days_off() -> Days {
     let mut rig = Rig::start(3, 1, 2);
     rig.stop("h0", Signal::TERM);
     fake_clocks(&mut rig);
@@ -102,11 +132,14 @@ fn a_notice_grows_no_older_in_a_holiday_even_one_that_is_set_again_or_has_ended(
         days.go_to((day + 5) * 96 + 4);
         days.await_answer("verified", 1);
     }
-    days.0.run(&["store", "holiday", "cancel", "refit"]);
-    days.go_to(12 * 96);
-    days.go_to(13 * 96);
+    days
+}
+
+fn assert_lapses_on(day: i64, days: &Days) {
+    days.go_to((day - 2) * 96);
+    days.go_to((day - 1) * 96);
     days.await_answer("verified", 1);
     assert_eq!(days.0.get("/v1/hosts/h0")["state"], "switched_off");
-    days.go_to(16 * 96);
+    days.go_to((day + 1) * 96);
     days.await_answer("suspect", 0);
 }
