@@ -1,15 +1,17 @@
 # A copy from before a move is never greeted
 
-**State:** open
+**State:** fixed
 
 **Found by** a model testing counts.
 
-**How it showed.** A host was renamed after its disk was copied. The matching copy reached its relays and no querier, and answers were a certain 0.
+**How it showed.** A host was renamed after its disk was copied. The matching copy reached its relays and no querier, and answers were a certain 0. `store move` had the same effect.
 
-**Cause.** Relays know hosts by ID, and a move ends the copy's. So they drop its greetings.
+**Cause.** Relays know hosts by ID, and a move ends the copy's. So they dropped its greetings. After `store move` the two also greeted at different relays.
 
-**Fix.** None. Relays' views would have to keep every ended ID, also for stores that they no longer serve. The copy is listed as soon as it reaches a querier.
+**Fix.** A relay saves the keys of the agents that it stops serving, and still passes on their greetings. An agent saves its former IDs and relays with its identity. If one of those places shares no link with its present one, it goes on greeting there.
 
-**Test.** None.
+**Test.** `crates/tallyproof/tests/fleet/moved_clones.rs`.
 
-**Cost.** None.
+**Cost.** A moved host sends each former relay a datagram of under 50 bytes about every 22 s, for good. So a relay that a store has left still learns its hosts' addresses. A relay keeps up to 65,536 keys in a new file, `departed.bin`.
+
+**Limits.** An agent keeps its first place and its last seven. Relays lack the keys of hosts that left them under an earlier release, and a copy whose relays are all gone reaches nobody.

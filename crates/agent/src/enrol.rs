@@ -79,6 +79,11 @@ pub fn enrol(
     let Identity { host, store, region, .. } = &identity;
     let terms = AgentApplication::terms_for(&key.public(), host, store, region);
     identity.voucher = Some(Voucher::new(&fleet.token, &terms));
+    let earlier = old_config.as_ref().and_then(|it| crate::identity::load(it, &key).ok());
+    let owner = |it: &Identity| (it.key, it.credentials.fleet());
+    if let Some(earlier) = earlier.filter(|it| owner(it) == owner(&identity)) {
+        identity.follow(&earlier);
+    }
     if let Some(new) = new_key_file {
         fs::rename(&new, &key_file).with_context(|| format!("cannot rename {}", new.display()))?;
     }

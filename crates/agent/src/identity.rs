@@ -13,25 +13,32 @@ use crate::config::AgentConfig;
 /// Loads the identity from enrolment, or a newer one from `data_dir` if that is for the same
 /// key and fleet.
 pub fn load(config: &AgentConfig, key: &SecretKey) -> Result<Identity> {
-    let enrolled: Identity = serde_json::from_slice(&files::read(&config.credentials_file)?)
+    let mut enrolled: Identity = serde_json::from_slice(&files::read(&config.credentials_file)?)
         .with_context(|| {
             format!("{} is damaged: enrol this host again", config.credentials_file.display())
         })?;
     let saved = files::read(&saved_in(config)).ok();
-    let newer =
+    let saved =
         saved.and_then(|json| serde_json::from_slice(&json).ok()).filter(|it: &Identity| {
             let fleet = enrolled.credentials.fleet();
             let is_certified = |Readmission::<AgentApplication> { application, certificate }| {
                 certificate.covers(&application.terms(), &fleet)
             };
-            let is_ours = match it.key {
+            match it.key {
                 Some(own) => own == key.public() && it.credentials.fleet() == fleet,
                 None => it.readmission(key).is_some_and(is_certified),
-            };
-            is_ours && it.version() >= enrolled.version()
+            }
         });
-    let (voucher, warrants) = (enrolled.voucher, enrolled.warrants.clone());
-    Ok(Identity { voucher, warrants, ..newer.unwrap_or(enrolled) })
+    match saved {
+        Some(mut newer) if newer.version() >= enrolled.version() => {
+            newer.follow(&enrolled);
+            Ok(Identity { voucher: enrolled.voucher, warrants: enrolled.warrants, ..newer })
+        }
+        older => {
+            older.iter().for_each(|it| enrolled.follow(it));
+            Ok(enrolled)
+        }
+    }
 }
 
 pub fn saved_in(config: &AgentConfig) -> PathBuf {

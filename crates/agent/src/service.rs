@@ -68,7 +68,8 @@ pub fn run_until(config: AgentConfig, stop: impl FnOnce(&Waker) -> io::Result<St
                 driver.link().reset();
                 let own = (&identity, was_enrolled_at);
                 let next = stand_by(*found, own, &config, &mut driver, (&waker, &stop))?;
-                if let Some(next) = next {
+                if let Some(mut next) = next {
+                    next.follow(&identity);
                     identity = next;
                 } else if !stop.requested() {
                     was_enrolled_at = enrolled_at(&config);
@@ -93,6 +94,7 @@ fn answer_as(
 ) -> Result<Ended> {
     let mut updater =
         StoreConfigUpdater::new(config, key, identity.clone(), waker.clone(), saver.clone());
+    let former_links = identity.former_links();
     let Identity { host, store, region, credentials, .. } = identity;
     let mut machine = Machine::read(&config.facts.root);
     let notices = Notices::new(config, key, &credentials, &machine, waker.clone());
@@ -101,6 +103,7 @@ fn answer_as(
     let mut agent =
         Agent::new(key.clone(), credentials.clone(), no_facts, cache, rand::random(), now);
     agent.begin_run(now, notices.run());
+    agent.set_former_links(former_links);
     let caller = updater.caller().clone();
     let is_clone = |sign, agent| Ok(Ended::IsClone(Found { sign, agent, caller }.into()));
     if machine.is_foreign_to(key.public(), config) {

@@ -218,6 +218,7 @@ impl StoreConfigUpdater {
             *fresh = old;
         }
         (new.voucher, new.warrants) = (self.identity.voucher, self.identity.warrants.clone());
+        new.follow(&self.identity);
         let old = std::mem::replace(&mut self.identity, new.clone());
         let (was, store_config) = (&old.credentials.store_config, &new.credentials.store_config);
         let (is_same, moved) = (new.is_same_agent(&old), store_config.relays != was.relays);
@@ -234,6 +235,7 @@ impl StoreConfigUpdater {
         if moved {
             tracing::info!(version = store_config.version, "this store has new relays");
             self.unlinked_since = None;
+            agent.set_former_links(new.former_links());
         }
         if is_rekeyed {
             let accepted: Vec<_> = new.credentials.all_keys().map(|it| it.fleet_key.0).collect();

@@ -1,7 +1,7 @@
 //! Who an agent is, as the queriers last told it.
 
 use serde::{Deserialize, Serialize};
-use tallyproof_registry::{AgentId, Credentials, PublicKey, Registry, SecretKey};
+use tallyproof_registry::{AgentId, Credentials, Neighbour, PublicKey, Registry, SecretKey};
 use utoipa::ToSchema;
 
 use crate::enrolment::{AgentApplication, Certificate, Readmission, Voucher, Warrant};
@@ -9,6 +9,9 @@ use crate::notice::Notice;
 
 /// Where an agent asks to be taken back, after a restore has forgotten it.
 pub const READMISSION: &str = "/v1/readmissions/hosts";
+
+/// An agent remembers this many of its former places, and its first.
+const LATEST_PLACES: usize = 7;
 
 /// What the querier gives an agent that enrols or checks in.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -27,6 +30,22 @@ pub struct Identity {
     /// For the token that enrolled it, then for the admin's that made that, and so on.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub warrants: Vec<Warrant>,
+    /// Oldest first. The agent adds these itself.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_places: Vec<Place>,
+}
+
+/// The ID and the relays that a copy of a host's disk has, if it was made at some time.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Place {
+    agent: AgentId,
+    relays: Vec<Neighbour>,
+}
+
+impl Place {
+    fn links(&self) -> impl Iterator<Item = (AgentId, Neighbour)> {
+        self.relays.iter().map(|&relay| (self.agent, relay))
+    }
 }
 
 /// The reply to an agent's check-in.
@@ -60,7 +79,49 @@ impl Identity {
         let newer_keys = accepted.get(1).map(|newer| registry.agent_keys(newer, agent));
         let credentials = Credentials { newer_keys, ..registry.credentials(fleet, agent) };
         let (key, voucher, warrants) = (Some(entry.key), None, Vec::new());
-        Self { host, store, region, credentials, certificate, key, voucher, warrants }
+        let former_places = Vec::new();
+        Self {
+            host,
+            store,
+            region,
+            credentials,
+            certificate,
+            key,
+            voucher,
+            warrants,
+            former_places,
+        }
+    }
+
+    /// Takes over the places of an `earlier` identity of the same key.
+    pub fn follow(&mut self, earlier: &Self) {
+        let (own, present) = (std::mem::take(&mut self.former_places), self.place());
+        let places = &mut self.former_places;
+        for place in earlier.former_places.iter().cloned().chain([earlier.place()]).chain(own) {
+            if place != present && !place.relays.is_empty() && !places.contains(&place) {
+                places.push(place);
+            }
+        }
+        while places.len() > 1 + LATEST_PLACES {
+            places.remove(1);
+        }
+    }
+
+    /// The links that it needs besides its own, to share one with each of its former places.
+    pub fn former_links(&self) -> Vec<(AgentId, Neighbour)> {
+        let mut links = Vec::from_iter(self.place().links());
+        let own = links.len();
+        for place in self.former_places.iter().rev() {
+            if place.links().all(|it| !links.contains(&it)) {
+                links.extend(place.links());
+            }
+        }
+        links.split_off(own)
+    }
+
+    fn place(&self) -> Place {
+        let Credentials { agent, store_config, .. } = &self.credentials;
+        Place { agent: *agent, relays: store_config.relays.clone() }
     }
 
     pub fn version(&self) -> u32 {

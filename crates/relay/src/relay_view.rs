@@ -35,6 +35,9 @@ const SAVE_AT_MOST_EVERY: Duration = Duration::from_secs(60);
 /// The relay's certificate, which is kept in the same directory as `chart_file`.
 pub const CERTIFICATE_FILE: &str = "certificate.json";
 
+/// The keys of the agents that the relay has stopped serving, in `data_dir`.
+pub const DEPARTED_FILE: &str = "departed.bin";
+
 pub struct RelayViewUpdater {
     fetcher: BackgroundFetch<Fetched>,
     /// `None` for a relay that was enrolled by the first release.
@@ -136,12 +139,16 @@ impl RelayViewUpdater {
             }
         }
         if Instant::now() >= self.save_after {
-            self.save(relay.view());
+            self.save(relay);
         }
     }
 
-    pub fn save(&mut self, view: &RelayView) {
+    /// The departed agents go first, since only the older view has their keys.
+    pub fn save(&mut self, relay: &Relay) {
+        let view = relay.view();
         if view.version > self.saved_version {
+            let departed = postcard::to_stdvec(&relay.departed()).expect("keys always encode");
+            self.saver.save(&self.path.with_file_name(DEPARTED_FILE), departed, files::write);
             let bytes = view.to_bytes();
             let checked = [blake3::hash(&bytes).as_bytes(), &bytes[..]].concat();
             self.saver.save(&self.path, checked, files::write);
@@ -170,10 +177,7 @@ impl RelayViewUpdater {
         if view.contradicts(relay.view()) {
             tracing::warn!("the registry was restored, so this relay is starting afresh");
             self.fetcher.caller.member = Member::Relay(view.relay);
-            let (contacts, window) = (relay.contacts(), relay.replay_window());
-            *relay = Relay::new(self.fetcher.caller.key.clone(), view, rand::random());
-            relay.restore(contacts);
-            relay.restore_replay_window(&window);
+            relay.start_afresh(view, rand::random());
             self.save_after = Instant::now();
         } else {
             if view.rotations != relay.view().rotations {

@@ -12,7 +12,7 @@ use tallyproof_registry::{RelayView, SecretKey};
 
 use crate::config::RelayConfig;
 use crate::content::Restocker;
-use crate::relay_view::{self, RelayViewUpdater};
+use crate::relay_view::{self, DEPARTED_FILE, RelayViewUpdater};
 use crate::window::WindowFile;
 
 /// Agents' addresses are saved to disk when they have changed. The pause between checks is short
@@ -56,6 +56,8 @@ pub fn run<L: Link, N: RelayNode>(
     if let Some(known) = files::read(&addresses).ok().and_then(|b| postcard::from_bytes(&b).ok()) {
         relay.restore(known);
     }
+    let departed = files::read(&config.data_dir.join(DEPARTED_FILE)).unwrap_or_default();
+    relay.restore_departed(postcard::from_bytes(&departed).unwrap_or_default());
     let mut window =
         WindowFile::restore(&config.data_dir, &mut relay).context("cannot start a thread")?;
     let mut node = wrap_node(relay, &key, &view);
@@ -69,7 +71,7 @@ pub fn run<L: Link, N: RelayNode>(
         let bytes = postcard::to_stdvec(&relay.contacts()).expect("addresses always encode");
         let changed = bytes != saved;
         if changed {
-            updater.save(relay.view());
+            updater.save(relay);
             saver.save(&addresses, bytes.clone(), files::write);
             saved = bytes;
         }
@@ -94,7 +96,7 @@ pub fn run<L: Link, N: RelayNode>(
     }
     save_addresses(node.relay(), &mut updater);
     window.close(node.relay(), &saver);
-    updater.save(node.relay().view());
+    updater.save(node.relay());
     if !saver.wait(LAST_WAIT) {
         tracing::warn!("the disk is not finishing its writes, so a restart will take longer");
     }

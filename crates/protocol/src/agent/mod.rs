@@ -5,6 +5,7 @@ mod allowance;
 mod cache;
 mod content;
 mod direct;
+mod former_links;
 mod keyring;
 mod run;
 mod segment;
@@ -25,6 +26,7 @@ use self::{
     allowance::Allowance,
     cache::OpenedSweep,
     direct::DirectPaths,
+    former_links::FormerLinks,
     keyring::{Held, Keyring},
     run::Run,
     segment::{Collection, Segment, Step},
@@ -79,6 +81,7 @@ pub struct Agent {
     segment: Option<Segment>,
     collections: Vec<Collection>,
     uplinks: Vec<Uplink>,
+    former: Option<Box<FormerLinks>>,
     direct: DirectPaths,
     /// If no sweep has come by this time, the agent sends hellos, in case its relays have lost its
     /// address.
@@ -171,6 +174,7 @@ impl Agent {
             segment: None,
             collections: Vec::new(),
             uplinks: Vec::new(),
+            former: None,
             direct: DirectPaths::new(seed),
             idle_at: next_idle(now),
             is_idle: false,
@@ -354,6 +358,11 @@ impl Agent {
         else {
             return None;
         };
+        if let ToAgent::Greeting { greeting, .. } = message
+            && self.take_former_greeting(now, frame, (relay, greeting), out).is_some()
+        {
+            return None;
+        }
         let from = self.uplinks.iter().position(|uplink| uplink.relay.relay == relay)?;
         let uplink = &mut self.uplinks[from];
         uplink.key.verifies(frame).then_some(())?;
@@ -723,7 +732,7 @@ impl Agent {
         let collections = self.collections.iter().filter_map(|collection| collection.due);
         self.wake_at = hellos
             .chain(collections)
-            .chain(self.run.greet_at())
+            .chain(self.greet_at())
             .chain(self.direct.wake_at())
             .chain([self.content.wake_at()])
             .fold(self.idle_at, Time::min);

@@ -43,10 +43,6 @@ impl Run {
     pub fn name_at(&self, now: Time) -> Option<u32> {
         (now < self.named_until).then_some(self.id)
     }
-
-    pub fn greet_at(&self) -> Option<Time> {
-        self.twins.as_ref()?.greet_at
-    }
 }
 
 impl Agent {
@@ -144,7 +140,13 @@ impl Agent {
         }
     }
 
+    pub(super) fn greet_at(&self) -> Option<Time> {
+        let own = self.run.twins.as_ref().and_then(|it| it.greet_at);
+        own.into_iter().chain(self.former.as_ref().map(|it| it.greet_at)).min()
+    }
+
     pub(super) fn greet(&mut self, now: Time, out: &mut Outbox) -> Option<()> {
+        self.keep_former_links_open(now, out);
         let (has_a_link, twins) = (self.has_a_link(), self.run.twins.as_mut()?);
         let greeting = FromAgent::Greeting(twins.greet(now, has_a_link)?);
         if self.run.leave == Leave::Held {
@@ -153,6 +155,7 @@ impl Agent {
         for uplink in &self.uplinks {
             uplink.send(self.credentials.agent, &greeting, TUNING.copies, out);
         }
+        self.former.iter().for_each(|it| it.send(&greeting, TUNING.copies, out));
         Some(())
     }
 
@@ -178,7 +181,7 @@ impl Agent {
         self.set_timer();
     }
 
-    fn twins(&mut self) -> &mut Twins {
+    pub(super) fn twins(&mut self) -> &mut Twins {
         let (id, keepalive_s) = (self.run.id, self.credentials.store_config.keepalive_s);
         self.run.twins.get_or_insert_with(|| Twins::new(&self.key, id, keepalive_s).into())
     }
@@ -197,6 +200,6 @@ impl Node for Silent<'_> {
     }
 
     fn wake_at(&self) -> Option<Time> {
-        self.0.run.greet_at()
+        self.0.greet_at()
     }
 }

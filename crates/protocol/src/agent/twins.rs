@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use constant_time_eq::constant_time_eq;
-use tallyproof_registry::{MAX_PATHS, SecretKey};
+use tallyproof_registry::SecretKey;
 
 use crate::{
     Time,
@@ -41,8 +41,8 @@ pub struct Twins {
     doubt: Duration,
     /// When that was last brought up to date.
     counted_at: Time,
-    /// By uplink.
-    may_reply_at: [Time; MAX_PATHS],
+    /// By uplink, and then by former link.
+    may_reply_at: Vec<Time>,
 }
 
 impl Twins {
@@ -124,6 +124,7 @@ impl Twins {
             self.twin = Some((run, now + self.longest_pause * MISSED_WHEN_GONE));
             self.doubt(now);
         }
+        self.may_reply_at.resize(self.may_reply_at.len().max(uplink + 1), Time::default());
         challenge.filter(|_| self.may_reply_at[uplink] <= now)?;
         self.may_reply_at[uplink] = now + REPLY_GAP;
         Some(self.greeting(echo.is_none().then(|| self.challenge()), challenge))

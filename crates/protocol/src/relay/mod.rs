@@ -3,6 +3,7 @@
 
 mod backlog;
 mod budget;
+mod departed;
 mod elsewhere;
 mod job;
 mod neighbours;
@@ -24,6 +25,7 @@ pub(crate) use self::{
 };
 use self::{
     budget::{age, has_left_since},
+    departed::Departed,
     neighbours::{Above, Neighbours},
     stores::{Hello, Stores},
     sweep::RelayedSweep,
@@ -60,6 +62,7 @@ pub struct Relay {
     is_removed: bool,
     neighbours: Neighbours,
     stores: Stores,
+    departed: Departed,
     supply: Supply,
     /// Oldest first.
     sweeps: VecDeque<RelayedSweep>,
@@ -90,6 +93,7 @@ impl Relay {
             key,
             view,
             stores,
+            departed: Departed::default(),
             supply: Supply::new(seed),
             sweeps: VecDeque::new(),
             listening: VecDeque::new(),
@@ -114,6 +118,7 @@ impl Relay {
 
     pub fn update(&mut self, view: RelayView) {
         self.stores.update(&view);
+        self.departed.note(&self.view, &view);
         self.has_new_keys |= view.keys().newest() != self.view.keys().newest();
         let old = std::mem::replace(&mut self.view, view);
         if (&old.parents, &old.children) != (&self.view.parents, &self.view.children) {
@@ -380,9 +385,13 @@ impl Relay {
         out: &mut Outbox,
     ) -> Option<()> {
         let agent = AgentId(frame.id);
-        let ((part, seat), link) = self.stores.link(agent)?;
-        let key = link.derive_key(&self.key, &self.view)?;
-        let message = key.open(frame)?;
+        let opened = self.stores.link(agent).and_then(|(place, link)| {
+            let key = link.derive_key(&self.key, &self.view)?;
+            Some((place, link, key, key.open(frame)?))
+        });
+        let Some(((part, seat), link, key, message)) = opened else {
+            return self.take_from_departed(from, frame, out);
+        };
         let (id, echo) = match message {
             FromAgent::Hello { .. } if self.is_removed => return None,
             FromAgent::Greeting(greeting) => {

@@ -177,7 +177,7 @@ impl Part {
 }
 
 impl AgentLink {
-    fn new(agent: AgentId) -> Self {
+    pub fn new(agent: AgentId) -> Self {
         let (key, contact, moved_from, lan_misses, next_welcome_at) = Default::default();
         let (hello_due_at, keepalive_s) = (Time::NEVER, u16::MAX);
         Self {

@@ -23,6 +23,7 @@ mod lists;
 mod lost_requests;
 mod membership;
 mod monitors;
+mod moved_clones;
 mod moved_queriers;
 mod new_relays;
 mod notices;

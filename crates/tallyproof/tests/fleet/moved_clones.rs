@@ -1,0 +1,78 @@
+//! Copies of a disk from before its host got another ID or other relays, which reach no querier.
+
+use std::net::TcpListener;
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::clones::{configure, copy};
+use crate::population::saved;
+use crate::rig::{Rig, eventually};
+
+/// Waits until the original is heard as `label` says, and at most this many machines may be infected.
+fn await_at_most(rig: &Rig, label: &str, most: u32) {
+    eventually(&format!("at most {most} may match"), || {
+        let answer = saved(rig, json!({ "where": format!("{label} && patch == 'infected'") }));
+        answer["complement"] == 1 - most
+            && answer["failed_count"] == most
+            && answer["interval"] == json!([0, most])
+    });
+}
+
+/// Starts the copy. Its calls to the queriers go unanswered for as long as the result is kept.
+fn launch_the_copy(rig: &mut Rig) -> TcpListener {
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("https://{}", silent.local_addr().unwrap());
+    configure(rig, "copy", |it| it.queriers = vec![url]);
+    rig.launch("copy");
+    silent
+}
+
+fn move_to(rig: &Rig, host: &str, store: &str) {
+    rig.run(&["enrol", "agent", "--move", "--dir", "h0", "--host", host, "--store", store]);
+}
+
+#[test]
+fn a_renamed_host_does_not_say_no_while_a_copy_from_before_runs() {
+    let mut rig = Rig::start(3, 1, 1);
+    copy(&rig);
+    move_to(&rig, "till", "s0");
+    eventually("it has its new name", || rig.ask("host == 'till'").1["count"] == 1);
+    await_at_most(&rig, "host == 'till'", 0);
+    let _silent = launch_the_copy(&mut rig);
+    await_at_most(&rig, "host == 'till'", 1);
+    rig.stop("copy", Signal::KILL);
+    await_at_most(&rig, "host == 'till'", 0);
+}
+
+#[test]
+fn nor_does_one_that_was_moved_twice_while_it_was_off_although_its_relay_has_restarted() {
+    let mut rig = Rig::start(3, 1, 1);
+    copy(&rig);
+    rig.stop("h0", Signal::TERM);
+    ["s1", "s2"].iter().for_each(|store| move_to(&rig, "h0", store));
+    rig.launch("h0");
+    await_at_most(&rig, "store == 's2'", 0);
+    rig.stop("r0", Signal::TERM);
+    rig.launch("r0");
+    let _silent = launch_the_copy(&mut rig);
+    await_at_most(&rig, "store == 's2'", 1);
+}
+
+#[test]
+fn nor_does_one_whose_store_has_left_all_the_relays_that_the_copy_knows() {
+    let mut rig = Rig::start(3, 6, 1);
+    copy(&rig);
+    let relays = |rig: &Rig, file| rig.identity(file).credentials.store_config.relays;
+    let old = relays(&rig, "copy/credentials.json");
+    rig.run(&["store", "move", "s0"]);
+    eventually("it has saved its new relays", || {
+        rig.path("h0/data/identity.json").exists()
+            && relays(&rig, "h0/data/identity.json").iter().all(|it| !old.contains(it))
+    });
+    rig.stop("h0", Signal::TERM);
+    rig.launch("h0");
+    await_at_most(&rig, "true", 0);
+    let _silent = launch_the_copy(&mut rig);
+    await_at_most(&rig, "true", 1);
+}
