@@ -8,7 +8,7 @@ use super::{
     Querier,
     sweep::{OpenSweep, Presence},
 };
-use crate::replay_window::next_date;
+use crate::{Time, replay_window::next_date};
 
 #[derive(Default)]
 pub struct Runs {
@@ -21,9 +21,18 @@ pub struct Runs {
     dates: Vec<Option<u32>>,
     /// The hosts that the latest sweep heard, but from a run without leave.
     pub without_leave: BTreeSet<AgentId>,
+    /// A recent instant, and its Unix time by most queriers' clocks.
+    pub agreed: Option<(Time, u64)>,
 }
 
 impl Runs {
+    /// The date of a sweep that begins now, in Unix seconds. One slow clock must not take it back,
+    /// since hosts' disks would follow it and their saved dates would not.
+    pub fn date_s(&self, now: Time, own_ms: u64) -> u32 {
+        let agreed_ms = self.agreed.map_or(0, |(at, ms)| ms + (now - at).as_millis() as u64);
+        (own_ms.max(agreed_ms) / 1000) as u32
+    }
+
     /// Dates the hosts that a sweep has heard with leave since the last call, by any path and
     /// however late. Call it before the sweep is dropped.
     pub fn date(&mut self, OpenSweep { signed, receipts, dated, .. }: &mut OpenSweep) {

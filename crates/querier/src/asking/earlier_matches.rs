@@ -58,11 +58,18 @@ impl Recalled {
 /// A querier whose disk fails still counts, and its answer is not saved.
 pub async fn recall(ledger: &Ledger, overlay: &Overlay, prompt: &Prompt) -> Recalled {
     let question = (&*prompt.expression, Terms::from(&prompt.options));
-    let (recalled, row) = look_up(ledger, ledger.agreed_time_ms(), question);
+    let (recalled, row) = look_up(ledger, tell_the_time(ledger, overlay).await, question);
     if let Some(asked) = row.and_then(|row| tables::unpack(&row).ok()) {
         overlay.tell(move |querier, _, _| querier.recall_matches(recalled.now_ms, asked)).await;
     }
     recalled
+}
+
+/// Tells the protocol the time by most queriers' clocks, and returns that.
+async fn tell_the_time(ledger: &Ledger, overlay: &Overlay) -> u64 {
+    let now_ms = ledger.agreed_time_ms();
+    overlay.tell(move |querier, now, _| querier.set_agreed_time(now, now_ms)).await;
+    now_ms
 }
 
 fn look_up(ledger: &Ledger, now_ms: u64, question: (&str, Terms)) -> (Recalled, Option<Row>) {
@@ -184,8 +191,7 @@ impl SavedMatches {
 
     async fn save_or_read(&self) -> Result<(), Refusal> {
         let Self { ledger, overlay, .. } = self;
-        let (now_ms, term) = (ledger.agreed_time_ms(), ledger.status().term);
-        overlay.tell(move |querier, _, _| querier.set_agreed_time(now_ms)).await;
+        let (now_ms, term) = (tell_the_time(ledger, overlay).await, ledger.status().term);
         if !ledger.is_leader() {
             return self.catch_up().await;
         }

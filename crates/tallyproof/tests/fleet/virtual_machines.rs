@@ -10,7 +10,7 @@ use crate::clones::install;
 use crate::forgetting::copy_of;
 use crate::population::saved;
 use crate::regaining::restore_whole;
-use crate::restore::ledger;
+use crate::restore::{fake_clocks, ledger, set_clock};
 use crate::rig::{QUESTION, Rig, eventually};
 
 const A_MAKERS_ADDRESS: &str = "3c:52:82:4e:10:9b";
@@ -91,6 +91,21 @@ fn a_guest_that_is_cloned_while_it_runs_reports_itself_once_it_has_other_cards()
     install(&rig, "h2", "52:54:00:12:34:56");
     eventually("it is listed", || clones(&rig).to_string().contains("other_hardware"));
     eventually("it may match", || saved(&rig, json!({ "where": QUESTION }))["interval"][1] == 1);
+}
+
+#[test]
+fn a_guest_that_restarts_on_its_own_disk_is_believed_although_the_leaders_clock_is_slow() {
+    let mut rig = guest();
+    fake_clocks(&mut rig);
+    eventually("the host says no", || rig.ask(QUESTION).1["certain"] == true);
+    set_clock(&rig, rig.get("/v1/status")["leader"].as_str().unwrap(), "-10m");
+    eventually("the host says no", || rig.ask(QUESTION).1["certain"] == true);
+    rig.stop("h2", Signal::TERM);
+    rig.launch("h2");
+    eventually("it says no again", || {
+        assert_eq!(clones(&rig), json!([]));
+        rig.ask(QUESTION).1["certain"] == true
+    });
 }
 
 /// See journal/bugs/r3-k05-copy-that-is-as-new-as-its-original.md.
