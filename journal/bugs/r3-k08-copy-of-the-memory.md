@@ -12,6 +12,6 @@
 
 **Test.** `a_guest_that_is_cloned_while_it_runs_reports_itself_once_it_has_other_cards` in `crates/tallyproof/tests/fleet/virtual_machines.rs`. It changes the cards under a running agent, and clones no real machine.
 
-**Cost.** A host whose only card is replaced while it runs is listed at once, and not at its next start.
+**Cost.** A virtual machine whose only card is replaced while it runs is listed at once, and not at its next start. [A physical one is not](r3-new-swapped-dock-makes-a-clone.md).
 
 **Still open.** The copy can answer until it has looked. One that keeps the cards' addresses is never found.

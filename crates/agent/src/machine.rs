@@ -5,6 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use tallyproof_daemon::saver::{LAST_WAIT, Saver};
 use tallyproof_files as files;
 use tallyproof_registry::PublicKey;
 
@@ -34,6 +35,15 @@ struct Home {
     machine: Machine,
 }
 
+/// What has become of a running machine's network cards.
+#[derive(Debug, PartialEq)]
+pub enum Cards {
+    Known,
+    Gained,
+    /// It has been cloned while it ran, and this is the clone.
+    OfAnotherMachine,
+}
+
 impl Machine {
     /// `root` is where the host's file system is.
     pub fn read(root: &Path) -> Self {
@@ -47,14 +57,19 @@ impl Machine {
 
     /// Records that `key` belongs here. Cards that were seen before still count, since a dock or an
     /// adapter may be back tomorrow.
-    pub fn keep(mut self, key: PublicKey, config: &AgentConfig) {
+    pub fn keep(&mut self, key: PublicKey, config: &AgentConfig, saver: &Saver) {
         let known = home(key, config);
         self.cards.extend(known.iter().flat_map(|known| known.cards.clone()));
-        if known.as_ref() != Some(&self) {
-            let json = serde_json::to_vec(&Home { key, machine: self }).expect("it always encodes");
-            files::write_synced(&path(config), &json)
-                .unwrap_or_else(|error| tracing::warn!("{error:#}"));
+        if known.as_ref() != Some(self) {
+            self.save(key, config, saver);
+            saver.wait(LAST_WAIT);
         }
+    }
+
+    pub fn save(&self, key: PublicKey, config: &AgentConfig, saver: &Saver) {
+        let home = Home { key, machine: self.clone() };
+        let json = serde_json::to_vec(&home).expect("it always encodes");
+        saver.save(&path(config), json, files::write_synced);
     }
 
     /// Lets the next machine that runs the agent keep its key.
@@ -75,13 +90,18 @@ impl Machine {
         self.has_a_makers_card() && !platform::reports_a_hypervisor(root)
     }
 
-    /// Whether all its cards have been replaced since it was read, as when it is cloned while it runs.
-    /// A card that appears beside a known one is its own from then on.
-    pub fn has_become_another(&mut self, root: &Path) -> bool {
+    /// Reads the cards again. A new one is its own if it appears beside a known one, or on a physical
+    /// machine, whose dock can be swapped but whose running programs cannot be copied.
+    pub fn look_at_cards(&mut self, root: &Path) -> Cards {
         let mut now = Self { cards: platform::network_cards(root), id: None };
-        let differs = self.differs_from(&now);
+        if now.cards.is_subset(&self.cards) {
+            return Cards::Known;
+        }
+        if self.differs_from(&now) && !(self.has_a_makers_card() && now.is_physical(root)) {
+            return Cards::OfAnotherMachine;
+        }
         self.cards.append(&mut now.cards);
-        differs
+        Cards::Gained
     }
 
     fn has_a_makers_card(&self) -> bool {

@@ -23,7 +23,7 @@ use crate::content::ContentKeeper;
 use crate::findings::FindingsReporter;
 use crate::guard::{Gate, Guarded};
 use crate::lan::LanLink;
-use crate::machine::Machine;
+use crate::machine::{Cards, Machine};
 use crate::notices::Notices;
 use crate::standing_by::{Found, enrolled_at, stand_by};
 use crate::store_config::StoreConfigUpdater;
@@ -109,7 +109,7 @@ fn answer_as(
     if machine.is_foreign_to(key.public(), config) {
         return is_clone(Sign::OtherHardware, agent);
     }
-    machine.clone().keep(key.public(), config);
+    machine.keep(key.public(), config, saver);
 
     config.facts.check()?;
     let mut content = ContentKeeper::new(config, &mut agent, waker.clone(), saver.clone());
@@ -158,10 +158,14 @@ fn answer_as(
         let now = driver.now();
         if now - looked_at >= LOOK_AT_CARDS_EVERY {
             looked_at = now;
-            if machine.has_become_another(&config.facts.root) {
-                // As a run of its own, since its original still has this one.
-                agent.begin_run(now, rand::random::<NonZeroU32>().get());
-                return is_clone(Sign::OtherHardware, agent);
+            match machine.look_at_cards(&config.facts.root) {
+                Cards::Known => {}
+                Cards::Gained => machine.save(key.public(), config, saver),
+                Cards::OfAnotherMachine => {
+                    // As a run of its own, since its original still has this one.
+                    agent.begin_run(now, rand::random::<NonZeroU32>().get());
+                    return is_clone(Sign::OtherHardware, agent);
+                }
             }
         }
         notices.follow(now, &mut agent);

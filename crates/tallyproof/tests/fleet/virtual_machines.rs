@@ -100,12 +100,31 @@ fn a_guest_that_restarts_on_its_own_disk_is_believed_although_the_leaders_clock_
     eventually("the host says no", || rig.ask(QUESTION).1["certain"] == true);
     set_clock(&rig, rig.get("/v1/status")["leader"].as_str().unwrap(), "-10m");
     eventually("the host says no", || rig.ask(QUESTION).1["certain"] == true);
+    assert_it_says_no_after_a_restart(&mut rig);
+}
+
+fn assert_it_says_no_after_a_restart(rig: &mut Rig) {
     rig.stop("h2", Signal::TERM);
     rig.launch("h2");
     eventually("it says no again", || {
-        assert_eq!(clones(&rig), json!([]));
+        assert_eq!(clones(rig), json!([]));
         rig.ask(QUESTION).1["certain"] == true
     });
+}
+
+#[test]
+fn a_physical_host_whose_dock_is_swapped_while_it_runs_is_no_clone_then_or_after_a_restart() {
+    const DOCK: &str = "3c:52:82:4e:10:9c";
+    let mut rig = guest();
+    fs::remove_file(rig.path("h2/root/proc/cpuinfo")).unwrap();
+    // In one step, since the agent may look at any time.
+    fs::write(rig.path("address"), DOCK).unwrap();
+    fs::rename(rig.path("address"), rig.path("h2/root/sys/class/net/eth0/address")).unwrap();
+    eventually("it has saved the new card", || {
+        assert_eq!(clones(&rig), json!([]));
+        fs::read_to_string(rig.path("h2/data/machine.json")).unwrap().contains(DOCK)
+    });
+    assert_it_says_no_after_a_restart(&mut rig);
 }
 
 /// See journal/bugs/r3-k05-copy-that-is-as-new-as-its-original.md.
