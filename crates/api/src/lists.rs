@@ -76,6 +76,19 @@ pub struct PublishedList {
     pub published_at: Timestamp,
     pub owner: String,
     pub description: String,
+    /// The name under which it was first published: its file's, or its own. Earlier releases saved none.
+    #[serde(default)]
+    pub family: Option<String>,
+}
+
+impl PublishedList {
+    /// Whether publishing or withdrawing under this name is about this list.
+    pub fn goes_by(&self, name: &str) -> bool {
+        match &self.family {
+            Some(family) => family == name || self.name == name,
+            None => is_named_after(name, &self.name, self.kind),
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -114,7 +127,7 @@ pub fn of_kind(family: &str, kind: ListKind) -> String {
     format!("{family}_{}", kind.name())
 }
 
-pub fn is_in_family(family: &str, name: &str, kind: ListKind) -> bool {
+pub fn is_named_after(family: &str, name: &str, kind: ListKind) -> bool {
     name == family || name == of_kind(family, kind)
 }
 

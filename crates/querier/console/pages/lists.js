@@ -20,6 +20,7 @@ const ENTRIES_SHOWN = 1000;
  * @property {string} published_at
  * @property {string} description
  * @property {string | null} where
+ * @property {string | null} family
  */
 
 /** @type {(name: string) => string} */
@@ -138,7 +139,9 @@ function textOf(file) {
  * @type {(name: string, published: List[]) => List[]}
  */
 const family = (name, published) =>
-  published.filter((it) => [name, `${name}_${it.kind}`].includes(it.name));
+  published.filter(
+    (it) => it.name === name || (it.family ? it.family === name : it.name === `${name}_${it.kind}`),
+  );
 
 /**
  * What publishing would replace, and what it would leave, in paragraphs.

@@ -45,10 +45,11 @@ struct Prepared {
 /// Publishes all of these lists or none. The same entries again make no new version.
 ///
 /// `may_change` is given each name, and the owner of any list that has had it. `reply` makes the
-/// request's reply, which is saved with the change.
+/// request's reply, which is saved with the change. `family` is the name of the lists' file, if any.
 pub async fn publish<T: Serialize>(
     ledger: &Ledger,
     by: &str,
+    family: Option<&str>,
     lists: Vec<NamedList>,
     may_change: impl Fn(&str, Option<&str>) -> Result<(), Refusal>,
     reply: impl Fn(Vec<Publication>) -> T,
@@ -60,7 +61,7 @@ pub async fn publish<T: Serialize>(
         for prepared in &lists {
             let old: Option<Row> = tables::get(ledger, LISTS, &prepared.name)?;
             may_change(&prepared.name, old.as_ref().map(|it| &*it.list.owner))?;
-            let list = prepared.after(old.as_ref(), by)?;
+            let list = prepared.after(old.as_ref(), by, family)?;
             let is_new = old.as_ref().is_none_or(|it| it.list.version != list.version);
             if old.is_none_or(|it| it.list != list) {
                 change = Some(with_version(change.unwrap_or_default(), by, &list));
@@ -111,13 +112,24 @@ pub async fn withdraw(
 
 impl Prepared {
     /// The list as it is once this is published.
-    fn after(&self, old: Option<&Row>, by: &str) -> Result<PublishedList, Refusal> {
+    fn after(
+        &self,
+        old: Option<&Row>,
+        by: &str,
+        family: Option<&str>,
+    ) -> Result<PublishedList, Refusal> {
         let Self { name, new: NewList { kind, description, owner, .. }, encoded, .. } = self;
         let in_force = old.filter(|it| it.withdrawn.is_none()).map(|it| &it.list);
         if let Some(other) = in_force.map(|it| it.kind).filter(|it| it != kind) {
             return Err(Refusal::conflict(format!(
                 "the existing {name} is a list of {}, and questions rely on that: choose another name, or withdraw it first",
                 other.name()
+            )));
+        }
+        if let Some(family) = family.filter(|family| in_force.is_some_and(|it| !it.goes_by(family)))
+        {
+            return Err(Refusal::conflict(format!(
+                "the existing {name} was published apart from {family}, and would be replaced: choose another name, or withdraw it first"
             )));
         }
         let same = in_force.filter(|it| it.digest == self.digest);
@@ -133,7 +145,11 @@ impl Prepared {
             published_at: tables::now(),
             owner: in_force.map_or(by, |it| &it.owner).into(),
             description: in_force.map_or("", |it| &it.description).into(),
+            family: in_force.and_then(|it| it.family.clone()),
         });
+        // Earlier releases send a file's lists one by one, so that settles nothing about an old list.
+        let own = in_force.is_none().then_some(&**name);
+        list.family = list.family.or(family.or(own).map(String::from));
         list.owner = owner.clone().unwrap_or(list.owner);
         list.description = description.clone().unwrap_or(list.description);
         Ok(list)

@@ -15,7 +15,7 @@ use tallyproof_api::client::{Client, Reply};
 use tallyproof_api::figures::plural;
 use tallyproof_api::lists::{
     AllLists, NamedList, NewFamily, NewList, Publication, PublishedFamily, PublishedList,
-    ShownList, contents, is_in_family, of_kind,
+    ShownList, contents, is_named_after, of_kind,
 };
 use tallyproof_daemon::cli::Connection;
 use tallyproof_indicators::feed::{FeedList, FeedLists, MAX_FILE_BYTES, Wanted};
@@ -140,7 +140,7 @@ impl List {
             }
             Action::Withdraw { name } => {
                 let client = client()?.for_one_change();
-                let lists = named(&client, &name)?;
+                let lists = or_refusal(&client, &name, family(&client, &name)?)?;
                 client.delete(&family_route(&name))?.success()?;
                 print(lists.iter().map(|it| format!("withdrew {}", it.list.name)))?;
             }
@@ -274,7 +274,9 @@ impl Check {
     }
 
     fn question(&self, client: &Client) -> Result<String> {
-        let lists = named(client, &self.name)?;
+        // A check changes nothing, and one list too few would hide a match. So it goes by names alone.
+        let lists = in_force(client, |it| is_named_after(&self.name, &it.name, it.kind))?;
+        let lists = or_refusal(client, &self.name, lists)?;
         let parts = Vec::from_iter(lists.iter().filter_map(|it| it.expression.as_deref()));
         for text in lists.iter().filter(|it| it.expression.is_none()) {
             let list = written_name(&text.list.name);
@@ -315,14 +317,18 @@ impl Check {
 
 /// The lists that files have given under this name.
 fn family(client: &Client, name: &str) -> Result<Vec<ShownList>> {
+    in_force(client, |it| it.goes_by(name))
+}
+
+fn in_force(client: &Client, is_wanted: impl Fn(&PublishedList) -> bool) -> Result<Vec<ShownList>> {
     let AllLists { mut lists } = client.get(LISTS)?.success()?.json()?;
-    lists.retain(|it| is_in_family(name, &it.list.name, it.list.kind));
+    lists.retain(|it| is_wanted(&it.list));
     Ok(lists)
 }
 
-/// Like [`family`], but with the querier's refusal if there is none.
-fn named(client: &Client, name: &str) -> Result<Vec<ShownList>> {
-    match family(client, name)? {
+/// The querier's refusal, if no list was `found` under this name.
+fn or_refusal(client: &Client, name: &str, found: Vec<ShownList>) -> Result<Vec<ShownList>> {
+    match found {
         none if none.is_empty() => Ok(vec![client.get(&route(name))?.success()?.json()?]),
         lists => Ok(lists),
     }

@@ -306,3 +306,43 @@ fn deleting_what_is_not_there_settles_a_creation_that_was_given_up() {
         assert_eq!(caller.until_done(0, &format!("PUT {path}"), Some(&given_up), body).0, 412);
     }
 }
+
+#[test]
+fn a_files_lists_leave_alone_one_that_was_published_apart_under_their_name_and_a_kind() {
+    let rig = Rig::start(3, 0, 0);
+    let publish = |name, entries: &str| {
+        std::fs::write(rig.path("feed.txt"), entries).unwrap();
+        ["list", "publish", name, "--from", "feed.txt"]
+    };
+    let entries = |name| rig.run(&["list", "show", name, "--entries"]).trim().to_owned();
+    rig.run(&publish("c2_domains", "apart[.]example"));
+    rig.client.put("/v1/lists/c2_addresses", &addresses("192.0.2.1")).unwrap().success().unwrap();
+    let both = "192.0.2.2\nevil[.]example";
+    assert!(rig.refusal(&publish("c2", both)).contains("was published apart from c2"));
+    rig.run(&publish("c2", "evil[.]example"));
+    assert_eq!(rig.run(&["list", "withdraw", "c2"]).trim(), "withdrew c2");
+    assert_eq!(["c2_domains", "c2_addresses"].map(entries), ["apart.example", "192.0.2.1"]);
+
+    // One of a file's lists stays with the others when it is corrected by itself.
+    rig.run(&publish("aa", both));
+    rig.run(&publish("aa_domains", "other[.]example"));
+    assert_eq!(rig.run(&publish("aa", both)).lines().count(), 2);
+    rig.run(&["list", "withdraw", "aa"]);
+    assert_eq!(rig.get("/v1/lists")["lists"].as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn a_change_that_is_held_up_yields_to_none_for_another_person_or_relay() {
+    let rig = Rig::start(3, 0, 0);
+    for (later, same, other) in [
+        ("sessions/ann", "sessions/person:Ann", "sessions/bob"),
+        ("quarantine/r0", "quarantine/r0", "quarantine/r1"),
+    ] {
+        let held_up = [same, other].map(|it| (format!("DELETE /v1/{it}"), new_id(&rig)));
+        assert_eq!(rig.client.delete(&format!("/v1/{later}")).unwrap().status, 404);
+        let send = |(request, id): (String, String)| {
+            Caller::of(&rig).until_done(0, &request, Some(&id), &Value::Null).0
+        };
+        assert_eq!(held_up.map(send), [412, 404]);
+    }
+}

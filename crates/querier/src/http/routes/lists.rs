@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tallyproof_api::lists::{
     AllLists, NamedList, NewFamily, NewList, Publication, PublishedFamily, PublishedList,
-    ShownList, is_in_family,
+    ShownList, is_named_after,
 };
 use tallyproof_api::token::{Role, Token};
 use tallyproof_ledger::Ledger;
@@ -82,12 +82,12 @@ pub async fn publish(
     Body(new): Body<NewList>,
 ) -> Result<(StatusCode, Json<ShownList>), Refusal> {
     let only = |mut all: Vec<Publication>| all.remove(0).list;
-    publish_all(&ledger, &by, vec![NamedList { name, list: new }], only).await
+    publish_all(&ledger, &by, None, vec![NamedList { name, list: new }], only).await
 }
 
 /// Publish the lists of one file
 ///
-/// Either all are published, or none. Each is as if it were published by itself.
+/// Either all are published, or none. One that was first published under another name is not replaced.
 #[utoipa::path(put, path = "/v1/lists/{name}/family", tag = "lists",
     params(("name" = String, Path)), request_body = NewFamily,
     responses((status = 201, description = "At least one has a new version.", body = PublishedFamily),
@@ -98,18 +98,19 @@ pub async fn publish_family(
     Path(name): Path,
     Body(NewFamily { lists }): Body<NewFamily>,
 ) -> Result<(StatusCode, Json<PublishedFamily>), Refusal> {
-    let members = lists.iter().filter(|it| is_in_family(&name, &it.name, it.list.kind));
+    let members = lists.iter().filter(|it| is_named_after(&name, &it.name, it.list.kind));
     if lists.is_empty() || HashSet::<_>::from_iter(members.map(|it| &it.name)).len() < lists.len() {
         return Err(Refusal::bad_request(
             "give one list or more, each once, named as the family is or with `_` and its kind added",
         ));
     }
-    publish_all(&ledger, &by, lists, |lists| PublishedFamily { lists }).await
+    publish_all(&ledger, &by, Some(&name), lists, |lists| PublishedFamily { lists }).await
 }
 
 async fn publish_all<T: Serialize>(
     ledger: &Ledger,
     by: &Token,
+    family: Option<&str>,
     lists: Vec<NamedList>,
     reply: impl Fn(Vec<Publication>) -> T,
 ) -> Result<(StatusCode, Json<T>), Refusal> {
@@ -125,7 +126,7 @@ async fn publish_all<T: Serialize>(
         }
     }
     let may_change = |name: &str, owner: Option<&str>| check_change(ledger, by, name, owner);
-    let (status, body) = lists::publish(ledger, &by.name, lists, may_change, reply).await?;
+    let (status, body) = lists::publish(ledger, &by.name, family, lists, may_change, reply).await?;
     Ok((status, Json(body)))
 }
 
@@ -145,7 +146,7 @@ pub async fn withdraw(
 
 /// Withdraw the lists of one file
 ///
-/// Either all are withdrawn, or none: the list with this name, and those that add `_` and their kind.
+/// Either all are withdrawn, or none: the list with this name, and those that were published under it.
 #[utoipa::path(delete, path = "/v1/lists/{name}/family", tag = "lists",
     params(("name" = String, Path)), responses((status = 204, description = "Withdrawn.")))]
 pub async fn withdraw_family(
@@ -153,7 +154,7 @@ pub async fn withdraw_family(
     Analyst(by): Analyst,
     Path(name): Path,
 ) -> Result<StatusCode, Refusal> {
-    withdraw_all(&ledger, &by, &name, |it| is_in_family(&name, &it.name, it.kind)).await
+    withdraw_all(&ledger, &by, &name, |it| it.goes_by(&name)).await
 }
 
 async fn withdraw_all(

@@ -1,0 +1,16 @@
+# Publishing or withdrawing a list takes another with it
+
+**State:** fixed
+
+**Found by** a model testing lists.
+
+**How it showed.** `list publish x` replaced the entries of an `x_domains` that somebody had published by itself, and `list withdraw x` ended it.
+
+**Cause.** Only their names said which lists one file had given.
+
+**Fix.** A list saves the name under which it was first published. It is changed only under that name or its own, and the querier refuses a file that would take another's list. `list check x` still goes by names, since it changes nothing and prints what it asks.
+
+**Test.** `a_files_lists_leave_alone_one_that_was_published_apart_under_their_name_and_a_kind` in `crates/tallyproof/tests/fleet/changes.rs`.
+
+**Cost.** A list's row has one more field, which earlier releases ignore. A list of an earlier release goes by its name until `list publish` or the console next publishes it, since nothing records how it was made.
+An earlier release's command line sends a file's lists one by one, so new ones count as published apart. A newer one is then refused that name until they are withdrawn.
