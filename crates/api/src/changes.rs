@@ -36,6 +36,7 @@ pub fn changing(method: &str, path: &str) -> Option<Changing> {
     let steps =
         Vec::from_iter(path.split('/').map(|it| percent_decode_str(it).decode_utf8_lossy()));
     let steps = Vec::from_iter(steps.iter().map(|it| &**it));
+    let person;
     let (name, repeat) = match (method, &steps[..]) {
         ("POST", ["tokens"]) => return Some(Changing { subject: None, repeat: Replayed }),
         ("DELETE", ["hosts" | "relays", _]) => {
@@ -47,11 +48,15 @@ pub fn changing(method: &str, path: &str) -> Option<Changing> {
         ("PUT", ["monitors", name] | ["stores", name, _] | ["queriers", name, _])
         | ("POST", ["monitors", name, "excuse"]) => (*name, Resumed),
         ("PUT" | "DELETE", ["indicators" | "questions" | "holidays" | "sensitive-facts", name])
-        | ("DELETE", ["monitors" | "tokens" | "clones", name])
+        | ("DELETE", ["monitors" | "tokens" | "clones" | "quarantine", name])
         | ("POST", ["tokens", name, "rotate"]) => (*name, Replayed),
+        ("DELETE", ["sessions", name]) => {
+            person = name.strip_prefix(crate::token::PERSON).unwrap_or(name).to_lowercase();
+            (&*person, Replayed)
+        }
         ("PUT", ["settings"]) | ("DELETE", ["restore"]) => ("", Resumed),
         ("PUT", ["store-list"])
-        | ("DELETE", ["quarantine" | "sessions", ..])
+        | ("DELETE", ["quarantine"])
         | ("POST", ["outages" | "expiries" | "readmissions"] | ["keys", "rotations"]) => {
             ("", Replayed)
         }

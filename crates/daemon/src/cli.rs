@@ -35,7 +35,7 @@ impl Connection {
     pub fn client(&self) -> Result<Client> {
         static WARNED: Once = Once::new();
         let warn = || WARNED.call_once(|| eprintln!("warning: {OUT_OF_DATE}"));
-        Ok(Client::new(&self.fleet()?)?.warning_with(warn))
+        Ok(Client::new(&self.fleet()?)?.warning_with(warn).for_one_command())
     }
 
     pub fn fleet(&self) -> Result<ClientConfig> {

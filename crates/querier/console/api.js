@@ -184,8 +184,8 @@ async function json(method, path, options) {
  */
 async function makeOnce(method, path, body) {
   for (let tries = 1; ; tries++) {
-    const began = performance.now();
-    const { id } = await get("/v1/change-id");
+    const delay = beginChange();
+    const id = await changeId(delay);
     try {
       return await json(method, path, { body, headers: { "Tallyproof-Change": id } });
     } catch (error) {
@@ -194,9 +194,33 @@ async function makeOnce(method, path, body) {
         error.message = `the change may have been made, or may yet be: ${error.message}`;
       // Another change came first, and nothing will ever be made under that ID. If this one was
       // held up, the later one stands.
-      const wasHeldUp = performance.now() - began > PROBE_WITHIN_MS;
-      if (error.code !== 412 || wasHeldUp || tries === MAX_CHANGE_IDS) throw error;
+      if (error.code !== 412 || delay() > 0 || tries === MAX_CHANGE_IDS) throw error;
     }
+  }
+}
+
+/**
+ * Only one of the two clocks goes on while the machine sleeps, and only the other cannot be set back.
+ * @returns {() => number} The change's age in milliseconds if it has been held up, and otherwise 0.
+ */
+function beginChange() {
+  const [date, ticks] = [Date.now(), performance.now()];
+  return () => {
+    const age = Math.round(Math.max(Date.now() - date, performance.now() - ticks));
+    return age < PROBE_WITHIN_MS ? 0 : age;
+  };
+}
+
+/**
+ * An ID must date from when its change began, and this very request may be held up.
+ * @param {() => number} delay
+ * @returns {Promise<string>}
+ */
+async function changeId(delay) {
+  for (let tries = 1; ; tries++) {
+    const told = delay();
+    const { id } = await get(`/v1/change-id${told ? `?age_ms=${told}` : ""}`);
+    if (delay() < told + PROBE_EVERY_MS || tries === MAX_CHANGE_IDS) return id;
   }
 }
 

@@ -1,6 +1,6 @@
 //! Sending a change, with one ID for all its attempts.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -24,10 +24,16 @@ pub(super) type SharedChange = Arc<Mutex<Change>>;
 
 /// The change that a client is making.
 pub(super) struct Change {
+    start: Start,
+    held: Option<Held>,
+}
+
+/// When and where a change began, which is before anything was read for it.
+#[derive(Clone, Copy)]
+pub(super) struct Start {
     /// By the clock that goes on while the machine sleeps, and by the one that cannot be set back.
     began: (SystemTime, Instant),
     first_querier: Option<usize>,
-    held: Option<Held>,
 }
 
 struct Held {
@@ -38,8 +44,15 @@ struct Held {
 
 impl Change {
     pub fn begin(client: &Client) -> Self {
+        let of_command = client.command.as_deref().map(|it| *lock(it));
+        Self { start: of_command.unwrap_or_else(|| Start::now(client)), held: None }
+    }
+}
+
+impl Start {
+    pub fn now(client: &Client) -> Self {
         let began = (SystemTime::now(), Instant::now());
-        Self { began, first_querier: client.in_order().next(), held: None }
+        Self { began, first_querier: client.in_order().next() }
     }
 
     /// Its age, if it has been held up.
@@ -68,15 +81,15 @@ impl Change {
 
 pub(super) fn send(client: &Client, method: Method, path: &str, body: &[u8]) -> Result<Reply> {
     let change = client.present_change();
-    let mut change = change.lock().expect("no panic under this lock");
+    let mut change = lock(&change);
     let (began, mut rounds) = (Instant::now(), 0);
     loop {
         let tried_at = Some(Instant::now());
         let Held { id, replied_at } = match &mut change.held {
             Some(held) => held,
-            None => match change.ask_for_id(client)? {
+            None => match change.start.ask_for_id(client)? {
                 reply if reply.status == 200 => {
-                    let replied_at = tried_at.filter(|_| change.delay(client).is_none());
+                    let replied_at = tried_at.filter(|_| change.start.delay(client).is_none());
                     change.held.insert(Held { id: reply.json::<NewChangeId>()?.id, replied_at })
                 }
                 // Queriers are upgraded one at a time.
@@ -92,6 +105,11 @@ pub(super) fn send(client: &Client, method: Method, path: &str, body: &[u8]) -> 
             replied_at.filter(|it| it.elapsed() < SAME_TIME && client.in_order().next() == first);
         if outcome.as_ref().is_ok_and(|it| it.status == 202) {
             *replied_at = replied_at.map(|_| Instant::now());
+        }
+        if let Some(command) = &client.command
+            && outcome.as_ref().is_ok_and(Reply::is_final)
+        {
+            *lock(command) = Start::now(client);
         }
         match outcome {
             // Nothing will ever be made under that ID. If this change was held up, the later one stands.
@@ -109,6 +127,10 @@ pub(super) fn send(client: &Client, method: Method, path: &str, body: &[u8]) -> 
             }
         }
     }
+}
+
+fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().expect("no panic under this lock")
 }
 
 fn with_doubt(reply: Reply) -> Reply {

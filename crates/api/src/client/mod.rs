@@ -11,7 +11,7 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -61,6 +61,8 @@ pub struct Client {
     deadline: Option<Instant>,
     /// Set by [`Client::for_one_change`].
     change: Option<change::SharedChange>,
+    /// Set by [`Client::for_one_command`]. Its next change dates from this.
+    command: Option<Arc<Mutex<change::Start>>>,
     warn: fn(),
     watcher: Option<events::Watcher>,
 }
@@ -105,6 +107,7 @@ impl Client {
             preferred: Arc::default(),
             deadline: None,
             change: None,
+            command: None,
             warn: || {},
             watcher: None,
         })
@@ -134,6 +137,12 @@ impl Client {
     /// A look-up may go to several queriers at once, so it must change nothing.
     pub fn for_one_question(&self) -> Self {
         Self { deadline: Some(Instant::now() + GIVE_UP_AFTER), ..self.clone() }
+    }
+
+    /// A client whose first change dates from now, and each later one from the reply to the last.
+    /// So whatever it reads or waits for first, it undoes no change that is made meanwhile.
+    pub fn for_one_command(self) -> Self {
+        Self { command: Some(Arc::new(change::Start::now(&self).into())), ..self }
     }
 
     /// A client whose requests are all attempts of one change, so that it is made at most once.

@@ -125,7 +125,7 @@ impl List {
             Action::Publish(publish) if publish.dry_run => publish.print(publish.read()?)?,
             Action::Publish(publish) => {
                 let (client, feed) = (client()?, publish.read()?);
-                publish.run(&client.for_one_change(), feed)?;
+                publish.run(&client, feed)?;
             }
             Action::List { json } => match client()?.get(LISTS)?.success()? {
                 reply if json => print_json(&reply.body)?,
@@ -139,7 +139,7 @@ impl List {
                 }
             }
             Action::Withdraw { name } => {
-                let client = client()?.for_one_change();
+                let client = client()?;
                 let lists = or_refusal(&client, &name, family(&client, &name)?)?;
                 client.delete(&family_route(&name))?.success()?;
                 print(lists.iter().map(|it| format!("withdrew {}", it.list.name)))?;

@@ -61,6 +61,20 @@ test("a stale form neither overwrites a monitor nor brings it back", async (t) =
   await shown.locator(".answer").waitFor({ state: "detached" });
 });
 
+test("a change whose request for an ID is held up gives way to a later one", async (t) => {
+  await publish("late", ["192.0.2.1"]);
+  const page = await open(t, "lists");
+  const held = new Promise((resolve) => page.route("**/v1/change-id", resolve, { times: 1 }));
+  await confirming(page, "Withdraw", page.getByRole("region", { name: "late" }));
+  const request = await held;
+  // Any sooner, and the two changes only ran at the same time.
+  await page.waitForTimeout(3000);
+  await publish("late", ["192.0.2.2"]);
+  const replied = page.waitForResponse((it) => it.request().method() === "DELETE");
+  await request.continue();
+  assert.equal((await replied).status(), 412);
+});
+
 test("a host's entries that are cut short lead to the rest", async (t) => {
   await publish("ran", HASHES);
   const where = "ran.exists(it, it in lists.ran)";

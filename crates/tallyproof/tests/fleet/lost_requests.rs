@@ -75,6 +75,19 @@ fn a_command_that_was_held_up_gives_way_to_a_later_one() {
 }
 
 #[test]
+fn so_does_one_that_was_held_up_in_what_it_reads_first() {
+    let rig = Rig::start(3, 6, 1);
+    let (mut command, caller, _querier) = intercept(&rig, &["store", "move", "s0"]);
+    // Any sooner, and the two commands only ran at the same time.
+    thread::sleep(std::time::Duration::from_secs(1));
+    kill_process(Pid::from_child(&command), Signal::STOP).unwrap();
+    rig.run(&["store", "move", "s0"]);
+    caller.shutdown(Shutdown::Both).unwrap();
+    kill_process(Pid::from_child(&command), Signal::CONT).unwrap();
+    assert!(!command.wait().unwrap().success(), "it undid the later move");
+}
+
+#[test]
 fn an_upload_that_was_given_up_does_not_replace_a_later_version_when_it_arrives() {
     let rig = Rig::start(3, 0, 0);
     let (command, mut caller, mut querier, replies) = stuck_upload(&rig);
