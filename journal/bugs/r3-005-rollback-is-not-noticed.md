@@ -16,5 +16,9 @@
 
 **Second fix.** If no keeper called in those 3 s, answers were verified from the old disks. They are now `incomplete` until one keeper has called, or none is left in the registry. One is enough, so that no minority of relays can hold answers up. Its test is `rolled_back_queriers_verify_nothing_until_a_keeper_has_called`.
 
-**Still open.** Meanwhile a token that was revoked since the snapshot works. A restart on the right disks with the relays down gives the same bytes, and refusing every token then would lock out the admin who has to replace those relays.
+**Third fix.** Meanwhile a token that was revoked since the snapshot still worked. Now only the first admin's does, as in a restore without keepsakes. If the disks say that this one has ended, any admin's does, so that no restart locks every admin out. The tests are in `roll_call.rs`, from `rolled_back_queriers_honour_no_revoked_token_before_a_keeper_has_called` on.
+
+**Its cost.** After a restart of every querier while all 16 keepers are down, other tokens and sessions get 503, even for saved answers and metrics, until a keeper calls or an admin runs `restore confirm`. Disks from before any keeper showed a keepsake to this release refuse no token, so that setting up and upgrading need no extra step.
+
+**Still open.** The token that is let in may itself have been revoked since the snapshot. A restart on the right disks with the keepers lost gives the same bytes, and then somebody must get in. `nor_do_rolled_back_queriers_honour_the_first_admin_token_if_that_was_revoked` is expected to fail.
 A rollback that loses only answers and check-ins, and no term, session or kept change, is not noticed. That takes snapshots of the running processes, since a restart begins a term.

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub const KEEPSAKES: &str = "/v1/keepsakes";
+pub const AWAITS_A_KEEPER: &str = "Every querier has restarted, and none of the 16 oldest relays has \
+    shown since that their disks are the latest. Start one of those. If their disks are lost, an admin \
+    can run `tallyproof restore confirm`.";
 
 /// The fleet's tokens, what else people have set, and its latest changes of members, signed and
 /// encrypted for the queriers alone.
@@ -68,6 +71,9 @@ pub enum KeeperReply {
 pub struct RestoreStatus {
     /// Null unless the ledger was restored, and may still lack what was done since the backup.
     pub unfinished: Option<Unfinished>,
+    /// Whether the queriers have all restarted, and nothing shows yet that their disks are the latest.
+    #[serde(default)]
+    pub awaits_a_keeper: bool,
     /// Machines that have called, and that the registry lacks.
     pub turned_away: Vec<TurnedAway>,
 }

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use tallyproof_api::restore::{RestoreStatus, Stage, TurnedAway, Unfinished};
+use tallyproof_api::restore::{AWAITS_A_KEEPER, RestoreStatus, Stage, TurnedAway, Unfinished};
 use tallyproof_daemon::cli::Connection;
 
 const PATH: &str = "/v1/restore";
@@ -30,9 +30,10 @@ impl Restore {
         if let Action::Confirm = self.action {
             client.until_done(|client| client.delete(PATH))?;
         }
-        let RestoreStatus { unfinished, turned_away } =
+        let RestoreStatus { unfinished, awaits_a_keeper, turned_away } =
             client.until_done(|client| client.get(PATH))?.json()?;
-        println!("{}", unfinished.map_or("No restore is unfinished.".into(), describe));
+        let otherwise = if awaits_a_keeper { AWAITS_A_KEEPER } else { "No restore is unfinished." };
+        println!("{}", unfinished.map_or(otherwise.into(), describe));
         if !turned_away.is_empty() {
             println!("\nThese hosts have called, and are not in the registry:");
             for TurnedAway { host, key } in turned_away {

@@ -89,6 +89,15 @@ impl TokenStore {
         Ok(token)
     }
 
+    /// Whether the secret is the first admin's, or any admin's once that token has ended.
+    pub fn is_last_resort(&self, secret: &str) -> Result<bool, Refusal> {
+        let (table, hash) = row_of(secret);
+        let Some((token, _)) = self.look_up(table, &hash)? else { return Ok(false) };
+        let first = self.look_up(TOKENS, &self.newest_hash(FIRST_NAME)?.unwrap_or_default())?;
+        let has_ended = first.is_none_or(|(it, _)| it.revoked_at.is_some() || it.has_expired());
+        Ok(token.name == FIRST_NAME || (token.role == Role::Admin && has_ended))
+    }
+
     /// Refuses a secret that [`Self::authenticate`] let in, if this querier has since learned better.
     pub fn confirm(&self, secret: &str) -> Result<(), Refusal> {
         let (table, hash) = row_of(secret);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::StatusCode;
+use tallyproof_api::restore::AWAITS_A_KEEPER;
 use tallyproof_ledger::{Change, Ledger, Revision};
 use tallyproof_protocol::{Collected, Prompt};
 use tallyproof_question::{Host, Prospect, Question};
@@ -33,8 +34,6 @@ const MAX_READMITTED_AT_ONCE: usize = 10_000;
 
 const NEVER_HAD_A_HOST: &str = "This ledger has never had a host. Either none has enrolled yet, or \
     the queriers have lost their disks and need a backup restored.";
-const NO_KEEPER_HAS_CALLED: &str = "Every querier has restarted, and none of the 16 oldest relays has \
-    called since to show that their disks are the latest. Start one of those, or remove them.";
 
 pub struct Outsiders {
     ledger: Ledger,
@@ -102,8 +101,9 @@ impl Outsiders {
         let read = move || {
             let Self { ledger, fleet, roll_call, expired, known } = &*shared;
             // In this order, since a keeper that shows a loss is noted only once the mark is set.
-            let awaits_a_keeper = roll_call.is_unanswered();
+            let is_unanswered = roll_call.is_unanswered()?;
             let is_restore_unfinished = Mark::read(ledger)?.is_some();
+            let awaits_a_keeper = is_unanswered && !is_restore_unfinished;
             let sources =
                 Sources { revisions, registry_version, is_restore_unfinished, awaits_a_keeper };
             if let Some(known) = known.borrow().clone().filter(|it| it.sources == sources) {
@@ -227,7 +227,7 @@ impl Known {
         if self.may_lack_more || is_blank {
             collected.allow_for_any_number();
         }
-        (self.sources.awaits_a_keeper.then(|| NO_KEEPER_HAS_CALLED.into()))
+        (self.sources.awaits_a_keeper.then(|| AWAITS_A_KEEPER.into()))
             .or_else(|| self.warning())
             .or_else(|| is_blank.then(|| NEVER_HAD_A_HOST.into()))
     }

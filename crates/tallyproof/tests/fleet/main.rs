@@ -43,6 +43,7 @@ mod restored_access;
 mod restored_choices;
 mod revocation;
 mod rig;
+mod roll_call;
 mod rollbacks;
 mod seen;
 mod sensitive;

@@ -64,7 +64,7 @@ fn await_whole_without_ruling_out(rig: &Rig, revoked: &str) {
     assert_eq!(status(rig, revoked), 401);
 }
 
-fn with_changes_after(copy: impl FnOnce(&mut Rig)) -> (Rig, String) {
+pub fn with_changes_after(copy: impl FnOnce(&mut Rig)) -> (Rig, String) {
     let mut rig = Rig::start(3, 1, 0);
     rig.add(&["h2".into()]);
     let fired = rig.run(&["token", "create", "fired", "--role", "admin"]);

@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::keepsake::{Contents, DATED_BY, tables_in_it};
 use super::mark::Mark;
+use super::vouched::Vouched;
 use crate::blocking::run_blocking;
 use crate::fleet::expired::Expired;
 use crate::fleet::hardware;
@@ -111,8 +112,10 @@ impl Keepsakes {
     }
 }
 
+/// A keeper could vouch with whatever it is handed, so a ledger must be vouched for first.
 pub fn may_hand_out(ledger: &Ledger) -> bool {
-    Mark::read(ledger).is_ok_and(|mark| mark.is_none_or(|it| it.0.may_replace_keepsakes()))
+    Vouched::read(ledger).is_ok_and(|it| it.holds)
+        && Mark::read(ledger).is_ok_and(|mark| mark.is_none_or(|it| it.0.may_replace_keepsakes()))
 }
 
 /// `None` if the registry has changed meanwhile, and so is older than the rows.

@@ -234,7 +234,7 @@ fn stamp(moment: Moment, querier_key: &SecretKey) -> String {
 }
 
 /// The moment of the keepsake with this stamp, if one of these keys stamped it.
-pub(super) fn read_stamp(stamp: &str, querier_keys: &[SecretKey]) -> Option<Moment> {
+pub fn read_stamp(stamp: &str, querier_keys: &[SecretKey]) -> Option<Moment> {
     let (text, tag) = stamp.rsplit_once('-')?;
     let tag = blake3::Hash::from_hex(tag).ok()?;
     querier_keys.iter().find(|key| stamp_tag(text, key) == tag)?;

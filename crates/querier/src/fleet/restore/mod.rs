@@ -17,3 +17,4 @@ pub mod recovery;
 pub mod renewal;
 pub mod roll_call;
 mod rows;
+pub mod vouched;

@@ -5,15 +5,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tallyproof_api::restore::{Keepsake, Stage, Unfinished};
-use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan, Table};
+use tallyproof_ledger::{Change, Changed, Ledger, Revision, Row, Scan, Table};
 use tallyproof_registry::{Edit, Registry, RelayId};
 
-use super::keepsake::{Contents, keepers, read_stamp};
+use super::keepsake::{Contents, keepers};
 use super::knowledge::{Knowledge, Moment, Regained};
 use super::loss::{A_ROTATION, EVERY_ANSWER, Loss, NOT_KEPT_THEN, THE_LATEST};
 use super::mark::{self, Mark, unrecorded_restore};
 use super::members::Members;
 use super::rows::Merge;
+use super::vouched::{self, Vouched};
 use super::{last_touch, renewal};
 use crate::blocking::{run_blocking, run_queued};
 use crate::deadlines::ledger_deadline;
@@ -157,12 +158,8 @@ impl Recovery {
         Ok(())
     }
 
-    /// The moment of the keepsake with this stamp, if the ledger has forgotten it.
-    pub async fn forgotten(&self, stamp: &str) -> Result<Option<Moment>, Refusal> {
-        self.if_forgotten(read_stamp(stamp, &self.fleet.files.querier_keys)).await
-    }
-
-    async fn if_forgotten(&self, moment: Option<Moment>) -> Result<Option<Moment>, Refusal> {
+    /// A keepsake's moment, if the ledger has forgotten it.
+    pub async fn if_forgotten(&self, moment: Option<Moment>) -> Result<Option<Moment>, Refusal> {
         let Some(moment) = moment else { return Ok(None) };
         let is_known = || {
             let ledger = self.ledger.clone();
@@ -261,14 +258,20 @@ impl Recovery {
         Ok(Some(Unfinished { since, stage, keepers, returned, tokens_known, may_be_stale, lost }))
     }
 
-    /// Ends the mark on an admin's word. Returns false while the queriers are still at work on it.
+    /// Takes an admin's word that the ledger is whole. Returns false while the queriers are still at work.
     pub async fn confirm(&self, by: &str) -> Result<bool, Refusal> {
         self.ledger.sync(ledger_deadline()).await?;
+        let on_their_word = |change| {
+            tables::also_audited(vouched::write(change, false), by, FINISH, "on the admin's word")
+        };
         match Mark::read(&self.ledger)? {
-            None => Ok(true),
+            None if Vouched::read(&self.ledger)?.holds => Ok(true),
+            None => {
+                let change = on_their_word(Mark::absent());
+                Ok(self.ledger.change(change, ledger_deadline()).await? != Changed::Conflict)
+            }
             Some((Mark { stage: Stage::Unconfirmed, certified, .. }, Some(revision))) => {
-                let change = Mark::unchanged(revision);
-                let change = tables::also_audited(change, by, FINISH, "on the admin's word");
+                let change = on_their_word(Mark::unchanged(revision));
                 let now_s = (self.ledger.agreed_time_ms() / 1000) as u32;
                 let change = self.finishing(change, now_s.max(certified))?;
                 self.ledger.change(change, ledger_deadline()).await?;

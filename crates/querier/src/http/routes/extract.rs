@@ -114,6 +114,8 @@ pub async fn confirm_caller(
 pub async fn admit(parts: &Parts, app: &AppState) -> Result<Token, Refusal> {
     let secret = bearer(&parts.headers)?;
     app.fleet.caught_up().await?;
+    // In this order, since a keeper that shows a loss vouches only once the mark is set.
+    app.roll_call.admit(|| app.tokens.is_last_resort(secret))?;
     let token = app.tokens.authenticate(secret).await?;
     // An alert on a firing monitor would end without its gauge, which a cut-off querier never updates.
     if parts.uri.path() != "/metrics" {

@@ -18,7 +18,7 @@ use super::signed::Enrolled;
 use crate::blocking::run_queued;
 use crate::fleet::outsiders::Outsiders;
 use crate::fleet::restore::handing_out::{Keepsakes, may_hand_out};
-use crate::fleet::restore::keepsake::keepers;
+use crate::fleet::restore::keepsake::{keepers, read_stamp};
 use crate::fleet::restore::mark::Mark;
 use crate::fleet::restore::recovery::Recovery;
 use crate::fleet::restore::roll_call::RollCall;
@@ -55,9 +55,10 @@ pub async fn keepsake(
         let keeper = keepers(&recovery.fleet.registry()).find(|&it| member == Member::Relay(it));
         keeper.ok_or_else(|| Refusal::forbidden("this node keeps no keepsake"))
     });
-    let forgotten = match (&keeper, &stamp) {
-        (Err(refusal), _) if refusal.is_temporary() => None,
-        (_, stamp) => recovery.forgotten(stamp.as_deref().unwrap_or_default()).await?,
+    let shown = stamp.as_ref().and_then(|it| read_stamp(it, &recovery.fleet.files.querier_keys));
+    let forgotten = match &keeper {
+        Err(refusal) if refusal.is_temporary() => None,
+        _ => recovery.if_forgotten(shown).await?,
     };
     let keeper = match keeper {
         Err(_) if forgotten.is_some() => None,
@@ -72,26 +73,30 @@ pub async fn keepsake(
     let (label, fetches) = match call {
         KeeperCall::Returning { keepsake, current_ago_s } => {
             let is_sound = recovery.take(keeper, keepsake, current_ago_s).await?;
-            keeper.into_iter().for_each(|it| roll_call.note(it));
+            if let Some(keeper) = keeper {
+                roll_call.note(keeper, is_sound).await?;
+            }
             return Ok(Json(if is_sound { KeeperReply::Unchanged } else { KeeperReply::Newer }));
         }
         KeeperCall::Watching { label } => (label, false),
         KeeperCall::Holding { label } => (label, true),
     };
-    // A keepsake with no stamp has to be opened, once.
-    let lacks_stamp = label.is_some() && stamp.as_ref().is_none_or(String::is_empty);
+    // A keepsake with no sound stamp has to be opened, once.
+    let lacks_stamp = label.is_some() && shown.is_none();
     if keeper.is_some_and(|it| lacks_stamp && !roll_call.has(it))
         || keeper.map_or(Ok(false), |it| recovery.wants(it))?
         || !forgotten.map_or(Ok(true), |it| recovery.has_taken(it))?
     {
         return Ok(Json(KeeperReply::Wanted));
     }
-    let Some(keeper) = keeper.filter(|_| forgotten.is_none() && may_hand_out(&recovery.ledger))
-    else {
+    let keeper = keeper.filter(|_| forgotten.is_none());
+    if let Some(keeper) = keeper {
+        roll_call.note(keeper, shown.is_some()).await?;
+    }
+    let Some(keeper) = keeper.filter(|_| may_hand_out(&recovery.ledger)) else {
         tokio::time::sleep(HOLD_FOR).await;
         return Ok(Json(KeeperReply::Unchanged));
     };
-    roll_call.note(keeper);
     keepsakes.note(keeper, label);
     let newer = keepsakes.newer_than(label, stamp.is_some_and(|it| it.is_empty()));
     Ok(Json(match tokio::time::timeout(HOLD_FOR, newer).await {
@@ -108,12 +113,15 @@ pub async fn keepsake(
 pub async fn status(
     State(outsiders): State<Arc<Outsiders>>,
     State(recovery): State<Arc<Recovery>>,
+    State(roll_call): State<Arc<RollCall>>,
     _: Reader,
 ) -> Result<Json<RestoreStatus>, Refusal> {
+    let awaits_a_keeper = roll_call.is_unanswered()?;
     let unfinished = run_queued(move || recovery.status()).await?;
     let callers = outsiders.refresh().await?.turned_away;
     let describe = |it: &Applicant| TurnedAway { host: it.host.clone(), key: it.key.0.to_string() };
-    Ok(Json(RestoreStatus { unfinished, turned_away: callers.iter().map(describe).collect() }))
+    let turned_away = callers.iter().map(describe).collect();
+    Ok(Json(RestoreStatus { unfinished, awaits_a_keeper, turned_away }))
 }
 
 /// Confirm that a restored ledger is whole
