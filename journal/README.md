@@ -186,3 +186,4 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [judging-counts](judging-counts.md) | Holding every count against the truth | `bench` had passed exact counts that lacked 9 of 80. |
 | [promises-up-to-9816bd34](promises-up-to-9816bd34.md) | Past runs against the promises | Three of the five were known to fail against an attacker. |
 | [contradictions-about-answers](contradictions-about-answers.md), [about hosts](contradictions-about-hosts.md) | Settling 28 places where documents disagreed | The weaker side stands in most, each with its reason. |
+| [strict-checks](strict-checks.md) | Bringing back the tests and audit rows that had been loosened | Two scenes now pass on every seed, and six have an expected failure. |

@@ -3,7 +3,7 @@
 //! An answer cannot wait for every host, since a late one has so far sent the same bytes as a dead one.
 //! So its sweep listens on, and the verdicts that then come are kept apart from the answer.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tallyproof_registry::{AgentId, Registry};
 use tallyproof_sketch::{QueryId, Verdict};
@@ -78,7 +78,10 @@ impl Listener {
     /// Relays ask only a few hosts of a store that is far behind. So if a few of a part come late and
     /// most do not, the rest may never have had the question.
     fn could_have_heard_all(&self, receipts: &Receipts, fleet: &FleetState) -> bool {
-        let has_held = |route: &Route| fleet.pings.has_stayed_in_reach(route[0], self.first_ping);
+        let has_held = |route: &Route| {
+            fleet.pings.has_stayed_in_reach(route[0], self.first_ping)
+                && route[1..].iter().all(|&it| fleet.pings.has_lasted(it))
+        };
         self.unheard.iter().all(|&(part, seats)| {
             let [heard, unheard] =
                 [Presence::Heard, Presence::Unheard].map(|it| receipts.seats(part, it));
@@ -125,6 +128,13 @@ impl Querier {
             let sweeps = self.sweeps.iter_mut().chain(&mut self.closed);
             sweeps.flat_map(|it| &mut it.listeners).for_each(|it| it.was_frozen = true);
         }
+    }
+
+    /// Whether an open record has only its last two seconds left.
+    pub(super) fn is_closing_a_record(&self) -> bool {
+        let soon = self.awake_at.map(|now| now + Duration::from_secs(2));
+        let mut sweeps = self.sweeps.iter().chain(&self.closed);
+        sweeps.any(|it| !it.listeners.is_empty() && Some(it.listens_until()) <= soon)
     }
 
     /// What has come for an answer whose record is open, if that has more than `known` matches.

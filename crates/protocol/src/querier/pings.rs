@@ -32,6 +32,8 @@ const PINGS_WHILE_SILENT: u32 = 10;
 const TO_LOWER_RELAYS: u64 = 100;
 const WHILE_IN_DOUBT: u64 = 5;
 const MISSES_WHEN_DOWN: u64 = 12;
+/// As a late record closes, a lower relay is in doubt unless it was heard within this many.
+const AS_A_RECORD_CLOSES: u64 = 15;
 /// A busy relay may be behind by this many.
 const PONGS_ON_THEIR_WAY: u64 = 15;
 const COPIES: u8 = 2;
@@ -190,6 +192,19 @@ impl Pings {
         self.links.get(&relay).is_some_and(|link| link.missed > MISSES_WHEN_DOWN)
     }
 
+    /// Whether the latest ping goes to this lower relay, if a late record is about to close.
+    fn is_due_for_a_record(&self, relay: RelayId) -> bool {
+        let is_known = self.links.get(&relay).is_some_and(|link| link.has_answered);
+        !(is_known && self.was_heard_within(relay, AS_A_RECORD_CLOSES))
+            && (self.sent + u64::from(relay.0)).is_multiple_of(WHILE_IN_DOUBT)
+    }
+
+    /// Whether this lower relay was still running as a late record closed.
+    pub fn has_lasted(&self, relay: RelayId) -> bool {
+        self.links.get(&relay).is_none_or(|link| link.has_answered)
+            && self.was_heard_within(relay, AS_A_RECORD_CLOSES + PONGS_ON_THEIR_WAY)
+    }
+
     /// Whether the latest ping goes to this lower relay too.
     fn is_due(&self, relay: RelayId) -> bool {
         let is_in_doubt =
@@ -247,7 +262,7 @@ impl Querier {
     /// it watches the fleet, it pings a few of the others too. Call it at a steady rate, which decides
     /// how soon a loss is noticed.
     pub fn ping(&mut self, out: &mut Outbox) {
-        let hears_nobody = self.hears_nobody();
+        let (hears_nobody, is_closing) = (self.hears_nobody(), self.is_closing_a_record());
         let pings = &mut self.fleet.pings;
         pings.sent += 1;
         if !pings.is_deaf() {
@@ -256,7 +271,10 @@ impl Querier {
         if pings.is_deaf() {
             self.fleet.shortfalls.end_calm();
         }
-        let is_due = |relay| self.idle_sweep.is_some() && pings.is_due(relay);
+        let is_due = |relay| {
+            (self.idle_sweep.is_some() && pings.is_due(relay))
+                || (is_closing && pings.is_due_for_a_record(relay))
+        };
         let relays = self.topology.registry.serving();
         let due = relays.filter(|&(id, it)| it.parents.is_empty() || is_due(id));
         let due = Vec::from_iter(due.map(|(id, _)| id));

@@ -5,7 +5,7 @@ use std::ops::Range;
 use tallyproof_protocol::{LATE_WITHIN, Late, Outbox};
 use tallyproof_registry::AgentId;
 
-use crate::world::{World, assert_exactly, ms};
+use crate::world::{World, assert_exactly, ms, port};
 
 /// The record of a question that `h0` matches, `h1` fails and `h2` does not match. They are this late, and
 /// `h3` is dead. Other questions go on meanwhile.
@@ -74,8 +74,8 @@ fn progress_only_grows_and_ends_with_the_answer() {
 
 /// Whether the record of an answer that lacks a dead host is complete. Ten times a second, `is_awake`
 /// is given the number of that tick.
-fn is_complete(mut is_awake: impl FnMut(&mut World, u32) -> bool) -> bool {
-    let mut world = World::new(120, 3, 3, 3);
+fn is_complete(relays: usize, mut is_awake: impl FnMut(&mut World, u32) -> bool) -> bool {
+    let mut world = World::new(120, relays, 3, 3);
     world.unplug(|n| n == 0);
     let answer = world.ask("n < 30");
     for tick in 0..130 {
@@ -93,13 +93,27 @@ fn is_complete(mut is_awake: impl FnMut(&mut World, u32) -> bool) -> bool {
 #[test]
 fn a_querier_that_was_cut_off_or_frozen_meanwhile_calls_no_record_complete() {
     let cut_off = |ticks: Range<u32>| {
-        is_complete(|world, tick| {
+        is_complete(3, |world, tick| {
             world.loss = if ticks.contains(&tick) { 1.0 } else { 0.2 };
             true
         })
     };
     assert_eq!([0..0, 20..40, 60..130].map(cut_off), [true, false, false]);
-    assert!(!is_complete(|_, tick| !(20..70).contains(&tick)));
+    assert!(!is_complete(3, |_, tick| !(20..70).contains(&tick)));
+}
+
+#[test]
+fn a_record_is_complete_only_if_one_of_the_stores_own_relays_has_lasted() {
+    let lose = |(relays, from_tick): (usize, u32)| {
+        is_complete(24, |world, tick| {
+            if tick == from_tick {
+                let lost = Vec::from_iter(world.store_relays(0).into_iter().take(relays).map(port));
+                world.drop_if(move |sent| lost.contains(&sent.from));
+            }
+            true
+        })
+    };
+    assert_eq!([(2, 0), (3, 0), (3, 50), (3, 75)].map(lose), [true, false, false, false]);
 }
 
 #[test]
