@@ -8,11 +8,11 @@
 
 **Cause.** Silence was taken for a crash although the host had not been asked directly. A restore loses every address, and a sweep has room to call only some of a store's hosts that pass for down.
 
-**Fix.** For three knocks after a restore, an answer is `incomplete` if such hosts could move its count by 15%. And one reply of a host that passed for down has its whole store asked and waited for.
+**Fix.** For three knocks after a restore, or after any start with neither saved addresses nor the leader's, an answer is `incomplete` if such hosts could move its count by 15%. A querier that started with no addresses neither saves nor passes on its few until then. One reply of a host that passed for down has its whole store asked and waited for.
 
-**Test.** `a_querier_that_has_just_started_on_an_empty_disk_lets_no_match_be_hidden` and the test after it, in `crates/protocol/tests/fleet/direct_attacks.rs`.
+**Test.** `a_querier_that_has_just_started_on_an_empty_disk_lets_no_match_be_hidden` and the two tests after it, in `crates/protocol/tests/fleet/direct_attacks.rs`. `crates/tallyproof/tests/fleet/lost_paths.rs` has real processes.
 
-**Cost.** For 75 s after a restore, small counts are `incomplete` while any host in scope is dead. A host's return has one answer wait about 0.4 s for its dead neighbours.
+**Cost.** For 75 s after such a start, small counts are `incomplete` while any host in scope is dead. A host's return has one answer wait about 0.4 s for its dead neighbours.
 
 **Still open.** Three cases need the path to be blocked or flooded. In each, the answer lists the hosts, warns that the path was down, and has an interval that holds them, which is all that both readings allow.
 

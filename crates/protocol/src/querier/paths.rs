@@ -57,6 +57,8 @@ pub struct Paths {
     /// When the last sweep began that called them.
     called_at: Option<Time>,
     first_knock_at: Option<Time>,
+    /// See [`Querier::lose_paths`].
+    were_lost: bool,
     /// How fast each store is asked.
     pub budgets: HashMap<StoreId, Budget>,
     /// Makes this run's cookies its own.
@@ -118,6 +120,7 @@ impl Paths {
             down,
             called_at,
             first_knock_at: None,
+            were_lost: false,
             budgets: HashMap::new(),
             secret,
             changes: 0,
@@ -255,6 +258,11 @@ impl Paths {
         }
     }
 
+    /// By when the hosts of a store with this many seats have had the time to knock.
+    fn learned_at(&self, seats: u32) -> Time {
+        self.first_knock_at.unwrap_or_default() + knock_every(seats) * KNOCKS_TO_LEARN
+    }
+
     fn slot(&mut self, agent: AgentId) -> &mut Option<Path> {
         if self.hosts.len() <= agent.index() {
             self.hosts.resize(agent.index() + 1, None);
@@ -300,23 +308,32 @@ impl Querier {
         }
     }
 
-    /// Whether a query's count depends on unheard hosts that have not had the time to knock since a restore
-    /// lost their addresses. Relays could be hiding any of them.
+    /// Whether a query's count depends on unheard hosts that have not had the time to knock since their
+    /// addresses were lost. Relays could be hiding any of them.
     pub(super) fn awaits_knocks(&self, sweep: &OpenSweep, query: &OpenQuery) -> bool {
-        let (topology, since) =
-            (&sweep.receipts.topology, self.paths.first_knock_at.unwrap_or_default());
+        let topology = &sweep.receipts.topology;
         let unknown = |(part, &scope): (usize, &Seats)| {
             let seats = topology.registry.stores[topology.parts[part].id.store.index()].seats;
-            let is_early = sweep.started_at < since + knock_every(seats) * KNOCKS_TO_LEARN;
+            let is_early = sweep.started_at < self.paths.learned_at(seats);
             let unheard =
                 topology.agents(part, sweep.receipts.seats(part, Presence::Unheard) & scope);
             let is_new = |it: Path| it.knocked_at.is_some() && sweep.started_at < it.known_since;
             unheard.filter(|&it| is_early && self.paths.of(it).is_none_or(is_new)).count()
         };
-        self.fleet.runs.of_backup.is_some() && {
+        (self.paths.were_lost || self.fleet.runs.of_backup.is_some()) && {
             let unknown: usize = query.request.scope.seats.iter().enumerate().map(unknown).sum();
             unknown * 100 > (query.matched as usize + unknown) * ACCURACY_PERCENT
         }
+    }
+
+    /// Says that this querier has started without the hosts' addresses, until [`Self::restore_paths`].
+    pub fn lose_paths(&mut self) {
+        self.paths.were_lost = true;
+    }
+
+    /// Whether [`Self::known_paths`] still lacks many of those, and so must not be saved or passed on.
+    pub fn lacks_paths(&self, now: Time) -> bool {
+        self.paths.were_lost && now < self.paths.learned_at(0)
     }
 
     /// Each host's contact, by agent ID. Save them for [`Self::restore_paths`].
@@ -331,7 +348,7 @@ impl Querier {
 
     /// Takes an earlier run's contacts, or another querier's, for the hosts that have yet to knock here.
     pub fn restore_paths(&mut self, known: Vec<Option<Contact>>) {
-        self.paths.changes += 1;
+        (self.paths.changes, self.paths.were_lost) = (self.paths.changes + 1, false);
         for (agent, contact) in (0..).zip(known).filter_map(|(n, it)| Some((AgentId(n), it?))) {
             let own = *self.paths.slot(agent).get_or_insert(Path::to(contact));
             if own.knocked_at.is_none() && own.contact.address != contact.address {

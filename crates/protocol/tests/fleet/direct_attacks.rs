@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use tallyproof_protocol::{
-    LATE_WITHIN, Leave,
+    LATE_WITHIN, Leave, Querier,
     wire::{FromAgent, Kind, LinkKey, Request, Seats},
 };
 use tallyproof_registry::AgentId;
@@ -224,12 +224,21 @@ fn a_querier_on_an_empty_disk_that_is_given_anothers_paths_lets_no_match_be_hidd
     assert_counted_or_flagged(&world.ask("n < 10"), 10);
 }
 
-/// With no other querier to take the paths from, as after a restore.
+/// With no other querier to take the paths from.
 #[test]
 fn a_querier_that_has_just_started_on_an_empty_disk_lets_no_match_be_hidden() {
+    assert_none_is_hidden_just_after(Querier::lose_paths);
+}
+
+#[test]
+fn nor_does_one_that_has_just_been_restored() {
+    assert_none_is_hidden_just_after(|querier| querier.set_runs_of_backup(Some(Vec::new())));
+}
+
+fn assert_none_is_hidden_just_after(start: fn(&mut Querier)) {
     let mut world = fleet(19);
     world.restart_querier(2);
-    world.querier.set_runs_of_backup(Some(Vec::new()));
+    start(&mut world.querier);
     world.wait(1);
     hide(&mut world, |n| n < 10);
     assert_counted_or_flagged(&world.ask("n < 10"), 10);

@@ -35,6 +35,7 @@ use crate::deadlines::ledger_deadline;
 use crate::fleet::clones::{Clones, Listened, Newcomer};
 use crate::fleet::presence::hosts::LastSweep;
 use crate::fleet::registry::Fleet;
+use crate::known_paths;
 use crate::overlay::{Asker, Overlay, WatchId, unix_ms};
 use crate::refusal::Refusal;
 use crate::{freshness, lists};
@@ -445,6 +446,7 @@ impl Sweeper {
     /// old or empty. Most NATs give a host the same address whichever querier it knocks at.
     pub async fn copy_paths(self: Arc<Self>) {
         self.fleet.settled().await;
+        known_paths::begin_if_new(&self.ledger, &self.overlay).await;
         while !self.ledger.is_leader() {
             if let Some(known) = self.forward(&Call::KnownPaths, ledger_deadline()).await {
                 return self.overlay.tell(|querier, _, _| querier.restore_paths(known)).await;
@@ -668,7 +670,7 @@ impl Sweeper {
             Call::IsListening(answer) => encode(Some(self.late.is_listening(answer))),
             Call::Progress(question) => encode(self.overlay.progress(question).await),
             Call::DirectPath(agent) => encode(self.direct_path_here(agent).await),
-            Call::KnownPaths => encode(self.overlay.read(|it| it.known_paths()).await.ok()),
+            Call::KnownPaths => encode(known_paths::whole(&self.overlay).await),
             Call::VersionInForce => encode(self.fleet.in_force()),
         }
     }

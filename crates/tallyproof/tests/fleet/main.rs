@@ -20,6 +20,7 @@ mod key_procedures;
 mod keys;
 mod list_scopes;
 mod lists;
+mod lost_paths;
 mod lost_requests;
 mod membership;
 mod monitors;
