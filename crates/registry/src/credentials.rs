@@ -113,8 +113,12 @@ impl Registry {
             keepalive_s: self.settings.keepalive_s,
             relays: self.neighbours(&entry.relays),
             lan: self.uses_lan(store),
-            direct: self.queriers.iter().filter_map(|it| direct_address(it.address)).collect(),
+            direct: self.direct_addresses(),
         }
+    }
+
+    pub fn direct_addresses(&self) -> Vec<SocketAddr> {
+        self.queriers.iter().filter_map(|it| direct_address(it.address)).collect()
     }
 }
 

@@ -174,6 +174,7 @@ impl HostileAgent {
                 ToAgent::Welcome { .. }
                 | ToAgent::Greeting { .. }
                 | ToAgent::Knocked { .. }
+                | ToAgent::Queriers { .. }
                 | ToAgent::Piece { .. }
                 | ToAgent::Queued { .. } => {
                     return None;

@@ -14,7 +14,7 @@ use super::uplink::HELLO_SPREAD;
 use crate::{
     Time,
     rate_limiter::SweepChecks,
-    wire::{Knock, Mac, knock_every},
+    wire::{Knock, Mac, QueriersHash, knock_every},
 };
 
 /// One knock in this many wants a reply, which measures the path and shows that it still works.
@@ -29,6 +29,9 @@ const SPREAD_PER_SEAT: Duration = Duration::from_millis(10);
 
 pub struct DirectPaths {
     paths: Vec<Path>,
+    /// Of their addresses, and the version of the registry that those are from.
+    pub hash: QueriersHash,
+    version: u32,
     /// When all of them are next refreshed, and how many times they have been.
     refresh_at: Time,
     refreshes: u8,
@@ -64,13 +67,30 @@ impl Opening {
 
 impl DirectPaths {
     pub fn new(seed: u64) -> Self {
-        let (paths, refresh_at, refreshes, seats, checks) = Default::default();
-        Self { paths, refresh_at, refreshes, seats, checks, rng: SmallRng::seed_from_u64(!seed) }
+        let (paths, hash, version, refresh_at, refreshes, seats, checks) = Default::default();
+        Self {
+            paths,
+            hash,
+            version,
+            refresh_at,
+            refreshes,
+            seats,
+            checks,
+            rng: SmallRng::seed_from_u64(!seed),
+        }
     }
 
-    /// Keeps the paths to the addresses that it had already.
-    pub fn set(&mut self, now: Time, StoreConfig { direct: addresses, seats, .. }: &StoreConfig) {
-        self.seats = *seats;
+    pub fn set(&mut self, now: Time, config: &StoreConfig) {
+        (self.seats, self.version) = (config.seats, config.version);
+        self.follow(now, config.version, &config.direct);
+    }
+
+    /// Takes the queriers' addresses, unless its own are newer. Keeps the paths that it had already.
+    pub fn follow(&mut self, now: Time, version: u32, addresses: &[SocketAddr]) {
+        if version < self.version {
+            return;
+        }
+        (self.hash, self.version) = (QueriersHash::of(addresses), version);
         let (spread, rng) = (self.spread(), &mut self.rng);
         if self.paths.iter().map(|it| &it.address).eq(addresses) {
             return;

@@ -339,6 +339,12 @@ impl Agent {
                 self.set_timer();
                 Some(())
             }
+            ToAgent::Queriers { registry_version, addresses } => {
+                self.direct.follow(now, registry_version, &addresses);
+                self.set_timer();
+                // The same bytes come again if a lagging querier's store config undoes this.
+                None
+            }
             ToAgent::Ask { sweep, stamp, copies, request, .. } => {
                 let asker = Asker { via: Via::Querier(from, key), stamp, copies };
                 self.answer(now, (sweep, frame.sweep), asker, request, out)
@@ -368,7 +374,7 @@ impl Agent {
         uplink.key.verifies(frame).then_some(())?;
         let (sweep, stamp, copies, request) = match message {
             ToAgent::Ask { sweep, stamp, copies, request, .. } => (sweep, stamp, copies, request),
-            ToAgent::Knocked { .. } => return None,
+            ToAgent::Knocked { .. } | ToAgent::Queriers { .. } => return None,
             ToAgent::Piece { .. } | ToAgent::Queued { .. } => {
                 self.take_content_from_relay(now, (message, frame.sweep), out);
                 return None;
@@ -791,10 +797,11 @@ impl Node for Agent {
             let about = (store_config.keepalive_s, segment, store_config.seats);
             uplink.say_hello(now, *agent, about, &mut self.rng, out);
         }
+        let hash = self.direct.hash;
         // During a rotation, the agent does not know which key each querier has in force.
         for (address, knock) in self.direct.knock(now, segment) {
             for Held { direct, .. } in self.keyring.iter() {
-                let knock = FromAgent::Knock(knock);
+                let knock = (FromAgent::Knock(knock), hash);
                 out.write(address, 1, |to| direct.write(to, Kind::FromAgent, agent.0, &knock, &[]));
             }
         }

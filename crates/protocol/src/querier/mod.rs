@@ -575,6 +575,7 @@ impl Querier {
             let key = self.topology.direct_key(agent).filter(|it| it.verifies(frame))?;
             self.paths.take_knock(now, (agent, &key, from), knock, out);
             self.expect_if_away(now, agent);
+            self.tell_of_moves((agent, &key, from), frame.peek::<(FromAgent, _)>()?.1, out);
             return Some(());
         }
         let (id, _) = message.answers()?;

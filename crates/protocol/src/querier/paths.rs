@@ -18,7 +18,8 @@ use crate::{
     relay::{Budget, Contact},
     tuning::TUNING,
     wire::{
-        DIRECT, Kind, Knock, LinkKey, Request, Seats, SignedSweep, Stamp, ToAgent, knock_every,
+        DIRECT, Kind, Knock, LinkKey, QueriersHash, Request, Seats, SignedSweep, Stamp, ToAgent,
+        knock_every,
     },
 };
 
@@ -300,6 +301,24 @@ impl Topology {
 }
 
 impl Querier {
+    /// Tells a host that has knocked where the queriers are, unless it `knows`. Its next check-in may be
+    /// minutes away, and until then it would ignore a querier that has moved.
+    pub(super) fn tell_of_moves(
+        &self,
+        (agent, key, from): (AgentId, &LinkKey, SocketAddr),
+        knows: QueriersHash,
+        out: &mut Outbox,
+    ) {
+        let Topology { registry, queriers_hash, .. } = &*self.topology;
+        if knows != *queriers_hash
+            && self.paths.of(agent).is_some_and(|it| it.contact.address == from)
+        {
+            let (registry_version, addresses) = (registry.version, registry.direct_addresses());
+            let news = ToAgent::Queriers { registry_version, addresses };
+            out.write(from, 1, |to| key.write(to, Kind::ToAgent, agent.0, &news, &[]));
+        }
+    }
+
     /// A host that is away is not asked here. Its knock shows sooner than its check-in that it is back.
     pub(super) fn expect_if_away(&mut self, now: Time, agent: AgentId) {
         let is_away = self.fleet.absences.away.binary_search(&agent).is_ok();

@@ -3,11 +3,12 @@ use std::{collections::HashMap, sync::Arc};
 use tallyproof_registry::{AgentId, Registry, RelayId, SecretKey, StoreId};
 use tallyproof_sketch::ReceiptKey;
 
-use crate::wire::{LinkKey, Method, PartId, Route, Seats};
+use crate::wire::{LinkKey, Method, PartId, QueriersHash, Route, Seats};
 
 /// One version of the registry, with the indexes and keys that a querier derives from it once.
 pub struct Topology {
     pub registry: Arc<Registry>,
+    pub(super) queriers_hash: QueriersHash,
     /// The fleet key that is in force in this version.
     pub(super) key: SecretKey,
     /// In order of ID.
@@ -85,7 +86,19 @@ impl Topology {
         };
         let relay_keys = registry.relays.iter().enumerate().map(relay_key).collect();
         let (moved, key) = (moves(&registry), fleet.clone());
-        Self { members, parts, hosts, places, moved, routes, relay_keys, registry, key }
+        let queriers_hash = QueriersHash::of(&registry.direct_addresses());
+        Self {
+            queriers_hash,
+            members,
+            parts,
+            hosts,
+            places,
+            moved,
+            routes,
+            relay_keys,
+            registry,
+            key,
+        }
     }
 
     pub(super) fn place(&self, agent: AgentId) -> Option<Place> {

@@ -1,6 +1,6 @@
 //! The path with no relay. A querier asks over it with the messages that a relay would use.
 
-use std::time::Duration;
+use std::{net::SocketAddr, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::RelayId;
@@ -32,4 +32,15 @@ pub struct Knock {
     /// As the agent last measured it, if the querier's replies reach it.
     pub round_trip_ms: Option<u16>,
     pub wants_reply: bool,
+}
+
+/// Follows a knock, and shows whether the agent knows where every querier now is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QueriersHash([u8; 2]);
+
+impl QueriersHash {
+    pub fn of(addresses: &[SocketAddr]) -> Self {
+        let hash = blake3::hash(&postcard::to_stdvec(addresses).expect("addresses always encode"));
+        Self(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
 }

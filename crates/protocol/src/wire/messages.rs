@@ -166,6 +166,8 @@ pub enum ToAgent {
     Piece { relay: RelayId, stamp: u32 },
     /// No piece of this item is coming yet. The agent is to ask again after this long.
     Queued { relay: RelayId, stamp: u32, label: Bytes<8>, rest_ms: u32 },
+    /// From a querier, if a knock shows that the agent has other addresses for the queriers.
+    Queriers { registry_version: u32, addresses: Vec<std::net::SocketAddr> },
 }
 
 /// From one run of an agent to any other with its key.

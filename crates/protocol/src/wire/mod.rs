@@ -15,7 +15,7 @@ mod sweep;
 pub use aggregate::{Aggregate, Packed};
 pub use content::{Call, Echo, Edition, Hint, Missing, Stock, Want};
 pub use definitions::Definitions;
-pub use direct::{DIRECT, Knock, knock_every};
+pub use direct::{DIRECT, Knock, QueriersHash, knock_every};
 pub use frame::{Frame, Kind, LinkKey, Mac, VERSION, addressee, fits, is_on_uplink, split_to_fit};
 pub use messages::{
     Announcement, Content, Down, Freshness, FromAgent, Greeting, KeyVersions, MAX_COPIES, Method,

@@ -1,10 +1,16 @@
 //! Hidden hosts whose path with no relay is slow, blocked or out of date.
 
-use tallyproof_protocol::Time;
+use std::collections::BTreeSet;
+
+use tallyproof_protocol::{
+    Time, Topology,
+    wire::{Kind, ToAgent},
+};
+use tallyproof_registry::{QuerierEntry, direct_address};
 
 use crate::{
     direct::{hide, is_direct, open_quickly, says_it_was_down},
-    world::{World, assert_exactly, ms},
+    world::{World, address, assert_exactly, key, ms},
 };
 
 fn lossless_fleet(seed: u64) -> World {
@@ -138,4 +144,27 @@ fn a_question_is_not_held_past_its_deadline_for_the_sake_of_a_later_one() {
     world.submit("n < 200");
     hide(&mut world, |n| n % 60 == 7 && n / 60 > 30);
     assert_exactly(&world.answer(ticket, |_| ()), 100);
+}
+
+#[test]
+fn hosts_follow_a_querier_that_has_moved_after_their_next_knock_at_another() {
+    let mut world = World::new(24, 3, 3, 8);
+    world.loss = 0.0;
+    world.open_direct_paths();
+    // The second is the word of a querier that has yet to hear of the move.
+    for (version, port, followers) in [(9, 60_000, 24), (8, 61_000, 0), (10, 62_000, 24)] {
+        let mut registry = (*world.registry).clone();
+        registry.version = version;
+        registry.queriers.push(QuerierEntry { name: "q2".into(), address: address(port) });
+        world.querier.set_topology(Topology::new(&key(0), registry.into(), None).into());
+        let knocks = world.tap(move |it| {
+            (Some(it.datagram.to) == direct_address(address(port))).then_some(it.from)
+        });
+        world.wait(27);
+        assert_eq!(BTreeSet::from_iter(knocks.try_iter()).len(), followers);
+    }
+    let news = world
+        .tap(|it| it.message(Kind::ToAgent).filter(|it| matches!(it, ToAgent::Queriers { .. })));
+    world.wait(60);
+    assert_eq!(news.try_iter().count(), 0);
 }
