@@ -168,3 +168,20 @@ fn hosts_follow_a_querier_that_has_moved_after_their_next_knock_at_another() {
     world.wait(60);
     assert_eq!(news.try_iter().count(), 0);
 }
+
+/// A sweep has room to call only hosts of the store's first part, and their replies are slow.
+#[test]
+fn every_part_of_a_large_store_that_is_back_from_an_outage_is_asked() {
+    let mut world = World::with_stores(3000, 5, 12, 3, 9);
+    world.loss = 0.0;
+    world.open_direct_paths();
+    world.warm_up();
+    let is_hidden = |n: usize| n.is_multiple_of(5) && !(300..2975).contains(&n);
+    world.unplug(is_hidden);
+    (0..2).for_each(|_| _ = world.ask("n < 0"));
+    world.wait(3);
+    world.heal();
+    hide(&mut world, is_hidden);
+    world.queue = Box::new(|sent| Some(ms(if is_direct(sent) { 50 } else { 0 })));
+    assert_exactly(&world.ask("n % 5 == 0 && n >= 2975"), 5);
+}

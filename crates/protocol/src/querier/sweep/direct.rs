@@ -405,9 +405,9 @@ impl OpenSweep {
         let topology = Arc::clone(&self.receipts.topology);
         let Place { part, seat } = topology.place(agent)?;
         if paths.contact(agent).is_none() {
-            // It was taken to be down.
+            // It was taken to be down, and so may the rest of its store have been.
             paths.note(now, agent, true);
-            self.direct.reachable[part as usize] = None;
+            topology.parts_beside(part as usize).for_each(|it| self.direct.reachable[it] = None);
         }
         let (part, asked) = (part as usize, self.direct.asked.get_mut(&(part as usize))?);
         let is_witness = matches!(reply, FromAgent::Witness { .. });
