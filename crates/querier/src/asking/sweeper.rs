@@ -617,6 +617,7 @@ impl Sweeper {
             if was_cut_off && answer.status == Status::Suspect && !answer.is_out_of_touch() {
                 answer.warnings.push(OUT_OF_TOUCH.into());
             }
+            outsiders.correct(&mut answer);
             outdated.explain(&mut answer, &evidence.statement.hosts);
             if !answer.has_empty_scope() {
                 answer.warnings.extend(spelling::warnings(&fleet.registry(), &prompt.expression));

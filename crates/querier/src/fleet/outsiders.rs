@@ -11,6 +11,7 @@ use tallyproof_ledger::{Change, Ledger, Revision};
 use tallyproof_protocol::{Collected, Prompt};
 use tallyproof_question::{Host, Prospect, Question};
 use tallyproof_registry::{AgentEntry, AgentId, Edit, PublicKey, Registry};
+use tallyproof_sketch::{Answer, NO_HOST_IN_SCOPE};
 use tokio::sync::watch;
 
 use super::bars::last_restore;
@@ -230,6 +231,14 @@ impl Known {
         (self.sources.awaits_a_keeper.then(|| AWAITS_A_KEEPER.into()))
             .or_else(|| self.warning())
             .or_else(|| is_blank.then(|| NEVER_HAD_A_HOST.into()))
+    }
+
+    /// Takes back the warning that no enrolled host could match, if one that the sweep lacked could.
+    pub fn correct(&self, answer: &mut Answer) {
+        let forgotten = self.turned_away.iter().filter(|it| it.is_forgotten).count();
+        if answer.unregistered > forgotten as u64 {
+            answer.warnings.retain(|it| it != NO_HOST_IN_SCOPE);
+        }
     }
 
     /// The keys that could match, and for which the sweep does not speak. Only the registry's word on a

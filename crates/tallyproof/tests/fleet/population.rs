@@ -74,6 +74,19 @@ fn a_host_is_inside_the_interval_as_soon_as_it_has_enrolled_or_moved() {
 }
 
 #[test]
+fn a_new_store_is_not_taken_for_a_misspelt_one() {
+    let rig = Rig::start(3, 1, 1);
+    let warns = |answer: &Value| answer["warnings"].to_string().contains("No enrolled host");
+    rig.enrol_all(&["h1".into()]);
+    eventually("sweeps ask the new host", || {
+        let [new, misspelt] = ["s1", "s9"]
+            .map(|store| saved(&rig, json!({ "where": format!("store == '{store}'") })));
+        assert!(!warns(&new) && warns(&misspelt), "{new} {misspelt}");
+        new["registered"] == 2
+    });
+}
+
+#[test]
 fn a_host_that_is_being_readmitted_stays_inside_the_interval_while_another_calls() {
     let mut rig = Rig::start(3, 1, 0);
     let shutout = Shutout::begin(&mut rig);
