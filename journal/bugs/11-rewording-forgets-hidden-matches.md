@@ -20,4 +20,4 @@ Questions beyond the last 1,024 keep their matches. Each host has 100 bytes of r
 
 **Later.** The argument above bounds the memory, and not the disk. A question that is pushed out now keeps its row in the ledger until the end of the next day, and the leader reads that row before it asks the same words. Reading the latest saved answer would not do, since relays may have hidden the matches from that one. A rewording cannot be looked up, so answers that lack any host in scope have a warning for a day. Losing a question of over 8,192 matches brings none, since hiding the 512 that testified would hardly move its count.
 
-**Still open.** About 90,000 rarer questions in a day can push an outbreak out of memory. A rewording of it can then be `verified` while its hosts are hidden, with a warning. The interval still holds them.
+**Still open.** About 90,000 rarer questions in a day can push an outbreak out of memory, [if no other token has asked about it](r3-k15-flood-pushes-out-an-outbreak.md). A rewording of it can then be `verified` while its hosts are hidden, with a warning. The interval still holds them.

@@ -18,4 +18,4 @@
 
 - Hidden matches give the querier the same bytes as dead hosts that do not match, as `hidden_matches_give_the_querier_the_same_bytes_as_dead_hosts_that_do_not_match` shows. The rule above would end `verified` for every small count in a fleet whose firewall blocks the path, so it was not extended.
 - A host that is 0.3 s late, and hidden by one relay, is such a host until its receipt comes. A longer wait only moves that limit, and was not built.
-- A rewording of an outbreak that has been pushed out of memory: [two histories leave the same memory](11-rewording-forgets-hidden-matches.md). Sharing the room by token was not built.
+- A rewording of an outbreak that has been pushed out of memory: [two histories leave the same memory](11-rewording-forgets-hidden-matches.md). [Only its own token can now push it out](r3-k15-flood-pushes-out-an-outbreak.md).

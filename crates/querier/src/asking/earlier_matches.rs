@@ -65,6 +65,12 @@ pub async fn recall(ledger: &Ledger, overlay: &Overlay, prompt: &Prompt) -> Reca
     recalled
 }
 
+/// Call it between a question's sweep and the saving of its matches.
+pub async fn note_asker(overlay: &Overlay, prompt: &Prompt, asker: String) {
+    let (expression, terms) = (prompt.expression.clone(), Terms::from(&prompt.options));
+    overlay.tell(move |querier, _, _| querier.note_asker((&expression, terms), &asker)).await;
+}
+
 /// Tells the protocol the time by most queriers' clocks, and returns that.
 async fn tell_the_time(ledger: &Ledger, overlay: &Overlay) -> u64 {
     let now_ms = ledger.agreed_time_ms();

@@ -25,7 +25,7 @@ use tallyproof_sketch::{Answer, Evidence, OUT_OF_TOUCH, QueryId, Status};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::sleep_until;
 
-use super::earlier_matches::recall;
+use super::earlier_matches::{note_asker, recall};
 use super::handover::{Handover, PING_EVERY, beats};
 use super::late::{Followed, LateRecords};
 use super::spelling;
@@ -597,6 +597,7 @@ impl Sweeper {
         if lists.is_none() {
             collected.cut_short();
         }
+        note_asker(&self.overlay, &prompt, asker).await;
         let passed_on = self.standing.pass_on(&prompt, &known, until);
         let (doubts, was_interrupted) = (self.clones.doubts(asked), collected.was_interrupted);
         let fleet = self.fleet.clone();

@@ -88,6 +88,9 @@ pub struct Asked {
     /// Hosts that are listed only since they matched the same words on other terms.
     #[serde(deserialize_with = "if_any")]
     inherited: Box<[AgentId]>,
+    /// Two bits for each token that has asked it, chosen by the token's name.
+    #[serde(deserialize_with = "if_any")]
+    pub(super) askers: u64,
 }
 
 /// For the end of a postcard row, where rows of earlier releases have nothing.
@@ -307,6 +310,7 @@ impl EarlierMatches {
                 terms,
                 denied: denied.into(),
                 inherited: inherited.into(),
+                askers: old.askers,
             };
             self.recent.push_back(Arc::new(asked));
         }
@@ -489,6 +493,7 @@ impl Asked {
             spoiled: both(|it| &it.spoiled),
             excused: both(|it| &it.excused),
             cured: self.cured.max(earlier.cured),
+            askers: self.askers | earlier.askers,
             ..self.clone()
         }
     }

@@ -2,8 +2,8 @@
 //! other questions does not make the querier forget who testified.
 //!
 //! Each host has room for a share of one question. A question whose matches have enough room
-//! between them keeps it for the day, whatever is asked later. The others compete for shared room,
-//! and when one loses, that is noted.
+//! between them keeps it for the day, whatever is asked later. The others compete for shared room.
+//! Whoever has asked the most loses, and that is noted.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -72,13 +72,15 @@ impl OlderMatches {
         Some(found)
     }
 
-    /// Once the shared room is full, it takes a question only if its matches are new. The largest
-    /// then go first, since more of their matches must be hidden to matter.
+    /// Once the shared room is full, it takes a question only if its matches are new to its askers.
     pub fn insert(&mut self, asked: Arc<Asked>) {
         let kept = Kept { hosts: self.take_room(&asked), asked };
         let is_full = self.bytes() + kept.bytes() > MAX_BYTES;
         let bucket = self.bucket(hash(&kept.asked.expression));
-        if is_full && bucket.questions.iter().any(|it| it.asked.matches == kept.asked.matches) {
+        let is_alike = |it: &Kept| {
+            it.asked.askers == kept.asked.askers && it.asked.matches == kept.asked.matches
+        };
+        if is_full && bucket.questions.iter().any(is_alike) {
             return self.note_loss(&kept.asked);
         }
         bucket.bytes += kept.bytes();
@@ -86,8 +88,7 @@ impl OlderMatches {
         while self.bytes() > MAX_BYTES {
             let fullest = self.buckets.iter().max_by_key(|it| it.1.bytes);
             let Some((&hash, bucket)) = fullest else { return };
-            let largest = bucket.questions.iter().rev().max_by_key(|it| it.bytes()).cloned();
-            let Some(Kept { asked, .. }) = largest else { return };
+            let Some(asked) = bucket.first_to_go() else { return };
             self.retain(hash, |it| !Arc::ptr_eq(it, &asked));
             self.note_loss(&asked);
         }
@@ -141,6 +142,20 @@ impl OlderMatches {
 
     fn bucket(&mut self, hash: u8) -> &mut Bucket {
         Arc::make_mut(Arc::make_mut(&mut self.buckets).entry(hash).or_default())
+    }
+}
+
+impl Bucket {
+    /// The largest question of the askers that take the most room, since more of its matches must be
+    /// hidden to matter.
+    fn first_to_go(&self) -> Option<Arc<Asked>> {
+        let mut shares = BTreeMap::<_, usize>::new();
+        for it in &self.questions {
+            *shares.entry(it.asked.askers).or_default() += it.bytes();
+        }
+        let (askers, _) = shares.into_iter().max_by_key(|it| it.1)?;
+        let theirs = self.questions.iter().rev().filter(|it| it.asked.askers == askers);
+        theirs.max_by_key(|it| it.bytes()).map(|it| Arc::clone(&it.asked))
     }
 }
 
@@ -206,20 +221,35 @@ mod tests {
         assert_eq!((older.len(), older.bytes()), (1, 0));
     }
 
-    /// Its hosts have each matched another rare question that day, and the shared room is flooded.
-    #[test]
-    fn an_outbreak_that_loses_its_room_is_noted() {
+    /// An outbreak's hosts have each matched another rare question that day, and the shared room is
+    /// flooded. The flood's `askers` are 0. Returns whether it is kept, and what is noted as lost.
+    fn keeps_an_outbreak_of(askers: u64) -> (bool, Option<u64>) {
         let mut older = OlderMatches::default();
         let others = |n: u32| asked(format!("n == {n}"), n % 20_000..n % 20_000 + 2 + n / 20_000);
         (0..20_000).for_each(|n| older.insert(others(n)));
         let mut outbreak = asked("infected".into(), 0..12);
-        Arc::make_mut(&mut outbreak).unix_ms = 7;
+        let own = Arc::make_mut(&mut outbreak);
+        (own.unix_ms, own.askers) = (7, askers);
         older.insert(outbreak);
         assert_eq!(older.pushed_out_ms, None);
         (20_000..150_000).for_each(|n| older.insert(others(n)));
-        assert_eq!(
-            (older.worded("infected").next().is_some(), older.pushed_out_ms),
-            (false, Some(7))
-        );
+        (older.worded("infected").next().is_some(), older.pushed_out_ms)
+    }
+
+    #[test]
+    fn an_outbreak_that_loses_its_room_is_noted() {
+        assert_eq!(keeps_an_outbreak_of(0), (false, Some(7)));
+    }
+
+    #[test]
+    fn an_outbreak_outlasts_the_flood_of_another_token() {
+        assert!(keeps_an_outbreak_of(1).0);
+    }
+
+    /// See journal/bugs/r3-k15-flood-pushes-out-an-outbreak.md.
+    #[test]
+    #[should_panic(expected = "the outbreak is forgotten")]
+    fn an_outbreak_outlasts_the_flood_of_its_own_token() {
+        assert!(keeps_an_outbreak_of(0).0, "the outbreak is forgotten");
     }
 }

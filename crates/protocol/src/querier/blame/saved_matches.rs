@@ -25,6 +25,14 @@ impl Querier {
         self.earlier.remember_late((question, unix_ms), matches, &self.topology);
     }
 
+    /// Notes who has just had this question answered, so that no other token's questions push it out.
+    pub fn note_asker(&mut self, question: (&str, Terms), name: &str) {
+        let [a, b, ..] = *blake3::hash(name.as_bytes()).as_bytes();
+        if let Some(asked) = self.earlier.recent.iter_mut().rfind(|it| it.question() == question) {
+            Arc::make_mut(asked).askers |= 1 << (a % 32) | 1 << (32 + b % 32);
+        }
+    }
+
     /// Takes in saved questions. A thousand take some milliseconds.
     pub fn restore_matches(&mut self, saved: EarlierMatches) {
         self.earlier.take_in(&saved);
