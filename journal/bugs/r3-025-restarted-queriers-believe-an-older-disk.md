@@ -21,3 +21,5 @@ A row for each host would have meant 400,000 writes whenever the leader lost its
 
 **Still open.** Answers since the backup are lost in a restore, and their dates with them. A copy from that time is believed after its ten minutes. To the restored ledger it is byte for byte a host that was switched off on its own disk, so a lasting doubt would fail every virtual machine that was off.
 Only the dates would tell, and they change with every sweep, while each keeper fetches its whole keepsake at every change.
+
+**Expected failure.** `a_copy_that_is_newer_than_the_backup_stays_doubted_after_a_restore`.

@@ -15,3 +15,5 @@
 **Cost.** One more write before each answer that has matches.
 
 **Still open.** A restore loses the matches that were first heard since its backup. Those hosts stay inside the interval, but their silence no longer makes an answer `suspect`.
+
+**Expected failure.** `a_restore_forgets_no_match_that_was_first_heard_since_its_backup`.

@@ -15,3 +15,5 @@
 **Cost.** A virtual machine whose disk hangs all through its shutdown needs an admin.
 
 **Still open.** If the original gave no notice, such a copy sends the same bytes as the host's own disk after a power cut, which must not be doubted for good.
+
+**Expected failure.** `a_copy_that_is_under_a_minute_older_than_a_crashed_host_stays_doubted`.

@@ -15,3 +15,5 @@
 **Cost.** Such a guest now needs an admin after a rollback, like any other.
 
 **Still open.** Windows reports a hypervisor on physical machines too, so there the address still decides. A hypervisor that hides itself gives the same bytes as none.
+
+**Expected failure.** `an_older_copy_of_a_guest_is_doubted_although_its_hypervisor_is_hidden`.

@@ -15,3 +15,5 @@
 **Cost.** A virtual machine whose only card is replaced while it runs is listed at once, and not at its next start. [A physical one is not](r3-new-swapped-dock-makes-a-clone.md).
 
 **Still open.** The copy can answer until it has looked. One that keeps the cards' addresses is never found.
+
+**Expected failure.** `a_copy_of_an_agents_memory_keeps_its_host_from_saying_no`.

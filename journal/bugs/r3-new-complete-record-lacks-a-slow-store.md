@@ -15,3 +15,5 @@
 **Cost.** None.
 
 **Still open.** Those hosts are still not in the record. And relays do not say whom they asked, so a record that lacks a minority for this reason can be `complete`.
+
+**Expected failure.** `every_host_of_a_slow_store_is_in_the_late_record`.

@@ -15,3 +15,5 @@
 **Cost.** Two synced files for each such answer, which waits up to 250 ms for them. One new table.
 
 **Still open.** They count only from when that querier rejoins with its disk. Until then the others cannot tell it from one that was dead all along.
+
+**Expected failure.** `they_count_while_that_querier_is_still_down`.

@@ -15,7 +15,7 @@ use crate::{
 };
 
 #[track_caller]
-fn assert_counted_or_flagged(answer: &Answer, matches: u64) {
+pub fn assert_counted_or_flagged(answer: &Answer, matches: u64) {
     let Answer { status, count, direct_path, unheard_count, .. } = answer;
     assert!(
         *status != Status::Verified || *count == Some(matches),

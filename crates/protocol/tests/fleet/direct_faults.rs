@@ -10,7 +10,8 @@ use tallyproof_registry::{QuerierEntry, direct_address};
 
 use crate::{
     direct::{hide, is_direct, open_quickly, says_it_was_down},
-    world::{World, address, assert_exactly, key, ms},
+    direct_attacks::assert_counted_or_flagged,
+    world::{World, address, assert_exactly, key, ms, port},
 };
 
 fn lossless_fleet(seed: u64) -> World {
@@ -184,4 +185,41 @@ fn every_part_of_a_large_store_that_is_back_from_an_outage_is_asked() {
     hide(&mut world, is_hidden);
     world.queue = Box::new(|sent| Some(ms(if is_direct(sent) { 50 } else { 0 })));
     assert_exactly(&world.ask("n % 5 == 0 && n >= 2975"), 5);
+}
+
+/// See journal/bugs/r3-036-old-direct-address.md.
+#[test]
+#[should_panic(expected = "it warns of a path that works")]
+fn a_host_that_died_before_the_querier_started_is_no_sign_that_the_path_is_down() {
+    let mut world = lossless_fleet(10);
+    world.unplug(|n| n == 7);
+    let known = world.querier.known_paths();
+    world.restart_querier(2);
+    world.querier.restore_paths(known);
+    world.wait(30);
+    assert!(!says_it_was_down(&world.ask("n < 0")), "it warns of a path that works");
+}
+
+/// See journal/bugs/r3-k09-hosts-with-no-direct-path-yet.md, for this test and the next.
+#[test]
+#[should_panic(expected = "a verified Some(0) of 3")]
+fn matches_cannot_be_hidden_while_the_path_is_flooded() {
+    let mut world = lossless_fleet(11);
+    world.drop_if(is_direct);
+    hide(&mut world, |n| n < 3);
+    assert_counted_or_flagged(&world.ask("n < 3"), 3);
+}
+
+#[test]
+#[should_panic(expected = "a verified Some(99) of 100")]
+fn one_relay_cannot_hide_a_slightly_late_host_where_the_path_is_blocked() {
+    for relay in 0..3 {
+        let mut world = World::with_stores(1200, 24, 12, 3, 12);
+        world.loss = 0.0;
+        world.warm_up();
+        let (late, hostile) = (world.agent_port(7), port(world.store_relays(7)[relay]));
+        world.hold_back(move |port| port == late, 300);
+        world.drop_if(move |sent| sent.from == late && sent.to() == hostile);
+        assert_counted_or_flagged(&world.ask("n < 100"), 100);
+    }
 }

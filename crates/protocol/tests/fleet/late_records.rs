@@ -116,8 +116,8 @@ fn a_record_is_complete_only_if_one_of_the_stores_own_relays_has_lasted() {
     assert_eq!([(2, 0), (3, 0), (3, 50), (3, 75)].map(lose), [true, false, false, false]);
 }
 
-#[test]
-fn a_record_that_lacks_most_of_a_slow_store_is_not_complete() {
+/// For ten answers while a store of 100 is 5 s late, whether the record is complete and how many it lacks.
+fn records_of_a_slow_store() -> Vec<(bool, usize)> {
     let mut world = World::with_stores(1200, 12, 12, 3, 4);
     world.warm_up();
     let slow = world.registry.members().filter(|(_, it)| it.store.index() == 0);
@@ -126,7 +126,19 @@ fn a_record_that_lacks_most_of_a_slow_store_is_not_complete() {
     world.late.clear();
     (0..10).for_each(|_| _ = world.ask("true"));
     world.wait(13);
-    let records = Vec::from_iter(world.late.iter().map(|it| (it.is_complete, it.silent.len())));
+    Vec::from_iter(world.late.iter().map(|it| (it.is_complete, it.silent.len())))
+}
+
+/// See journal/bugs/r3-new-complete-record-lacks-a-slow-store.md.
+#[test]
+#[should_panic(expected = "late hosts are in no record")]
+fn every_host_of_a_slow_store_is_in_the_late_record() {
+    assert!(records_of_a_slow_store().iter().all(|it| it.1 == 0), "late hosts are in no record");
+}
+
+#[test]
+fn a_record_that_lacks_most_of_a_slow_store_is_not_complete() {
+    let records = records_of_a_slow_store();
     assert!(
         records.iter().all(|&(is_complete, silent)| !is_complete || silent <= 50),
         "{records:?}"

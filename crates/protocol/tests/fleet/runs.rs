@@ -332,3 +332,13 @@ fn a_disk_keeps_the_date_of_a_run_that_never_heard_that_it_had_leave() {
     let dated_s = world.querier.take_dates()[0].unwrap();
     assert_eq!((next.swept_s(), next.swept_without_leave()), (Some(0), Some((5, dated_s))));
 }
+
+/// See journal/bugs/r3-k08-copy-of-the-memory.md.
+#[test]
+#[should_panic(expected = "the copy is ruled out")]
+fn a_copy_of_an_agents_memory_keeps_its_host_from_saying_no() {
+    let mut world = World::new(24, 3, 3, 4);
+    let mut copy = new_run(&world, 0, world.agents[0].run());
+    run_beside(&mut world, &mut copy, 30);
+    assert_ne!(nobody(&mut world).0, Some([0, 0]), "the copy is ruled out");
+}

@@ -152,7 +152,7 @@ fn assert_nothing_is_forgotten_in(forgetting: impl FnOnce(&mut Rig)) {
     assert!(!rig.run(&["audit"]).contains(&format!("{HONEST} on a disk")));
 }
 
-fn restart_querier(rig: &mut Rig, querier: &str, signal: Signal) {
+pub fn restart_querier(rig: &mut Rig, querier: &str, signal: Signal) {
     rig.stop(querier, signal);
     rig.launch(querier);
     (0..QUERIERS.len()).for_each(|querier| rig.await_ready(querier));
@@ -210,6 +210,21 @@ fn a_restore_forgets_no_doubt() {
     restart_from_backup(&mut rig);
     await_whole(&rig);
     assert_no_doubt_is_lost(&mut rig);
+}
+
+/// See journal/bugs/r3-031-new-leader-forgets-matches.md.
+#[test]
+#[should_panic(expected = "the match is forgotten")]
+fn a_restore_forgets_no_match_that_was_first_heard_since_its_backup() {
+    let mut rig = Rig::start(3, 1, 2);
+    ledger(&rig, "backup");
+    rig.set_facts("h0", json!({ "patch": "infected" }));
+    eventually("it matches", || saved(&rig, json!({ "where": INFECTED }))["count"] == 1);
+    rig.stop("h0", Signal::KILL);
+    crate::regaining::restore_whole(&mut rig);
+    let answer = saved(&rig, json!({ "where": INFECTED }));
+    assert_ne!(answer["interval"][1], 0, "{answer}");
+    assert_eq!(answer["silent_hosts"], json!(["h0"]), "the match is forgotten");
 }
 
 #[test]

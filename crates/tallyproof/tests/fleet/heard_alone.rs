@@ -6,15 +6,14 @@ use std::time::Duration;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::forgetting::copy_of;
+use crate::forgetting::{copy_of, restart_querier};
 use crate::population::saved;
 use crate::rig::{Rig, eventually};
 
 const INFECTED: &str = "patch == 'infected'";
 
-#[test]
-fn a_match_and_its_date_reach_the_ledger_although_their_lone_querier_restarts_and_follows() {
-    let mut rig = Rig::start(3, 3, 3);
+/// Only `q3` has heard `h0` match. Both have stopped, and another querier leads.
+fn after_a_lone_match(mut rig: Rig) -> Rig {
     eventually("every host says no", || rig.ask(INFECTED).1["certain"] == true);
     ["q1", "q2"].iter().for_each(|querier| rig.signal(querier, Signal::STOP));
     copy_of(&rig, "h0", "copy");
@@ -32,8 +31,13 @@ fn a_match_and_its_date_reach_the_ledger_although_their_lone_querier_restarts_an
         let status = rig.client.get_at(0, "/v1/status").and_then(|it| it.json::<Value>());
         status.is_ok_and(|it| it["leader"] == "q1" || it["leader"] == "q2")
     });
-    rig.launch("q3");
+    rig
+}
 
+#[test]
+fn a_match_and_its_date_reach_the_ledger_although_their_lone_querier_restarts_and_follows() {
+    let mut rig = after_a_lone_match(Rig::start(3, 3, 3));
+    rig.launch("q3");
     eventually("the leader knows of the match", || {
         saved(&rig, json!({ "where": INFECTED }))["silent_hosts"] == json!(["h0"])
     });
@@ -41,6 +45,28 @@ fn a_match_and_its_date_reach_the_ledger_although_their_lone_querier_restarts_an
     eventually("the copy is listed", || {
         let answer = saved(&rig, json!({ "where": INFECTED }));
         assert_ne!(answer["interval"][1], 0, "the original is ruled out: {answer}");
+        rig.run(&["host", "clones", "--json"]).contains("older_disk")
+    });
+}
+
+/// See journal/bugs/r3-new-heard-without-a-majority.md.
+#[test]
+#[should_panic(expected = "the original is ruled out")]
+fn they_count_while_that_querier_is_still_down() {
+    let mut rig = Rig::start(3, 3, 3);
+    // A leader's last writes could still reach the others.
+    eventually("q3 follows", || {
+        let leader = rig.get("/v1/status")["leader"].take();
+        if leader == "q3" {
+            restart_querier(&mut rig, "q3", Signal::TERM);
+        }
+        leader == "q1" || leader == "q2"
+    });
+    let mut rig = after_a_lone_match(rig);
+    rig.launch("copy");
+    eventually("the copy is listed", || {
+        let answer = rig.client.ask_at(0, INFECTED, None).and_then(|it| it.json::<Value>());
+        assert_ne!(answer.unwrap_or_default()["interval"][1], 0, "the original is ruled out");
         rig.run(&["host", "clones", "--json"]).contains("older_disk")
     });
 }

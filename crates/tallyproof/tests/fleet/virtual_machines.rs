@@ -17,13 +17,17 @@ const A_MAKERS_ADDRESS: &str = "3c:52:82:4e:10:9b";
 
 /// `h2` is a guest that enrolled after a backup, and says no.
 fn guest() -> Rig {
+    guest_with("fpu hypervisor avx")
+}
+
+fn guest_with(processor_flags: &str) -> Rig {
     let mut rig = Rig::start(3, 1, 0);
     ledger(&rig, "backup");
     rig.enrol_all(&["h2".into()]);
     install(&rig, "h2", A_MAKERS_ADDRESS);
     fs::remove_file(rig.path("h2/data/machine.json")).ok();
     fs::create_dir_all(rig.path("h2/root/proc")).unwrap();
-    fs::write(rig.path("h2/root/proc/cpuinfo"), "flags\t\t: fpu hypervisor avx\n").unwrap();
+    fs::write(rig.path("h2/root/proc/cpuinfo"), format!("flags\t\t: {processor_flags}\n")).unwrap();
     rig.launch("h2");
     eventually("the host says no", || rig.ask(QUESTION).1["certain"] == true);
     rig
@@ -34,8 +38,7 @@ fn clones(rig: &Rig) -> Value {
 }
 
 /// `h2` is copied, matches, and is shut down.
-fn with_an_older_copy() -> Rig {
-    let mut rig = guest();
+fn with_an_older_copy(mut rig: Rig) -> Rig {
     copy_of(&rig, "h2", "copy");
     // Sweeps are dated in whole seconds, and a disk may be behind by one.
     thread::sleep(Duration::from_secs(3));
@@ -60,12 +63,12 @@ fn start_the_copy(rig: &mut Rig) {
 
 #[test]
 fn an_older_copy_of_a_guest_is_doubted_although_its_card_has_a_makers_address() {
-    start_the_copy(&mut with_an_older_copy());
+    start_the_copy(&mut with_an_older_copy(guest()));
 }
 
 #[test]
 fn an_older_copy_stays_doubted_all_through_a_move_of_its_original() {
-    let mut rig = with_an_older_copy();
+    let mut rig = with_an_older_copy(guest());
     start_the_copy(&mut rig);
     thread::scope(|scope| {
         let moving = scope.spawn(|| {
@@ -80,7 +83,7 @@ fn an_older_copy_stays_doubted_all_through_a_move_of_its_original() {
 
 #[test]
 fn an_older_copy_of_a_host_that_enrolled_since_the_backup_is_doubted_after_a_restore() {
-    let mut rig = with_an_older_copy();
+    let mut rig = with_an_older_copy(guest());
     restore_whole(&mut rig);
     start_the_copy(&mut rig);
 }
@@ -140,4 +143,11 @@ fn a_copy_that_has_every_answer_does_not_say_no_for_its_original() {
         assert_ne!(rig.ask(QUESTION).1["certain"], true, "the original is ruled out");
         clones(&rig) != json!([])
     });
+}
+
+/// See journal/bugs/r3-k07-guest-with-a-makers-address.md.
+#[test]
+#[should_panic(expected = "the original is ruled out")]
+fn an_older_copy_of_a_guest_is_doubted_although_its_hypervisor_is_hidden() {
+    start_the_copy(&mut with_an_older_copy(guest_with("fpu avx")));
 }

@@ -184,4 +184,24 @@ mod tests {
         assert_eq!(lasts(false), [None, Some(false), Some(false), Some(true)]);
         assert_eq!(lasts(true), [None, Some(true), Some(true), Some(true)]);
     }
+
+    /// The original last answered at 1000 and then crashed, and its copy is from 970.
+    fn assert_the_copy_stays_doubted(last: LastAnswer) {
+        let doubt = Doubt::about(970, true, last, false).unwrap();
+        assert!(doubt.is_lasting, "the copy is believed after one lease");
+    }
+
+    /// See journal/bugs/r3-k06-slightly-older-copy.md.
+    #[test]
+    #[should_panic(expected = "the copy is believed")]
+    fn a_copy_that_is_under_a_minute_older_than_a_crashed_host_stays_doubted() {
+        assert_the_copy_stays_doubted(LastAnswer::At(1000));
+    }
+
+    /// See journal/bugs/r3-025-restarted-queriers-believe-an-older-disk.md.
+    #[test]
+    #[should_panic(expected = "the copy is believed")]
+    fn a_copy_that_is_newer_than_the_backup_stays_doubted_after_a_restore() {
+        assert_the_copy_stays_doubted(LastAnswer::Unknown { not_before: Some(500) });
+    }
 }
