@@ -165,3 +165,18 @@ fn an_old_no_over_one_period_hides_no_newer_match_over_another() {
     world.unplug(|n| n < 20);
     assert_all_are_missed(&ask(&mut world, &over(3600)));
 }
+
+/// Four of its hundred matches have crashed, and eleven other hosts.
+#[test]
+fn an_outbreak_that_is_cured_step_by_step_ends_verified() {
+    let mut world = World::with_stores(1000, 50, 12, 3, 9);
+    world.loss = 0.0;
+    world.time("n < 100", 100);
+    world.unplug(|n| (96..111).contains(&n));
+    world.time("n < 100", 96);
+    for cured in (10..100).step_by(10).chain([96]) {
+        world.set_fact(0..cured, 1000);
+        world.ask("n < 100");
+    }
+    world.time("n < 100", 0);
+}

@@ -551,7 +551,8 @@ impl Asked {
     ) -> (Vec<AgentId>, u32) {
         let found = Vec::from_iter(self.matches.iter().rev().map(|&it| (it, finding(it))));
         let all = |kind| found.iter().filter(move |it| it.1 == kind).map(|it| it.0);
-        let [cured, left] = [Finding::NoMatch, Finding::MayMatch].map(|it| all(it).count());
+        let cured = all(Finding::NoMatch).count();
+        let left = all(Finding::Match).chain(all(Finding::MayMatch)).count();
         let mut excused = Vec::new();
         for (kind, rate) in silence {
             let silent = all(kind).count();
