@@ -511,12 +511,7 @@ fn a_host_whose_copy_starts_while_there_is_no_majority_is_in_doubt() {
     assert!(warnings_alone(&rig, 2).contains("clones of h0"), "the host is not in doubt");
 }
 
-#[test]
-fn the_next_leader_doubts_a_host_whose_copy_asked_only_during_an_outage() {
-    let mut rig = Rig::start(3, 3, HOSTS);
-    ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
-    let copy = newcomer(&rig);
-    copy.send(&rig.client, 2).ok();
+fn assert_doubted_after_the_outage(rig: &mut Rig) {
     ["q1", "q2"].iter().for_each(|querier| rig.launch(querier));
     eventually("a saved answer doubts the host", || {
         let answer = rig.client.ask_at(0, "true", None).and_then(|it| it.json::<Value>());
@@ -524,6 +519,24 @@ fn the_next_leader_doubts_a_host_whose_copy_asked_only_during_an_outage() {
             it["saved"] == true && it["warnings"].to_string().contains("clones of h0")
         })
     });
+}
+
+#[test]
+fn the_next_leader_doubts_a_host_whose_original_woke_and_checked_in_during_an_outage() {
+    let mut rig = Rig::start(3, 3, HOSTS);
+    ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    rig.client_as("h0").get_at(2, "/v1/card?missed_run=7").unwrap().success().unwrap();
+    thread::sleep(LISTENING_LAPSES);
+    assert_doubted_after_the_outage(&mut rig);
+}
+
+#[test]
+fn the_next_leader_doubts_a_host_whose_copy_asked_only_during_an_outage() {
+    let mut rig = Rig::start(3, 3, HOSTS);
+    ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    let copy = newcomer(&rig);
+    copy.send(&rig.client, 2).ok();
+    assert_doubted_after_the_outage(&mut rig);
 
     // It asks again during a question, which a frozen host keeps open.
     rig.signal("h1", Signal::STOP);

@@ -21,6 +21,7 @@ use super::signed::{Enrolled, encrypted_json};
 use crate::asking::sweeper::{Running, Sweeper};
 use crate::blocking::run_queued;
 use crate::fleet::builds::Builds;
+use crate::fleet::clones::{Clones, Newcomer};
 use crate::fleet::edits::Edits;
 use crate::fleet::leases::Leases;
 use crate::fleet::new_relays;
@@ -140,6 +141,7 @@ pub async fn store_config(
     State(renewal): State<Arc<Renewal>>,
     State(leases): State<Arc<Leases>>,
     State(presence): State<Arc<Presence>>,
+    State(clones): State<Arc<Clones>>,
     State(builds): State<Arc<Builds>>,
     State(sweeper): State<Arc<Sweeper>>,
     Enrolled(member, key): Enrolled,
@@ -160,7 +162,10 @@ pub async fn store_config(
     if let Some((version, platform)) = version.zip(platform) {
         builds.record(agent, &version, &platform);
     }
-    if missed_run.is_some() {
+    if let Some(run) = missed_run {
+        // There may be no leader to tell, so the next one is told.
+        let caller = Some(Newcomer { agent, run }).filter(|it| clones.has_a_rival(it));
+        caller.into_iter().for_each(|it| clones.note_unjudged(it));
         // Another agent may only just have given notice, at another querier. Without a
         // leader, the caller still gets its config.
         leases.sync().await.ok();
