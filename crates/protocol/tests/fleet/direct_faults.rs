@@ -179,11 +179,13 @@ fn every_part_of_a_large_store_that_is_back_from_an_outage_is_asked() {
     world.warm_up();
     let is_hidden = |n: usize| n.is_multiple_of(5) && !(300..2975).contains(&n);
     world.unplug(is_hidden);
-    (0..2).for_each(|_| _ = world.ask("n < 0"));
-    world.wait(3);
+    for _ in 0..3 {
+        world.ask("n < 0");
+        world.wait(2);
+    }
     world.heal();
     hide(&mut world, is_hidden);
-    world.queue = Box::new(|sent| Some(ms(if is_direct(sent) { 50 } else { 0 })));
+    world.queue = Box::new(|sent| Some(ms(if is_direct(sent) { 200 } else { 0 })));
     assert_exactly(&world.ask("n % 5 == 0 && n >= 2975"), 5);
 }
 
