@@ -1,6 +1,7 @@
 //! A process's hash is that of what it runs, even where a write leaves a file's times as they were.
 
 use std::io::{BufRead, BufReader};
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -10,14 +11,33 @@ use tallyproof_facts::{Config, watch};
 
 #[test]
 fn a_program_that_was_changed_through_a_memory_map_gets_its_new_hash() {
+    gets_each_new_hash(tempfile::tempdir_in("/dev/shm").unwrap().path(), "");
+}
+
+#[test]
+fn so_does_one_on_an_overlay_whose_upper_layer_is_in_memory() {
+    const MOUNT: &str = "mount -t tmpfs x $0; cd $0; mkdir l u w; \
+        mount -t overlay x -o lowerdir=l,upperdir=u,workdir=w $0; echo; read line";
+    let (dir, mut command) = (tempfile::tempdir().unwrap(), Command::new("unshare"));
+    command.args(["-rm", "sh", "-ec", MOUNT]).arg(dir.path());
+    let mut holder = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    match BufReader::new(holder.stdout.take().unwrap()).lines().next() {
+        Some(_) => gets_each_new_hash(dir.path(), &format!("/proc/{}/root", holder.id())),
+        None => eprintln!("skipped: no overlay can be mounted here"),
+    }
+    holder.wait().unwrap();
+}
+
+/// `root` leads into the mount namespace that has `dir`.
+fn gets_each_new_hash(dir: &Path, root: &str) {
     const RUN: &str = "import mmap, os, shutil, sys
 path = sys.argv[1]
 if not os.path.exists(path):
     with open(shutil.copy('/bin/sh', path), 'ab') as file: file.write(b'0')
 with open(path, 'r+b') as file, mmap.mmap(file.fileno(), 0) as view: view[-1] += 1
 os.execv(path, ['sh', '-c', 'echo; read line'])";
-    let dir = tempfile::tempdir_in("/dev/shm").unwrap();
-    let program = dir.path().join("program");
+    let program = dir.join("program");
+    let way = format!("{root}{}", program.display());
     let watcher = watch(&Config::default(), None).unwrap();
     let hash_of = |pid: u32| {
         let all = watcher.changed()?.get("processes")?.to_json();
@@ -27,7 +47,8 @@ os.execv(path, ['sh', '-c', 'echo; read line'])";
     };
     for _ in 0..2 {
         let mut command = Command::new("python3");
-        command.args(["-c", RUN]).arg(&program).stdin(Stdio::piped()).stdout(Stdio::piped());
+        command.args(["-c", RUN]).arg(&way);
+        command.stdin(Stdio::piped()).stdout(Stdio::piped());
         let mut child = command.spawn().unwrap();
         if BufReader::new(child.stdout.take().unwrap()).lines().next().is_none() {
             child.wait().unwrap();
@@ -39,6 +60,6 @@ os.execv(path, ['sh', '-c', 'echo; read line'])";
             hash = hash_of(child.id());
         }
         child.wait().unwrap();
-        assert_eq!(hash, Some(hex::encode(Sha256::digest(fs::read(&program).unwrap()))));
+        assert_eq!(hash, Some(hex::encode(Sha256::digest(fs::read(&way).unwrap()))));
     }
 }

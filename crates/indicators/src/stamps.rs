@@ -9,7 +9,9 @@ use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::LazyLock;
 
-use rustix::fs::{AtFlags, CWD, Statx, StatxFlags, fstatfs, makedev, statx};
+use rustix::fs::{
+    AtFlags, CWD, MemfdFlags, Statx, StatxFlags, fstatfs, makedev, memfd_create, statx,
+};
 
 /// ext4, XFS, Btrfs and F2FS, as statfs(2) numbers them.
 pub(crate) const DISK_FILE_SYSTEMS: [u32; 4] = [0xef53, 0x5846_5342, 0x9123_683e, 0xf2f5_2010];
@@ -21,6 +23,9 @@ const OTHER_DISK_FILE_SYSTEMS: [u32; 2] = [0x2fc1_2fc1, 0xca45_1a4e];
 /// set every time.
 const FORGETFUL_FILE_SYSTEMS: [u32; 6] =
     [0x0102_1994, 0x8584_58f6, 0x9584_58f6, 0x6573_5546, 0x4d44, 0x2011_bab0];
+const OVERLAY: u32 = 0x794c_7630;
+/// tmpfs gives this as its block size where it may use such pages.
+const HUGE_PAGE_BYTES: u32 = 2 << 20;
 /// Since Linux 6.8. Before that, a mount's ID is used again.
 const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
 
@@ -92,12 +97,31 @@ fn mounting(file: &Statx) -> u64 {
     u64::from_le_bytes(*all.finalize().as_bytes().first_chunk().expect("a digest has 32 bytes"))
 }
 
+/// An overlay does not say which kind of layer has a file, but passes `statx` on to it. A disk's file
+/// system has more to tell there than this kernel tells of a file in memory, or has another block size.
+fn seems_in_memory(file: &File) -> Option<bool> {
+    fn told(file: impl AsFd) -> Option<Statx> {
+        statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::ALL | StatxFlags::DIOALIGN).ok()
+    }
+    static MEMORY: LazyLock<Option<Statx>> =
+        LazyLock::new(|| told(memfd_create("sample", MemfdFlags::CLOEXEC).ok()?));
+    let (file, memory) = (told(file)?, MEMORY.as_ref()?);
+    let is_from_an_image = file.stx_ctime.tv_nsec == 0;
+    Some(
+        file.stx_mask & !memory.stx_mask == 0
+            && memory.stx_attributes_mask.contains(file.stx_attributes_mask)
+            && [memory.stx_blksize, HUGE_PAGE_BYTES].contains(&file.stx_blksize)
+            && !is_from_an_image,
+    )
+}
+
 impl Writes {
     pub fn to(file: &File) -> Self {
         match fstatfs(file).map(|it| it.f_type as u32) {
             Ok(kind) if READ_ONLY_FILE_SYSTEMS.contains(&kind) => Self::Impossible,
             Ok(kind) if DISK_FILE_SYSTEMS.contains(&kind) => Self::Show,
             Ok(kind) if OTHER_DISK_FILE_SYSTEMS.contains(&kind) => Self::Show,
+            Ok(OVERLAY) if seems_in_memory(file) == Some(true) => Self::MayHide,
             Ok(kind) if !FORGETFUL_FILE_SYSTEMS.contains(&kind) => Self::ShowOnceClosed,
             _ => Self::MayHide,
         }
