@@ -37,7 +37,7 @@ pub struct Rules {
     piecewise: OnceCell<Option<Scanner>>,
     /// For each [`Trust`], the rules with a guess for each test that it cannot vouch for. They are
     /// compiled for the first file that needs them, and are `None` if no rule has such a test.
-    guessing: [OnceCell<Result<Option<Scanner>>>; 5],
+    guessing: [OnceCell<Result<Option<Scanner>>>; 7],
     /// Looks for the clues of the strings with long jumps, and has the rules for a file without any.
     shortcut: Option<(Scanner, Box<Self>)>,
     /// `None` if every version of YARA gives the same verdicts.
@@ -183,7 +183,13 @@ impl Rules {
     /// In pieces, every module's tests are guesses already.
     fn rule_out_damage(&self, names: &BTreeSet<String>, contents: &Contents) -> Result<(), Gap> {
         let Contents::Whole(bytes) = contents else { return Ok(()) };
-        let trust = headers::trust(bytes);
+        self.rule_out(headers::trust(bytes), names, bytes)?;
+        let doubt = headers::bytecode::doubt(bytes);
+        let ruled_out = doubt.map_or(Ok(()), |it| self.rule_out(it, names, bytes));
+        ruled_out.or_else(|gap| headers::bytecode::is_read_whole(bytes).then_some(()).ok_or(gap))
+    }
+
+    fn rule_out(&self, trust: Trust, names: &BTreeSet<String>, bytes: &[u8]) -> Result<(), Gap> {
         let guessing = self.guessing[trust as usize].get_or_init(|| self.compile_guessing(trust));
         let Some(scanner) = guessing.as_ref().map_err(|_| Gap::Undecided)? else { return Ok(()) };
         let possible = names_in(scanner, scanner.scan_mem(bytes))?;

@@ -151,6 +151,57 @@ fn a_program_with_an_odd_header_is_found_as_by_yara_or_else_is_not_clean() {
 }
 
 #[test]
+fn a_dotnet_program_that_is_large_or_has_an_odd_size_is_not_clean() {
+    let sound: Damage = &[
+        (296, b"\0\x10\0\0\x48"),
+        (512, b"\x48\0\0\0\x02\0\x05\0\x48\x10\0\0\x80\x01"),
+        (584, b"BSJB\x01\0\x01\0\0\0\0\0\x04\0\0\0v4\0\0\0\0\x03"),
+        (608, b"\x60\0\0\0\x80\0\0\0#~\0\0\xe0\0\0\0\x10\0\0\0#Strings"),
+        (640, b"\xf0\0\0\0\x10\0\0\0#GUID"),
+        // One module, no methods, and one assembly.
+        (688, b"\x41\0\0\0\x01"),
+        (704, b"\x01\0\0\0\0\0\0\0\x01\0\0\0\0\0\x01"),
+        (744, b"\x01"),
+        (808, b"\0skim"),
+    ];
+    let (host, large, odd): (_, Damage, Damage) =
+        (Host::new(""), &[(709, b"\x40")], &[(301, b"\xff")]);
+    for (damage, name, verdict) in [
+        (sound, "skim", "found /opt/program"),
+        (sound, "till", "clean"),
+        (large, "skim", "found /opt/program"),
+        (large, "till", "clean"),
+        (odd, "skim", "damaged header"),
+    ] {
+        host.plant("opt/program", pe([sound, damage].concat().leak()));
+        let rule =
+            format!("import \"dotnet\" rule R {{ condition: dotnet.module_name == \"{name}\" }}");
+        let said = host.scan_with(&rule);
+        assert!(said.contains(verdict), "{name}, {damage:?}: {said}");
+    }
+}
+
+#[test]
+fn a_dex_program_with_one_damaged_string_is_not_clean_of_the_next() {
+    let host = Host::new("");
+    for (first, name, verdict) in
+        [(b"\x78\0", "b", "found"), (b"\x78\0", "c", "clean"), (b"\x78\xff", "b", "damaged header")]
+    {
+        let sound: Damage = &[
+            (0, b"dex\n035"),
+            (56, b"\x02\0\0\0\x70"),
+            (88, b"\x01\0\0\0\x80"),
+            (132, b"\x01"),
+            (116, b"\x7b\0\0\0\x01a\0\x01b"),
+        ];
+        host.plant("opt/program", patched([sound, vec![(112, &first[..])].leak()]));
+        let test = format!("dex.has_method(\"{name}\")");
+        let said = host.scan_with(&format!("import \"dex\" rule R {{ condition: {test} }}"));
+        assert!(said.contains(verdict), "{said}");
+    }
+}
+
+#[test]
 fn a_mach_o_program_with_a_damaged_command_is_not_clean() {
     let host = Host::new("");
     for (bytes_of_commands, entry_point, verdict) in

@@ -5,6 +5,7 @@
 //! back in what they report. Strings and hashes still see the file itself.
 //! Where a copy may not give all that YARA sees, [`Mending::trust`] says so.
 
+pub mod bytecode;
 mod elf;
 mod macho;
 mod pe;
@@ -29,6 +30,8 @@ pub enum Trust {
     DamagedPe,
     DamagedElf,
     DamagedMachO,
+    DamagedDotnet,
+    DamagedDex,
 }
 
 #[derive(Default)]
@@ -78,6 +81,8 @@ impl Trust {
             Self::DamagedPe => &["entrypoint", "pe", "dotnet"],
             Self::DamagedElf => &["entrypoint", "elf"],
             Self::DamagedMachO => &["macho"],
+            Self::DamagedDotnet => &["dotnet"],
+            Self::DamagedDex => &["dex"],
         }
     }
 }
@@ -177,11 +182,17 @@ impl<M: Module> Module for Mended<M> {
     ) {
         let mending = self.1(scan.region.mem);
         if mending.patches.is_empty() {
-            return self.0.get_dynamic_values(scan, values);
+            self.0.get_dynamic_values(scan, values);
+        } else {
+            let region =
+                &Region { start: scan.region.start, mem: &mending.copy_of(scan.region.mem) };
+            let (module_data, process_memory) = (&mut *scan.module_data, scan.process_memory);
+            self.0.get_dynamic_values(
+                &mut ScanContext { region, module_data, process_memory },
+                values,
+            );
+            mending.restore(values);
         }
-        let region = &Region { start: scan.region.start, mem: &mending.copy_of(scan.region.mem) };
-        let (module_data, process_memory) = (&mut *scan.module_data, scan.process_memory);
-        self.0.get_dynamic_values(&mut ScanContext { region, module_data, process_memory }, values);
-        mending.restore(values);
+        bytecode::add_module_name(scan.region.mem, values);
     }
 }

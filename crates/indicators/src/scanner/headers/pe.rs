@@ -6,6 +6,7 @@ const MAGIC_32: u64 = 0x10b;
 const MAGIC_64: u64 = 0x20b;
 const DIRECTORIES: u64 = 16;
 const RESOURCES: usize = 2;
+const DOTNET: usize = 14;
 const SECTION_BYTES: usize = 40;
 /// YARA reads no more.
 const MAX_SECTIONS: u64 = 96;
@@ -19,9 +20,7 @@ struct Section {
 
 pub fn mending(file: &[u8]) -> Mending {
     let (file, mut mending) = (Bytes { all: file, is_big_endian: false }, Mending::default());
-    let start = file.integer(60, 4).filter(|_| file.all.starts_with(b"MZ")).map(|it| it as usize);
-    if let Some(start) =
-        start.filter(|&at| file.all.get(at..).is_some_and(|it| it.starts_with(b"PE\0\0")))
+    if let Some(start) = start(file)
         && mend(file, start, &mut mending).is_none()
     {
         mending.doubt(Trust::DamagedPe);
@@ -29,13 +28,30 @@ pub fn mending(file: &[u8]) -> Mending {
     mending
 }
 
+pub fn is_dotnet(all: &[u8]) -> bool {
+    let file = Bytes { all, is_big_endian: false };
+    let header = start(file).and_then(|start| {
+        let directories = start + 24 + form(file, start + 24)?.1;
+        (file.integer(directories - 4, 4)? > DOTNET as u64).then_some(())?;
+        file.integer(directories + 8 * DOTNET, 4)
+    });
+    header.is_some_and(|it| it != 0)
+}
+
+fn start(file: Bytes) -> Option<usize> {
+    let start = file.integer(60, 4).filter(|_| file.all.starts_with(b"MZ"))? as usize;
+    file.all.get(start..)?.starts_with(b"PE\0\0").then_some(start)
+}
+
+/// The magic number that the optional header is read by, and its length before the directories.
+fn form(file: Bytes, optional: usize) -> Option<(u64, usize)> {
+    Some(if file.integer(optional, 2)? == MAGIC_64 { (MAGIC_64, 112) } else { (MAGIC_32, 96) })
+}
+
 /// `None` if the file ends within its headers.
 fn mend(file: Bytes, start: usize, mending: &mut Mending) -> Option<()> {
     let optional = start + 24;
-    let (magic, fixed_bytes) = match file.integer(optional, 2)? {
-        MAGIC_64 => (MAGIC_64, 112),
-        _ => (MAGIC_32, 96),
-    };
+    let (magic, fixed_bytes) = form(file, optional)?;
     mending.replace(file, (optional, 2), magic, Some(Field::Top("opthdr_magic")));
     let directories = optional + fixed_bytes;
     let count = file.integer(directories - 4, 4)?.min(DIRECTORIES);
