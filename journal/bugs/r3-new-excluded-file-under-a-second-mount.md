@@ -1,6 +1,6 @@
 # An excluded file was read through a second mount
 
-**State:** fixed
+**State:** partly fixed
 
 **Found by** a model trying to break the fixes to facts and scans.
 
@@ -10,6 +10,10 @@
 
 **Fix.** Each container that is scanned has the exclusions followed through its own mounts. A directory's first mount is its real place, so excluding that excludes its copies, and excluding a copy does not exclude it.
 
-**Cost.** Those patterns are followed once for each such container in a scan. A copy that is nearer the root than the first mount, or has only a subdirectory of it, is still read.
+**Cost.** Those patterns are followed once for each such container in a scan.
 
 **Test.** `a_mount_is_excluded_with_its_later_copies_in_a_container_too`, in `crates/tallyproof/tests/scanner/exclusions.rs`.
+
+**A part of it.** A mount of a subdirectory is now excluded with the file system's first mount: `a_part_of_an_excluded_mount_is_excluded_wherever_it_is_mounted`. So excluding a data disk also excludes a `/home` that is bound from it. A view that holds the root itself, as OSTree's `/sysroot` does, excludes nothing else, and a Btrfs subvolume counts as a file system of its own. Btrfs was not tried.
+
+**Still open.** A copy that is nearer the root than the first mount is read. A new mount namespace, such as the packaged agent's, lists mounts by their place and not by their age. So that host looks just like one with `/home` and an excluded `/chroot/home`, which must be scanned. `so_is_all_of_it_in_a_copy_that_is_nearer_the_root` is expected to fail.

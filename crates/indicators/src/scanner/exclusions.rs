@@ -7,7 +7,8 @@ use std::path::{Component, Path, PathBuf};
 use anyhow::Result;
 use glob::Pattern;
 
-use super::mounts::{Kind, Mounts};
+use super::budget::Budget;
+use super::mounts::{Kind, Mount, Mounts};
 use crate::paths::{Account, MATCHING, with_start_filled_in};
 use crate::platform;
 
@@ -15,6 +16,7 @@ const ANY_DEPTH: &str = "**";
 /// How far down a pattern for any depth is searched for among links. Every scan pays for this.
 const LINK_LEVELS: usize = 4;
 
+#[derive(PartialEq)]
 pub struct Exclusions(Vec<Pattern>);
 
 /// Follows patterns through the host's directories, and writes each again wherever a link or a mount
@@ -23,16 +25,19 @@ struct Tracer<'a> {
     root: &'a Path,
     mounts: &'a Mounts,
     patterns: BTreeSet<PathBuf>,
+    deep: Option<&'a Budget>,
 }
 
 impl Exclusions {
+    /// With a budget to go `deep`, it looks for links below [`LINK_LEVELS`] too.
     pub fn new(
         root: &Path,
         mounts: &Mounts,
         written: &[String],
         accounts: &[Account],
+        deep: Option<&Budget>,
     ) -> Result<Self> {
-        let mut tracer = Tracer { root, mounts, patterns: BTreeSet::new() };
+        let mut tracer = Tracer { root, mounts, patterns: BTreeSet::new(), deep };
         let people = Vec::from_iter(accounts.iter().filter(|it| !it.is_a_services).cloned());
         let filled_in = |written: &String| {
             let pattern = format!("{written}/");
@@ -45,7 +50,7 @@ impl Exclusions {
                 Some(top) => tracer.add(&platform::locate(root, top), pattern.strip_prefix(top)?),
                 None if pattern.as_os_str().is_empty() => {}
                 None => {
-                    let mut links = Tracer { root, mounts, patterns: BTreeSet::new() };
+                    let mut links = Tracer { root, mounts, patterns: BTreeSet::new(), deep };
                     links.trace_below(root, &pattern, LINK_LEVELS);
                     let own = BTreeSet::from([Path::new(ANY_DEPTH).join(pattern)]);
                     // Every path is held against every pattern, and most of these add nothing.
@@ -57,10 +62,10 @@ impl Exclusions {
         }
         let named = Self::of(&tracer.patterns)?;
         let is_named = |it: &PathBuf| named.cover(&platform::on_host(root, it));
-        // A later mount may be excluded just so that it is not read twice.
-        let is_secret =
-            |it: &PathBuf| is_named(it) && mounts.holding(it).is_some_and(|it| !is_named(&it.path));
         for mount in mounts.all().filter(|it| !named.is_empty() && it.path != root) {
+            // A later mount may be excluded just so that it is not read twice.
+            let is_real = |it: &Mount| !is_named(&it.path) || mounts.is_part_of(mount, it);
+            let is_secret = |it: &PathBuf| is_named(it) && mounts.holding(it).is_some_and(is_real);
             if mounts.sources_of(&mount.path).iter().any(is_secret)
                 || mounts.original_of(mount).is_some_and(is_named)
             {
@@ -100,6 +105,11 @@ fn tidy(pattern: &str) -> PathBuf {
     tidy
 }
 
+/// Whether the pattern names nothing in particular, and so stands for its directory.
+fn is_everything(rest: &Path) -> bool {
+    rest.iter().all(|it| it == "*" || it == ANY_DEPTH)
+}
+
 impl Tracer<'_> {
     /// Excludes the pattern `rest` under the real path `place`.
     fn add(&mut self, place: &Path, rest: &Path) {
@@ -117,10 +127,11 @@ impl Tracer<'_> {
             return;
         }
         self.trace(place, rest);
-        let entries = (levels > 1).then(|| fs::read_dir(place).ok()).flatten();
+        let goes_on = levels > 1 || self.deep.is_some_and(Budget::rest);
+        let entries = goes_on.then(|| fs::read_dir(place).ok()).flatten();
         for entry in entries.into_iter().flatten().flatten() {
             if entry.file_type().is_ok_and(|it| it.is_dir()) {
-                self.trace_below(&entry.path(), rest, levels - 1);
+                self.trace_below(&entry.path(), rest, levels.saturating_sub(1));
             }
         }
     }
@@ -128,14 +139,20 @@ impl Tracer<'_> {
     fn trace(&mut self, place: &Path, rest: &Path) {
         let mut names = rest.iter();
         let Some(name) = names.next().and_then(|it| it.to_str()) else { return };
-        for other in [self.mounts.of_directory(place), self.mounts.sources_of(place)].concat() {
-            self.add(&other, rest);
+        if !(is_everything(rest) && self.mounts.is_a_copy(place)) {
+            for other in [self.mounts.of_directory(place), self.mounts.sources_of(place)].concat() {
+                self.add(&other, rest);
+            }
         }
         if name == ANY_DEPTH {
             return self.trace_below(place, names.as_path(), LINK_LEVELS);
         }
-        // A share may be excluded because it hangs.
-        if self.mounts.is_shared(place) {
+        // A share may be excluded because it hangs, and the kernel's links lead all over the host.
+        if self
+            .mounts
+            .holding(place)
+            .is_some_and(|it| matches!(it.kind, Kind::Share | Kind::MadeUp))
+        {
             return;
         }
         let (rest, is_plain) = (names.as_path(), Pattern::escape(name) == name);
@@ -151,6 +168,7 @@ impl Tracer<'_> {
                     // Or any user could blind the scanner with a link to `/`.
                     if platform::is_admins(&link)
                         && let Ok(target) = self.mounts.resolve_locally(&path)
+                        && !(target == self.root && is_everything(rest))
                     {
                         self.add(&target, rest);
                     }

@@ -97,6 +97,22 @@ impl Mounts {
         paths.min_by_key(|it| it.iter().count()).filter(|it| Some(*it) == first)
     }
 
+    /// Whether `path` is a mount of what may have another place for its real one.
+    pub fn is_a_copy(&self, path: &Path) -> bool {
+        let others = self.sources_of(path);
+        let is_first = || self.original_of(&self.by_path[path]).is_some_and(|it| it == path);
+        !(others.is_empty() || is_first() && others == self.of_directory(path))
+    }
+
+    /// Whether `mount` has only a directory of `whole`, which is that file system's real place. One
+    /// that the root is a part of is only another view, and a subvolume has a device of its own.
+    pub fn is_part_of(&self, mount: &Mount, whole: &Mount) -> bool {
+        let is_a_view = || self.sources_of(&self.root).iter().any(|it| it.starts_with(&whole.path));
+        mount.source != whole.source
+            && !(self.is_a_copy(&whole.path) || is_a_view())
+            && platform::device_at(&mount.path) == platform::device_at(&whole.path)
+    }
+
     /// If `path` is a mount, the places at which its directory shows in other mounts.
     pub fn sources_of(&self, path: &Path) -> Vec<PathBuf> {
         let in_other = |other: &Mount| {

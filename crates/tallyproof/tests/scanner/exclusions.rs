@@ -110,13 +110,14 @@ fn a_link_that_is_excluded_at_any_depth_excludes_its_target() {
 }
 
 #[test]
-#[should_panic(expected = "its target is read")]
 fn so_does_one_that_lies_deep() {
     let host = host_that_excludes("keys");
     host.plant("opt/vault/a", "abc");
     host.plant("srv/a/b/c/notes", "");
     symlink("/opt/vault", host.path("srv/a/b/c/keys")).unwrap();
     assert_eq!(finds(&host, "/opt/vault/a"), [false; 3], "its target is read");
+    host.plant("opt/zoo/a", "abc");
+    assert_eq!(finds(&host, "/opt/*/a"), [true; 3]);
 }
 
 #[test]
@@ -124,7 +125,7 @@ fn a_mount_is_excluded_with_its_later_copies_in_a_container_too() {
     let twice =
         "mount -t tmpfs x mnt; mkdir mnt/keys; printf abc >mnt/keys/a; mount --bind mnt media";
     let contained = format!(
-        "rm -f ready; mkfifo ready; unshare -m sh -ec 'cd /; {twice}; echo >ready; exec sleep 600' & \
+        "rm -f ready; mkfifo ready; unshare -m sh -ec '(cd /; {twice}); echo >ready; exec sleep 600' & \
         timeout 60 cat ready >&2"
     );
     for mounts in [twice, &contained] {
@@ -137,4 +138,41 @@ fn a_mount_is_excluded_with_its_later_copies_in_a_container_too() {
             assert!(said.ends_with(expected), "{pattern} after {mounts}: {said}");
         }
     }
+}
+
+#[test]
+fn all_that_is_in_a_copy_or_behind_a_way_to_the_root_can_be_excluded_alone() {
+    for set_up in [
+        "mount --bind opt jail/opt",
+        "mount -t tmpfs x opt; mkdir opt/till; printf abc >opt/till/a; mount --bind opt jail/opt",
+    ] {
+        for pattern in ["/jail/opt/*", "/jail/opt/**", "/jail/*/*", "/jail/**/*", "/jail/root"] {
+            let host = host_that_excludes(pattern);
+            host.plant("opt/till/a", "abc");
+            host.plant("jail/opt/notes", "");
+            symlink("/", host.path("jail/root")).unwrap();
+            let Some(host) = host.after(set_up) else { return };
+            assert_eq!(finds(&host, "/opt/till/a"), [true; 3], "{pattern} after {set_up}");
+        }
+    }
+}
+
+/// The excluded `/srv/disk` is a file system, whose `part` is also mounted on `/opt`.
+fn finds_in_a_mount_of(part: &str) -> Option<[bool; 3]> {
+    let set_up = format!(
+        "mkdir -p srv/disk; mount -t tmpfs x srv/disk; mkdir -p srv/disk/{part}; \
+        printf abc >srv/disk/{part}/a; mount --bind srv/disk/{part} opt"
+    );
+    Some(finds(&host_that_excludes("/srv/disk").after(set_up.leak())?, "/opt/a"))
+}
+
+#[test]
+fn a_part_of_an_excluded_mount_is_excluded_wherever_it_is_mounted() {
+    assert_eq!(finds_in_a_mount_of("keys").unwrap_or_default(), [false; 3]);
+}
+
+#[test]
+#[should_panic(expected = "the copy is read")]
+fn so_is_all_of_it_in_a_copy_that_is_nearer_the_root() {
+    assert_eq!(finds_in_a_mount_of("."), Some([false; 3]), "the copy is read");
 }
