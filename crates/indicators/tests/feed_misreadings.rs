@@ -99,3 +99,60 @@ fn a_sha256_that_is_wrapped_in_its_middle_is_taken_whole() {
         assert_eq!(hashes.contains(&[MD5, OTHER_MD5].concat()), is_one, "{feed}");
     }
 }
+
+#[test]
+fn a_bullet_on_the_next_line_makes_no_range() {
+    for feed in [
+        "name,ip\nx,\"- 203.0.113.7\n- 203.0.200.9\"",
+        r#"{"ip": "- 203.0.113.7\r\n- 203.0.200.9"}"#,
+    ] {
+        assert_eq!(entries(&read(feed, None, None)), "203.0.113.7 203.0.200.9");
+    }
+}
+
+#[test]
+fn a_list_of_text_may_be_of_sentences() {
+    for (feed, is_like_a_message) in [
+        ("ET MALWARE Skimmer check-in\nET MALWARE Beacon seen", false),
+        (r#"["Access Denied"]"#, false),
+        ("GPL SMB Access Denied\nET MALWARE Beacon seen", true),
+    ] {
+        assert_eq!(read(feed, Some(ListKind::Text), None).is_like_a_message, is_like_a_message);
+    }
+}
+
+#[test]
+fn what_a_reports_markup_links_to_is_left_out_and_named() {
+    for markup in [
+        "Read [our report](https://lab.example/report).",
+        "See https://lab.example[our blog] for more.",
+        "https://lab.example/report.pdf[\nOur report]",
+        r#"<ioc xmlns:lab="https://lab.example">"#,
+        "<stixCommon:Reference>https://lab.example/report</stixCommon:Reference>",
+    ] {
+        let links = "http://a.example/x?y[z]=1\nhttp://b.example/x[1]\n[it](hxxp://c.example/x)\n\
+            [d.example](http://d.example)";
+        let read = read(&format!("{markup}\n{links}"), None, None);
+        assert_eq!(entries(&read), "a.example b.example c.example d.example", "{markup}");
+        assert!(read.remarks.concat().contains("lab.example"), "{markup}");
+    }
+}
+
+#[test]
+fn a_link_that_may_be_to_a_source_is_named_however_many_others_are_taken() {
+    let others = String::from_iter((0..20).map(|it| format!("hxxp://a{it}[.]example/x\n")));
+    for feed in [others + "https://lab.example/report", "More is at https://lab.example/".into()] {
+        assert!(read(&feed, None, None).remarks.concat().contains("lab.example"), "{feed}");
+    }
+}
+
+#[test]
+fn json_in_a_fence_or_after_a_comment_is_still_json() {
+    let json = r#"[{"type": "domain", "value": "a.example"},
+        {"type": "domain", "value": "b.example", "to_ids": false}]"#;
+    for feed in [format!("```json\n{json}\n```\n"), format!("// exported today\n\n{json}")] {
+        assert_eq!(entries(&read(&feed, None, None)), "a.example", "{feed}");
+    }
+    let two = read("```\n[\"203.0.113.7\"]\n```\nAnd:\n```\n203.0.113.99\n```", None, None);
+    assert_eq!(entries(&two), "203.0.113.7 203.0.113.99");
+}

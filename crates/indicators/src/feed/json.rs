@@ -10,7 +10,8 @@ use serde_json::{Deserializer, Map, Value};
 
 use super::labels::{Place, is_of_sources, words_of};
 use super::network::{Habit, found_in};
-use super::text::{digests_in, other_label};
+use super::signs::{signs_in, tidy};
+use super::text::{digests_in, is_comment, other_label};
 use super::{Entry, Kind, ranges, regex};
 use crate::indicator::start_of;
 
@@ -48,6 +49,23 @@ static OTHER_KEY: LazyLock<Regex> = LazyLock::new(|| {
 
 pub fn is_json(text: &str) -> bool {
     JSON_START.is_match(text)
+}
+
+/// The one JSON value in `text`, if a fence or comments that name no indicator stand round it.
+pub fn unwrapped(text: &str) -> Option<String> {
+    let is_wrapping = |line: &&str| {
+        (line.trim().is_empty() || line.starts_with("```") || is_comment(line, None))
+            && signs_in(&tidy(line)).is_empty()
+            && digests_in(line, None).is_empty()
+    };
+    let start: usize = text.split_inclusive('\n').take_while(is_wrapping).map(str::len).sum();
+    let rest = Some(&text[start..]).filter(|it| !is_json(text) && is_json(it))?;
+    let mut values = Deserializer::from_str(rest).into_iter::<serde::de::IgnoredAny>();
+    values.next()?.ok()?;
+    let (value, after) = rest.split_at(values.byte_offset());
+    // Remarks give lines' numbers.
+    let blank = "\n".repeat(text[..start].lines().count());
+    after.lines().all(|it| is_wrapping(&it)).then(|| blank + value)
 }
 
 /// The text may have one value, or one on each line.
@@ -202,7 +220,8 @@ fn collect_member((key, value): (&String, &Value), above: &str, entries: &mut Ve
     if !found.is_empty() && value.is_array() && is_of_sources(key) {
         // `sources` may also be where attacks came from, or the feeds that this one joins.
         let are_references = key.to_lowercase().contains("ref");
-        let links = found.extract_if(.., |it| are_references || it.kind == Kind::HostOfLink);
+        let links =
+            found.extract_if(.., |it| are_references || matches!(it.kind, Kind::HostOfLink { .. }));
         entries.extend(in_passing(links.collect()));
     }
     entries.append(&mut found);

@@ -54,15 +54,17 @@ impl FeedLists {
     /// It fails if a wanted entry is damaged, since what was meant would pass for clean.
     pub fn read(bytes: &[u8], wanted: &Wanted) -> Result<Self> {
         let mut text = as_text(bytes, MAX_FILE_BYTES)?;
+        let is_of_text = wanted.kind == Some(ListKind::Text);
+        messages::refuse(&text, is_of_text)?;
         // JSON is the way to give a text just as it is.
-        if wanted.kind == Some(ListKind::Text) && !json::is_json(&text) {
+        if is_of_text && !json::is_json(&text) {
             // Within a name, such a mark may be what makes it a look-alike.
             let lines = text.lines().map(|it| it.trim_matches(['\u{feff}', '\u{200b}']));
             text = Vec::from_iter(lines).join("\n").into();
         }
         let heading = wanted.column.as_deref();
         let column = heading.map(|it| Column::of(&text, it)).transpose()?;
-        let read = if wanted.kind == Some(ListKind::Text) {
+        let read = if is_of_text {
             Self::of_texts(&text, column)?
         } else {
             let place = heading.and_then(Place::under).filter(|it| it.is_labelled());
@@ -89,7 +91,11 @@ impl FeedLists {
             );
         }
         let count = read.lists.iter().map(|it| it.entries.len()).sum();
-        Ok(Self { is_like_a_message: messages::could_be_one(&text, count), ..read })
+        let is_like_a_message = match is_of_text {
+            true => messages::could_be_one_among_sentences(&text, count),
+            false => messages::could_be_one(&text, count),
+        };
+        Ok(Self { is_like_a_message, ..read })
     }
 
     fn of_texts(text: &str, column: Option<Column>) -> Result<Self> {
@@ -165,7 +171,7 @@ impl Kind {
     pub(super) fn list(&self) -> Option<ListKind> {
         match self {
             Self::Address => Some(ListKind::Addresses),
-            Self::Domain | Self::HostOfLink => Some(ListKind::Domains),
+            Self::Domain | Self::HostOfLink { .. } => Some(ListKind::Domains),
             Self::Hash => Some(ListKind::Hashes),
             _ => None,
         }
@@ -194,12 +200,15 @@ fn in_column(Column { cells, doubtful }: Column, alone: Option<Place>) -> Vec<En
     cells.into_iter().flat_map(in_cell).chain(doubtful).collect()
 }
 
-/// Names the domains that are listed only for the sake of one of their pages.
+/// Names the domains that are listed only for the sake of one of their pages. A report's sources are
+/// among those that it does not defang, so those come first.
 fn about_links(entries: &[Entry]) -> Option<String> {
     let of = |kind| {
         BTreeSet::from_iter(entries.iter().filter(|it| it.kind == kind).map(|it| it.value.as_str()))
     };
-    let hosts = Vec::from_iter(&of(Kind::HostOfLink) - &of(Kind::Domain));
+    let [whole, defanged] = [false, true].map(|is_defanged| of(Kind::HostOfLink { is_defanged }));
+    let (hosts, listed) = (whole.difference(&defanged).chain(&defanged), of(Kind::Domain));
+    let hosts = Vec::from_iter(hosts.copied().filter(|it| !listed.contains(it)));
     took("the domains of links", "any visit to them", &hosts)
 }
 

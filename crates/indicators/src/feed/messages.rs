@@ -40,8 +40,9 @@ static DATE_OR_TIME: LazyLock<Regex> =
 static SENTENCE: LazyLock<Regex> =
     LazyLock::new(|| regex(r"^\s*<|(?:^|\s)[^\W\d]+[,:]? [^\W\d]+(?:$|[,:.!]?\s|[.!]$)"));
 
-/// Fails if `text` is plainly no feed.
-pub fn refuse(text: &str) -> Result<()> {
+/// Fails if `text` is plainly no feed. One that `has_sentences` for its entries may speak of errors,
+/// so a message must start with one.
+pub fn refuse(text: &str, has_sentences: bool) -> Result<()> {
     let start = &text[..text.floor_char_boundary(MAX_MESSAGE_BYTES)];
     ensure!(
         !PAGE.is_match(start),
@@ -51,7 +52,7 @@ pub fn refuse(text: &str) -> Result<()> {
         Some(object) => tells_of_failure(&object),
         None => {
             could_be_one(text, usize::MAX)
-                && ERROR.is_match(text)
+                && ERROR.find(text.trim()).is_some_and(|it| !has_sentences || it.start() == 0)
                 && content(text).count() <= MAX_ERROR_LINES
                 && !content(text).any(starts_with_entry)
         }
@@ -90,6 +91,11 @@ pub fn could_be_one(text: &str, entries: usize) -> bool {
     };
     !is_table
         && content(text).any(|it| is_prose(it) || has_few && (has_words(it) || ERROR.is_match(it)))
+}
+
+/// The same for a list of text, whose entries may be sentences too.
+pub fn could_be_one_among_sentences(text: &str, entries: usize) -> bool {
+    !json::is_json(text) && could_be_one(text, entries) && ERROR.is_match(text)
 }
 
 fn content(text: &str) -> impl Iterator<Item = &str> {

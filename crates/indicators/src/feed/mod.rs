@@ -61,7 +61,9 @@ enum Kind {
     /// These three are in their usual spellings.
     Address,
     Domain,
-    HostOfLink,
+    HostOfLink {
+        is_defanged: bool,
+    },
     DamagedAddress,
     DamagedDomain,
     /// It has the form of an indicator, and no reader gave an entry for it.
@@ -94,6 +96,7 @@ pub struct Taken {
 impl Feed {
     pub fn read(bytes: &[u8]) -> Result<Self> {
         let text = as_text(bytes, MAX_FEED_BYTES)?;
+        messages::refuse(&text, false)?;
         let mut entries =
             if json::is_json(&text) { json::entries(&text)? } else { text::entries(&text) };
         let withdrawn = rows::withdrawn_lines(&text);
@@ -159,8 +162,7 @@ fn as_text(bytes: &[u8], most_bytes: usize) -> Result<Cow<'_, str>> {
     } else {
         text
     };
-    messages::refuse(&text)?;
-    Ok(text)
+    Ok(json::unwrapped(&text).map_or(text, Cow::from))
 }
 
 fn each_once(mut values: Vec<String>) -> Vec<String> {
@@ -179,7 +181,7 @@ fn left_out(kind: &Kind, entries: &[Entry]) -> String {
         Kind::Misfit => "not fitting the table's heading or quotes, so a cell may be lost".into(),
         Kind::Hash => "with a file's hash".into(),
         Kind::Address => "with an address".into(),
-        Kind::Domain | Kind::HostOfLink => "with a domain".into(),
+        Kind::Domain | Kind::HostOfLink { .. } => "with a domain".into(),
         Kind::OnSharedSite => {
             "on a site that everyone uses, since hosts know no link's path".into()
         }

@@ -87,6 +87,7 @@ pub fn found_in(text: &str, place: Option<Place>, habit: Habit) -> Vec<Entry> {
         let place = match place {
             _ if VERSION_WORDS.iter().any(|it| it.eq_ignore_ascii_case(before)) => Place::Aside,
             Some(place) => place,
+            None if is_markups_link(&text[..spans[at].start], written) => Place::Aside,
             None if is_first => Place::First,
             None if before.eq_ignore_ascii_case("url")
                 && LIKE_AN_ADDRESS.is_match(&refang(written)) =>
@@ -105,6 +106,15 @@ pub fn found_in(text: &str, place: Option<Place>, habit: Habit) -> Vec<Entry> {
         if is_part { vec![word.left_out(Kind::Unread)] } else { found }
     };
     words.iter().enumerate().flat_map(in_word).collect()
+}
+
+/// Whether a report's markup links to it, for its reader to follow or to name an XML namespace.
+fn is_markups_link(before: &str, word: &str) -> bool {
+    static BEFORE: LazyLock<Regex> =
+        LazyLock::new(|| regex(r#"(?:\]\(|xmlns[\w:.-]*=["']|[<:]Reference>)$"#));
+    static ASCIIDOC: LazyLock<Regex> = LazyLock::new(|| regex(r"^[^\[?]+\.[^\[?]+\[(?:\pL|$)"));
+    (word.starts_with("http://") || word.starts_with("https://"))
+        && (BEFORE.is_match(before) || ASCIIDOC.is_match(word))
 }
 
 /// Without the bullets, brackets and punctuation round it, but for those that are `kept`.
@@ -249,12 +259,13 @@ impl Word<'_> {
             }
             Place::Aside => false,
         };
-        Some(match has_path {
+        let is_in_passing = is_link && self.place == Place::AmongWords && !self.is_defanged();
+        Some(match has_path || is_in_passing {
             _ if !is_meant => self.left_out(Kind::Mentioned),
             _ if host.contains(char::REPLACEMENT_CHARACTER) => self.left_out(Kind::DamagedDomain),
             true if sites::is_a_publishers(&domain) => self.left_out(Kind::Mentioned),
             true if sites::is_shared(&domain) => self.left_out(Kind::OnSharedSite),
-            true => Entry::new(Kind::HostOfLink, &domain),
+            true => Entry::new(Kind::HostOfLink { is_defanged: self.is_defanged() }, &domain),
             false => Entry::new(Kind::Domain, &domain),
         })
     }

@@ -16,8 +16,9 @@ use super::{Entry, Kind, regex};
 const LEAST_BLOCK: u128 = 16;
 /// Two addresses that are nearer than this may be the ends of a range, though they bound no block.
 const NEAR: u128 = 1 << 16;
-/// What may stand between the ends of a range.
-pub const THROUGH: &str = r"\s*(?:[-‐‑‒–—−~…]|--|\.\.\.?)\s*|\s+(?i:to|through|thru|until)\s+";
+/// What may stand between the ends of a range. A dash that starts a line is a bullet.
+pub const THROUGH: &str =
+    r"[^\S\r\n]*(?:[-‐‑‒–—−~…]|--|\.\.\.?)\s*|\s+(?i:to|through|thru|until)\s+";
 
 static TWO_ENDS: LazyLock<Regex> = LazyLock::new(|| {
     let address = format!("{}|[[:xdigit:]]{{4}}:[[:xdigit:]:]{{1,35}}", ipv4());

@@ -20,7 +20,8 @@ const PUBLISHERS: &str = "virustotal.com mitre.org cisa.gov nist.gov ncsc.gov.uk
     securelist.com mandiant.com crowdstrike.com trendmicro.com amnesty.org wikipedia.org eset.com \
     volexity.com avast.io proofpoint.com sentinelone.com checkpoint.com fortinet.com zscaler.com \
     bleepingcomputer.com thehackernews.com sans.edu malware-traffic-analysis.net any.run tria.ge \
-    hybrid-analysis.com joesandbox.com cve.org gendigital.com malpedia.caad.fkie.fraunhofer.de";
+    hybrid-analysis.com joesandbox.com cve.org gendigital.com malpedia.caad.fkie.fraunhofer.de \
+    w3.org";
 
 /// Stores of files. A subdomain of one is a single customer's.
 static STORES: LazyLock<Regex> = LazyLock::new(|| {

@@ -244,7 +244,8 @@ impl Publish {
         ensure!(
             old.len() <= new.len() || old.iter().any(|it| new.contains(it)),
             "{} reads like a server's message, and has none of the {} entries of {}, which stays as \
-             it was. If it is the next version, give its entries alone, one to a line",
+             it was. If it is the next version, give its entries alone, one to a line, or texts \
+             as a JSON list of strings",
             self.from.display(),
             old.len(),
             written_name(&self.name)
