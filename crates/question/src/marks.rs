@@ -5,6 +5,7 @@
 //! and other texts cost nothing more.
 
 use crate::packed::{Edits, PackedMap};
+use crate::spelling::has_real_ending;
 use crate::value::{List, Map, Value};
 use crate::version::{Product, Rules, Scheme};
 
@@ -105,9 +106,8 @@ pub fn mark_seen(packed: &mut [u8]) {
 /// Likewise, a record's `name` shows whose numbering its `version` has.
 fn mark_by_names(value: Value<'_>, is_named: bool, edits: &mut Edits) {
     let Value::Map(Map::Packed(map)) = value else {
-        let is_path = |text: &[u8]| text.iter().any(|it| matches!(it, b'/' | b'\\'));
-        edits
-            .mark((is_named && !value.text().is_some_and(is_path)).then_some(value), Mark::AnyCase);
+        let is_domain = is_named && value.text().is_some_and(could_be_a_domain);
+        edits.mark(is_domain.then_some(value), Mark::AnyCase);
         return items(Some(value)).for_each(|it| mark_by_names(it, is_named, edits));
     };
     if let Some((version, name)) = map.get(b"version").zip(text(value, "name"))
@@ -130,6 +130,11 @@ fn mark_by_names(value: Value<'_>, is_named: bool, edits: &mut Edits) {
             mark_by_names(value, names_one || is_named && is_plain, edits);
         }
     }
+}
+
+fn could_be_a_domain(text: &[u8]) -> bool {
+    text.iter().all(|it| it.is_ascii_alphanumeric() || b".-_".contains(it))
+        && has_real_ending(String::from_utf8_lossy(text).to_lowercase().trim_end_matches('.'))
 }
 
 fn mark_processes(list: Option<Value<'_>>, is_windows: bool, edits: &mut Edits) {
