@@ -60,7 +60,7 @@ pub use cause::Cause;
 pub use error::{EvalError, QuestionError};
 pub use fact::{FACT_GAPS, Fact};
 pub use host::Host;
-pub use lint::{Lint, lint};
+pub use lint::{Lint, lint, refuse_slips};
 pub use list::Lists;
 pub use packed::extend::Cell;
 pub use partial::Prospect;
@@ -95,9 +95,7 @@ impl Question {
     /// Parses an expression, and checks its functions, patterns and cost.
     pub fn compile(expression: &str) -> Result<Self, QuestionError> {
         let tree = parse::parse(expression)?;
-        let locate = |mistake| parse::locate(expression, mistake);
-        let (plan, names) = lower::lower(&tree).map_err(locate)?;
-        lint::check_addresses(&tree).map_err(locate)?;
+        let (plan, names) = lower::lower(&tree).map_err(|it| parse::locate(expression, it))?;
         cost::check(&plan).map_err(|message| QuestionError::at(expression, 0, message))?;
         let reads_packages = names.iter().any(|it| it == "packages");
         let reads_history = names.iter().any(|it| it == SEEN || it == FACT_GAPS);

@@ -1,7 +1,7 @@
 //! Questions that look right get the right verdict, a failure, a refusal or a warning.
 
 use serde_json::{Value, json};
-use tallyproof_question::{Host, Question, lint};
+use tallyproof_question::{Host, Question, lint, refuse_slips};
 
 const YES: Option<bool> = Some(true);
 const NO: Option<bool> = Some(false);
@@ -31,10 +31,7 @@ fn a_slip_is_refused_or_warned_of_in_every_list_and_behind_filter_and_map() {
         "connections.filter(c, true).exists(c, c.remote_address == '203.0.113.1-20')",
         "'bad.example' in connections.map(c, c.remote_address)",
     ] {
-        assert!(
-            Question::compile(refused).unwrap_err().message.contains("never equals"),
-            "{refused}"
-        );
+        assert!(refuse_slips(refused).unwrap_err().message.contains("never equals"), "{refused}");
     }
     for (question, warnings) in [
         ("'4443' in connections.map(c, c.remote_port)", 1),
@@ -45,7 +42,7 @@ fn a_slip_is_refused_or_warned_of_in_every_list_and_behind_filter_and_map() {
         ("local_users.exists(u, 'sudo' in u.groups) && kernel_upstream < '6.1.80'", 0),
         ("osquery.q.exists(r, r.uid == '0' && r.address == 'any') && lanes == 2", 0),
     ] {
-        assert!(Question::compile(question).is_ok(), "{question}");
+        assert!(Question::compile(question).and(refuse_slips(question)).is_ok(), "{question}");
         assert_eq!(lint(question).warnings.len(), warnings, "{question}");
     }
 }
@@ -253,6 +250,10 @@ fn what_a_packager_adds_is_not_compared_unless_the_question_has_it() {
 #[test]
 fn a_path_keeps_its_case_in_a_fact_that_is_named_for_a_host() {
     check(json!({"hostPath": "/Data"}), &[("hostPath == '/data'", NO)]);
+    for text in ["Root", "Ann.Smith", "SHA256:aBcD", "/Data/a.zip", "Ann@example.com"] {
+        let question = format!("'{}' in host_users", text.to_lowercase());
+        check(json!({"host_users": [text]}), &[(&question, NO)]);
+    }
 }
 
 #[test]

@@ -120,6 +120,7 @@ fn a_comparison_that_no_entry_could_satisfy_is_refused() {
         ("seen.connections.exists(c, c in ['192.0.2.1'])", "it.remote_address"),
         ("seen.connections.exists(c, c.remote_address == 'c2.example')", "neither an address"),
     ] {
-        assert!(Question::compile(expression).unwrap_err().message.contains(words), "{expression}");
+        let refusal = tallyproof_question::refuse_slips(expression).unwrap_err();
+        assert!(refusal.message.contains(words), "{expression}");
     }
 }

@@ -1,7 +1,7 @@
 //! A value matches in every usual spelling, wherever it is compared, and other text does not.
 
 use serde_json::{Value, json};
-use tallyproof_question::{Host, Question};
+use tallyproof_question::{Host, Question, refuse_slips};
 
 const SHA: &str = "9f86d081884c7d659a2feaa0c55ad015a3bf4f1b2b0b822cd15d6c15b0f00a08";
 
@@ -298,14 +298,12 @@ fn what_is_no_address_is_not_looked_for_among_addresses() {
     for text in ["bad.example", "10.0.0.0/33", "10.0.0/24", "10.0.0.256", "10.0.0.1, 10.0.0.2"] {
         for form in ["c.remote_address == 'X'", "c.local_address in ['::1', 'X']"] {
             let question = format!("connections.exists(c, {})", form.replace('X', text));
-            let error = Question::compile(&question).expect_err(&question);
+            let error = refuse_slips(&question).expect_err(&question);
             assert!(error.message.contains("neither an address nor a prefix"), "{error}");
             assert!(question[error.column..].starts_with(text), "{error}");
         }
     }
-    assert!(
-        Question::compile("listeners.all(l, l.address != '') && shop.address == 'Main St'").is_ok()
-    );
+    assert!(refuse_slips("listeners.all(l, l.address != '') && shop.address == 'Main St'").is_ok());
 }
 
 #[test]

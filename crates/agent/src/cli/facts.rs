@@ -102,7 +102,9 @@ impl Settings {
 }
 
 fn compile(expression: &str) -> Result<Question> {
-    Question::compile(expression).map_err(|error| anyhow!("{error}\n{}", error.caret(expression)))
+    tallyproof_question::refuse_slips(expression)
+        .and_then(|()| Question::compile(expression))
+        .map_err(|error| anyhow!("{error}\n{}", error.caret(expression)))
 }
 
 /// One line for each fact.

@@ -101,6 +101,9 @@ pub async fn set(
                 "the monitor {name} has been {what} since you read it, so nothing was saved"
             )));
         }
+        if old.is_none_or(|it| it.definition.expression != new.expression) {
+            tallyproof_question::refuse_slips(&new.expression)?;
+        }
         sensitive::check_question(ledger, by, &question)?;
         owners::check_settings(tokens, by, &new)?;
         let change = tables::audited(&by.name, "monitor.set", &subject);

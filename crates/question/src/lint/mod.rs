@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use cel::IdedExpr;
 use cel::common::ast::{EntryExpr, Expr, LiteralValue};
 
-pub(crate) use self::never_equal::check_addresses;
+use crate::error::QuestionError;
 use crate::operators::Operator::{self, Greater, GreaterOrEqual, Less, LessOrEqual};
 use crate::{parse, version};
 
@@ -27,6 +27,13 @@ pub fn lint(expression: &str) -> Lint {
     let mut lint = versions_as_text(expression, &tree);
     lint.warnings.extend(never_equal::warnings(&tree));
     lint
+}
+
+/// Fails on a comparison that is false on every host. This is for what a person has just written, and
+/// no part of compiling, since all that any release has stored must still compile.
+pub fn refuse_slips(expression: &str) -> Result<(), QuestionError> {
+    let Ok(tree) = parse::parse(expression) else { return Ok(()) };
+    never_equal::check_addresses(&tree).map_err(|it| parse::locate(expression, it))
 }
 
 fn versions_as_text(expression: &str, tree: &IdedExpr) -> Lint {

@@ -128,3 +128,20 @@ fn watch_prints_a_warning_that_comes_after_its_first_answer() {
     watch.kill().and_then(|()| watch.wait()).unwrap();
     assert!(read("err").contains("The question failed on 1 of"), "{}", read("err"));
 }
+
+#[test]
+fn a_comparison_that_no_host_could_satisfy_is_refused_wherever_it_is_written() {
+    let (rig, slip) = (Rig::start(3, 3, 1), "'eve' in local_users");
+    let wording = json!({"where": slip});
+    for reply in [
+        rig.client.post("/v1/queries", &wording),
+        rig.client.post("/v1/queries", &json!({"where": "true", "group_by": slip})),
+        rig.client.post("/v1/check", &wording),
+        rig.client.post("/v1/hosts/h1/why", &wording),
+        rig.client.put("/v1/questions/q", &wording),
+        rig.client.put("/v1/monitors/m", &json!({"where": slip, "every_s": 60, "above": 0})),
+    ] {
+        let said: Value = reply.unwrap().json().unwrap();
+        assert!(said["reason"].as_str().is_some_and(|it| it.contains("never equals")), "{said}");
+    }
+}

@@ -37,6 +37,7 @@ mod sensitive;
 mod settings;
 mod sign_on;
 mod signed;
+mod slips;
 mod stores;
 mod streams;
 mod trend;

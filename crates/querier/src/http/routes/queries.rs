@@ -170,6 +170,9 @@ async fn begin(
     mut ask: Ask,
     (received, watched): (Instant, Option<WatchId>),
 ) -> Result<JoinHandle<Result<Bytes, Refusal>>, Refusal> {
+    if !ask.only_if_saved {
+        super::slips::refuse(&ledger, &ask.expression, ask.group_by.as_deref())?;
+    }
     if let Some(host) = &ask.host {
         Question::compile(&ask.expression)?;
         ask.expression = explain::of_one_host(host, &ask.expression);

@@ -69,6 +69,7 @@ pub async fn check(
     Body(draft): Body<Draft>,
 ) -> Result<Json<Checked>, Refusal> {
     let question = Question::compile(&draft.expression)?;
+    super::slips::refuse(&names.ledger, &draft.expression, None)?;
     indicators::check(&names.ledger, &question).await?;
     let unknown = names.unknown_among(question.names()).await;
     let Lint { mut warnings, fixed } = lint(&draft.expression);
