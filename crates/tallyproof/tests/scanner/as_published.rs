@@ -182,20 +182,20 @@ fn a_dotnet_program_that_is_large_or_has_an_odd_size_is_not_clean() {
 }
 
 #[test]
-fn a_dex_program_with_one_damaged_string_is_not_clean_of_the_next() {
+fn a_dex_program_with_a_damaged_method_is_not_clean_of_its_class() {
     let host = Host::new("");
     for (first, name, verdict) in
         [(b"\x78\0", "b", "found"), (b"\x78\0", "c", "clean"), (b"\x78\xff", "b", "damaged header")]
     {
         let sound: Damage = &[
             (0, b"dex\n035"),
-            (56, b"\x02\0\0\0\x70"),
+            (56, b"\x02\0\0\0\x70\0\0\0\x01\0\0\0\x88"),
             (88, b"\x01\0\0\0\x80"),
-            (132, b"\x01"),
+            (136, b"\x01"),
             (116, b"\x7b\0\0\0\x01a\0\x01b"),
         ];
         host.plant("opt/program", patched([sound, vec![(112, &first[..])].leak()]));
-        let test = format!("dex.has_method(\"{name}\")");
+        let test = format!("dex.has_class(\"{name}\")");
         let said = host.scan_with(&format!("import \"dex\" rule R {{ condition: {test} }}"));
         assert!(said.contains(verdict), "{said}");
     }
