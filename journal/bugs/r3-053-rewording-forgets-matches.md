@@ -12,4 +12,4 @@
 
 **Test.** `a_silent_match_outlasts_a_rewording_unless_that_rules_it_out` in `crates/lab/tests/interface/rewording.rs`.
 
-**Cost.** A monitor that is given an unrelated question counts its silent matches until they answer.
+**Cost.** It brought [a false alarm](r3-new-unrelated-question-fires.md), which is fixed.

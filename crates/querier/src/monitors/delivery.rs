@@ -25,8 +25,10 @@ use crate::tables;
 const FIRST_RETRY: Duration = Duration::from_secs(1);
 const SLOWEST_RETRY: Duration = Duration::from_secs(300);
 const GIVE_UP_AFTER: SignedDuration = SignedDuration::from_hours(24);
+/// A day's worth. An event's age also counts the time for which no querier ran, and any clock's error.
+const LEAST_ATTEMPTS: u32 = 320;
 
-enum Attempt {
+pub(super) enum Attempt {
     NothingToSend,
     Settled,
     /// The call failed, with the monitor's definition at this revision.
@@ -75,7 +77,11 @@ async fn drain(ledger: Ledger, webhooks: Arc<Webhooks>, name: String) {
 }
 
 /// Makes one call about the monitor's oldest pending event, and records how it went.
-async fn attempt(ledger: &Ledger, webhooks: &Webhooks, name: &str) -> Result<Attempt, Refusal> {
+pub(super) async fn attempt(
+    ledger: &Ledger,
+    webhooks: &Webhooks,
+    name: &str,
+) -> Result<Attempt, Refusal> {
     // Sync first, so that a leader that was paused does not send an event that its successor has
     // already delivered.
     ledger.sync(ledger_deadline()).await?;
@@ -93,15 +99,16 @@ async fn attempt(ledger: &Ledger, webhooks: &Webhooks, name: &str) -> Result<Att
     }
     .err();
     let age = Timestamp::now().duration_since(event.payload.timestamp);
+    let attempts = event.delivery.map_or(0, |it| it.attempts) + u32::from(webhook.is_some());
+    let goes_on = age < GIVE_UP_AFTER || attempts < LEAST_ATTEMPTS;
     let state = match error {
         None => DeliveryState::Delivered,
-        Some(_) if webhook.is_some() && age < GIVE_UP_AFTER => DeliveryState::Pending,
+        Some(_) if webhook.is_some() && goes_on => DeliveryState::Pending,
         Some(_) => DeliveryState::Failed,
     };
     if let Some(error) = &error {
         tracing::warn!(monitor = name, event = event.id, error, "an event was not delivered");
     }
-    let attempts = event.delivery.map_or(0, |it| it.attempts) + u32::from(webhook.is_some());
     event.delivery = Some(Delivery { state, attempts, error });
 
     let mut change = Change::new().expect(EVENTS, &row.key, Some(row.revision));

@@ -78,7 +78,7 @@ impl<'a> Draft<'a> {
         }
         let has_told = monitor.has_told(ledger, &check)?;
         let events = state.update(check, monitor.definition.above, has_told);
-        (state.checks, state.has_new_waivers) = (state.checks + 1, false);
+        (state.checks, state.is_check_wanted) = (state.checks + 1, false);
         Ok(Outcome { monitor, state, memory, about, events })
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use jiff::{SignedDuration, Timestamp};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde_json::json;
-use tallyproof_api::monitor::{AlarmState, EventType, Health};
+use tallyproof_api::monitor::{AlarmState, DeliveryState, Event, EventType, Health};
 use tallyproof_api::token::{Role, Token};
 use tallyproof_ledger::Change;
 use tallyproof_registry::{AgentId, Bytes, Registry, SecretKey, Settings};
@@ -16,14 +16,14 @@ use self::Says::*;
 use super::draft::Draft;
 use super::memory::{Memory, Sighting};
 use super::state::{self, LONGEST_BLIND, State};
-use super::stored::read;
+use super::stored::{EVENTS, numbered, read};
 use super::verdicts::Verdicts;
 use super::webhook::Webhooks;
 use crate::access::tokens::TokenStore;
 use crate::asking::fact_names::FactNames;
 use crate::config::QuerierConfig;
 use crate::fleet::{keys::KeyFiles, registry::Fleet};
-use crate::{metrics::Metrics, outbound::Outbound, tables::tests::lone_ledger};
+use crate::{metrics::Metrics, outbound::Outbound, tables, tables::tests::lone_ledger};
 
 const HOSTS: usize = 100;
 
@@ -77,8 +77,11 @@ impl World {
     }
 
     async fn reword(&self, port: u32) {
-        let (ledger, by) = (&self.names.ledger, Token::new("ann".into(), Role::Analyst));
-        let new = json!({ "where": format!("{port} in ports"), "every_s": 86_400 });
+        self.set(json!({ "where": format!("{port} in ports"), "every_s": 86_400 })).await;
+    }
+
+    async fn set(&self, new: serde_json::Value) {
+        let (ledger, by) = (&self.names.ledger, Token::new("ann".into(), Role::Admin));
         let tokens = TokenStore::new(ledger.clone(), String::new());
         super::set(ledger, &tokens, &by, "m", serde_json::from_value(new).unwrap()).await.unwrap();
     }
@@ -189,6 +192,73 @@ async fn an_alarm_ends_although_its_list_changes_before_all_hosts_have_been_hear
         assert!(world.state().firing_since.is_some() || hour > 24, "{hour}");
     }
     assert_eq!(world.state().alarm(), AlarmState::Ok);
+}
+
+#[tokio::test]
+#[should_panic(expected = "recovered on a no to an earlier version")]
+async fn even_after_a_day_no_alarm_ends_on_a_no_to_an_earlier_version() {
+    let mut world = World::new().await;
+    for first in [[Yes, No], [No, Off], [No, Off]] {
+        world.check(1, fleet_where(&first, No)).await;
+    }
+    world.list_version += 1;
+    for after_s in [86_400, 1] {
+        let events = world.check(after_s, fleet_where(&[Off], No)).await;
+        assert_eq!(events, [], "recovered on a no to an earlier version");
+    }
+}
+
+#[tokio::test]
+async fn a_match_that_was_ruled_out_is_new_when_it_is_back() {
+    let mut world = World::new().await;
+    world.check(1, fleet_where(&[Yes; 4], No)).await;
+    world.set(json!({ "where": "0 in ports && host != 'h0'" })).await;
+    world.check(1, fleet_where(&[No, Yes, Yes, Yes], No)).await;
+    world.reword(0).await;
+    world.check(1, fleet_where(&[Yes; 4], No)).await;
+    assert_eq!(world.state().last_check.unwrap().new_matches, 1);
+}
+
+#[tokio::test]
+async fn a_quiet_monitor_keeps_its_silent_matches_unless_it_is_given_an_unrelated_question() {
+    for (old, new, fires) in [
+        ("'a' in signatures", "'b' in signatures", false),
+        ("'a' in signatures", "4444 in ports", false),
+        ("'a' in signatures", "'a' in signatures && 4444 in ports", true),
+        ("'a' in signatures", "'b' in signatures || 'a' in signatures", true),
+        ("'ab' in signatures", "signatures.exists(s, s.contains('b'))", true),
+        ("'a' in signatures && 1 in ports", "'a' in signatures && bad", true),
+        ("n < 9", "n < 3", true),
+        ("true", "true ", true),
+    ] {
+        let mut world = World::new().await;
+        world.set(json!({ "where": old, "above": 1 })).await;
+        world.check(1, fleet_where(&[Yes], No)).await;
+        world.set(json!({ "where": new, "above": 1 })).await;
+        let events = world.check(1, fleet_where(&[Off, Yes], No)).await;
+        assert_eq!(events == [EventType::Firing], fires, "{old} became {new}");
+    }
+}
+
+#[tokio::test]
+async fn a_call_that_has_hardly_been_tried_is_not_given_up_however_old_its_event_seems() {
+    let receiver = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let webhook = format!("http://{}", receiver.local_addr().unwrap());
+    std::thread::spawn(move || receiver.incoming().for_each(drop));
+    let mut world = World::new().await;
+    world.set(json!({ "where": "0 in ports", "webhook": webhook })).await;
+    world.check(1, fleet_where(&[Yes], No)).await;
+    let (ledger, key) = (&world.names.ledger, numbered("m", 0));
+    let event = || tables::get::<Event>(ledger, EVENTS, &key).unwrap().unwrap();
+    for (attempts, state) in [(1, DeliveryState::Pending), (400, DeliveryState::Failed)] {
+        let mut old = event();
+        old.payload.timestamp -= SignedDuration::from_hours(48);
+        old.delivery.as_mut().unwrap().attempts = attempts;
+        let change = Change::new().put(EVENTS, &key, tables::encode(&old));
+        tables::commit(ledger, change, "").await.unwrap();
+        super::delivery::attempt(ledger, &world.webhooks, "m").await.unwrap();
+        assert_eq!(event().delivery.unwrap().state, state);
+    }
 }
 
 #[tokio::test]

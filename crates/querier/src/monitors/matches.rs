@@ -18,13 +18,15 @@ pub struct Matches {
 }
 
 impl Matches {
-    pub fn after(before: &AgentSet, verdicts: &Verdicts, fleet: &Fleet) -> Self {
+    /// `set_aside` are those that the last check ruled out.
+    pub fn after([counted, set_aside]: [AgentSet; 2], verdicts: &Verdicts, fleet: &Fleet) -> Self {
         // A host that is moved, renamed or reimaged gets a new ID.
         let present = |agent| match verdicts.has_left(agent) {
             true => fleet.successor(&verdicts.registry, agent).unwrap_or(agent),
             false => agent,
         };
-        let before = AgentSet::from_iter(before.iter().map(present));
+        let counted = AgentSet::from_iter(counted.iter().map(present));
+        let before = AgentSet::from_iter(set_aside.iter().map(present).chain(counted.iter()));
         // No sweep waits for a host that is ruled out, and its no may come from its labels alone.
         let (mut rules_out, matched) = (verdicts.ruling_out(), &verdicts.statement.hosts.matched);
         let others = before.iter().filter(|&it| !verdicts.has_left(it) && !matched.contains(it));
@@ -34,7 +36,7 @@ impl Matches {
         });
         Self {
             all: matched.iter().chain(unconfirmed.iter().copied()).collect(),
-            new: matched.iter().filter(|&it| !before.contains(it)).collect(),
+            new: matched.iter().filter(|&it| !counted.contains(it)).collect(),
             unconfirmed,
             ruled_out,
         }

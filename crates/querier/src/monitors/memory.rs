@@ -10,7 +10,7 @@ use tallyproof_sketch::{AgentSet, Answer, HostSets, Verdict};
 
 use super::clearing::{Clearing, excused_from, still_excused};
 use super::matches::Matches;
-use super::stored::{CLEARED, EXCUSED, MATCHES, Stored, WAIVED};
+use super::stored::{CLEARED, EXCUSED, MATCHES, RULED_OUT, Stored, WAIVED};
 use super::verdicts::{MAX_NAMED, Verdicts};
 use super::{sight, state};
 use crate::fleet::registry::Fleet;
@@ -22,6 +22,8 @@ use crate::tables;
 pub struct Memory {
     /// See [`Matches::all`].
     pub matches: Option<AgentSet>,
+    /// See [`Matches::ruled_out`].
+    pub ruled_out: Option<AgentSet>,
     /// Present for as long as an alarm is open. See [`excused_from`].
     pub excused: Option<AgentSet>,
     /// Present while an open alarm has no more matches than its threshold. See [`Clearing::cleared`].
@@ -57,6 +59,7 @@ impl Memory {
         let get = |table| tables::get(ledger, table, name);
         Ok(Self {
             matches: get(MATCHES)?,
+            ruled_out: get(RULED_OUT)?,
             excused: get(EXCUSED)?,
             cleared: get(CLEARED)?,
             waived: get(WAIVED)?,
@@ -82,9 +85,9 @@ impl Memory {
         let hosts = &verdicts.statement.hosts;
         let is_open = |&it: &_| !matches!(verdicts.of(it), Some(Verdict::Match | Verdict::NoMatch));
         let waived: AgentSet = self.waived.unwrap_or_default().iter().filter(is_open).collect();
-        let known = self.matches.unwrap_or_default();
-        let known = known.iter().filter(|&it| !waived.contains(it)).collect();
-        let matches = Matches::after(&known, &verdicts, fleet);
+        let known = [self.matches, self.ruled_out]
+            .map(|set| set.unwrap_or_default().iter().filter(|&it| !waived.contains(it)).collect());
+        let matches = Matches::after(known, &verdicts, fleet);
         let mut check = state::answered(at, answer, matches.unconfirmed.len() as u64);
         check.new_matches = matches.new.len() as u64;
         sight::judge(&mut check, &verdicts.statement);
@@ -104,20 +107,21 @@ impl Memory {
         }
         let excused = excused.or_else(|| is_above.then(|| excused_from(hosts)));
         let waived = Some(waived).filter(|it| !it.is_empty());
-        let remembered = matches.all.iter().chain(matches.ruled_out).collect();
+        let ruled_out = Some(AgentSet::from_iter(matches.ruled_out)).filter(|it| !it.is_empty());
         Findings {
             check,
             awaited_hosts,
             unconfirmed_hosts: verdicts.names(&matches.unconfirmed),
             new_hosts: verdicts.names(&matches.new),
-            memory: Self { matches: Some(remembered), excused, cleared, waived },
+            memory: Self { matches: Some(matches.all), ruled_out, excused, cleared, waived },
             hosts: verdicts.statement.hosts,
         }
     }
 
-    fn rows(&self) -> [(Table, &Option<AgentSet>); 4] {
+    fn rows(&self) -> [(Table, &Option<AgentSet>); 5] {
         [
             (MATCHES, &self.matches),
+            (RULED_OUT, &self.ruled_out),
             (EXCUSED, &self.excused),
             (CLEARED, &self.cleared),
             (WAIVED, &self.waived),

@@ -20,6 +20,7 @@ mod outage_notes;
 mod overlap;
 pub mod owners;
 mod rest;
+mod rewording;
 pub mod schedule;
 mod sight;
 mod state;
@@ -42,8 +43,8 @@ use tallyproof_ledger::{Change, Ledger, Scan, Table};
 use tallyproof_question::Question;
 
 use self::stored::{
-    CHECKS, CLEARED, DEFINITIONS, Definition, EVENTS, EXCUSED, MATCHES, OUTBOX, STATES, Stored,
-    WAIVED, find, missing, read, read_all, rows_of,
+    CHECKS, CLEARED, DEFINITIONS, Definition, EVENTS, EXCUSED, MATCHES, OUTBOX, RULED_OUT, STATES,
+    Stored, WAIVED, find, missing, read, read_all, rows_of,
 };
 use crate::access::sensitive;
 use crate::access::tokens::TokenStore;
@@ -122,6 +123,13 @@ pub async fn set(
             // The old question's counts would mislead, and a no to it is none to the new one. Its
             // matches stay until they say no, or rewording would end or put off an alarm.
             change = change.delete(CLEARED, name);
+            let before = Question::compile(&old.definition.expression);
+            if state.firing_since.is_none()
+                && before.is_ok_and(|it| rewording::are_unrelated(&it, &question))
+            {
+                change = change.delete(MATCHES, name).delete(RULED_OUT, name);
+                (state.unconfirmed_count, state.unconfirmed_hosts) = (0, Vec::new());
+            }
             (state.last_check, change) = (None, clear(ledger, change, CHECKS, name)?);
             state.warnings.clear();
         } else if !is_moved {
@@ -140,7 +148,7 @@ pub async fn delete(ledger: &Ledger, by: &Token, name: &str) -> Result<(), Refus
     change(ledger, name, |old| {
         owners::check_change(by, &old.ok_or_else(|| missing(name))?.definition)?;
         let change = tables::audited(&by.name, "monitor.delete", name);
-        let rows = [DEFINITIONS, STATES, MATCHES, EXCUSED, CLEARED, WAIVED];
+        let rows = [DEFINITIONS, STATES, MATCHES, RULED_OUT, EXCUSED, CLEARED, WAIVED];
         let change = rows.into_iter().fold(change, |change, table| change.delete(table, name));
         let clear = |change, table| clear(ledger, change, table, name);
         [CHECKS, EVENTS, OUTBOX].into_iter().try_fold(change, clear)

@@ -8,16 +8,18 @@ use std::time::{Duration, Instant};
 
 use jiff::Timestamp;
 use tallyproof_api::monitor::{Check, EventType, Health};
-use tallyproof_ledger::Ledger;
+use tallyproof_ledger::{Change, Ledger};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use super::outage_notes::{Notes, NotesFile, Outage};
 use super::state::{self, State};
-use super::stored::{Stored, read, read_all};
+use super::stored::{STATES, Stored, read, read_all};
 use super::webhook::{self, Webhooks};
 use crate::access::trust::Trust;
+use crate::deadlines::ledger_deadline;
 use crate::fleet::registry::Fleet;
+use crate::tables;
 
 /// An outage is reported after this long without a majority, which is far longer than an election
 /// or a restart takes.
@@ -136,6 +138,7 @@ impl Reporter {
             };
             let State { checks, health, last_check, .. } = &monitor.state;
             if *checks == outage.checks {
+                self.ask_for_check(&monitor).await;
                 continue;
             } else if *health != Health::Verified {
                 // Its ordinary events will report when it is verified again.
@@ -152,6 +155,15 @@ impl Reporter {
             sleep(RETRY_EVERY).await;
         }
         self.notes.change(move |it| _ = it.told.remove(&name)).await;
+    }
+
+    /// Only a check shows that a monitor has resumed, and its next may be a week away.
+    async fn ask_for_check(&self, monitor: &Stored) {
+        if !monitor.is_due(Timestamp::now()) {
+            let state = tables::encode(&State { is_check_wanted: true, ..monitor.state.clone() });
+            let change = Change::new().put(STATES, &monitor.definition.name, state);
+            self.ledger.change(monitor.expected_by(change), ledger_deadline()).await.ok();
+        }
     }
 
     /// Calls the webhook once. Returns false if the call should be retried.

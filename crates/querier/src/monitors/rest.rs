@@ -3,6 +3,8 @@
 //! Answers are slowest as hosts go missing, which is when monitors have most to say. So a rest may
 //! be put off for that, but it is taken in full, unless the leader changes. A leader that was frozen
 //! in a check would otherwise rest for as long again, if it was elected once more.
+//!
+//! Time in which nothing was due is rest too. A little of it is saved up, and shortens a long rest.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -12,16 +14,26 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
 const LEAST_REST: Duration = Duration::from_millis(50);
+/// Enough for the slow checks of a few short outages.
+const MOST_SAVED: Duration = Duration::from_secs(15);
+/// Savings shorten no rest to less than this, so that quick groups never run back to back.
+const SHORTENED_TO: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Rest {
     put_off: Option<Duration>,
+    saved: Duration,
     leaders: Option<watch::Receiver<Option<NodeId>>>,
 }
 
 impl Rest {
     pub fn new(leaders: watch::Receiver<Option<NodeId>>) -> Self {
-        Self { put_off: None, leaders: Some(leaders) }
+        Self { leaders: Some(leaders), ..Self::default() }
+    }
+
+    /// Counts time in which monitors neither ran nor owed a rest.
+    pub fn save(&mut self, idle: Duration) {
+        self.saved = MOST_SAVED.min(self.saved + idle);
     }
 
     /// Checks a group, and rests. Checks return whether they saw a change of health. If `early` yields
@@ -80,7 +92,12 @@ impl Rest {
                 self.put_off = Some(took);
                 Duration::ZERO
             }
-            owed => took + owed.unwrap_or_default(),
+            owed => {
+                let rest = took + owed.unwrap_or_default();
+                let spent = self.saved.min(rest.saturating_sub(SHORTENED_TO));
+                self.saved -= spent;
+                rest - spent
+            }
         }
     }
 }
@@ -135,6 +152,16 @@ mod tests {
 
     /// A short outage makes a group slow. The fleet falls silent again as the rest begins, and nobody
     /// asks it anything, so the leader misses no hosts.
+    #[test]
+    fn after_a_quiet_time_a_slow_group_rests_briefly_but_not_for_ever() {
+        let mut rest = Rest::default();
+        rest.save(Duration::from_secs(3600));
+        let rests = [3000, 100, 5000, 5000, 5000, 5000, 5000]
+            .map(|took| rest.after(Duration::from_millis(took), false).as_millis());
+        assert_eq!(rests, [1000, 100, 1000, 1000, 1000, 4000, 5000]);
+    }
+
+    /// The same, for monitors that have had no time to spare.
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "still resting when the event is due")]
     async fn they_do_so_even_if_nothing_shows_a_silence_that_begins_in_their_rest() {

@@ -131,10 +131,15 @@ impl Schedule {
             self.progress()
                 .followed
                 .retain(|name, _| all.iter().any(|it| it.definition.name == *name));
+            let is_watching = all.iter().any(is_watchful);
             let due = self.progress().next_group(all, now);
             if due.is_empty() {
                 let next_second = Duration::from_millis(1001 - now.subsec_millisecond() as u64);
+                let idle_since = Instant::now();
                 tokio::time::timeout(next_second, definitions.changed()).await.ok();
+                if is_watching {
+                    rest.save(idle_since.elapsed());
+                }
                 continue;
             }
             let early = self.early_group().map(|group| self.check_all(group, Timestamp::now()));

@@ -80,8 +80,9 @@ pub struct State {
     pub owes_health: bool,
     /// The number of the last `suspect` or `stopped` event.
     pub last_trouble: Option<u64>,
-    /// Whether a person has excused hosts since the last check.
-    pub has_new_waivers: bool,
+    /// Whether it is due at once, as when a person has excused hosts, or an outage has ended.
+    #[serde(rename = "has_new_waivers")]
+    pub is_check_wanted: bool,
 }
 
 impl State {

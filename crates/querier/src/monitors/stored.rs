@@ -16,7 +16,7 @@ use crate::fleet::bars::last_restore;
 use crate::refusal::Refusal;
 use crate::tables;
 pub use crate::tables::{
-    CHECKS, CLEARED, DEFINITIONS, EVENTS, EXCUSED, MATCHES, OUTBOX, STATES, WAIVED,
+    CHECKS, CLEARED, DEFINITIONS, EVENTS, EXCUSED, MATCHES, OUTBOX, RULED_OUT, STATES, WAIVED,
 };
 
 /// The checks kept for each monitor. At one check a minute that is a day.
@@ -206,7 +206,7 @@ impl Stored {
     pub fn is_due(&self, now: Timestamp) -> bool {
         let Self { definition, state, revision, .. } = self;
         state.checked_revision != *revision
-            || state.has_new_waivers
+            || state.is_check_wanted
             || state.is_due(definition.every_s, definition.above, now)
     }
 

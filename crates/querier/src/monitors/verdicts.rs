@@ -34,8 +34,9 @@ impl Verdicts {
         if statement.registry_version > registry.version {
             return Err(Refusal::unavailable("this querier's registry is older than the answer's"));
         }
-        let lists = lists::for_scope(ledger, &statement.expression, &statement.lists);
-        Ok(Self { statement, registry, lists: lists.unwrap_or_default() })
+        let lists = lists::for_scope(ledger, &statement.expression, &statement.lists)
+            .ok_or_else(|| Refusal::unavailable("a list was replaced during the check"))?;
+        Ok(Self { statement, registry, lists })
     }
 
     /// `None` if the host was not heard. One that had left the registry counts as a no.

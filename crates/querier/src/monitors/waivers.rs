@@ -58,7 +58,7 @@ pub fn grant(
     let all = AgentSet::from_iter(earlier.iter().chain(hosts.iter()));
     let stores = excuse.stores.iter().map(|it| format!("store {it}"));
     let named = Vec::from_iter(excuse.hosts.iter().cloned().chain(stores)).join(", ");
-    let state = State { has_new_waivers: true, ..state.clone() };
+    let state = State { is_check_wanted: true, ..state.clone() };
     Ok(tables::audited(&by.name, "monitor.excuse", &format!("{name}: {named}"))
         .put(WAIVED, name, tables::encode(&all))
         .put(STATES, name, tables::encode(&state)))

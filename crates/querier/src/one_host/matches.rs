@@ -11,7 +11,6 @@ use jiff::Timestamp;
 use tallyproof_api::explain;
 use tallyproof_api::host_matches::{HostMatches, MatchedAnswer, MatchedMonitor};
 use tallyproof_ledger::{HistoryFilter, Keyed, Ledger};
-use tallyproof_question::{Prospect, Question};
 use tallyproof_registry::{AgentId, Registry};
 use tallyproof_sketch::{AgentSet, Answer, HostLists, LateRecord};
 
@@ -104,10 +103,7 @@ impl Named {
             let Stored { definition, state, .. } = monitor;
             let matches: AgentSet =
                 tables::get(ledger, MATCHES, &definition.name)?.unwrap_or_default();
-            let is_match = |&it: &AgentId| {
-                matches.contains(it) && !self.is_ruled_out(it, &definition.expression)
-            };
-            if self.agents.iter().any(is_match) {
+            if self.agents.iter().any(|&it| matches.contains(it)) {
                 monitors.push(MatchedMonitor {
                     name: definition.name,
                     expression: definition.expression,
@@ -118,16 +114,6 @@ impl Named {
             }
         }
         Ok(monitors)
-    }
-
-    /// A monitor remembers such a match in case its wording is put back, and does not count it.
-    fn is_ruled_out(&self, agent: AgentId, expression: &str) -> bool {
-        let entry = self.registry.agents.get(agent.index());
-        entry.zip(Question::compile(expression).ok()).is_some_and(|(it, question)| {
-            let labels = [&*it.host, &self.registry.stores[it.store.index()].name, &it.region];
-            let mut steps = usize::MAX;
-            question.prospect(labels, &mut steps) == Prospect::RuledOut
-        })
     }
 
     fn was_late_for(&self, ledger: &Ledger, answer: &Answer) -> Result<bool, Refusal> {

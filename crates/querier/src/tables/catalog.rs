@@ -148,6 +148,7 @@ tables! {
     /// The sets of hosts that a monitor remembers, by its name. A row changes only together with
     /// that monitor's state.
     MATCHES = "monitor-matches", GoesWith(DEFINITIONS), OnlyDeletions;
+    RULED_OUT = "monitor-ruled-out", GoesWith(DEFINITIONS), OnlyDeletions;
     EXCUSED = "monitor-excused", GoesWith(DEFINITIONS), OnlyDeletions;
     CLEARED = "monitor-cleared", Emptied, OnlyDeletions;
     WAIVED = "monitor-waived", GoesWith(DEFINITIONS), OnlyDeletions;

@@ -106,6 +106,9 @@ fn a_querier_that_is_cut_off_warns_even_a_daily_monitors_webhook_and_then_calls_
     std::thread::sleep(trust + Duration::from_secs(40));
     let last = calls.try_iter().last().expect("the webhook was never warned");
     assert!((cut..cut + trust + Duration::from_secs(5)).contains(&last), "{:?}", last - cut);
+
+    ["q1", "q2"].iter().for_each(|querier| rig.launch(querier));
+    eventually("it is told that the outage is over", || calls.try_recv().is_ok());
 }
 
 #[test]
