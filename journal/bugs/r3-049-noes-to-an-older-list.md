@@ -13,3 +13,5 @@
 **Test.** `a_no_to_an_earlier_version_of_a_list_ends_no_alarm` in `crates/lab/tests/interface/rewording.rs`.
 
 **Cost.** With a feed that changes more often than all stores are heard, recovery takes over a day.
+
+**What is left.** After that day, a no to an earlier version counts. `even_after_a_day_no_alarm_ends_on_a_no_to_an_earlier_version` in `crates/querier/src/monitors/histories.rs` is expected to fail.

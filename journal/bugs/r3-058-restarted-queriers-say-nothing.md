@@ -13,3 +13,5 @@
 **Test.** `a_webhook_hears_of_an_outage_and_of_its_end_from_queriers_that_have_restarted` in `crates/lab/tests/interface/monitor_health.rs`.
 
 **Cost.** One small synced write every 10 s.
+
+**What is left.** `a_querier_that_was_down_for_long_reports_an_outage_too` in `crates/querier/src/monitors/outage.rs` is expected to fail. It cannot know that its webhooks are still wanted.

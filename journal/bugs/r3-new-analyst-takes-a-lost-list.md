@@ -11,3 +11,5 @@
 **Fix.** They are checked for every name.
 
 **Test.** `no_analyst_takes_a_lost_list_that_an_admins_monitor_reads` in `crates/tallyproof/tests/fleet/restored_choices.rs`.
+
+**Cost.** Only an admin can publish such a list again.

@@ -11,3 +11,5 @@
 **Fix.** That time is kept with the ID, and one gap of 5 s between replies ends it. A 404 under an ID marks its subject too.
 
 **Test.** `a_change_that_is_held_up_between_two_requests_takes_no_new_id` and `deleting_what_is_not_there_settles_a_creation_that_was_given_up` in `crates/tallyproof/tests/fleet/changes.rs`. The test of every route there has lost an exception.
+
+**Cost.** A deletion that finds nothing now makes a commit. A command that is paused for 5 s may have to be given again.

@@ -53,9 +53,7 @@ pub async fn run(
 ) {
     let config = webhooks.config();
     let (notes, Notes { in_touch_at, told: mut owed }) = NotesFile::open(&config.data_dir);
-    let away = Timestamp::now().duration_since(in_touch_at).unsigned_abs();
-    let trusted_until =
-        Instant::now() + Duration::from_secs(config.trust_cut_off_s.into()).saturating_sub(away);
+    let trusted_until = Instant::now() + trust_left(in_touch_at, config.trust_cut_off_s);
     let notes = Arc::new(notes);
     let reporter =
         Arc::new(Reporter { ledger, fleet, webhooks, trust, own_name, notes, trusted_until });
@@ -93,6 +91,12 @@ pub async fn run(
             }
         }
     }
+}
+
+/// The time for which a querier was down counts against its trust.
+fn trust_left(in_touch_at: Timestamp, trust_s: u32) -> Duration {
+    let away = Timestamp::now().duration_since(in_touch_at).unsigned_abs();
+    Duration::from_secs(trust_s.into()).saturating_sub(away)
 }
 
 impl Reporter {
@@ -183,5 +187,17 @@ impl Reporter {
         let payload =
             self.webhooks.payload(&monitor.definition, kind, Some(check), &<_>::default());
         self.webhooks.call(to, &id, &payload, webhook::TIMEOUT).await.is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "it may call no webhook")]
+    fn a_querier_that_was_down_for_long_reports_an_outage_too() {
+        let in_touch_at = Timestamp::now() - Duration::from_secs(600);
+        assert!(trust_left(in_touch_at, 300) > OUT_OF_TOUCH, "it may call no webhook");
     }
 }

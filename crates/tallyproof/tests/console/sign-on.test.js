@@ -115,6 +115,14 @@ test("a sign-on ends that person's sessions that have more rights, and no others
   for (const secret of [reader, analyst]) await everywhere(secret, 401);
 });
 
+test("a session ends when the provider lowers its role", { todo: "an open bug" }, async (t) => {
+  GROUPS.gus = ["leads"];
+  const secret = await secretIn(await signedOn(t, "gus"));
+  GROUPS.gus = ["audit"];
+  await everywhere(secret, 200);
+  assert.doesNotMatch((await lab.tallyproof("session", "list")).stdout, /gus@example.com +admin/);
+});
+
 test("a person's sessions end together, however their address is spelt", async (t) => {
   t.after(() => (provider.tampering = null));
   const session = async (email, group) => {

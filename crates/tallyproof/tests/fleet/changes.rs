@@ -346,3 +346,15 @@ fn a_change_that_is_held_up_yields_to_none_for_another_person_or_relay() {
         assert_eq!(held_up.map(send), [412, 404]);
     }
 }
+
+/// The last request stands for a repeat of the first, or one that was held up. Nothing marks it as such.
+#[test]
+#[should_panic(expected = "it undid the later change")]
+fn a_repeat_with_no_id_undoes_no_later_change_either() {
+    let rig = Rig::start(3, 0, 0);
+    for wording in ["true", "false", "true"] {
+        Caller::of(&rig).until_done(0, "PUT /v1/questions/q", None, &json!({ "where": wording }));
+    }
+    let wording = &rig.get("/v1/questions")["questions"][0]["where"];
+    assert_eq!(wording, "false", "it undid the later change");
+}

@@ -60,7 +60,7 @@ fn revoked_hosts_stop_reading_by_themselves_and_no_answer_or_sleeping_host_is_lo
     let due: Timestamp =
         serde_json::from_value(rig.get("/v1/keys")["rotation_due"].take()).unwrap();
     let wait = due.duration_since(Timestamp::now());
-    assert!((45..60).contains(&wait.as_mins()), "{wait}");
+    assert!(wait.as_mins() < 1, "one that is revoked just after a rotation reads on for {wait}");
 }
 
 #[test]
@@ -177,26 +177,18 @@ fn a_machine_that_was_replaced_can_still_be_revoked() {
 }
 
 #[test]
-#[should_panic(expected = "it may have been revoked")]
-fn a_querier_that_is_cut_off_soon_serves_no_token_its_metrics_either() {
+fn a_querier_that_is_cut_off_soon_has_nothing_new_in_its_metrics() {
     let mut rig = Rig::start(3, 0, 0);
     shorten_trust(&mut rig);
-    ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
     let status = |path| rig.client.get_at(2, path).unwrap().status;
+    rig.run(&["monitor", "set", "m", "true", "--every", "1s"]);
+    eventually("it has the monitor", || status("/v1/monitors/m") == 200);
+    ["q1", "q2"].iter().for_each(|querier| rig.signal(querier, Signal::KILL));
     std::thread::sleep(Duration::from_secs(TRUST_S.into()));
     eventually("its trust has ended", || status("/v1/hosts") == 503);
-    assert_ne!(status("/metrics"), 200, "it may have been revoked");
-}
-
-#[test]
-#[should_panic(expected = "it reads on")]
-fn a_host_that_is_revoked_just_after_a_rotation_soon_stops_reading_too() {
-    let rig = Rig::start(3, 1, 3);
-    rig.run(&["host", "revoke", "h1"]);
-    gather();
-    await_rotation(&rig);
-    rig.run(&["host", "revoke", "h2"]);
-    let due: Timestamp =
-        serde_json::from_value(rig.get("/v1/keys")["rotation_due"].take()).unwrap();
-    assert!(due.duration_since(Timestamp::now()).as_mins() < 5, "it reads on");
+    let metrics = || String::from_utf8(rig.client.get_at(2, "/metrics").unwrap().body).unwrap();
+    let first = metrics();
+    assert!(first.contains("tallyproof_ready 0") && first.contains("tallyproof_monitor_firing{"));
+    assert_eq!(status("/v1/hosts"), 503);
+    assert_eq!(metrics(), first, "it may have been revoked");
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use prometheus::proto::MetricFamily;
 use prometheus::{Gauge, IntCounterVec, IntGaugeVec, Opts, Registry, TextEncoder};
 use tallyproof_api::monitor::{Health, Monitor};
 use tallyproof_api::outages::OutageState;
@@ -26,17 +27,6 @@ pub async fn render(app: &AppState) -> String {
     gauge("ledger_term", "The Raft term, which rises at each election.", ledger.term);
     gauge("ledger_applied_index", "The last Raft entry applied here.", ledger.applied);
     gauge("ledger_answers", "Saved answers held here.", ledger.answers);
-    gauge("ledger_disk_bytes", "The size of the data directory.", ledger.disk_bytes);
-    gauge("questions_in_flight", "Questions being collected.", app.admission.in_flight() as u64);
-
-    let open = Opts::new("https_connections", "Open now, by what they have shown.");
-    let open = register(&gauges, IntGaugeVec::new(open, &["pool"]));
-    let evicted = Opts::new("https_evictions_total", "Connections closed to make room.");
-    let evicted = register(&gauges, IntCounterVec::new(evicted, &["pool"]));
-    for pool in app.connections.stats() {
-        open.with_label_values(&[pool.name]).set(pool.open as i64);
-        evicted.with_label_values(&[pool.name]).inc_by(pool.evicted);
-    }
 
     let fleet = app.fleet.registry();
     gauge("registry_version", "The newest registry here.", fleet.version.into());
@@ -63,6 +53,23 @@ pub async fn render(app: &AppState) -> String {
     gauge("waiting_relays", "Relays that have enrolled, and have not been seen to work.", waiting);
     if let Ok(names) = quarantine::names(&app.ledger) {
         gauge("quarantined_relays", "Relays shut out on proof.", names.len() as u64);
+    }
+    monitor_gauges(&gauges, &monitors::list(&app.ledger, Role::Reader).unwrap_or_default());
+    // The token may have been revoked since the cut. Alerts need the gauges so far, which date from then.
+    if app.trust.check().is_err() {
+        return encode(&gauges.gather());
+    }
+
+    gauge("ledger_disk_bytes", "The size of the data directory.", ledger.disk_bytes);
+    gauge("questions_in_flight", "Questions being collected.", app.admission.in_flight() as u64);
+
+    let open = Opts::new("https_connections", "Open now, by what they have shown.");
+    let open = register(&gauges, IntGaugeVec::new(open, &["pool"]));
+    let evicted = Opts::new("https_evictions_total", "Connections closed to make room.");
+    let evicted = register(&gauges, IntCounterVec::new(evicted, &["pool"]));
+    for pool in app.connections.stats() {
+        open.with_label_values(&[pool.name]).set(pool.open as i64);
+        evicted.with_label_values(&[pool.name]).inc_by(pool.evicted);
     }
     if let Ok(state) = app.overlay.read(Querier::load).await {
         let seconds = |name: &str, help: &str, value: Duration| {
@@ -103,9 +110,11 @@ pub async fn render(app: &AppState) -> String {
             health.named_relays.len() as u64,
         );
     }
-    monitor_gauges(&gauges, &monitors::list(&app.ledger, Role::Reader).unwrap_or_default());
-    let families = [app.metrics.gather(), gauges.gather()].concat();
-    TextEncoder::new().encode_to_string(&families).expect("every family has a name and a sample")
+    encode(&[app.metrics.gather(), gauges.gather()].concat())
+}
+
+fn encode(families: &[MetricFamily]) -> String {
+    TextEncoder::new().encode_to_string(families).expect("every family has a name and a sample")
 }
 
 /// Monitors are read from the ledger, so every querier reports these gauges.
