@@ -8,7 +8,7 @@
 //! lets another querier sweep once, on *trial*, and gives way if that hears far more. Its poor answers
 //! wait for that. A trial that finds the same vouches for later ones, until the trouble ends or grows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -31,6 +31,8 @@ const REST: Duration = Duration::from_secs(3);
 pub const ELECTION_WAIT: Duration = Duration::from_millis(600);
 /// The pause between trials doubles while the leader goes on missing hosts.
 const TRIAL_PAUSES: RangeInclusive<Duration> = Duration::from_secs(5)..=Duration::from_secs(120);
+/// Enough for an offer of a trial to cross a lossy link.
+const HEAD_START: Duration = Duration::from_secs(2);
 /// For this long, a leader that has won a trial keeps the lead even if its links to the others lose packets.
 const WIN_COUNTS_FOR: Duration = Duration::from_secs(300);
 /// After this long with no offer of a trial, no other querier can take one.
@@ -63,6 +65,8 @@ struct State {
     /// When this querier last knew of a leader.
     led_at: Option<Instant>,
     last_trial: Option<Trial>,
+    /// The queriers that have had a trial since the pause between trials was last at its shortest.
+    tried: BTreeSet<NodeId>,
     spell: u32,
     /// What this querier misses, while it doubts its routes.
     gaps: Gaps,
@@ -485,12 +489,20 @@ impl State {
         now < since + HOLD && (is_behind || has_fault && is_due) || has_fault && is_on
     }
 
-    /// The querier that had the last trial gets the next only if no other takes it.
+    /// The querier that had the last trial gets the next only if no other takes it. Two that share the
+    /// leader's fault must not take turns either, so one that has had none may then start early.
     fn wants_trial(&mut self, now: Instant, from: NodeId, is_in_doubt: bool) -> bool {
+        let goes_first = self.tried.len() > 1 && !self.tried.contains(&from);
+        let head_start = HEAD_START * u32::from(goes_first);
         let is_due = self.last_trial.as_ref().is_none_or(|last| {
-            last.at + last.pause + REPORT_LASTS * u32::from(last.querier == from) <= now
+            last.at + last.pause + REPORT_LASTS * u32::from(last.querier == from)
+                <= now + head_start
         });
         if is_due {
+            if self.last_trial.is_none() {
+                self.tried.clear();
+            }
+            self.tried.insert(from);
             let pause = self.last_trial.take().map_or(*TRIAL_PAUSES.start(), |last| 2 * last.pause);
             let pause = pause.min(*TRIAL_PAUSES.end());
             self.last_trial = is_in_doubt.then(|| Trial::new(from, now, pause, (self.spell, 0)));
@@ -552,6 +564,15 @@ mod tests {
             })
         };
         assert_eq!(Vec::from_iter((0..210).filter(is_granted)), [0, 5, 15, 35, 75, 200, 205]);
+    }
+
+    #[test]
+    fn every_querier_gets_a_trial_although_the_nearest_always_offer_first() {
+        let (mut state, start) = (State::default(), Instant::now());
+        let offers = (0..400).flat_map(|tick| (2..=5).map(move |from| (tick, from)));
+        let granted =
+            offers.filter(|&(tick, from)| state.wants_trial(start + PING_EVERY * tick, from, true));
+        assert_eq!(Vec::from_iter(granted.map(|it| it.1)), [2, 3, 4, 5]);
     }
 
     #[test]
