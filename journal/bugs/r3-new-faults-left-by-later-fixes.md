@@ -6,5 +6,4 @@
 
 | How it showed | New | Cause | A fix to try |
 |---|---|---|---|
-| The lead moved 14 times in 55 s, and most answers were `suspect`. Two queriers lost packets to the rest, and only they reached one store. | yes | A leader with lossy links hands over, although it won a trial. | Count a won trial in its fitness. |
 | Relays can hide a match from a querier that has just started on an empty disk with no restore, until it has the hosts' addresses. | no | [The fix](r3-k09-hosts-with-no-direct-path-yet.md) covers only restores, and its test no longer has this scene. | Apply the rule to every start with no addresses. |
