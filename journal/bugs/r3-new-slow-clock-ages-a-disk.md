@@ -1,15 +1,15 @@
-# A leader's slow clock makes a host's own disk look older
+# A leader's wrong clock changes the age of a disk
 
 **State:** fixed
 
-**Found by** a model testing counts. `9816bd34` did not have this bug.
+**Found by** two models, testing counts and the core. `9816bd34` had only the second case.
 
-**How it showed.** With the leader's clock ten minutes slow, a virtual machine that restarted on its own disk was listed as `older_disk` until an admin dismissed that.
+**How it showed.** With the leader's clock ten minutes slow, a virtual machine that restarted on its own disk was listed as `older_disk` until an admin dismissed that. And a copy that was made while that clock was an hour fast never counted as older, so it gave a certain 0.
 
-**Cause.** An agent dates its disk by the last sweep, which the leader dated by its own clock. The date in the ledger goes back only if most clocks do.
+**Cause.** An agent dates its disk by the last sweep, which the leader dated by its own clock.
 
-**Fix.** A sweep's date is never earlier than the time by most queriers' clocks, which the sweeper reads before each question.
+**Fix.** A sweep is dated by the middle one of the queriers' clocks, which the sweeper reads before each question.
 
-**Test.** `a_guest_that_restarts_on_its_own_disk_is_believed_although_the_leaders_clock_is_slow` in `crates/tallyproof/tests/fleet/virtual_machines.rs`.
+**Test.** `a_guest_that_restarts_on_its_own_disk_is_believed_although_the_leaders_clock_is_slow` and `a_copy_that_was_made_while_the_leaders_clock_was_fast_is_older_all_the_same`, in `crates/tallyproof/tests/fleet/virtual_machines.rs`.
 
-**Cost.** One more message to the protocol's thread for each question.
+**Cost.** One more message to the protocol's thread for each question. If a sweep's dates are lost, those from its saved answer are taken to be 10 s earlier, since its time is still the leader's.

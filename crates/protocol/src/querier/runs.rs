@@ -26,11 +26,11 @@ pub struct Runs {
 }
 
 impl Runs {
-    /// The date of a sweep that begins now, in Unix seconds. One slow clock must not take it back,
-    /// since hosts' disks would follow it and their saved dates would not.
+    /// The date of a sweep that begins now, in Unix seconds. Disks are compared by it, so no one wrong
+    /// clock may move it.
     pub fn date_s(&self, now: Time, own_ms: u64) -> u32 {
-        let agreed_ms = self.agreed.map_or(0, |(at, ms)| ms + (now - at).as_millis() as u64);
-        (own_ms.max(agreed_ms) / 1000) as u32
+        let unix_ms = self.agreed.map_or(own_ms, |(at, ms)| ms + (now - at).as_millis() as u64);
+        (unix_ms / 1000) as u32
     }
 
     /// Dates the hosts that a sweep has heard with leave since the last call, by any path and

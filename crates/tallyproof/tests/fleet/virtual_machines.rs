@@ -1,12 +1,13 @@
 //! Copies of a virtual machine that look much like their original.
 
+use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
 use std::{fs, thread};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::clones::install;
+use crate::clones::{configure, install};
 use crate::forgetting::copy_of;
 use crate::population::saved;
 use crate::regaining::restore_whole;
@@ -40,6 +41,10 @@ fn clones(rig: &Rig) -> Value {
 /// `h2` is copied, matches, and is shut down.
 fn with_an_older_copy(mut rig: Rig) -> Rig {
     copy_of(&rig, "h2", "copy");
+    with_a_later_match(rig)
+}
+
+fn with_a_later_match(mut rig: Rig) -> Rig {
     // Sweeps are dated in whole seconds, and a disk may be behind by one.
     thread::sleep(Duration::from_secs(3));
     rig.set_facts("h2", json!({ "patch": "7.2" }));
@@ -100,16 +105,49 @@ fn a_guest_that_is_cloned_while_it_runs_reports_itself_once_it_has_other_cards()
 fn a_guest_that_restarts_on_its_own_disk_is_believed_although_the_leaders_clock_is_slow() {
     let mut rig = guest();
     fake_clocks(&mut rig);
-    eventually("the host says no", || rig.ask(QUESTION).1["certain"] == true);
-    set_clock(&rig, rig.get("/v1/status")["leader"].as_str().unwrap(), "-10m");
-    eventually("the host says no", || rig.ask(QUESTION).1["certain"] == true);
+    set_the_leaders_clock(&rig, "-10m");
     assert_it_says_no_after_a_restart(&mut rig);
 }
 
 fn assert_it_says_no_after_a_restart(rig: &mut Rig) {
     rig.stop("h2", Signal::TERM);
     rig.launch("h2");
-    eventually("it says no again", || {
+    await_its_no(rig);
+}
+
+/// Returns that leader, once it has swept.
+fn set_the_leaders_clock(rig: &Rig, offset: &str) -> String {
+    let mut leader = Value::Null;
+    eventually("there is a leader", || {
+        leader = rig.get("/v1/status")["leader"].take();
+        leader.is_string()
+    });
+    set_clock(rig, leader.as_str().unwrap(), offset);
+    await_its_no(rig);
+    leader.as_str().unwrap().into()
+}
+
+/// Restarts `h2` with a port that takes no call as its only querier. Returns that, and a real one's address.
+fn match_without_leave(rig: &mut Rig) -> (TcpListener, String) {
+    rig.stop("h2", Signal::TERM);
+    let port = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut urls = vec![format!("https://{}", port.local_addr().unwrap())];
+    configure(rig, "h2", |it| std::mem::swap(&mut it.queriers, &mut urls));
+    rig.launch("h2");
+    eventually("it matches", || saved(rig, json!({ "where": "true" }))["count"] == 1);
+    (port, urls[0].trim_start_matches("https://").into())
+}
+
+fn pass_on(call: TcpStream, querier: &str) {
+    let Ok(querier) = TcpStream::connect(querier) else { return };
+    let back = (querier.try_clone().unwrap(), call.try_clone().unwrap());
+    for (mut from, mut to) in [(call, querier), back] {
+        thread::spawn(move || std::io::copy(&mut from, &mut to));
+    }
+}
+
+fn await_its_no(rig: &Rig) {
+    eventually("it says no", || {
         assert_eq!(clones(rig), json!([]));
         rig.ask(QUESTION).1["certain"] == true
     });
@@ -128,6 +166,26 @@ fn a_physical_host_whose_dock_is_swapped_while_it_runs_is_no_clone_then_or_after
         fs::read_to_string(rig.path("h2/data/machine.json")).unwrap().contains(DOCK)
     });
     assert_it_says_no_after_a_restart(&mut rig);
+}
+
+#[test]
+fn a_copy_that_was_made_while_the_leaders_clock_was_fast_is_older_all_the_same() {
+    let mut rig = guest();
+    fake_clocks(&mut rig);
+    let leader = set_the_leaders_clock(&rig, "+1h");
+    copy_of(&rig, "h2", "copy");
+    set_clock(&rig, &leader, "+0");
+    start_the_copy(&mut with_a_later_match(rig));
+}
+
+/// Its calls to the queriers wait at a proxy until every querier has had the time to read the answer.
+#[test]
+fn a_guest_is_not_made_older_by_its_own_match_from_before_it_had_leave() {
+    let mut rig = guest();
+    let (proxy, querier) = match_without_leave(&mut rig);
+    thread::sleep(Duration::from_secs(3));
+    thread::spawn(move || proxy.incoming().flatten().for_each(|it| pass_on(it, &querier)));
+    await_its_no(&rig);
 }
 
 /// See journal/bugs/r3-k05-copy-that-is-as-new-as-its-original.md.

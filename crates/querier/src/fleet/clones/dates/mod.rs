@@ -29,6 +29,8 @@ const SAVE_EVERY: Duration = Duration::from_secs(1);
 /// This many rows are replaced by one with every host's date.
 const MAX_ROWS: usize = 128;
 const ANSWERS_AT_FIRST: usize = 1000;
+/// A fast clock can date a saved answer up to this long after its sweep.
+const SAVED_WITHIN_S: u32 = 10;
 const SINCE: &str = "restore";
 const LOST_UNTIL: &str = "lost-until";
 
@@ -133,9 +135,14 @@ impl Dates {
             let latest =
                 |read: &mut Read| Ok(read.table.0.iter().filter_map(|it| it.recorded_s()).max());
             let dated_s = run_blocking(move || shared.read_new(latest)).await?;
-            if Some(newest_s) > dated_s {
+            if Some(newest_s.saturating_sub(SAVED_WITHIN_S)) > dated_s {
                 let nothing = vec![LastAnswer::Never; self.fleet.current().await.agents.len()];
-                let dates = self.with_saved_answers(nothing, dated_s.max(Some(looked.1))).await?;
+                // A match may be from a run without leave.
+                let date = |verdict, asked_s: u32| {
+                    (verdict == Verdict::NoMatch).then(|| asked_s.saturating_sub(SAVED_WITHIN_S))
+                };
+                let dates =
+                    self.with_saved_answers(nothing, dated_s.max(Some(looked.1)), date).await?;
                 let row = run_blocking(move || tables::pack(&Stretches::of(&dates))).await;
                 self.append(row).await?;
             }
@@ -162,7 +169,10 @@ impl Dates {
         let hosts = self.fleet.current().await.agents.len();
         let mut dates = vec![LastAnswer::Unknown { not_before: None }; hosts];
         if self.ledger.get(ANSWER_DATES_SINCE, SINCE)?.is_none() {
-            dates = self.with_saved_answers(dates, None).await?;
+            let date = |verdict, asked_s| {
+                matches!(verdict, Verdict::Match | Verdict::NoMatch).then_some(asked_s)
+            };
+            dates = self.with_saved_answers(dates, None, date).await?;
         }
         if last_restore(&self.ledger)?.is_some() {
             change = change.put(ANSWER_DATES_SINCE, LOST_UNTIL, tables::encode(&self.now_s()));
@@ -174,11 +184,12 @@ impl Dates {
         tables::commit(&self.ledger, change.append(ANSWER_DATES, row), "another has begun it").await
     }
 
-    /// With the dates that the answers since `after_s` give.
+    /// With the `date` of each host's latest verdict that has one, in the answers since `after_s`.
     async fn with_saved_answers(
         &self,
         mut dates: Vec<LastAnswer>,
         after_s: Option<u32>,
+        date: fn(Verdict, u32) -> Option<u32>,
     ) -> Result<Vec<LastAnswer>, Refusal> {
         let newest = HistoryFilter { limit: ANSWERS_AT_FIRST, ..HistoryFilter::default() };
         let mut undated = Vec::from_iter((0..dates.len() as u32).map(AgentId));
@@ -190,21 +201,23 @@ impl Dates {
                 && let Some(json) = self.ledger.evidence(&summary.id, ledger_deadline()).await?
             {
                 let registry = self.fleet.registry();
-                let date = move || {
+                let read = move || {
                     if let Ok(Evidence { statement, .. }) = serde_json::from_slice(&json) {
-                        let has_answered = |it: &mut AgentId| {
-                            registry.agents[it.index()].counts_in(statement.registry_version)
-                                && matches!(
-                                    statement.hosts.verdict(*it),
-                                    Some(Verdict::Match | Verdict::NoMatch)
-                                )
-                        };
-                        let at = LastAnswer::At((summary.asked_at_ms / 1000) as u32);
-                        undated.extract_if(.., has_answered).for_each(|it| dates[it.index()] = at);
+                        let asked_s = (summary.asked_at_ms / 1000) as u32;
+                        undated.retain(|&it| {
+                            let was_member =
+                                registry.agents[it.index()].counts_in(statement.registry_version);
+                            let verdict = statement.hosts.verdict(it).filter(|_| was_member);
+                            let Some(at_s) = verdict.and_then(|it| date(it, asked_s)) else {
+                                return true;
+                            };
+                            dates[it.index()] = LastAnswer::At(at_s);
+                            false
+                        });
                     }
                     (dates, undated)
                 };
-                (dates, undated) = run_queued(date).await;
+                (dates, undated) = run_queued(read).await;
             }
         }
         Ok(dates)
