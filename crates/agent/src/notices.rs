@@ -81,9 +81,8 @@ impl Notices {
     /// while this one was out of reach, or a restore may have lost the notice.
     pub fn compare(&self, latest: Option<&Notice>, agent: &Agent) {
         if *self.progress() == Progress::Granted && latest.is_none_or(|it| it.run != self.run()) {
-            if latest.is_some_and(|it| self.notifier.is_displaced_by(it)) {
+            if latest.is_some_and(|it| self.notifier.yields_to(it)) {
                 tracing::warn!("another agent has given notice with this key: listening for it");
-                self.notifier.claim(|it| it.lacks_leave = true);
             }
             self.ask(agent, Progress::Asking);
         }

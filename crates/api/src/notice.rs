@@ -70,7 +70,7 @@ pub struct Claim {
     /// What `swept_s` would be if that run had heard.
     #[param(maximum = 4294967295u32)]
     pub unsure_s: Option<u32>,
-    /// Whether the caller's process had leave until just now, when its host was given another ID.
+    /// Whether the caller's process had leave until its host got another ID, or another run's notice.
     #[serde(default)]
     pub had_leave: bool,
     /// Another run that has shown the caller that it has the same key.
@@ -163,9 +163,15 @@ impl Notifier {
         state.taken.is_some() && !state.claim.lacks_leave
     }
 
-    /// Whether the host's `latest` notice is from another agent, and displaced one of ours.
-    pub fn is_displaced_by(&self, latest: &Notice) -> bool {
-        latest.run != self.run && self.state().taken.is_some_and(|own| latest.serial >= own)
+    /// Whether the host's `latest` notice is from another agent, and displaced one of ours. If so, this
+    /// run has lost its leave.
+    pub fn yields_to(&self, latest: &Notice) -> bool {
+        let State { taken, claim, .. } = &mut *self.state();
+        let is_displaced = latest.run != self.run && taken.is_some_and(|own| latest.serial >= own);
+        if is_displaced {
+            (claim.lacks_leave, claim.had_leave) = (true, true);
+        }
+        is_displaced
     }
 
     /// Gives notice over the connections of `client`, trying the queriers in turn from `first`.
@@ -194,5 +200,19 @@ impl Notifier {
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("nothing panics while holding the next notice")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Or restored queriers would doubt its disk.
+    #[test]
+    fn a_run_that_is_displaced_says_that_it_had_leave() {
+        let notifier = Notifier::of_run(AgentId(0), SecretKey::from_seed([1; 32]), 7);
+        notifier.state().taken = Some(1);
+        assert!(notifier.yields_to(&Notice { power: Power::On, serial: 3, run: 5 }));
+        assert!(!notifier.has_leave() && notifier.state().claim.had_leave);
     }
 }
