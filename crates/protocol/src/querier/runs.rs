@@ -1,6 +1,10 @@
 //! Which run of each host's agent has leave to say no, and when such a run was last heard.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use tallyproof_registry::AgentId;
 
@@ -9,6 +13,9 @@ use super::{
     sweep::{OpenSweep, Presence},
 };
 use crate::{Time, replay_window::next_date};
+
+/// A sweep that hears more runs without leave dates only the new ones, since each takes 14 bytes.
+const FEW_WITHOUT_LEAVE: usize = 1000;
 
 #[derive(Default)]
 pub struct Runs {
@@ -19,6 +26,10 @@ pub struct Runs {
     pub doubted: BTreeSet<AgentId>,
     /// See [`Querier::take_dates`].
     dates: Vec<Option<u32>>,
+    /// See [`Querier::take_dates_without_leave`].
+    dates_without_leave: BTreeMap<(AgentId, u32), u32>,
+    /// Each host's latest run that has been among those, until the host is heard with leave.
+    dated_runs: BTreeMap<AgentId, u32>,
     /// The hosts that the latest sweep heard, but from a run without leave.
     pub without_leave: BTreeSet<AgentId>,
     /// A recent instant, and its Unix time by most queriers' clocks.
@@ -33,15 +44,25 @@ impl Runs {
         (unix_ms / 1000) as u32
     }
 
-    /// Dates the hosts that a sweep has heard with leave since the last call, by any path and
+    /// Dates the hosts that a sweep has heard since the last call, by any path and
     /// however late. Call it before the sweep is dropped.
     pub fn date(&mut self, OpenSweep { signed, receipts, dated, .. }: &mut OpenSweep) {
         let (topology, began_s) = (&receipts.topology, signed.sweep.began_s());
         dated.resize(topology.parts.len(), Default::default());
+        let are_few = LazyCell::new(|| receipts.without_leave().nth(FEW_WITHOUT_LEAVE).is_none());
         for (part, dated) in dated.iter_mut().enumerate() {
             let new = receipts.seats(part, Presence::Heard) - *dated;
             *dated |= new;
-            for agent in topology.agents(part, new).filter(|&it| receipts.has_leave(it)) {
+            for agent in topology.agents(part, new) {
+                if !receipts.has_leave(agent) {
+                    let run = receipts.run(agent);
+                    if self.dated_runs.insert(agent, run) != Some(run) || *are_few {
+                        let date = self.dates_without_leave.entry((agent, run)).or_default();
+                        *date = began_s.max(*date);
+                    }
+                    continue;
+                }
+                self.dated_runs.remove(&agent);
                 if self.dates.len() <= agent.index() {
                     self.dates.resize(topology.registry.agents.len(), None);
                 }
@@ -89,5 +110,10 @@ impl Querier {
     pub fn take_dates(&mut self) -> Vec<Option<u32>> {
         self.closed.iter_mut().chain(&mut self.sweeps).for_each(|it| self.fleet.runs.date(it));
         std::mem::take(&mut self.fleet.runs.dates)
+    }
+
+    /// The same for the runs without leave, by host and run. Call it after [`Self::take_dates`].
+    pub fn take_dates_without_leave(&mut self) -> BTreeMap<(AgentId, u32), u32> {
+        std::mem::take(&mut self.fleet.runs.dates_without_leave)
     }
 }

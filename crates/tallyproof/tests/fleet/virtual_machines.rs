@@ -39,7 +39,7 @@ fn clones(rig: &Rig) -> Value {
 }
 
 /// `h2` is copied, matches, and is shut down.
-fn with_an_older_copy(mut rig: Rig) -> Rig {
+fn with_an_older_copy(rig: Rig) -> Rig {
     copy_of(&rig, "h2", "copy");
     with_a_later_match(rig)
 }
@@ -127,9 +127,8 @@ fn set_the_leaders_clock(rig: &Rig, offset: &str) -> String {
     leader.as_str().unwrap().into()
 }
 
-/// Restarts `h2` with a port that takes no call as its only querier. Returns that, and a real one's address.
+/// Starts `h2` with a port that takes no call as its only querier. Returns that, and a real one's address.
 fn match_without_leave(rig: &mut Rig) -> (TcpListener, String) {
-    rig.stop("h2", Signal::TERM);
     let port = TcpListener::bind("127.0.0.1:0").unwrap();
     let mut urls = vec![format!("https://{}", port.local_addr().unwrap())];
     configure(rig, "h2", |it| std::mem::swap(&mut it.queriers, &mut urls));
@@ -182,10 +181,21 @@ fn a_copy_that_was_made_while_the_leaders_clock_was_fast_is_older_all_the_same()
 #[test]
 fn a_guest_is_not_made_older_by_its_own_match_from_before_it_had_leave() {
     let mut rig = guest();
+    rig.stop("h2", Signal::TERM);
     let (proxy, querier) = match_without_leave(&mut rig);
     thread::sleep(Duration::from_secs(3));
     thread::spawn(move || proxy.incoming().flatten().for_each(|it| pass_on(it, &querier)));
     await_its_no(&rig);
+}
+
+#[test]
+fn a_copy_that_lacks_only_answers_without_leave_is_older() {
+    let mut rig = guest();
+    rig.stop("h2", Signal::TERM);
+    copy_of(&rig, "h2", "copy");
+    match_without_leave(&mut rig);
+    rig.stop("h2", Signal::KILL);
+    start_the_copy(&mut rig);
 }
 
 /// See journal/bugs/r3-k05-copy-that-is-as-new-as-its-original.md.

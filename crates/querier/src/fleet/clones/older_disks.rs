@@ -85,7 +85,8 @@ impl Clones {
             && !self.was_left_behind(&host.key, run)
             && tables::get(&self.ledger, HARDWARE, &departed_row(&host.key))?.is_none_or(|it: u32| Some(it) != run_before)
         {
-            let last = match self.dates.of(agents).await? {
+            let (last, without_leave_s) = self.dates.of(agents, run).await?;
+            let last = match last {
                 LastAnswer::Never if earlier.is_none() && self.dates.may_have_lost(swept_s)? => {
                     LastAnswer::Unknown { not_before: None }
                 }
@@ -93,7 +94,14 @@ impl Clones {
             };
             let (is_unjudged, was_shut_down) =
                 (claim.lacks_leave && !claim.had_leave, earlier.is_some_and(|it| it.lease_s > 0));
-            if let Some(doubt) = Doubt::about(swept_s, is_unjudged, last, was_shut_down) {
+            // A run without leave gives no notice, so it may have had a power cut.
+            let latest_s = swept_s.max(claim.unsure_s.unwrap_or(0));
+            let doubts = [
+                without_leave_s
+                    .and_then(|it| Doubt::about(latest_s, true, LastAnswer::At(it), false)),
+                Doubt::about(swept_s, is_unjudged, last, was_shut_down),
+            ];
+            if let Some(doubt) = doubts.into_iter().flatten().max_by_key(|it| it.is_lasting) {
                 self.note_disk(host, (earlier, swept_s), doubt, address).await?;
             }
         }

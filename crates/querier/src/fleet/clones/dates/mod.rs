@@ -1,9 +1,10 @@
-//! When each host last answered with leave, which is what its next run's disk is held against.
+//! When each host last answered, which is what its next run's disk is held against.
 //!
 //! Whichever querier sweeps adds a row to a log in the ledger before it gives the answer. So any
 //! querier can judge a disk, whatever has become of the one that swept.
 
 mod table;
+mod without_leave;
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -14,7 +15,8 @@ use tallyproof_sketch::{Evidence, Verdict};
 use tokio::sync::oneshot;
 
 pub use self::table::LastAnswer;
-use self::table::{Stretches, Table};
+use self::table::Stretches;
+use self::without_leave::{AllDates, News};
 use crate::blocking::{run_blocking, run_queued};
 use crate::deadlines::ledger_deadline;
 use crate::fleet::bars::last_restore;
@@ -40,7 +42,7 @@ pub struct Dates {
     overlay: Arc<Overlay>,
     read: Mutex<Read>,
     /// The dates that the ledger has yet to take, and their row.
-    unsaved: tokio::sync::Mutex<Option<(Table, Vec<u8>)>>,
+    unsaved: tokio::sync::Mutex<Option<(AllDates, Vec<u8>)>>,
     /// The term in which this querier last looked for undated answers as the leader, and the newest that it saw.
     looked: tokio::sync::Mutex<(u64, u32)>,
     pub saves: WriteBehind,
@@ -48,7 +50,7 @@ pub struct Dates {
 
 #[derive(Default)]
 struct Read {
-    table: Table,
+    table: AllDates,
     last_key: Option<String>,
     /// How many rows have been read since this querier last looked at the log's length.
     rows: usize,
@@ -67,13 +69,23 @@ impl Dates {
         dates
     }
 
-    /// For a key that has had these IDs, oldest first.
-    pub async fn of(self: &Arc<Self>, agents: Vec<AgentId>) -> Result<LastAnswer, Refusal> {
+    /// For a key that has had these IDs, oldest first: its last answer with leave, and any later one by
+    /// another run than this.
+    pub async fn of(
+        self: &Arc<Self>,
+        agents: Vec<AgentId>,
+        run: u32,
+    ) -> Result<(LastAnswer, Option<u32>), Refusal> {
         self.ledger.sync(ledger_deadline()).await?;
         let shared = self.clone();
         let look_up = move || match shared.beginning()? {
             Some(_) => Err(Refusal::unavailable("the hosts' dates are being read: try again")),
-            None => shared.read_new(|read| Ok(read.table.of(&agents, shared.now_s()))),
+            None => shared.read_new(|Read { table, .. }| {
+                Ok((
+                    table.with_leave.of(&agents, shared.now_s()),
+                    table.without_leave(&agents, run),
+                ))
+            }),
         };
         // In a task of its own, so that reading everybody's dates is not charged to this caller.
         tokio::spawn(run_queued(look_up)).await.map_err(|_| Refusal::not_ready(None))?
@@ -101,13 +113,19 @@ impl Dates {
     pub async fn unsaved_row(&self) -> Option<Vec<u8>> {
         let mut unsaved = self.unsaved.lock().await;
         let (reply, dates) = oneshot::channel();
-        self.overlay.tell(|querier, _, _| _ = reply.send(querier.take_dates())).await;
-        if let Some(dates) = dates.await.ok().filter(|it| !it.is_empty()) {
+        self.overlay
+            .tell(|querier, _, _| {
+                _ = reply.send((querier.take_dates(), querier.take_dates_without_leave()))
+            })
+            .await;
+        if let Some((dates, runs)) =
+            dates.await.ok().filter(|it| !it.0.is_empty() || !it.1.is_empty())
+        {
             let news = dates.into_iter().map(|it| it.map_or(LastAnswer::Never, LastAnswer::At));
             let (mut table, now_s) = (unsaved.take().unwrap_or_default().0, self.now_s());
             let add = move || {
-                table.add(Stretches::of(&Vec::from_iter(news)), now_s);
-                let row = tables::pack(&Stretches::of(&table.0));
+                table.add(News(Stretches::of(&Vec::from_iter(news)), runs), now_s);
+                let row = tables::pack(&table.as_news());
                 (table, row)
             };
             *unsaved = Some(run_blocking(add).await);
@@ -132,8 +150,9 @@ impl Dates {
         let newest_s = newest.items.first().map_or(0, |it| (it.summary.asked_at_ms / 1000) as u32);
         if newest_s != looked.1 {
             let shared = self.clone();
-            let latest =
-                |read: &mut Read| Ok(read.table.0.iter().filter_map(|it| it.recorded_s()).max());
+            let latest = |read: &mut Read| {
+                Ok(read.table.with_leave.0.iter().filter_map(|it| it.recorded_s()).max())
+            };
             let dated_s = run_blocking(move || shared.read_new(latest)).await?;
             if Some(newest_s.saturating_sub(SAVED_WITHIN_S)) > dated_s {
                 let nothing = vec![LastAnswer::Never; self.fleet.current().await.agents.len()];
@@ -241,8 +260,7 @@ impl Dates {
         let is_due = read.rows >= MAX_ROWS && self.ledger.is_leader();
         let Some(last) = read.last_key.as_ref().filter(|_| is_due) else { return Ok(None) };
         read.rows = 0;
-        let all =
-            Change::new().put(ANSWER_DATES, last, tables::pack(&Stretches::of(&read.table.0)));
+        let all = Change::new().put(ANSWER_DATES, last, tables::pack(&read.table.as_news()));
         let rows = self.ledger.scan(ANSWER_DATES, Scan::default())?;
         let earlier = rows.iter().filter(|row| row.key < *last);
         Ok(Some(earlier.fold(all, |change, row| change.delete(ANSWER_DATES, &row.key))))
