@@ -215,4 +215,11 @@ mod tests {
         assert!(notifier.yields_to(&Notice { power: Power::On, serial: 3, run: 5 }));
         assert!(!notifier.has_leave() && notifier.state().claim.had_leave);
     }
+
+    /// See journal/bugs/r3-j46-slow-to-get-leave.md.
+    #[test]
+    #[should_panic(expected = "it fails questions meanwhile")]
+    fn a_host_of_a_large_fleet_asks_for_leave_soon_after_an_outage() {
+        assert!(longest_retry(400_000) <= START_ANYWAY_AFTER, "it fails questions meanwhile");
+    }
 }

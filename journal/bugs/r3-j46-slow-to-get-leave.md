@@ -1,0 +1,13 @@
+# A host that starts in an outage is slow to get leave after it
+
+**State:** open
+
+**Found by** a model working on [runs](../runs.md).
+
+**How it shows.** Such a host fails what it does not match for up to 75 s after the queriers are back. The interval holds it.
+
+**Cause.** Its pause between tries grows to a millisecond for each host that enrolled before it, up to a minute. That keeps 400,000 waiting hosts to about 10,000 calls a second.
+
+**Fix.** None was built. A retry at the first sweep would have them all call at once, since no host knows how many others wait. The leader does know, and could prompt a few at a time over the path with no relay.
+
+**Expected failure.** `a_host_of_a_large_fleet_asks_for_leave_soon_after_an_outage` in `crates/api/src/notice.rs`. It checks only the pause.
