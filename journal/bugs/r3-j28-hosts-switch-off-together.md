@@ -15,4 +15,6 @@
 
 **Not built.** An agent could go on answering until a querier is ready for its notice. But it has 3 s to stop, in which about a tenth of those notices fit. One notice for a whole store would fit, and needs a host that may speak for the others.
 
-**Test.** None, since it takes the full size.
+Quicker batches would not do: at 0.8 ms each, 120,000 notices take the queriers 96 CPU-seconds.
+
+**Test.** `answers_are_verified_while_the_notices_of_hosts_that_stopped_together_come_in` in `crates/protocol/tests/fleet/outages.rs` is expected to fail.

@@ -1,4 +1,4 @@
-# Two faults that blame the wrong node, and two finds that stay
+# A fault that blames the wrong node, and two finds that stay
 
 **State:** open. None has a test.
 
