@@ -5,7 +5,7 @@ use miniz_oxide::{deflate::compress_to_vec, inflate::decompress_to_vec_with_limi
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::paths::meanings;
+use crate::paths;
 
 pub const MAX_DEFINITION_BYTES: usize = 256 << 10;
 /// Each indicator costs every host one walk over its files in every scan interval.
@@ -68,7 +68,7 @@ impl Definition {
             );
         }
         ensure!(self.paths.len() <= MAX_PATHS, "an indicator may have {MAX_PATHS} paths");
-        self.paths.iter().try_for_each(|path| meanings(path, &[]).map(drop))
+        self.paths.iter().try_for_each(|path| paths::check(path))
     }
 
     pub fn reads_contents(&self) -> bool {

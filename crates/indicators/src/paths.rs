@@ -57,12 +57,18 @@ static PLACEHOLDER: LazyLock<Regex> = LazyLock::new(|| {
         r"%[A-Za-z_]{3}\w*%|%(?:0[1-8])?l?[sdux]\b",
         &format!(r"\[[^\]/]*{word}[^\]/]*\]|\([^)/]*{word}[^)/]*\)"),
         r"\[[^\]/]+\]\+|\\[dw]\+|\([\w.-]*(?:\|[\w.-]*)+\)|X{6,}|…",
+        r"\[(?:\w-\w)+\]\{[\d-]*[*?]\}",
     ];
     regex(&forms.join("|"))
 });
-/// It is a real name.
-static GUID: LazyLock<Regex> =
-    LazyLock::new(|| regex(r"^\{[[:xdigit:]]{4,}(?:-[[:xdigit:]]{4,})+\}$"));
+/// Braces are real around a GUID, or around a part of one, or a pattern for one.
+static GUID: LazyLock<Regex> = LazyLock::new(|| {
+    let wild = r"[*?]|\[(?:\w-\w|[[:xdigit:]-])+\]";
+    let any = format!("(?:[[:xdigit:]-]|{wild})*");
+    let telling = format!(r"[*?]|(?:[[:xdigit:]]|{wild}){{8}}|[[:xdigit:]]{{4}}-[[:xdigit:]]{{4}}");
+    regex(&format!(r"^\{{{any}(?:{telling}){any}\}}$"))
+});
+static NUMBER_OR_RANGE: LazyLock<Regex> = LazyLock::new(|| regex(r"^\{\d{1,10}(?:-\d+)?\}$"));
 /// Within a word or after `~`, a dollar is real, as in the files of Java and Office.
 static SHELL_VARIABLE: LazyLock<Regex> =
     LazyLock::new(|| regex(r"[/._-](\$[a-z_]\w*|\$[A-Z][A-Z_]+\b)|(\$\$)(?:$|[/.-])"));
@@ -106,8 +112,8 @@ pub struct Account {
     pub is_a_services: bool,
 }
 
-/// Every path that `written` may mean on a host with these accounts.
-pub fn meanings(written: &str, accounts: &[Account]) -> Result<Vec<Sought>> {
+/// Without what was copied along with it.
+fn tidied(written: &str) -> Result<String> {
     let shown = start_of(written);
     let tidy = written.replace(['\u{200b}', '\u{200e}', '\u{202a}', '\u{202c}', '\u{feff}'], "");
     let tidy = tidy.trim_start().trim_end_matches(['\r', '\n']);
@@ -121,9 +127,16 @@ pub fn meanings(written: &str, accounts: &[Account]) -> Result<Vec<Sought>> {
         "{shown:?} has a line end in it: give each path by itself"
     );
     ensure!(!tidy.contains("**"), "{shown:?} has `**`: write `*` once for each level instead");
-    let mut paths = with_start_filled_in(tidy, accounts);
-    paths.iter_mut().for_each(|path| *path = USER.replace_all(path, "*").into());
-    for path in &paths {
+    Ok(tidy.into())
+}
+
+/// Fails unless its [`meanings`] are all that `written` may stand for.
+pub fn check(written: &str) -> Result<()> {
+    let shown = start_of(written);
+    let is_guid = |it: &str| GUID.is_match(it) && !NUMBER_OR_RANGE.is_match(it);
+    for path in with_start_filled_in(&tidied(written)?, &[]) {
+        // Not a star, or `{{user}}` would pass for a GUID.
+        let path = &*USER.replace_all(&path, "@");
         let variable = match has_drive(path) {
             true => POWERSHELL_VARIABLE.find_iter(path).find(|it| {
                 !REAL_ON_WINDOWS.contains(&it.as_str()) && !path[..it.start()].ends_with('~')
@@ -132,7 +145,7 @@ pub fn meanings(written: &str, accounts: &[Account]) -> Result<Vec<Sought>> {
         };
         if let Some(found) = PLACEHOLDER
             .find_iter(path)
-            .find(|it| !GUID.is_match(it.as_str()) && !it.as_str().ends_with("[:digit:]"))
+            .find(|it| !is_guid(it.as_str()) && !it.as_str().ends_with("[:digit:]"))
             .or(variable)
         {
             let found = start_of(found.as_str());
@@ -142,9 +155,18 @@ pub fn meanings(written: &str, accounts: &[Account]) -> Result<Vec<Sought>> {
             );
         }
     }
+    meanings(written, &[]).map(drop)
+}
+
+/// Every path that `written` may mean on a host with these accounts. A placeholder that no host can
+/// fill in is taken for a real name.
+pub fn meanings(written: &str, accounts: &[Account]) -> Result<Vec<Sought>> {
+    let (shown, tidy) = (start_of(written), tidied(written)?);
+    let mut paths = with_start_filled_in(&tidy, accounts);
+    paths.iter_mut().for_each(|path| *path = USER.replace_all(path, "*").into());
     // A name may really have a space at its end, a backslash before one, or `$USER` in it.
     if written.starts_with('/') {
-        paths.extend([written.to_owned(), tidy.to_owned()]);
+        paths.extend([written.to_owned(), tidy]);
     }
     let unescaped = paths.iter().filter(|it| !has_drive(it)).map(|it| it.replace(r"\ ", " "));
     paths.extend(Vec::from_iter(unescaped));
@@ -293,14 +315,22 @@ mod tests {
             ("/mnt/$Recycle.Bin/a%20d.sh", "/mnt/$Recycle.Bin/a%20d.sh"),
             ("/opt/Shell$$Lambda/B$b.class", "/opt/Shell$$Lambda/B$b.class"),
             (r"C:\B$b.class", r"C:\B$b.class"),
+            (r"%ProgramData%\{*}\x", r"C:\ProgramData\{6AC1-786C}\x"),
+            ("/opt/{3f2504e0-*}", "/opt/{3f2504e0-4f89}"),
+            ("/opt/{12345678-*}", "/opt/{12345678-4f89}"),
+            ("/opt/{????-[0-9A-F]*}.xpi", "/opt/{6AC1-786C}.xpi"),
+            ("/{3f2504e04f8911d39a0c0305e82c3301}", "/{3f2504e04f8911d39a0c0305e82c3301}"),
             ("/usr/bin/[", "/usr/bin/["),
             ("/tmp/?name>", "/tmp/<name>"),
         ] {
             assert!(fits(written, path), "{written:?} does not fit {path:?}");
         }
-        for (written, path) in
-            [("/tmp/ ", "/tmp"), ("~ann/.k", "/home/bob/.k"), ("~/bin/sh", "/bin/sh")]
-        {
+        for (written, path) in [
+            ("/tmp/ ", "/tmp"),
+            ("~ann/.k", "/home/bob/.k"),
+            ("~/bin/sh", "/bin/sh"),
+            ("/{*}", "/a"),
+        ] {
             assert!(!fits(written, path), "{written:?} fits {path:?}");
         }
     }
@@ -313,6 +343,12 @@ mod tests {
             ("/tmp/x.{sh,py}", "placeholder {sh,py}"),
             (r"%ONEDRIVE%\x", "placeholder %ONEDRIVE%"),
             ("/usr/bin/[a-z]{10}", "placeholder {10}"),
+            ("/usr/bin/[a-z]{*}", "placeholder [a-z]{*}"),
+            ("/tmp/{1000-9999}", "placeholder {1000-9999}"),
+            ("/tmp/{0-9a-fA-F}", "placeholder {0-9a-fA-F}"),
+            ("/tmp/{*.sh,*.py}", "placeholder {*.sh,*.py}"),
+            ("/tmp/{[GUID]}", "placeholder {[GUID]}"),
+            ("/home/{{user}}/x", "placeholder"),
             ("/usr/bin/[a-z]+", "placeholder [a-z]+"),
             ("/etc/init.d/{random-name}", "placeholder {random-name}"),
             ("/tmp/[8 random letters].so", "placeholder [8 random letters]"),
@@ -328,7 +364,7 @@ mod tests {
             (r"C:\a\..\b", "full path"),
             (r"\\server\share", "full path"),
         ] {
-            let complaint = meanings(written, &[]).err().unwrap().to_string();
+            let complaint = check(written).unwrap_err().to_string();
             assert!(complaint.contains(reason), "{complaint}");
         }
     }

@@ -19,7 +19,7 @@ use super::times::Times;
 use super::walk::{MAX_LISTINGS, each_listed, is_listed};
 use super::{Outcome, Scan};
 use crate::indicator::start_of;
-use crate::paths::{Name, Sought, meanings};
+use crate::paths::{Name, Sought, check, meanings};
 use crate::{Match, platform};
 
 #[derive(Clone, Copy)]
@@ -68,10 +68,11 @@ fn search_with(
     let (mut rules, mut unclear) = (Vec::new(), Outcome::Clean);
     for path in &scan.definition.paths {
         // An earlier release let such a path be published. It can still match as it is written.
-        let all = meanings(path, &scope.accounts).unwrap_or_else(|_| {
-            unclear = unclear.clone().then(Outcome::OutsideLimits(start_of(path).into()));
-            Vec::from_iter(Sought::as_written(path))
-        });
+        let all = meanings(path, &scope.accounts);
+        if all.is_err() || check(path).is_err() {
+            unclear = unclear.then(Outcome::OutsideLimits(start_of(path).into()));
+        }
+        let all = all.unwrap_or_else(|_| Vec::from_iter(Sought::as_written(path)));
         // A path of another platform's form cannot exist here.
         rules.extend(all.into_iter().filter(|it| it.top.is_absolute()).map(|it| (&**path, it)));
     }
@@ -310,6 +311,13 @@ mod tests {
     use super::*;
     use crate::{Definition, Limits};
 
+    fn look_for(path: &str, root: &Path, new_times: fn(&[PathBuf]) -> Times) -> Outcome {
+        let definition = Definition { paths: vec![path.into()], ..<_>::default() };
+        let scan = Scan { definition, limits: Limits::default(), root: root.into(), memory: None };
+        let scope = Scope::new(&scan.root, &scan.limits, <_>::default()).unwrap();
+        search_with(new_times, &scan, &scope, &Budget::endless(), &Collector::of(1)).unwrap()
+    }
+
     /// Another client of the file server moves it, which neither a watch nor the times show.
     #[test]
     fn a_file_that_dodges_the_first_listings_is_found_where_directories_keep_no_times() {
@@ -324,12 +332,18 @@ mod tests {
         };
         let root = tempfile::tempdir().unwrap();
         fs::create_dir(root.path().join("share")).unwrap();
-        let definition = Definition { paths: vec!["/share/skim*".into()], ..<_>::default() };
-        let scan =
-            Scan { definition, limits: Limits::default(), root: root.path().into(), memory: None };
-        let scope = Scope::new(&scan.root, &scan.limits, <_>::default()).unwrap();
-        let outcome = search_with(new_times, &scan, &scope, &Budget::endless(), &Collector::of(1));
         let found = Match { path: "/share/skimmer".into(), rule: "/share/skim*".into() };
-        assert_eq!(outcome.unwrap(), Outcome::Found(found));
+        assert_eq!(look_for("/share/skim*", root.path(), new_times), Outcome::Found(found));
+    }
+
+    #[test]
+    fn a_stored_path_that_seems_to_have_a_placeholder_still_matches_and_is_never_clean() {
+        for stored in ["~/{a-name}", "/home/<user>/{a-name}", "'/home/*/{a-name}'\n"] {
+            let root = tempfile::tempdir().unwrap();
+            let look = || look_for(stored, root.path(), Times::new);
+            assert!(matches!(look(), Outcome::OutsideLimits(_)), "{stored}");
+            fs::create_dir_all(root.path().join("home/ann/{a-name}")).unwrap();
+            assert!(matches!(look(), Outcome::Found(_)), "{stored}");
+        }
     }
 }

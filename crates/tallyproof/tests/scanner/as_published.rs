@@ -22,6 +22,7 @@ fn a_path_is_found_as_a_report_prints_it() {
         ("~/.shell.php", "var/www/.shell.php"),
         ("/home/<username>/.a\r\n", "home/ann/.a"),
         ("/dev/shm/[kswapd0]", "dev/shm/[kswapd0]"),
+        ("/home/<user>/{*}/a.so", "home/ann/{3f2504e0-4f89-11d3-9a0c-0305e82c3301}/a.so"),
     ] {
         assert_eq!(host.scan(&["--path", written]), "clean");
         host.plant(path, "");
