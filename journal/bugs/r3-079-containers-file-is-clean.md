@@ -8,7 +8,7 @@
 
 **Cause.** Only the agent's own mounts were walked.
 
-**Fix.** Each other namespace's local file systems are walked through `/proc/PID/root`, unless the agent has their device too. `exclude` applies to the paths inside. If the process ends meanwhile and its namespace does not, that is a gap.
+**Fix.** Each other namespace's local file systems are walked through `/proc/PID/root`, unless the agent has their device too. `exclude` applies to the paths inside. If the process ends meanwhile, [another leads there](r3-new-replaced-container-fails-the-scan.md).
 
 **Test.** `a_file_system_that_only_a_container_has_is_hashed` in `crates/tallyproof/tests/scanner/mounts.rs`.
 

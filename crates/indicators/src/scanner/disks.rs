@@ -1,13 +1,13 @@
 //! Which of a host's file systems are its own: those on its disks and in its memory.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ffi::OsString;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 
-use super::files::Scope;
+use super::files::{Scope, is_gone};
 use super::mounts::{Kind, Mount, Mounts};
 use super::programs::numbers_in;
 use crate::platform;
@@ -18,14 +18,23 @@ pub struct Disks {
     pub tops: Vec<PathBuf>,
     /// Where the others are mounted. They are not touched, since a dead server would hold up the scan.
     foreign: HashSet<PathBuf>,
-    /// The sources of those that only other mount namespaces have, and the way there through a process.
-    contained: BTreeMap<(u64, PathBuf), Way>,
+    /// The ways that are taken into those that only other mount namespaces have, by device.
+    contained: BTreeMap<u64, Vec<Way>>,
 }
 
+/// A process's mount namespace and root.
+type View = (PathBuf, PathBuf);
+
+/// A directory of a container's file system, as one process sees it.
+#[derive(Clone)]
 struct Way {
+    /// Its path within the file system.
+    part: PathBuf,
+    /// The places in the file system that other mounts hide from this process.
+    covered: Vec<PathBuf>,
     top: PathBuf,
-    namespace: PathBuf,
     process: PathBuf,
+    view: View,
 }
 
 impl Disks {
@@ -61,47 +70,50 @@ impl Disks {
     /// A process that cannot be read is a gap already, since its program cannot be either.
     fn add_contained(&mut self, scope: &Scope, proc: &Path) -> Result<()> {
         let reached = HashSet::<_>::from_iter(platform::mounts()?.iter().filter_map(Mount::device));
-        let mut views = HashSet::new();
+        let (mut views, mut ways) = (HashSet::new(), BTreeMap::<_, Vec<_>>::new());
         for process in numbers_in(proc)?.iter().map(|it| proc.join(it)) {
             let root = process.join("root");
-            let Some(view) = namespace_of(&process).zip(fs::read_link(&root).ok()) else {
+            let Some(view) = view_of(&process) else {
                 continue;
             };
             let mounts = (!views.contains(&view)).then(|| platform::mounts_of(&process).ok());
             let Some(mounts) = mounts.flatten() else { continue };
             let newest = BTreeMap::from_iter(mounts.iter().map(|it| (&it.path, it)));
-            for mount in newest.into_values() {
-                let Some(source @ (device, part)) = &mount.source else { continue };
+            for mount in newest.values() {
+                let Some((device, part)) = mount.source.clone() else { continue };
                 let top = platform::locate(&root, &mount.path);
-                let is_reached = reached.contains(device)
-                    || part
-                        .ancestors()
-                        .any(|it| self.contained.contains_key(&(*device, it.into())));
-                if is_reached || !has_own_files(scope, mount, &top) {
-                    self.foreign.insert(top);
+                self.foreign.insert(top.clone());
+                if reached.contains(&device) || !has_own_files(scope, mount, &top) {
                     continue;
                 }
-                scope.enter(&process, &root)?;
-                if scope.excludes(&top) {
-                    continue;
-                }
-                self.tops.push(top.clone());
-                let way = Way { top, namespace: view.0.clone(), process: process.clone() };
-                self.contained.insert(source.clone(), way);
+                let below = newest.keys().filter_map(|it| it.strip_prefix(&mount.path).ok());
+                let covered = below.map(|it| part.join(it)).filter(|it| *it != part).collect();
+                let way = Way { part, covered, top, process: process.clone(), view: view.clone() };
+                ways.entry(device).or_default().push(way);
             }
             views.insert(view);
+        }
+        for (device, ways) in ways {
+            let taken = enough_of(scope, &ways)?;
+            for Way { top, .. } in &taken {
+                self.foreign.remove(top);
+                self.tops.push(top.clone());
+            }
+            self.contained.insert(device, taken);
         }
         Ok(())
     }
 
-    /// A container's file system that is still there, though the process that led to it has gone.
-    pub fn lost_sight_of(&self, scope: &Scope) -> Result<Option<PathBuf>> {
-        let is_cut = |way: &Way| namespace_of(&way.process).as_ref() != Some(&way.namespace);
-        let cut = Vec::from_iter(self.contained.iter().filter(|it| is_cut(it.1)));
+    /// What is left to walk of containers' file systems, because the process that led there has gone.
+    /// Linux gives a device's number out again at once, so some may be new ones.
+    pub fn lost_sight_of(&self, scope: &Scope) -> Result<Self> {
+        let is_cut = |way: &Way| view_of(&way.process).as_ref() != Some(&way.view);
+        let cut = self.contained.iter().filter(|it| it.1.iter().any(is_cut));
+        let cut = Vec::from_iter(cut.map(|it| *it.0));
         let mut now = if cut.is_empty() { Self::default() } else { Self::of(scope, true)? };
-        Ok(cut.into_iter().find_map(|(source, way)| {
-            now.contained.remove(source).filter(|it| it.namespace == way.namespace).map(|it| it.top)
-        }))
+        now.contained.retain(|device, _| cut.contains(device));
+        now.tops = now.contained.values().flatten().map(|it| it.top.clone()).collect();
+        Ok(now)
     }
 
     pub fn leaves_out(&self, path: &Path) -> bool {
@@ -109,8 +121,50 @@ impl Disks {
     }
 }
 
-fn namespace_of(process: &Path) -> Option<PathBuf> {
-    fs::read_link(process.join("ns/mnt")).ok()
+impl Way {
+    /// The way on to a place in its file system, if the process sees that here.
+    fn to(&self, place: &Path) -> Option<Self> {
+        let top = self.top.iter().chain(place.strip_prefix(&self.part).ok()?).collect();
+        let is_seen = !self.covered.iter().any(|it| place.starts_with(it));
+        is_seen.then(|| Self { part: place.into(), top, ..self.clone() })
+    }
+}
+
+/// Picks ways into one file system that lead to all that any of `ways` does. What a service has
+/// hidden from itself is reached through another process.
+fn enough_of(scope: &Scope, ways: &[Way]) -> Result<Vec<Way>> {
+    let mut places = BTreeSet::from_iter(ways.iter().map(|it| it.part.clone()));
+    let mut taken = Vec::<Way>::new();
+    // Each comes after those above it.
+    while let Some(place) = places.pop_first() {
+        if taken.iter().any(|it| it.to(&place).is_some()) {
+            continue;
+        }
+        let mut best = None;
+        for way in ways.iter().filter_map(|it| it.to(&place)) {
+            scope.enter(&way.process, &way.process.join("root"))?;
+            if scope.excludes(&way.top) || is_only_a_mask(&way.top) {
+                continue;
+            }
+            // A mount may itself lie under a later one.
+            if !fs::metadata(&best.insert(way).top).is_err_and(|it| is_gone(&it)) {
+                break;
+            }
+        }
+        let covered = best.iter().flat_map(|it| &it.covered);
+        places.extend(covered.filter(|it| it.starts_with(&place)).cloned());
+        taken.extend(best);
+    }
+    Ok(taken)
+}
+
+fn is_only_a_mask(top: &Path) -> bool {
+    fs::metadata(top).is_ok_and(|it| platform::is_masked(top, &it))
+        && fs::read_dir(top).is_ok_and(|mut it| it.next().is_none())
+}
+
+fn view_of(process: &Path) -> Option<View> {
+    fs::read_link(process.join("ns/mnt")).ok().zip(fs::read_link(process.join("root")).ok())
 }
 
 /// Whether the mount, which shows at `top`, has files of this host's that no other shows.

@@ -24,6 +24,8 @@ use crate::{HashScope, Match, platform};
 /// unchanged files, which comes to each of them once a week.
 const READ_ANYWAY: f64 = 0.001;
 const BUFFER_BYTES: usize = 256 << 10;
+/// A container's file system is a gap if the way there is lost more often than this.
+const MAX_NEW_WAYS: usize = 20;
 
 struct HashSearch<'a> {
     progress: Progress<'a>,
@@ -33,7 +35,7 @@ struct HashSearch<'a> {
     own_file: Option<&'a Path>,
     /// The paths that the config names. Under them, nothing is passed over.
     named: &'a [PathBuf],
-    disks: &'a Disks,
+    disks: Disks,
     started_s: i64,
     max_file_bytes: u64,
     /// A file that takes this long, and is not finished, would stop every later scan too.
@@ -79,7 +81,7 @@ pub fn search(scan: &Scan, mut progress: Progress) -> Result<Scanned> {
         index,
         own_file,
         named: &named,
-        disks: &disks,
+        disks,
         started_s,
         max_file_bytes: limits.max_file_bytes,
         longest_reading: Duration::from_secs(limits.time_limit_s.into()) / 2,
@@ -94,9 +96,7 @@ pub fn search(scan: &Scan, mut progress: Progress) -> Result<Scanned> {
     visit_programs(&mut search, Reach::OwnDisks);
     let absent = walk(&paths, limits.max_file_bytes, &mut search);
     search.progress.note_absent(&paths, &absent);
-    if let Some(lost) = disks.lost_sight_of(scope)? {
-        search.progress.cannot_read(&lost);
-    }
+    search.follow_containers()?;
     visit_programs(&mut search, Reach::Everywhere);
     let age_s = search.read_aged_files();
     let HashSearch { progress: Progress { outcome, has_stopped, .. }, index, .. } = search;
@@ -202,6 +202,20 @@ impl<'a> Search<'a> for HashSearch<'a> {
 }
 
 impl HashSearch<'_> {
+    /// Walks a container's file system again whenever the process that led there has ended.
+    fn follow_containers(&mut self) -> Result<()> {
+        for walks in 0..=MAX_NEW_WAYS {
+            self.disks = self.disks.lost_sight_of(self.progress.scope)?;
+            let tops = self.disks.tops.clone();
+            match tops.first().filter(|_| self.may_go_on()) {
+                None => break,
+                Some(top) if walks == MAX_NEW_WAYS => self.progress.cannot_read(top),
+                Some(_) => _ = walk(&tops, self.max_file_bytes, self),
+            }
+        }
+        Ok(())
+    }
+
     fn is_named(&self, path: &Path) -> bool {
         self.named.iter().any(|it| path.starts_with(it))
     }

@@ -42,6 +42,73 @@ fn a_file_system_that_only_a_container_has_is_hashed() {
     }
 }
 
+/// Scans for the hash after `script`. There, `apart ID PARENT COMMANDS` starts a process with about
+/// that ID, in a copy of the parent's mount namespace.
+fn scan_containers(limits: &str, script: &str) -> Option<String> {
+    let set_up = format!(
+        r#"mkdir -p proc run home srv; mount --rbind /proc proc; rm -f ready; mkfifo ready
+        exec 3<>ready; nsenter -m -t 1 unshare -m true
+        apart() {{
+            echo $1 >/proc/sys/kernel/ns_last_pid
+            nsenter -m -t $2 unshare -m sh -ec "cd $PWD; trap 'echo 1 >ready' EXIT; $3
+                echo 0 >ready; exec sleep 600" &
+            read failed <&3; return $failed
+        }}
+        {script}"#
+    );
+    Some(Host::new(limits).after(set_up.leak())?.scan(&["--hash", HASH]))
+}
+
+#[test]
+fn what_a_containers_service_hides_from_itself_is_no_gap_and_is_hashed() {
+    for (limits, in_init, hidden, end) in [
+        ("", ":", "home", "clean"),
+        ("exclude = ['/run']", ":", "home", "clean"),
+        ("", "printf abc >srv/a/x", "srv/a", "/srv/a/x"),
+        ("", "printf abc >srv/a/x", "srv", "/srv/a/x"),
+        ("", "mount -t tmpfs x srv/a; printf abc >srv/a/x", "srv", "/srv/a/x"),
+        ("exclude = ['x']", "printf abc >srv/a/x", "srv/a", "clean"),
+    ] {
+        for id in [1000, 9000] {
+            let script = format!(
+                "apart 5000 1 'mount -t tmpfs x run; mount -t tmpfs x srv; mkdir srv/a; {in_init}'
+                apart {id} $! 'mkdir -m 0 run/none; mount --bind run/none {hidden}'"
+            );
+            let Some(said) = scan_containers(limits, &script) else { return };
+            assert!(said.ends_with(end) && !said.contains("not scanned"), "{script}: {said}");
+        }
+    }
+}
+
+#[test]
+fn a_containers_file_system_with_no_permissions_is_clean_only_if_it_is_empty() {
+    for (fill, is_clean) in [(":", true), ("printf abc >run/x", false)] {
+        let script = format!("apart 1000 1 'mount -t tmpfs -o mode=0 x run; {fill}'");
+        let Some(said) = scan_containers("", &script) else { return };
+        assert_eq!(said == "clean", is_clean, "{said}");
+    }
+}
+
+#[test]
+fn a_scan_goes_on_by_another_way_when_a_containers_process_ends() {
+    for (before, after, end) in [
+        (":", ":", "clean"),
+        (":", "apart 3000 1 'mount -t tmpfs x run'", "clean"),
+        ("apart 2000 $first :", ":", "/run/x"),
+        ("nsenter -m -t $first sh -c 'sleep 600 &'", ":", "/run/x"),
+    ] {
+        // The scan stays in the host's own long file until that is cut short.
+        let script = format!(
+            "truncate -s 100G opt/long; apart 1000 1 'mount -t tmpfs x run'; first=$!; {before}
+            (until ls -l /proc/*/fd 2>&1 | grep -q opt/long; do sleep 0.01; done
+            printf abc >/proc/$first/cwd/run/x; kill $first
+            while [ -e /proc/$first/ns/mnt ]; do sleep 0.01; done; {after}; : >opt/long) & :"
+        );
+        let Some(said) = scan_containers("", &script) else { return };
+        assert!(said.ends_with(end) && !said.contains("not scanned"), "{before}, {after}: {said}");
+    }
+}
+
 #[test]
 fn a_share_that_hangs_is_a_gap_and_hides_no_other_file() {
     let set_up = "mkdir -p proc tmp far; mount --rbind /proc proc; cp /bin/sleep far/$$; mv far/$$ far/x; \
