@@ -272,6 +272,7 @@ mod tests {
             });
         let (top, rest) = path.split_at(if has_drive(path) { 3 } else { 1 });
         let names = Vec::from_iter(rest.split(if has_drive(path) { '\\' } else { '/' }));
+        check(written).unwrap();
         meanings(written, &accounts).unwrap().iter().any(|it| {
             it.top.as_os_str() == top
                 && it.names.len() == names.len()
