@@ -130,6 +130,8 @@ tables! {
     RESTORES = "restores", Remade, Dropped;
     /// A row for each keepsake whose rows were brought back, in the order of that.
     REGAINED = "regained", Remade, Dropped;
+    /// By the host's key. See [`crate::fleet::restore::placed`].
+    PLACED = "placed-in-lost-versions", Remade, Dropped;
     /// How long answers are kept. The ledger has its own rule for damage.
     RETENTION = tallyproof_ledger::SETTINGS.name(), Kept, OwnRule;
     /// Whether a restored ledger may still lack hosts and revocations. See [`crate::fleet::restore`].

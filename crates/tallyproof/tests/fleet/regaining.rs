@@ -260,3 +260,19 @@ fn named_questions_that_are_too_large_to_keep_are_named_as_lost() {
     restart_from_backup(&mut rig);
     assert!(await_unconfirmed(&rig).to_string().contains("the named question q69"));
 }
+
+#[test]
+fn a_host_that_was_moved_back_stays_there_after_an_older_backup_and_then_a_newer() {
+    let mut rig = Rig::start(3, 1, 0);
+    rig.enrol_all(&["h0".into()]);
+    for (day, store) in [("monday", "depot"), ("tuesday", "s0")] {
+        ledger(&rig, "backup");
+        rename(&rig, "backup", day);
+        rig.run(&["enrol", "agent", "--move", "--dir", "h0", "--host", "h0", "--store", store]);
+    }
+    for day in ["monday", "tuesday"] {
+        rename(&rig, day, "backup");
+        restore_whole(&mut rig);
+        assert_eq!(rig.get("/v1/hosts/h0")["store"], "s0", "{day}");
+    }
+}

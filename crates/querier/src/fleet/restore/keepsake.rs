@@ -16,6 +16,7 @@ use tallyproof_registry::{
 
 use super::knowledge::{Knowledge, MadeAt, Moment, learned_from};
 use super::loss::Loss;
+use super::placed::Placed;
 use crate::refusal::Refusal;
 use crate::tables::{
     self, AMENDMENTS, DECLARED, InRestore, QUESTIONS, REGAINED, RESTORE_MARK, SESSIONS,
@@ -124,7 +125,7 @@ impl Contents {
         let whole = tables_in_it().chain([REGAINED]).collect();
         let Snapshot { tables, revision, mut terms } = ledger.snapshot(whole, DATED_BY.into())?;
         terms.iter_mut().for_each(|term| term.last = term.last.min(revision));
-        let (hosts, whole_after) = latest_changes(registry, MAX_CHANGES);
+        let (hosts, whole_after) = latest_changes(registry, &Placed::read(ledger)?, MAX_CHANGES);
         let removed = registry.relays.iter().filter(|it| it.removed);
         let mut contents = Self {
             made_at: (registry.version, revision),
@@ -252,8 +253,8 @@ fn sealing_key(querier_key: &SecretKey) -> SecretKey {
 
 /// The present state of the hosts that changed last, and the version of the newest change that is
 /// left out.
-fn latest_changes(registry: &Registry, most: usize) -> (Vec<KeptHost>, u32) {
-    let changed_in = |agent: &AgentEntry| agent.until.unwrap_or(agent.since);
+fn latest_changes(registry: &Registry, placed: &Placed, most: usize) -> (Vec<KeptHost>, u32) {
+    let changed_in = |agent: &AgentEntry| agent.until.unwrap_or(placed.since(agent));
     let mut versions: Vec<_> = registry.agents.iter().map(changed_in).collect();
     let left_out = versions.len().checked_sub(most + 1);
     let whole_after = left_out.map_or(0, |at| *versions.select_nth_unstable(at).1);
@@ -265,7 +266,7 @@ fn latest_changes(registry: &Registry, most: usize) -> (Vec<KeptHost>, u32) {
         store: registry.stores[it.store.index()].name.clone(),
         region: it.region.clone(),
         key: it.key,
-        since: it.since,
+        since: placed.since(it),
         until: it.until,
     });
     let mut hosts: Vec<_> = kept.collect();
@@ -303,7 +304,7 @@ mod tests {
         ];
         versions.iter().for_each(|edits| registry.amend(registry.amendment(edits)));
         let kept = |most| {
-            let (hosts, whole_after) = latest_changes(&registry, most);
+            let (hosts, whole_after) = latest_changes(&registry, &Placed::default(), most);
             let state = |it: &KeptHost| format!("{} {} {:?}", it.host, it.store, it.until);
             (hosts.iter().map(state).collect::<Vec<_>>().join(", "), whole_after)
         };

@@ -9,6 +9,7 @@ use tallyproof_registry::{
 
 use super::done_since::DoneSince;
 use super::keepsake::{Contents, KeptHost, Layout, MovedStore};
+use super::placed::Placed;
 use crate::fleet::bars::{Barred, last_restore};
 use crate::fleet::edits::{Grant, HOST_REMOVAL, Pending, Queued, RELAY_REMOVAL, pending_key};
 use crate::fleet::hardware;
@@ -100,6 +101,18 @@ impl Members<'_> {
         Ok(change)
     }
 
+    /// Notes the later dates of the hosts that need no edit.
+    pub fn with_dates(&self, mut change: Change) -> Result<Change, Refusal> {
+        let placed = Placed::read(self.ledger)?;
+        for kept in self.kept.hosts.iter().filter(|it| it.until.is_none()) {
+            let entry = self.entry_of(&kept.key).map(|it| it.1);
+            if entry.is_some_and(|it| self.is_alike(it, kept) && placed.since(it) < kept.since) {
+                change = Placed::note(change, kept.key, kept.since);
+            }
+        }
+        Ok(change)
+    }
+
     /// The edits that are still needed. Some can be made only after others, so it takes a few versions.
     pub fn wanted(&self) -> Result<Vec<Queued>, Refusal> {
         let behind = self.behind()?;
@@ -155,16 +168,19 @@ impl Members<'_> {
         Some((id, &self.registry.agents[id.index()]))
     }
 
+    fn is_alike(&self, entry: &AgentEntry, kept: &KeptHost) -> bool {
+        let store = &self.registry.stores[entry.store.index()].name;
+        (entry.until, &entry.host, store, &entry.region)
+            == (None, &kept.host, &kept.store, &kept.region)
+    }
+
     /// The hosts that the registry lacks, or has an earlier entry for.
     fn behind(&self) -> Result<Vec<(&KeptHost, Option<AgentId>)>, Refusal> {
-        let mut behind = Vec::new();
+        let (placed, mut behind) = (Placed::read(self.ledger)?, Vec::new());
         for kept in self.kept.hosts.iter().filter(|it| it.until.is_none()) {
             let id = self.fleet.latest_with_key(self.registry, &kept.key);
             let is_behind = id.map(|id| &self.registry.agents[id.index()]).is_none_or(|it| {
-                let store = &self.registry.stores[it.store.index()].name;
-                let is_alike = (it.until, &it.host, store, &it.region)
-                    == (None, &kept.host, &kept.store, &kept.region);
-                (it.until.unwrap_or(it.since) < kept.since && !is_alike)
+                (it.until.unwrap_or(placed.since(it)) < kept.since && !self.is_alike(it, kept))
                     || (it.until.is_none() && it.host == stopgap_name(kept) && it.host != kept.host)
             });
             // A bar of the same second came first, or the keepsake would have the host as revoked.

@@ -13,6 +13,7 @@ mod last_touch;
 mod loss;
 pub mod mark;
 mod members;
+pub mod placed;
 pub mod recovery;
 pub mod renewal;
 pub mod roll_call;

@@ -401,7 +401,7 @@ impl Recovery {
         mark.rotated_in = mark.rotated_in.max(kept.layout.as_ref().map_or(0, |it| it.rotated_in));
         (mark.stage, mark.at_work_on, mark.rounds) = (Stage::Removing, Some(kept.made_at), 0);
         let members = self.members(registry, kept);
-        members.removing(members.with_hardware(change)?)
+        members.removing(members.with_hardware(members.with_dates(change)?)?)
     }
 
     /// Queues the edits that are still needed. Those that several versions have not made are named.
