@@ -35,6 +35,8 @@ pub enum Edit {
     MoveQuerier(QuerierId, SocketAddr),
     /// Gives a store these relays, which must be among [`Registry::lowest_relays`].
     MoveStore(StoreId, Vec<RelayId>),
+    /// Notes that a store was moved off these relays, in a history that was lost.
+    Shun(StoreId, Vec<RelayId>),
     UseLan(StoreId, bool),
     /// Check them with [`Settings::check`] first.
     Configure(Settings),
@@ -169,6 +171,7 @@ impl Registry {
                 self.shunned.extend(old.into_iter().map(|relay| (store, relay)));
                 self.shunned.retain(|(from, relay)| *from != store || !relays.contains(relay));
             }
+            Edit::Shun(store, relays) => self.shunned.extend(relays.iter().map(|&it| (store, it))),
             Edit::UseLan(store, true) => _ = self.without_lan.remove(&store),
             Edit::UseLan(store, false) => _ = self.without_lan.insert(store),
             Edit::Configure(settings) => self.settings = settings,

@@ -474,7 +474,7 @@ impl Batch {
 /// Checks an edit again, since another edit may have been applied after it was submitted.
 fn still_applies(registry: &Registry, edit: &Edit) -> bool {
     match edit {
-        Edit::AddAgent { .. } | Edit::Renew => true,
+        Edit::AddAgent { .. } | Edit::Shun(..) | Edit::Renew => true,
         Edit::MoveStore(store, relays) => {
             let lowest = registry.lowest_relays();
             registry.stores[store.index()].relays != *relays

@@ -276,3 +276,21 @@ fn a_host_that_was_moved_back_stays_there_after_an_older_backup_and_then_a_newer
         assert_eq!(rig.get("/v1/hosts/h0")["store"], "s0", "{day}");
     }
 }
+
+#[test]
+fn a_store_that_was_moved_twice_stays_there_after_an_older_backup_and_then_a_newer() {
+    let mut rig = Rig::start(3, 9, 0);
+    rig.enrol_all(&["h0".into()]);
+    for day in ["monday", "tuesday"] {
+        ledger(&rig, "backup");
+        rename(&rig, "backup", day);
+        rig.run(&["store", "move", "s0"]);
+    }
+    let relays = |rig: &Rig| rig.get("/v1/stores")["stores"][0]["relays"].take();
+    let before = relays(&rig);
+    for day in ["monday", "tuesday"] {
+        rename(&rig, day, "backup");
+        restore_whole(&mut rig);
+        assert_eq!(relays(&rig), before, "{day}");
+    }
+}

@@ -232,7 +232,8 @@ impl Members<'_> {
         let Some(layout) = &self.kept.layout else { return Ok(Vec::new()) };
         let done = DoneSince::read(self.ledger, last_restore(self.ledger)?.unwrap_or(0))?;
         let moved = layout.moved_stores.iter().filter(|it| !done.changed("store.move", &it.store));
-        let mut edits = Vec::from_iter(moved.filter_map(|it| self.moving(it)));
+        let mut edits =
+            Vec::from_iter(moved.flat_map(|it| [self.moving(it), self.shunning(it)]).flatten());
         let addresses: HashMap<_, _> = layout.relays.iter().map(|it| (it.1, it.2)).collect();
         for (id, relay) in
             self.registry.serving().filter(|it| !done.changed("relay.move", &it.1.name))
@@ -257,6 +258,17 @@ impl Members<'_> {
             }
         }
         Ok(edits)
+    }
+
+    /// Even a store that is not on those relays now must stay off them, also in the next restore.
+    fn shunning(&self, MovedStore { store, shunned, .. }: &MovedStore) -> Option<Queued> {
+        let id = self.registry.store_named(store)?;
+        let named =
+            self.registry.serving().filter(|it| shunned.contains(&it.1.name)).map(|it| it.0);
+        let lacking =
+            Vec::from_iter(named.filter(|&it| !self.registry.shunned.contains(&(id, it))));
+        let subject = format!("{store} off {}", shunned.join(", "));
+        (!lacking.is_empty()).then(|| queued(Edit::Shun(id, lacking), "store.move", subject))
     }
 
     /// A relay that enrolled since the backup has no place until it calls, so another stands in.
