@@ -1,6 +1,6 @@
 # A restored alarm swallows the next firing
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by** a model testing restores.
 
@@ -12,4 +12,6 @@
 
 **Test.** `an_alarm_that_a_restore_opens_again_fires_again_only_if_a_host_matches` in `crates/tallyproof/tests/fleet/restored_choices.rs`.
 
-**Left,** each seen once: an alarm that began after the backup never gets its `recovered`. A monitor that was deleted and made again since the backup can fire on the old one's silent match.
+**Second fix.** An alarm that began after the backup never got its `recovered`. Keepsakes now have a row for each open alarm, which opens it again. Which hosts matched is lost, so it ends once all that could match have said no. And a monitor that was deleted and made again since the backup could fire on the old one's silent match: it now loses the old one's state. The tests are `an_alarm_that_began_since_the_backup_recovers_once_its_host_says_no` and the one after it.
+
+**Cost.** A new table, and a new keepsake whenever an alarm opens or ends. A webhook may hear `firing` twice. An alarm that is opened again also awaits hosts that were gone before it began, until someone runs `monitor excuse`.

@@ -135,6 +135,7 @@ impl Outcome<'_> {
         }
         state.checked_revision = monitor.revision;
         change = change.put(STATES, name, tables::encode(&state));
+        change = monitor.open_alarm.follow(change, (name, &definition.id), &state);
         let changed = ledger.change(change, ledger_deadline()).await?;
         for event in events.iter().filter(|_| changed != Changed::Conflict) {
             tracing::info!(monitor = name, ?event, "a monitor changed");

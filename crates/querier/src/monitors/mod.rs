@@ -15,6 +15,7 @@ mod histories;
 mod late;
 mod matches;
 mod memory;
+mod open_alarm;
 pub mod outage;
 mod outage_notes;
 mod overlap;
@@ -148,7 +149,16 @@ pub async fn delete(ledger: &Ledger, by: &Token, name: &str) -> Result<(), Refus
     change(ledger, name, |old| {
         owners::check_change(by, &old.ok_or_else(|| missing(name))?.definition)?;
         let change = tables::audited(&by.name, "monitor.delete", name);
-        let rows = [DEFINITIONS, STATES, MATCHES, RULED_OUT, EXCUSED, CLEARED, WAIVED];
+        let rows = [
+            DEFINITIONS,
+            STATES,
+            tables::OPEN_ALARMS,
+            MATCHES,
+            RULED_OUT,
+            EXCUSED,
+            CLEARED,
+            WAIVED,
+        ];
         let change = rows.into_iter().fold(change, |change, table| change.delete(table, name));
         let clear = |change, table| clear(ledger, change, table, name);
         [CHECKS, EVENTS, OUTBOX].into_iter().try_fold(change, clear)

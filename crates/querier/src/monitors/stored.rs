@@ -10,6 +10,7 @@ use tallyproof_api::token::{Role, Token};
 use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan};
 
 use super::destination::{self, Webhook};
+use super::open_alarm::OpenAlarm;
 use super::state::State;
 use crate::deadlines::ledger_deadline;
 use crate::fleet::bars::last_restore;
@@ -57,6 +58,7 @@ pub struct Stored {
     pub revision: Revision,
     pub state: State,
     pub state_revision: Option<Revision>,
+    pub open_alarm: OpenAlarm,
 }
 
 /// Syncs with the leader before reporting that the monitor does not exist.
@@ -148,6 +150,8 @@ impl Definition {
 
 impl Stored {
     pub fn new(ledger: &Ledger, definition: &Row) -> Result<Self, Refusal> {
+        // In this order, a check that is being saved cannot leave the state the older of the two.
+        let open_alarm = OpenAlarm::read(ledger, &definition.key)?;
         let row = ledger.get(STATES, &definition.key)?;
         let mut state: State = row.as_ref().map(tables::decode).transpose()?.unwrap_or_default();
         let state_revision = row.map(|it| it.revision);
@@ -155,21 +159,18 @@ impl Stored {
         if state_revision.is_some() && state_revision < last_restore(ledger)? {
             (state.was_restored, state.owes_health) = (true, true);
         }
-        Ok(Self {
-            definition: tables::decode(definition)?,
-            revision: definition.revision,
-            state,
-            state_revision,
-        })
+        let (revision, definition): (_, Definition) =
+            (definition.revision, tables::decode(definition)?);
+        open_alarm.reopen(&definition.id, &mut state, state_revision);
+        Ok(Self { definition, revision, state, state_revision, open_alarm })
     }
 
     pub fn expected_by(&self, change: Change) -> Change {
         let name = &self.definition.name;
-        change.expect(DEFINITIONS, name, Some(self.revision)).expect(
-            STATES,
-            name,
-            self.state_revision,
-        )
+        change
+            .expect(DEFINITIONS, name, Some(self.revision))
+            .expect(STATES, name, self.state_revision)
+            .expect(tables::OPEN_ALARMS, name, self.open_alarm.revision)
     }
 
     /// The last `firing` or `spread` event.

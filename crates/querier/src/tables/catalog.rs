@@ -147,6 +147,8 @@ tables! {
     DEFINITIONS = "monitors", Kept, WithItsChange;
     /// Each monitor's state, by its name.
     STATES = "monitor-states", GoesWith(DEFINITIONS), WithItsChange;
+    /// By the monitor's name, while its alarm is open. A row changes only together with that monitor's state.
+    OPEN_ALARMS = "monitor-open-alarms", Kept, WithItsChange;
     /// The sets of hosts that a monitor remembers, by its name. A row changes only together with
     /// that monitor's state.
     MATCHES = "monitor-matches", GoesWith(DEFINITIONS), OnlyDeletions;

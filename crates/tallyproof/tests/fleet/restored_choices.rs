@@ -113,3 +113,49 @@ fn named_questions_that_were_too_large_to_keep_are_named_by_a_second_restore_too
         assert_eq!(rig.get("/v1/restore").to_string().matches("named question").count(), 80);
     }
 }
+
+fn events_of(rig: &Rig, monitor: &str, kind: &str) -> usize {
+    let events = rig.get(&format!("/v1/monitors/{monitor}/history"))["events"].take();
+    events.as_array().unwrap().iter().filter(|it| it["type"] == kind).count()
+}
+
+#[test]
+fn an_alarm_that_began_since_the_backup_recovers_once_its_host_says_no() {
+    let mut rig = Rig::start(3, 1, 2);
+    let monitors = ["earlier", "later"];
+    rig.run(&["monitor", "set", "earlier", "patch == 'bad'", "--every", "2s"]);
+    eventually("it is checked", || rig.get("/v1/monitors/earlier")["last_check"]["count"] == 0);
+    ledger(&rig, "backup");
+    rig.run(&["monitor", "set", "later", "patch == 'bad'", "--every", "2s"]);
+    rig.set_facts("h0", json!({ "patch": "bad" }));
+    eventually("both fire", || monitors.map(|it| events_of(&rig, it, "monitor.firing")) == [1, 1]);
+    rig.stop("h0", Signal::TERM);
+    restore_whole(&mut rig);
+    for monitor in monitors {
+        let awaited = || rig.get(&format!("/v1/monitors/{monitor}"))["awaited_hosts"].take();
+        eventually("the host is awaited", || awaited() == json!(["h0"]));
+        assert_eq!(events_of(&rig, monitor, "monitor.recovered"), 0);
+    }
+
+    rig.set_facts("h0", json!({ "patch": "good" }));
+    rig.launch("h0");
+    // The restore has lost the date of its last answer.
+    eventually("its disk is doubted", || rig.run(&["host", "clones"]).contains("h0"));
+    rig.run(&["host", "clones", "--dismiss", "h0"]);
+    let count = |kind| monitors.map(|it| events_of(&rig, it, kind));
+    eventually("both recover", || count("monitor.recovered") == [1, 1]);
+    assert_eq!(count("monitor.firing"), [0, 0]);
+}
+
+#[test]
+fn a_monitor_that_was_made_again_since_the_backup_takes_over_no_alarm() {
+    let mut rig = Rig::start(3, 1, 1);
+    rig.run(&["monitor", "set", "m", "patch == '7.2'", "--every", "2s"]);
+    eventually("it fires", || events_of(&rig, "m", "monitor.firing") == 1);
+    rig.stop("h0", Signal::TERM);
+    ledger(&rig, "backup");
+    rig.client.delete("/v1/monitors/m").unwrap().success().unwrap();
+    rig.run(&["monitor", "set", "m", "patch == 'bad'", "--every", "2s"]);
+    restore_whole(&mut rig);
+    assert_eq!(rig.get("/v1/monitors/m")["state"], "ok");
+}

@@ -137,7 +137,7 @@ impl<'a> Merge<'a> {
                     .into_iter()
                     .fold(change, |all, it| replace(all, *companion, key, it));
             }
-            if sides.1.is_none() {
+            if sides.1.is_none() || is_a_namesake(sides) {
                 change = self.without_parts(change, table, key)?;
             }
         }
@@ -237,6 +237,13 @@ impl<'a> Merge<'a> {
     fn is_known_there(&self, held: &Row) -> bool {
         held.revision <= self.known_there || self.also_known_there.contains(&held.revision)
     }
+}
+
+/// Whether the rows have different IDs, as when a monitor was deleted and made again.
+fn is_a_namesake((held, kept): &Sides) -> bool {
+    let id =
+        |json: &[u8]| serde_json::from_slice::<serde_json::Value>(json).ok()?.get("id").cloned();
+    held.as_ref().zip(*kept).is_some_and(|(held, kept)| id(&held.value) != id(kept.value.bytes()))
 }
 
 /// It writes even an equal value, so that the row's revision shows that it has changed.

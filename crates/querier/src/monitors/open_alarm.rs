@@ -1,0 +1,56 @@
+//! The row that says that an alarm is open. Unlike the monitor's state it seldom changes, so keepsakes
+//! have it, and an alarm that began since a backup still gets its `recovered`.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use tallyproof_ledger::{Change, Ledger, Revision};
+
+use super::state::State;
+use crate::refusal::Refusal;
+use crate::tables::{self, OPEN_ALARMS};
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Began {
+    monitor_id: String,
+    at: Timestamp,
+}
+
+/// One monitor's row, as it was read.
+#[derive(Clone, Default)]
+pub struct OpenAlarm {
+    began: Option<Began>,
+    pub revision: Option<Revision>,
+}
+
+impl OpenAlarm {
+    pub fn read(ledger: &Ledger, name: &str) -> Result<Self, Refusal> {
+        let row = ledger.get(OPEN_ALARMS, name)?;
+        let began = row.as_ref().map(tables::decode).transpose()?;
+        Ok(Self { began, revision: row.map(|it| it.revision) })
+    }
+
+    /// Opens the alarm in a state that is older than the row. Which hosts matched is lost, so all are awaited.
+    pub fn reopen(&self, monitor_id: &str, state: &mut State, state_revision: Option<Revision>) {
+        let began = self.began.as_ref().filter(|it| it.monitor_id == monitor_id);
+        if let Some(began) = began.filter(|_| self.revision > state_revision)
+            && state.firing_since.is_none()
+        {
+            state.firing_since = Some(began.at);
+            (state.was_restored, state.has_new_webhook) = (true, false);
+        }
+    }
+
+    /// Makes `change` bring the row into line with `state`.
+    pub fn follow(
+        &self,
+        change: Change,
+        (name, monitor_id): (&str, &str),
+        state: &State,
+    ) -> Change {
+        match state.firing_since.map(|at| Began { monitor_id: monitor_id.into(), at }) {
+            began if began == self.began => change,
+            Some(began) => change.put(OPEN_ALARMS, name, tables::encode(&began)),
+            None => change.delete(OPEN_ALARMS, name),
+        }
+    }
+}
