@@ -159,3 +159,29 @@ fn a_monitor_that_was_made_again_since_the_backup_takes_over_no_alarm() {
     restore_whole(&mut rig);
     assert_eq!(rig.get("/v1/monitors/m")["state"], "ok");
 }
+
+#[test]
+fn what_comes_back_is_in_the_audit_log_once() {
+    let mut rig = Rig::start(3, 1, 0);
+    rig.run(&["token", "create", "fired", "--role", "reader"]);
+    rig.run(&["monitor", "set", "m", "false", "--every", "1d"]);
+    ledger(&rig, "backup");
+    rig.run(&["token", "rotate", "fired"]);
+    rig.run(&["token", "revoke", "fired"]);
+    rig.run(&["token", "create", "hired", "--role", "reader"]);
+    rig.run(&["sensitive", "mark", "pin"]);
+    rig.client.delete("/v1/monitors/m").unwrap().success().unwrap();
+    restore_whole(&mut rig);
+    let log = rig.run(&["audit"]);
+    for words in [
+        ["token.create", "fired"],
+        ["token.rotate", "fired"],
+        ["token.revoke", "fired"],
+        ["token.create", "hired"],
+        ["fact.mark", "pin"],
+        ["monitor.delete", "m"],
+    ] {
+        let lines = log.lines().filter(|line| words.iter().all(|it| line.contains(it)));
+        assert_eq!(lines.count(), 1, "{words:?} in {log}");
+    }
+}

@@ -10,6 +10,7 @@ pub mod handing_out;
 pub mod keepsake;
 mod knowledge;
 mod last_touch;
+mod logging;
 mod loss;
 pub mod mark;
 mod members;

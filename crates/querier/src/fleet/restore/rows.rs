@@ -12,22 +12,13 @@ use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan, Table};
 use super::done_since::DoneSince;
 use super::keepsake::{Contents, KeptRow};
 use super::knowledge::{Knowledge, Moment, Regained};
+use super::logging;
 use super::loss::Loss;
 use crate::fleet::bars::Barred;
 use crate::refusal::Refusal;
 use crate::tables::{
-    self, BARS, DECLARED, DEFINITIONS, HOLIDAYS, InRestore, MARKS, QUARANTINE, QUESTIONS, REGAINED,
-    RETENTION, TOKEN_NAMES, TOKENS,
+    self, BARS, DECLARED, InRestore, QUESTIONS, REGAINED, RETENTION, TOKEN_NAMES, TOKENS,
 };
-
-/// The actions in the audit log that delete the row whose key is their subject.
-const DELETIONS: [(Table, &str); 5] = [
-    (DEFINITIONS, "monitor.delete"),
-    (QUESTIONS, "question.forget"),
-    (HOLIDAYS, "holiday.cancel"),
-    (MARKS, "fact.unmark"),
-    (QUARANTINE, "quarantine.lift"),
-];
 
 pub struct Merge<'a> {
     ledger: &'a Ledger,
@@ -131,6 +122,10 @@ impl<'a> Merge<'a> {
         all.retain(|key, sides| self.is_behind(table, sides) && !deleted.contains(key));
         for (key, sides) in &all {
             change = replace(change, table, key, sides);
+            let value = sides.1.map(|it| it.value.bytes());
+            if value != sides.0.as_ref().map(|it| &it.value[..]) {
+                change = logging::row(change, table, key, value);
+            }
             for (companion, rows) in &companions {
                 change = rows
                     .get(key)
@@ -146,7 +141,7 @@ impl<'a> Merge<'a> {
 
     /// The keys that people have deleted since the histories parted. Only the audit log shows those.
     fn deleted_here(&self, table: Table) -> Result<HashSet<String>, Refusal> {
-        let Some((_, deletion)) = DELETIONS.iter().find(|it| it.0 == table) else {
+        let Some(deletion) = logging::deletion_from(table) else {
             return Ok(HashSet::new());
         };
         let done = DoneSince::read(self.ledger, self.known_there)?;
@@ -177,6 +172,7 @@ impl<'a> Merge<'a> {
         let is_new_here = |table, key: &str| {
             self.ledger.get(table, key).map(|row| row.is_some_and(|it| !self.is_known_there(&it)))
         };
+        let mut logged = revoked.clone();
         for (key, (held, kept)) in sides {
             let kept = kept.and_then(|it| serde_json::from_slice::<Token>(it.value.bytes()).ok());
             let token = match (&held, kept) {
@@ -195,6 +191,13 @@ impl<'a> Merge<'a> {
                 }
             };
             if let Some(token) = token {
+                // The first admin's secret is from the config, and has no dates.
+                if held.is_none() && token.rotated_at.or(token.created_at).is_some() {
+                    change = logging::secret(change, &token);
+                }
+                if token.revoked_at.is_some() && logged.insert(token.name.clone()) {
+                    change = logging::revocation(change, &token.name);
+                }
                 change = change.expect(TOKENS, &key, held.map(|it| it.revision));
                 change = change.put(TOKENS, &key, tables::encode(&token));
             }
