@@ -40,7 +40,7 @@ pub struct Config {
     pub is_resumed: bool,
     /// What [`crate::Ledger::memory`] gave, for one whose peers take it for that same process.
     #[cfg(feature = "test-hooks")]
-    pub memory: Option<(u128, std::time::Duration)>,
+    pub memory: Option<crate::peers::ages::Memory>,
     /// How much of the Raft log is kept. A querier that is further behind is sent a copy instead.
     pub kept_log_entries: u64,
     /// Says which writes may be made again after a change before them was destroyed.

@@ -83,10 +83,10 @@ impl Ledger {
         meanwhile();
     }
 
-    /// The run and the age that a snapshot of this process would hold.
+    /// What a snapshot of this process would hold.
     #[cfg(feature = "test-hooks")]
-    pub fn memory(&self) -> (u128, Duration) {
-        (self.node.peers.ages.run, self.node.peers.ages.own())
+    pub fn memory(&self) -> crate::peers::ages::Memory {
+        crate::peers::ages::Memory::of(self.node.peers.ages.run, self.node.peers.ages.own())
     }
 
     /// Acts as if a write had just found the disk full.

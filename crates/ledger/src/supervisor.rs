@@ -96,8 +96,8 @@ async fn run_with_reopening(node: &Arc<Node>, mut opened: Result<Arc<Store>, Fau
             Ok(store) => tokio::select! {
                 fault = run_until_fault(node, store, memory) => fault,
                 () = lost_time(node) => {
-                    let reason = "this querier's clock has stood still, so it may have been resumed \
-                                  from a snapshot; it is asking the others what it has missed";
+                    let reason = "this querier's clock has stood still, or its process is a new one, so it may \
+                                  have been resumed from a snapshot; it is asking the others what it has missed";
                     tracing::warn!("{reason}");
                     withdraw(node, reason.into()).await;
                     node.peers.ages.has_lost_time.send_replace(false);

@@ -5,6 +5,9 @@
 //! be by the sender's clock. A querier that is younger than that acts on no message until it has begun
 //! a survey, as after a restart. A delayed message only gives a lower bound, and a process that is
 //! merely stopped goes on ageing, so neither raises the alarm.
+//!
+//! A checkpointing tool may restore the memory on a clock that ran on. It does so in a new process,
+//! which shows in the time of birth that the kernel gives.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -20,10 +23,27 @@ use crate::NodeId;
 
 /// No machine is put back to a snapshot faster.
 const LEAST_LOSS: Duration = Duration::from_secs(2);
+/// Nor is any process restored faster than this.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A peer's clock may run this much slower than ours.
 const SLOWEST_RATE: f64 = 0.99;
 /// The sender's run, which tells this from the end of a message, and the two ages.
 const STAMP_BYTES: usize = 32;
+
+/// What a process knows of itself.
+#[derive(Clone, Copy, Debug)]
+pub struct Memory {
+    pub run: u128,
+    pub age: Duration,
+    /// When it began, in the kernel's ticks since the boot.
+    pub born: Option<u64>,
+}
+
+impl Memory {
+    pub(crate) fn of(run: u128, age: Duration) -> Self {
+        Self { run, age, born: birth() }
+    }
+}
 
 pub struct Ages {
     /// Random, and new in each process.
@@ -35,6 +55,9 @@ pub struct Ages {
 
 struct Known {
     own: Reading,
+    born: Option<u64>,
+    /// When `born` was last compared.
+    looked_at: Duration,
     /// With each peer's run.
     peers: BTreeMap<NodeId, (u128, Reading)>,
 }
@@ -56,6 +79,14 @@ impl Reading {
 }
 
 impl Known {
+    fn is_in_a_new_process(&mut self) -> bool {
+        if clock().abs_diff(self.looked_at) < LOOK_EVERY {
+            return false;
+        }
+        self.looked_at = clock();
+        birth().is_some_and(|now| self.born.replace(now).is_some_and(|before| before != now))
+    }
+
     fn least_age(&self, peer: &Machine) -> Duration {
         let reading = self.peers.get(&peer.id).filter(|(run, _)| *run == peer.run);
         reading.map_or(Duration::ZERO, |(_, it)| it.at_rate(SLOWEST_RATE))
@@ -63,8 +94,13 @@ impl Known {
 }
 
 impl Ages {
-    pub fn new(run: u128, age: Duration) -> Self {
-        let known = Known { own: Reading::now(age), peers: BTreeMap::new() };
+    pub fn new(Memory { run, age, born }: Memory) -> Self {
+        let known = Known {
+            own: Reading::now(age),
+            born,
+            looked_at: Duration::ZERO,
+            peers: BTreeMap::new(),
+        };
         Self { run, known: known.into(), has_lost_time: watch::Sender::new(false) }
     }
 
@@ -82,6 +118,9 @@ impl Ages {
     pub fn check(&self, frame: &[u8], from: &Machine) -> io::Result<()> {
         let stamp = frame.last_chunk::<STAMP_BYTES>();
         let mut known = self.known();
+        if known.is_in_a_new_process() {
+            self.has_lost_time.send_replace(true);
+        }
         if let Some(mut ages) = stamp.and_then(|it| it.strip_prefix(&from.run.to_be_bytes())) {
             let [theirs, ours] = [(); 2].map(|()| Duration::from_millis(ages.get_u64()));
             let theirs = Reading::now(theirs.max(known.least_age(from)));
@@ -92,7 +131,7 @@ impl Ages {
             }
         }
         match *self.has_lost_time.borrow() {
-            true => Err(io::Error::other("this querier's clock has stood still")),
+            true => Err(io::Error::other("this querier may have been resumed")),
             false => Ok(()),
         }
     }
@@ -105,4 +144,9 @@ impl Ages {
 /// Not `Instant`, which a time daemon may speed up or slow down by a tenth.
 fn clock() -> Duration {
     clock_gettime(ClockId::MonotonicRaw).try_into().unwrap_or_default()
+}
+
+fn birth() -> Option<u64> {
+    let stat = std::fs::read_to_string("/proc/self/stat").ok()?;
+    stat.rsplit_once(')')?.1.split_whitespace().nth(19)?.parse().ok()
 }

@@ -1,7 +1,7 @@
 //! Traffic between queriers: requests and replies over mutually authenticated TLS.
 
 mod address_book;
-mod ages;
+pub mod ages;
 mod connection;
 mod identity;
 mod message;
@@ -64,10 +64,10 @@ pub struct Peers {
 impl Peers {
     pub fn new(config: Config) -> Peers {
         let (known, roster_on_disk, idle) = Default::default();
-        let (run, age) = (rand::random(), Duration::ZERO);
+        let memory = ages::Memory::of(rand::random(), Duration::ZERO);
         #[cfg(feature = "test-hooks")]
-        let (run, age) = config.memory.unwrap_or((run, age));
-        Peers { config, ages: ages::Ages::new(run, age).into(), known, roster_on_disk, idle }
+        let memory = config.memory.unwrap_or(memory);
+        Peers { config, ages: ages::Ages::new(memory).into(), known, roster_on_disk, idle }
     }
 
     /// Sends a request. If a pooled connection fails, the request is sent again on a new one, so

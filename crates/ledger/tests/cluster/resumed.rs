@@ -1,5 +1,5 @@
 //! A querier that is resumed from a snapshot of its memory, and so votes as if it had forgotten nothing.
-//! Only one test lets its clock give it away. The others are about what holds even so.
+//! Only two tests let its clock or its kernel give it away. The others are about what holds even so.
 
 use std::fs;
 use std::time::Duration;
@@ -98,35 +98,41 @@ async fn those_that_were_only_cut_off_meanwhile_stay_out_and_give_their_answer()
     cluster.assert_all_hold(0..31).await;
 }
 
-/// Whether one forgets or two.
-#[tokio::test(flavor = "multi_thread")]
-async fn queriers_whose_clocks_show_that_they_were_resumed_lose_no_change_and_deny_no_answer() {
-    for (resumed, holders) in [(&[1][..], &[2, 3][..]), (&[1, 2], &[3])] {
-        let mut cluster = Cluster::new(5).await;
-        cluster.save(1, 0..1).await;
-        cluster.assert_all_hold(0..1).await;
-        cluster.stop(resumed).await;
-        resumed.iter().for_each(|id| cluster.keep_disk(*id));
-        cluster.start(resumed).await;
-        cluster.ready().await;
-        let memories = Vec::from_iter(resumed.iter().map(|id| cluster.at(*id).memory()));
-        cluster.cuts.separate(&[1, 2, 3], &[4, 5]);
-        cluster.save(1, 1..2).await;
-        cluster
-            .at(1)
-            .change(Change::new().put(AUDIT, "revoked", ""), long_deadline())
-            .await
-            .unwrap();
-        cluster.stop(resumed).await;
-        resumed.iter().for_each(|id| cluster.put_back_kept_disk(*id));
-        // No machine is resumed faster.
-        tokio::time::sleep(Duration::from_secs(3)).await;
+/// Queriers 1 to 3 save answer 1 and make a change. The first `count` of them are then resumed from before
+/// that, as `as_seen` says, and the rest of the three are cut off.
+async fn resumed_from_memory(count: u64, as_seen: fn(&mut Config, Duration)) -> Cluster {
+    let (resumed, holders) = [1, 2, 3].split_at(count as usize);
+    let mut cluster = Cluster::new(5).await;
+    cluster.save(1, 0..1).await;
+    cluster.assert_all_hold(0..1).await;
+    cluster.stop(resumed).await;
+    resumed.iter().for_each(|id| cluster.keep_disk(*id));
+    cluster.start(resumed).await;
+    cluster.ready().await;
+    let taken_at = std::time::Instant::now();
+    let memories = Vec::from_iter(resumed.iter().map(|id| cluster.at(*id).memory()));
+    cluster.cuts.separate(&[1, 2, 3], &[4, 5]);
+    cluster.save(1, 1..2).await;
+    cluster.at(1).change(Change::new().put(AUDIT, "revoked", ""), long_deadline()).await.unwrap();
+    cluster.stop(resumed).await;
+    resumed.iter().for_each(|id| cluster.put_back_kept_disk(*id));
+    // No machine is resumed faster.
+    tokio::time::sleep(Duration::from_secs(3)).await;
 
-        cluster.cuts.isolate(holders, &cluster.all_but(holders));
-        let memory = |config: &Config| Some(memories[config.id as usize - 1]);
-        cluster
-            .start_with(resumed, |it| Config { is_resumed: true, memory: memory(&it), ..it })
-            .await;
+    cluster.cuts.isolate(holders, &cluster.all_but(holders));
+    let resume = |it: Config| {
+        let mut config =
+            Config { is_resumed: true, memory: Some(memories[it.id as usize - 1]), ..it };
+        as_seen(&mut config, taken_at.elapsed());
+        config
+    };
+    cluster.start_with(resumed, resume).await;
+    cluster
+}
+
+async fn assert_nothing_is_lost(as_seen: fn(&mut Config, Duration)) {
+    for count in [1, 2] {
+        let cluster = resumed_from_memory(count, as_seen).await;
         let other = Record { key: record(1).key, ..record(4) };
         assert!(cluster.at(4).save(other, briefly()).await.is_err(), "a key has a second answer");
         assert!(cluster.at(4).answer("id-1", briefly()).await.is_err());
@@ -134,6 +140,41 @@ async fn queriers_whose_clocks_show_that_they_were_resumed_lose_no_change_and_de
         cluster.assert_all_hold(0..2).await;
         assert!(cluster.running().values().all(|it| it.get(AUDIT, "revoked").unwrap().is_some()));
     }
+}
+
+/// It also allows for the time that the start takes.
+fn let_the_clock_run_on(config: &mut Config, since: Duration) {
+    config.memory.as_mut().unwrap().age += since + Duration::from_secs(60);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn queriers_whose_clocks_show_that_they_were_resumed_lose_no_change_and_deny_no_answer() {
+    assert_nothing_is_lost(|_, _| {}).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_do_those_that_were_restored_into_new_processes_on_a_clock_that_ran_on() {
+    assert_nothing_is_lost(|config, since| {
+        let_the_clock_run_on(config, since);
+        *config.memory.as_mut().unwrap().born.as_mut().unwrap() -= 1;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a confirmed change is lost")]
+async fn a_querier_that_nothing_shows_to_be_resumed_loses_no_change() {
+    let cluster = resumed_from_memory(1, let_the_clock_run_on).await;
+    cluster.save(4, 2..3).await;
+    cluster.at(4).sync(long_deadline()).await.unwrap();
+    assert!(cluster.at(4).get(AUDIT, "revoked").unwrap().is_some(), "a confirmed change is lost");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a saved answer is said not to exist")]
+async fn two_queriers_that_nothing_shows_to_be_resumed_deny_no_answer() {
+    let cluster = resumed_from_memory(2, let_the_clock_run_on).await;
+    await_answer(cluster.at(4), 1).await;
 }
 
 /// The three that are left see just what they see above.
