@@ -10,6 +10,6 @@
 
 **Fix.** Every read waits for both, or is marked as out of date.
 
-**Test.** None in the project: it takes a real full disk and a race. The tester's script, which showed it in 6 trials of 6, now shows it in none.
+**Test.** `a_read_is_current_only_once_the_registry_has_all_that_the_ledger_has` in `crates/querier/src/http/routes/replies.rs`. The tester's script, which showed it in 6 trials of 6, now shows it in none.
 
 **Cost.** A read can wait up to 1.5 s while a new registry is built.

@@ -161,7 +161,14 @@ async fn the_last_copies_of_an_answer_and_a_change_come_back_from_a_damaged_stor
 #[tokio::test(flavor = "multi_thread")]
 async fn a_last_copy_comes_back_although_an_entry_before_it_is_lost() {
     let cluster = cluster_with_last_copies_in_a_damaged_log("id-5").await;
-    cluster.ready().await;
+    let keep_reading = async {
+        loop {
+            let read = cluster.at(3).answer("id-29", briefly()).await;
+            assert!(!matches!(read, Ok(None)), "a saved answer is said not to exist");
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::select! { () = cluster.ready() => {}, () = keep_reading => {} }
     let read = cluster.at(3).answer("id-29", briefly()).await;
     assert!(matches!(read, Ok(Some(_))), "a whole copy cannot be read");
 }

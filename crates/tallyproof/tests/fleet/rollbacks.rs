@@ -104,11 +104,16 @@ fn queriers_that_start_on_empty_disks_wait_for_a_restore_and_leave_the_keepsakes
     let (mut rig, fired) = with_changes_after(|rig| ledger(rig, "backup"));
     while_all_are_stopped(&mut rig, |rig| fs::remove_dir_all(rig.path("data")).unwrap());
     assert!(await_unconfirmed(&rig).to_string().contains("every saved answer"));
-    eventually("the token is refused for good", || {
-        let status = status(&rig, &fired);
-        assert_ne!(status, 200, "a revoked token works");
-        status == 401
-    });
+    // Each querier refuses it for good as soon as it has applied what the others have.
+    for querier in 0..QUERIERS.len() {
+        let status = || rig.client_with(&fired).get_at(querier, "/v1/whoami").unwrap().status;
+        eventually("this querier needs an admin too", || {
+            assert_ne!(status(), 200, "a revoked token works");
+            let own = rig.client.get_at(querier, "/v1/restore").and_then(|it| it.json::<Value>());
+            own.unwrap_or_default()["unfinished"]["stage"] == "unconfirmed"
+        });
+        assert_eq!(status(), 401, "{}", rig.get("/v1/restore"));
+    }
     assert_ne!(rig.ask(QUESTION).1["status"], "verified");
 
     restart_from_backup(&mut rig);

@@ -91,3 +91,32 @@ pub async fn mark_if_out_of_date(request: Request, next: Next) -> Response {
     }
     response
 }
+
+#[cfg(test)]
+mod tests {
+    use tallyproof_ledger::Change;
+    use tallyproof_registry::{SecretKey, Settings};
+
+    use super::*;
+    use crate::fleet::keys::KeyFiles;
+    use crate::fleet::registry::LoadedRegistry;
+    use crate::tables::AMENDMENTS;
+    use crate::tables::tests::lone_ledger;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_read_is_current_only_once_the_registry_has_all_that_the_ledger_has() {
+        let (directory, key) = (tempfile::tempdir().unwrap(), SecretKey::generate());
+        let ledger = lone_ledger(directory.path(), Change::new().put(AMENDMENTS, "next", "")).await;
+        let registry = Registry::new(key.public(), Settings::default());
+        let keys = KeyFiles { first_fleet_key: key.clone(), querier_keys: vec![key] };
+        let fleet = Fleet::new(ledger.clone(), keys, registry.into(), Default::default());
+        let is_current = async || freshness::track(catch_up_with_registry(&ledger, &fleet)).await.1;
+        let revision = *ledger.watch(AMENDMENTS).wait_for(|it| *it > 0).await.unwrap();
+        assert!(!is_current().await, "an old fleet is given as current");
+
+        fleet.set_newest(LoadedRegistry { revision, ..fleet.newest() });
+        let becomes_current = async { while !is_current().await {} };
+        tokio::time::timeout(Duration::from_secs(60), becomes_current).await.unwrap();
+        ledger.shutdown().await;
+    }
+}
