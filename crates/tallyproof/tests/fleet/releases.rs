@@ -135,11 +135,18 @@ fn assert_opens_whole(release: &str, source: Source) {
     let matches = |expression| rig.ask(expression).1["hosts"].take();
     eventually("the old agents are heard", || matches(r#"patch == "7.2""#) == json!(["h0", "h1"]));
     eventually("the indicator is found", || matches(r#"indicators["skimmer"]"#) == json!(["h0"]));
-    // A backup cannot show that its hosts gave no later answer.
-    for clone in rig.get("/v1/clones")["clones"].as_array().unwrap() {
-        let is_undated = clone["machine"] == "a disk whose host's last answer is not known";
-        assert!(is_undated && matches!(source, Source::Backup), "{clone}");
+    let clones = || rig.get("/v1/clones")["clones"].take();
+    // A backup cannot show that its hosts gave no later answer, so each is doubted, once and for that alone.
+    if let Source::Backup = source {
+        let describe = |it: &Value| format!("{} {}", it["host"], it["machine"]);
+        let mut listed = Vec::from_iter(clones().as_array().unwrap().iter().map(describe));
+        listed.sort();
+        let undated = |host| format!(r#""{host}" "a disk whose host's last answer is not known""#);
+        assert_eq!(listed, ["h0", "h1"].map(undated));
+        ["h0", "h1"].iter().for_each(|host| _ = rig.run(&["host", "clones", "--dismiss", host]));
     }
+    eventually("both are believed", || rig.ask("patch == 'none'").1["complement"] == 2);
+    assert_eq!(clones(), json!([]));
     let audit = rig.get("/v1/audit").to_string();
     assert!(!audit.contains("readmit"), "a node had to enrol again: {audit}");
     let enrolling = read(&rig, "tokens/enrolling");
