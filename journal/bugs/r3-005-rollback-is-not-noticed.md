@@ -21,4 +21,7 @@
 **Its cost.** After a restart of every querier while all 16 keepers are down, other tokens and sessions get 503, even for saved answers and metrics, until a keeper calls or an admin runs `restore confirm`. Disks from before any keeper showed a keepsake to this release refuse no token, so that setting up and upgrading need no extra step.
 
 **Still open.** The token that is let in may itself have been revoked since the snapshot. A restart on the right disks with the keepers lost gives the same bytes, and then somebody must get in. `nor_do_rolled_back_queriers_honour_the_first_admin_token_if_that_was_revoked` is expected to fail.
-A rollback that loses only answers and check-ins, and no term, session or kept change, is not noticed. That takes snapshots of the running processes, since a restart begins a term.
+
+**Fourth fix.** A rollback to snapshots of running queriers was not noticed if it lost only answers. While answers are saved, the leader now writes a row every 10 s, which makes a new keepsake. The test is `a_rollback_that_loses_only_an_answer_is_noticed`. Each keeper fetches and syncs that keepsake, so the pause grows by a second for every 10 kB of it, to a few minutes in a large fleet.
+
+**Also open.** A rollback that loses only answers since the last such row is still not noticed. Only waiting for the relays before each reply would close that, and they could then hold answers up. `so_is_one_that_loses_only_an_answer_that_no_keeper_has_heard_of` is expected to fail.

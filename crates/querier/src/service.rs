@@ -45,7 +45,7 @@ use crate::fleet::outsiders::Outsiders;
 use crate::fleet::presence::Presence;
 use crate::fleet::registry::Fleet;
 use crate::fleet::restore::{
-    handing_out::Keepsakes, recovery::Recovery, renewal::Renewal, roll_call::RollCall,
+    handing_out::Keepsakes, milestones, recovery::Recovery, renewal::Renewal, roll_call::RollCall,
 };
 use crate::fleet::rollout::Rollout;
 use crate::fleet::rotation::Rotator;
@@ -183,6 +183,8 @@ async fn serve<L: Link>(
         trust.clone(),
     );
     let content = Content::start(core.ledger(), core.fleet(), core.overlay());
+    let keepsakes = Keepsakes::start(core.ledger(), core.fleet(), presence.expired.clone());
+    tokio::spawn(milestones::follow(core.ledger(), keepsakes.clone()));
 
     let (Core { config, ledger, fleet, overlay, metrics }, connections) =
         (core, Connections::default());
@@ -193,7 +195,7 @@ async fn serve<L: Link>(
         connections: connections.clone(),
         tokens: TokenStore::new(ledger.clone(), config.first_token_hash.clone()).into(),
         renewal: Renewal::new(fleet.clone(), edits.clone()).into(),
-        keepsakes: Keepsakes::start(ledger.clone(), fleet.clone(), presence.expired.clone()),
+        keepsakes,
         trust,
         recovery,
         roll_call,

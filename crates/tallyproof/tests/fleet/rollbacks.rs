@@ -19,17 +19,13 @@ pub fn while_all_are_stopped(rig: &mut Rig, act: impl FnOnce(&Rig)) {
     eventually("the queriers are up", || (0..QUERIERS.len()).all(is_up));
 }
 
+fn copy_every_disk(rig: &Rig) {
+    let copy = Command::new("cp").arg("-a").args([rig.path("data"), rig.path("snapshot")]).status();
+    assert!(copy.unwrap().success());
+}
+
 pub fn snapshot_every_disk(rig: &mut Rig) {
-    while_all_are_stopped(rig, |rig| {
-        let mut copy = Command::new("cp");
-        assert!(
-            copy.arg("-a")
-                .args([rig.path("data"), rig.path("snapshot")])
-                .status()
-                .unwrap()
-                .success()
-        );
-    });
+    while_all_are_stopped(rig, copy_every_disk);
     (0..QUERIERS.len()).for_each(|querier| rig.await_ready(querier));
 }
 
@@ -257,4 +253,46 @@ fn empty_queriers_that_no_node_has_called_yet_rule_out_no_host() {
         assert!(answer["status"] != "verified", "a host is ruled out");
         answer["saved"] == true
     });
+}
+
+/// The snapshots are of running queriers, so no new term follows them.
+fn rolled_back_past_an_answer(is_passed_on: bool) -> Rig {
+    let mut rig = Rig::start(3, 1, 0);
+    crate::regaining::pass_all_on(&rig, &["r0"]);
+    if !is_passed_on {
+        rig.signal("r0", Signal::STOP);
+    }
+    QUERIERS.iter().for_each(|querier| rig.signal(querier, Signal::STOP));
+    copy_every_disk(&rig);
+    QUERIERS.iter().for_each(|querier| rig.signal(querier, Signal::CONT));
+    let kept = || fs::read(rig.path("r0/data/keepsake.json")).unwrap();
+    let before = kept();
+    saved(&rig, json!({ "where": "true" }));
+    if is_passed_on {
+        eventually("the relay has a later stamp", || kept() != before);
+        // Stopping the queriers begins a term.
+        rig.signal("r0", Signal::STOP);
+    }
+    roll_every_disk_back(&mut rig);
+    rig.signal("r0", Signal::CONT);
+    rig
+}
+
+#[test]
+fn a_rollback_that_loses_only_an_answer_is_noticed() {
+    let rig = rolled_back_past_an_answer(true);
+    eventually("the rollback is logged", || is_noticed(&rig));
+}
+
+#[test]
+#[should_panic(expected = "the rollback is not noticed")]
+fn so_is_one_that_loses_only_an_answer_that_no_keeper_has_heard_of() {
+    let rig = rolled_back_past_an_answer(false);
+    await_whole(&rig);
+    assert!(is_noticed(&rig), "the rollback is not noticed");
+}
+
+fn is_noticed(rig: &Rig) -> bool {
+    let log = rig.client.get("/v1/audit").unwrap().body;
+    String::from_utf8_lossy(&log).contains("ledger.restore")
 }

@@ -46,6 +46,10 @@ impl Keepsakes {
         self.sources.iter().map(|it| *it.borrow()).max().unwrap_or(0)
     }
 
+    pub fn size_bytes(&self) -> Option<usize> {
+        self.own.borrow().as_ref().map(|it| it.sealed.len())
+    }
+
     pub fn is_current(&self, held: Option<Label>) -> bool {
         self.in_this_history(held) >= Some(self.revision())
     }

@@ -14,6 +14,7 @@ mod logging;
 mod loss;
 pub mod mark;
 mod members;
+pub mod milestones;
 pub mod placed;
 pub mod recovery;
 pub mod renewal;
