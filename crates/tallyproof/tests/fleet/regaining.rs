@@ -286,7 +286,9 @@ fn a_store_that_was_moved_twice_stays_there_after_an_older_backup_and_then_a_new
         rename(&rig, "backup", day);
         rig.run(&["store", "move", "s0"]);
     }
-    let relays = |rig: &Rig| rig.get("/v1/stores")["stores"][0]["relays"].take();
+    let relays = |rig: &Rig| -> std::collections::BTreeSet<String> {
+        serde_json::from_value(rig.get("/v1/stores")["stores"][0]["relays"].take()).unwrap()
+    };
     let before = relays(&rig);
     for day in ["monday", "tuesday"] {
         rename(&rig, day, "backup");

@@ -137,7 +137,8 @@ fn assert_opens_whole(release: &str, source: Source) {
     eventually("the indicator is found", || matches(r#"indicators["skimmer"]"#) == json!(["h0"]));
     let clones = || rig.get("/v1/clones")["clones"].take();
     // A backup cannot show that its hosts gave no later answer, so each is doubted, once and for that alone.
-    if let Source::Backup = source {
+    // The early releases' disks have no record of any answer.
+    if matches!(source, Source::Backup) && !is_early {
         let describe = |it: &Value| format!("{} {}", it["host"], it["machine"]);
         let mut listed = Vec::from_iter(clones().as_array().unwrap().iter().map(describe));
         listed.sort();
