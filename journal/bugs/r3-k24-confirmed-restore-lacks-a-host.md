@@ -11,6 +11,8 @@
 **Fix.** None is possible where the keepsakes are lost: the queriers have the same bytes as if that host had never enrolled. [Until an admin confirms](r3-k23-interval-of-an-unfinished-restore.md), answers allow for any number of hosts. Going on after that would mean never verifying one again.
 A keepsake with every host would have 12.8 MB of keys alone at 400,000 hosts, for 16 keepers to fetch at each change. Keepsakes in pieces would avoid that, and have not been built. `restore status` names the overflow.
 
+Two designs for the overflow were worked out on paper. Keepers could hold the older changes in sealed pieces that never change. That needs new calls and files at the relays, and a recovery in batches, since one change of the ledger is limited to 48 MiB. Or a keepsake could count the hosts that it leaves out, and answers allow for that many. But a host that never calls would then widen every interval for good, and revocations would stay lost.
+
 **Test.** `a_confirmed_restore_allows_for_hosts_that_nothing_records` in `crates/tallyproof/tests/fleet/rollbacks.rs`, which is expected to fail.
 
 **Cost.** None.

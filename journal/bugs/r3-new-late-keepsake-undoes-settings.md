@@ -13,3 +13,5 @@
 **Test.** `a_keepsake_that_comes_late_undoes_no_setting_that_was_chosen_meanwhile` in `crates/tallyproof/tests/fleet/restored_choices.rs`.
 
 **Left.** Choosing the value that the backup already has makes no edit, so the keepsake's still replaces it.
+
+**Cost.** Each step of a recovery reads the audit log back to the restore.

@@ -17,3 +17,5 @@ A model testing the operator's tools found the reverse. Relays that were given t
 **Cost.** One row, and one commit before queriers that have all restarted serve. If every keeper has lost its disk by then, or is removed, an admin must run `restore confirm`.
 
 **Limit.** A keeper that has been down since the snapshot vouches in good faith, until one with a later keepsake calls. That is [K2](r3-k02-every-keeper-is-cut-off.md).
+
+**Checked.** Another model restarted two queriers of three while the keepers were down. About one time in nine a restarted one won the election, and all three then refused tokens. A querier that has seen the ledger vouched for, and has run ever since, now vouches for it again. The project has no test of that, since none can choose who wins that election.

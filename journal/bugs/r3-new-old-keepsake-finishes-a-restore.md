@@ -11,3 +11,5 @@
 **Fix.** The restore names what they cannot speak for, and waits for `restore confirm`.
 
 **Test.** `a_keepsake_of_9816bd34_gives_back_what_an_earlier_backup_lacks` in `crates/tallyproof/tests/fleet/releases.rs`.
+
+**Cost.** Such a restore needs an admin, and verifies no answer until then.

@@ -11,3 +11,5 @@
 **Fix.** A standing proof goes into evidence only once it has been seen to hold in the registry. Otherwise its relay stays in quarantine, and is named without proof.
 
 **Test.** `a_proof_that_no_longer_holds_is_left_out_of_evidence_and_its_relay_is_still_named` in `crates/protocol/tests/fleet/watching.rs`.
+
+**Cost.** Evidence lacks such a proof, so a verifier cannot check why that relay is named.

@@ -11,3 +11,5 @@
 **Fix.** A retired key will do for a relay that the registry has under that name and key.
 
 **Test.** `a_relay_that_a_restore_gave_another_id_gets_back_in_after_a_rotation` in `crates/tallyproof/tests/fleet/restored_choices.rs`.
+
+**Cost.** A rotation alone no longer ends the certificate of a relay that is still in the registry.

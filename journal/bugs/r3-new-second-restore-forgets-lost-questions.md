@@ -11,3 +11,5 @@
 **Fix.** They are heeded for both tables that a keepsake may lack.
 
 **Test.** `named_questions_that_were_too_large_to_keep_are_named_by_a_second_restore_too` in `crates/tallyproof/tests/fleet/restored_choices.rs`.
+
+**Cost.** The second restore waits for an admin too, unless those questions are named again.

@@ -31,8 +31,7 @@ const WHO_GETS_IN: &str =
 pub struct RollCall {
     ledger: Ledger,
     present: Mutex<HashSet<RelayId>>,
-    /// Whether this process has lately seen the ledger vouched for. If a querier that has only just
-    /// started wins an election, the others give the keepers time to call.
+    /// Whether this process has seen the ledger vouched for. No rollback of every disk has happened since.
     was_answered: AtomicBool,
     writing: tokio::sync::Mutex<()>,
 }
@@ -95,7 +94,7 @@ impl RollCall {
         fleet.settled().await;
         let ledger = &self.ledger;
         let has_joined_others = vouched::last_fresh_start(ledger).is_ok_and(|it| it <= on_disk);
-        let (mut began, mut have_most_called, mut unanswered_since) = (Instant::now(), false, None);
+        let (mut began, mut have_most_called) = (Instant::now(), false);
         loop {
             // Keepers are refused meanwhile.
             if fleet.check_repeated().is_err() {
@@ -107,12 +106,10 @@ impl RollCall {
             }
             have_most_called |= keepers == 0 || 2 * self.present().len() > keepers;
             match Vouched::read(ledger) {
-                Ok(Vouched { holds: true, .. }) => {
-                    unanswered_since = None;
-                    self.was_answered.store(true, SeqCst);
-                }
-                Ok(_) if unanswered_since.get_or_insert(Instant::now()).elapsed() > SERVE_AFTER => {
-                    self.was_answered.store(false, SeqCst);
+                Ok(Vouched { holds: true, .. }) => self.was_answered.store(true, SeqCst),
+                // A querier that had only just started has won an election, but this one ran on.
+                Ok(Vouched { by_a_keepsake, .. }) if self.was_answered.load(SeqCst) => {
+                    self.vouch_if(|it| !it.holds, by_a_keepsake).await.ok();
                 }
                 _ => {}
             }
