@@ -468,7 +468,13 @@ mod tests {
     fn due(owner: &str, expression: &str, checked: Revision) -> Stored {
         let new = serde_json::from_value(json!({ "where": expression })).unwrap();
         let definition = Definition::new("m", &new, &Token::new(owner.into(), Role::Analyst), None);
-        Stored { definition, revision: 1, state: Default::default(), state_revision: Some(checked) }
+        Stored {
+            definition,
+            revision: 1,
+            state: Default::default(),
+            state_revision: Some(checked),
+            open_alarm: Default::default(),
+        }
     }
 
     /// Ann's monitor, which has just had an answer with this status, and is not yet due.
