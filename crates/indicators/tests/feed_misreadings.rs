@@ -130,7 +130,7 @@ fn what_a_reports_markup_links_to_is_left_out_and_named() {
         r#"<ioc xmlns:lab="https://lab.example">"#,
         "<stixCommon:Reference>https://lab.example/report</stixCommon:Reference>",
     ] {
-        let links = "http://a.example/x?y[z]=1\nhttp://b.example/x[1]\n[it](hxxp://c.example/x)\n\
+        let links = "http://a.example/x?y[z]=1\nhttp://b.example/x[v1]/y\n[it](hxxp://c.example/x)\n\
             [d.example](http://d.example)";
         let read = read(&format!("{markup}\n{links}"), None, None);
         assert_eq!(entries(&read), "a.example b.example c.example d.example", "{markup}");
@@ -155,4 +155,24 @@ fn json_in_a_fence_or_after_a_comment_is_still_json() {
     }
     let two = read("```\n[\"203.0.113.7\"]\n```\nAnd:\n```\n203.0.113.99\n```", None, None);
     assert_eq!(entries(&two), "203.0.113.7 203.0.113.99");
+}
+
+#[test]
+fn the_network_that_a_listed_host_is_in_is_left_out_and_named() {
+    for feed in [
+        r#"[{"details": [{"ip_address": "203.0.113.7", "cidr_block": "203.0.0.0/12"}]}]"#,
+        "ip,asn,cidr\n203.0.113.7,64500,203.0.0.0/12",
+    ] {
+        let read = read(feed, None, None);
+        assert_eq!(entries(&read), "203.0.113.7");
+        assert!(read.remarks.concat().contains("203.0.0.0/12"), "{feed}");
+    }
+    for feed in [
+        r#"[{"ip": "203.0.0.0", "cidr": "203.0.0.0/12"}]"#,
+        r#"{"ips": ["203.0.113.7"], "cidr": "203.0.0.0/12"}"#,
+        r#"{"1": "203.0.113.7", "2": "203.0.0.0/12"}"#,
+        "203.0.113.7 203.0.0.0/12",
+    ] {
+        assert!(entries(&read(feed, None, None)).contains("203.0.0.0/12"), "{feed}");
+    }
 }

@@ -112,7 +112,9 @@ pub fn found_in(text: &str, place: Option<Place>, habit: Habit) -> Vec<Entry> {
 fn is_markups_link(before: &str, word: &str) -> bool {
     static BEFORE: LazyLock<Regex> =
         LazyLock::new(|| regex(r#"(?:\]\(|xmlns[\w:.-]*=["']|[<:]Reference>)$"#));
-    static ASCIIDOC: LazyLock<Regex> = LazyLock::new(|| regex(r"^[^\[?]+\.[^\[?]+\[(?:\pL|$)"));
+    // In a path, brackets may also stand round a part that varies.
+    static ASCIIDOC: LazyLock<Regex> =
+        LazyLock::new(|| regex(r"^\w+://[^\[/]+(?:\[\pL|[^\[?]*\[(?:\p{Lu}\p{Ll}[^/]*)?$)"));
     (word.starts_with("http://") || word.starts_with("https://"))
         && (BEFORE.is_match(before) || ASCIIDOC.is_match(word))
 }

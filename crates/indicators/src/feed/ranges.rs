@@ -8,7 +8,7 @@ use regex::{Captures, Regex};
 use tallyproof_question::list::ListKind;
 use tallyproof_question::spelling::{Addresses, refang};
 
-use super::labels::words_of;
+use super::labels::{Place, words_of};
 use super::signs::{DOT, Sign};
 use super::{Entry, Kind, regex};
 
@@ -16,6 +16,8 @@ use super::{Entry, Kind, regex};
 const LEAST_BLOCK: u128 = 16;
 /// Two addresses that are nearer than this may be the ends of a range, though they bound no block.
 const NEAR: u128 = 1 << 16;
+/// No record about one host has more.
+const MAX_FIELDS: usize = 100;
 /// What may stand between the ends of a range. A dash that starts a line is a bullet.
 pub const THROUGH: &str =
     r"[^\S\r\n]*(?:[-‐‑‒–—−~…]|--|\.\.\.?)\s*|\s+(?i:to|through|thru|until)\s+";
@@ -114,12 +116,15 @@ pub fn has_host_bits(prefix: &str) -> bool {
 
 /// Joins the range that one line, row or object gives in parts. `fields` are its labels and values.
 pub fn join<'a>(found: &mut Vec<Entry>, fields: impl Iterator<Item = (&'a str, Cow<'a, str>)>) {
+    let has_addresses = found.iter().any(|it| it.kind == Kind::Address);
+    let fields = Vec::from_iter(fields.take_while(|_| has_addresses));
+    leave_out_hosters(found, &fields);
     let addresses = Vec::from_iter(found.iter().filter(|it| it.kind == Kind::Address));
     let by_form = || {
         let [first, last] = addresses[..] else { return None };
         Some(format!("{}-{}", first.value, last.value))
     };
-    let labelled = (!addresses.is_empty()).then(|| by_labels(fields)).flatten();
+    let labelled = by_labels(fields.into_iter());
     let is_labelled = labelled.is_some();
     let Some(range) = labelled.or_else(by_form) else { return };
     let Some(all) = Addresses::parse(&range).filter(|it| span(it) > 0) else { return };
@@ -135,6 +140,26 @@ pub fn join<'a>(found: &mut Vec<Entry>, fields: impl Iterator<Item = (&'a str, C
     if let Some(at) = found.iter().position(is_end) {
         found.retain(|it| !is_end(it));
         found.insert(at, Entry::new(Kind::Address, &usual));
+    }
+}
+
+/// A record that gives one host, and a network round it, says where that host is.
+fn leave_out_hosters(found: &mut [Entry], fields: &[(&str, Cow<'_, str>)]) {
+    // A feed may also be a map from IDs to its entries.
+    let is_labelled = |it: &&(&str, _)| Place::under(it.0) == Some(Place::Labelled);
+    let may_have_one = fields.len() <= MAX_FIELDS
+        && found.iter().any(|it| it.kind == Kind::Address && it.value.contains('/'));
+    let values =
+        || fields.iter().filter(|it| may_have_one && is_labelled(it)).map(|it| it.1.trim());
+    let holds_a_host = |network: Addresses| {
+        let mut hosts = values().filter_map(Addresses::parse).filter(|it| span(it) == 0);
+        hosts.any(|it| network.first < it.first && it.last < network.last)
+    };
+    let networks =
+        values().filter(|it| it.contains('/') && Addresses::parse(it).is_some_and(holds_a_host));
+    for network in networks.filter_map(|it| ListKind::Addresses.usual(it).ok()) {
+        let own = found.iter_mut().find(|it| it.kind == Kind::Address && it.value == network);
+        own.into_iter().for_each(|it| it.kind = Kind::Mentioned);
     }
 }
 
