@@ -77,6 +77,12 @@ impl Logs {
     fn says(&self, question: &str) -> Option<bool> {
         verdict(&self.host(), question)
     }
+
+    /// Once the logs have been still for some seconds.
+    fn says_later(&self, question: &str) -> Option<bool> {
+        self.run("touch -d '5 seconds ago' $l");
+        self.says(question)
+    }
 }
 
 #[test]
@@ -328,6 +334,33 @@ fn a_run_that_grows_while_it_is_read_denies_none_of_its_rows() {
     });
     let host = readings.next().expect("the writer was held up in every reading");
     assert_eq!(["first", "last"].map(|it| verdict(&host, &has_row("q", it))), [Some(true), None]);
+}
+
+#[test]
+#[should_panic(expected = "an older row is denied")]
+fn a_new_agent_whose_log_starts_at_the_weekly_reset_denies_no_older_row() {
+    let logs = Logs::new();
+    logs.row("q", 9 * DAY_S, (0, 0), "older");
+    logs.run("rm $l");
+    logs.row("q", 5, (0, 0), "newer");
+    assert_ne!(logs.says_later(&has_row("q", "older")), Some(false), "an older row is denied");
+}
+
+#[test]
+#[should_panic(expected = "its last row is denied")]
+fn a_run_that_stalls_denies_none_of_its_rows() {
+    let logs = Logs::new();
+    logs.row("q", 5, (0, 0), "first");
+    assert_ne!(logs.says_later(&has_row("q", "last")), Some(false), "its last row is denied");
+}
+
+#[test]
+#[should_panic(expected = "the old row still matches")]
+fn a_row_does_not_outlive_its_database_though_the_new_one_repeats_no_row() {
+    let logs = Logs::new();
+    ["miners", "uptime"].into_iter().for_each(|it| logs.row(it, 900, (0, 0), "x"));
+    logs.row("uptime", 5, (0, 0), "y");
+    assert_ne!(logs.says_later(&has_row("miners", "x")), Some(true), "the old row still matches");
 }
 
 const SHIFT: &str = "for n in 8 7 6 5 4 3 2 1; do for z in '' .gz; do \

@@ -73,11 +73,31 @@ fn so_is_one_that_only_the_system_noted() {
         }
         boot(0);
         let mut log = open(Kind::Domains, now);
-        let host = Host::new("h", "s", "r", serde_json::Map::new()).with_record(record(&config));
-        log.advance(Moment::now().unwrap()).unwrap();
-        let question = Question::compile("size(seen.domains) > 0").unwrap();
-        let since_s = (now.since_boot_ms / 1000 + 3600) as u32;
-        let said = question.evaluate(&question.during(&host, Some(since_s)));
+        let said = has_seen_any(&config, &mut log, now);
         assert_eq!(said.ok(), expected, "{boots_between}, {was_recorded}");
     }
+}
+
+#[test]
+#[should_panic(expected = "that boot is no gap")]
+fn so_is_one_that_nothing_noted() {
+    let dir = tempfile::tempdir().unwrap();
+    let config =
+        Config { history: dir.path().into(), root: dir.path().into(), ..Config::default() };
+    let (now, domains) = (Moment::now().unwrap(), (Kind::Domains, 9999));
+    // Yesterday's boot had neither program, and the system keeps no `wtmp`.
+    let earlier = Moment { boot: 1, booted_at: now.booted_at - 2 * 86_400_000, since_boot_ms: 0 };
+    let log = Log::open(dir.path(), domains, WithTheMachine, earlier);
+    log.unwrap().close(WithTheMachine, earlier).unwrap();
+    let mut log = Log::open(dir.path(), domains, WithTheMachine, now).unwrap();
+    assert!(has_seen_any(&config, &mut log, now).is_err(), "that boot is no gap");
+}
+
+/// In a period that begins before this boot.
+fn has_seen_any(config: &Config, log: &mut Log, now: Moment) -> Result<bool, EvalError> {
+    let host = Host::new("h", "s", "r", serde_json::Map::new()).with_record(record(config));
+    log.advance(Moment::now().unwrap()).unwrap();
+    let question = Question::compile("size(seen.domains) > 0").unwrap();
+    let since_s = (now.since_boot_ms / 1000 + 3600) as u32;
+    question.evaluate(&question.during(&host, Some(since_s)))
 }

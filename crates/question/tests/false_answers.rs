@@ -260,3 +260,15 @@ fn a_path_keeps_its_case_in_a_fact_that_is_named_for_a_host() {
 fn a_host_with_no_gaps_denies_having_one() {
     check(json!({}), &[("'ports' in fact_gaps", NO), ("size(fact_gaps) == 0", YES)]);
 }
+
+#[test]
+#[should_panic(expected = "Bad.zip")]
+fn a_domain_that_ends_like_a_file_has_no_case_in_any_fact() {
+    check(json!({"peer": "bad.zip"}), &[("peer == 'Bad.zip'", YES)]);
+}
+
+#[test]
+#[should_panic(expected = "1.8.0_401")]
+fn a_bare_fact_is_numbered_as_its_products_advisories_are() {
+    check(json!({"runtime": "8u392"}), &[("version(runtime) < '1.8.0_401'", YES)]);
+}

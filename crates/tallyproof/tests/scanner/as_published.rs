@@ -151,8 +151,7 @@ fn a_program_with_an_odd_header_is_found_as_by_yara_or_else_is_not_clean() {
     }
 }
 
-#[test]
-fn a_dotnet_program_that_is_large_or_has_an_odd_size_is_not_clean() {
+fn dotnet(damage: Damage) -> Vec<u8> {
     let sound: Damage = &[
         (296, b"\0\x10\0\0\x48"),
         (512, b"\x48\0\0\0\x02\0\x05\0\x48\x10\0\0\x80\x01"),
@@ -165,16 +164,34 @@ fn a_dotnet_program_that_is_large_or_has_an_odd_size_is_not_clean() {
         (744, b"\x01"),
         (808, b"\0skim"),
     ];
+    pe([sound, damage].concat().leak())
+}
+
+#[test]
+#[should_panic(expected = "255 resources")]
+fn a_dotnet_program_that_claims_too_many_resources_is_not_clean_of_its_first() {
+    let host = Host::new("");
+    for count in [b"\x01", b"\xff"] {
+        let table: Damage = &[(536, b"\xc0\x11"), (693, b"\x01"), (718, b"\0\0\0\0\x01")];
+        let rows = [(716, &count[..]), (748, b"\x01"), (760, b"\x01")];
+        host.plant("opt/program", dotnet([table, &rows].concat().leak()));
+        let rule = r#"import "dotnet" rule R { condition: dotnet.resources[0].name == "skim" }"#;
+        assert_ne!(host.scan_with(rule), "clean", "{} resources", count[0]);
+    }
+}
+
+#[test]
+fn a_dotnet_program_that_is_large_or_has_an_odd_size_is_not_clean() {
     let (host, large, odd): (_, Damage, Damage) =
         (Host::new(""), &[(709, b"\x40")], &[(301, b"\xff")]);
     for (damage, name, verdict) in [
-        (sound, "skim", "found /opt/program"),
-        (sound, "till", "clean"),
+        (Damage::default(), "skim", "found /opt/program"),
+        (Damage::default(), "till", "clean"),
         (large, "skim", "found /opt/program"),
         (large, "till", "clean"),
         (odd, "skim", "damaged header"),
     ] {
-        host.plant("opt/program", pe([sound, damage].concat().leak()));
+        host.plant("opt/program", dotnet(damage));
         let rule =
             format!("import \"dotnet\" rule R {{ condition: dotnet.module_name == \"{name}\" }}");
         let said = host.scan_with(&rule);

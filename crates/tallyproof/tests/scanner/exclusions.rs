@@ -176,3 +176,13 @@ fn a_part_of_an_excluded_mount_is_excluded_wherever_it_is_mounted() {
 fn so_is_all_of_it_in_a_copy_that_is_nearer_the_root() {
     assert_eq!(finds_in_a_mount_of("."), Some([false; 3]), "the copy is read");
 }
+
+#[test]
+#[should_panic(expected = "the overlay is passed over")]
+fn an_exclusion_elsewhere_hides_no_overlay_with_relative_layers() {
+    let host = host_that_excludes("/keys");
+    host.plant("usr/bin/x", "abc");
+    let set_up = "mkdir -p all; mount -t overlay x -o lowerdir=opt:usr all; mount -t tmpfs x usr";
+    let said = host.after(set_up).map(|it| it.scan(&["--hash", HASH]));
+    assert!(said.is_some_and(|it| it != "clean"), "the overlay is passed over");
+}
