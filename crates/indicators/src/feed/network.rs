@@ -114,7 +114,7 @@ fn is_markups_link(before: &str, word: &str) -> bool {
         LazyLock::new(|| regex(r#"(?:\]\(|xmlns[\w:.-]*=["']|[<:]Reference>)$"#));
     // In a path, brackets may also stand round a part that varies.
     static ASCIIDOC: LazyLock<Regex> =
-        LazyLock::new(|| regex(r"^\w+://[^\[/]+(?:\[\pL|[^\[?]*\[(?:\p{Lu}\p{Ll}[^/]*)?$)"));
+        LazyLock::new(|| regex(r"^\w+://[^\[/]+(?:\[[a-zA-Z]|[^\[?]*\[(?:[A-Z][a-z][^/]*)?$)"));
     (word.starts_with("http://") || word.starts_with("https://"))
         && (BEFORE.is_match(before) || ASCIIDOC.is_match(word))
 }
