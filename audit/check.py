@@ -1625,7 +1625,7 @@ def was_clearing(a: Audit, settings: dict[str, Any], event: dict[str, Any]) -> b
 @promise("D60", "a monitor fires when too many hosts match, and only then, and once")
 def monitors_fire(a):
     for name, settings, events in a.monitors:
-        is_firing = False
+        is_firing, fired_at = False, -inf
         for event in events:
             kind, t, answer = (
                 event["type"][8:],
@@ -1639,8 +1639,11 @@ def monitors_fire(a):
                     and answer.count == event["data"]["count"]
                     and (kind == "spread" or answer.count + len(silent_matches(a, answer)) > settings["above"])
                 )
+                # The webhook may have had a `recovered` that a restore lost, so it is told once more.
+                is_retold = kind == "firing" and any(fired_at < it["t"] < t for it in a.world.events["restore"])
+                fired_at = t if kind == "firing" else fired_at
                 yield unless(
-                    is_backed and is_firing == (kind == "spread" or was_clearing(a, settings, event)),
+                    is_backed and (is_retold or is_firing == (kind == "spread" or was_clearing(a, settings, event))),
                     t,
                     lambda: f"{name} sent {kind} while it was {'' if is_firing else 'not '}firing, for {answer}",
                 )
