@@ -8,7 +8,7 @@
 
 **Cause.** [The rule](r3-040-cut-off-querier-signs-a-complete-record.md) looked only at each route's top relay.
 
-**Fix.** The route's lower relay must have answered a ping in the record's last 3 s. In its last 2 s, the querier pings those that it has not lately heard. A relay that was out only in between is not noticed.
+**Fix.** While a record is open, the querier pings the lower relays that it has not lately heard, and a route counts only if its own was never silent for about 4 s. At first it looked only at the record's last 3 s, and another model showed the same fault with relays that came back. A shorter silence is not noticed.
 
 **Test.** `a_record_is_complete_only_if_one_of_the_stores_own_relays_has_lasted` in `crates/protocol/tests/fleet/late_records.rs`.
 

@@ -3,7 +3,7 @@
 //! An answer cannot wait for every host, since a late one has so far sent the same bytes as a dead one.
 //! So its sweep listens on, and the verdicts that then come are kept apart from the answer.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use tallyproof_registry::{AgentId, Registry};
 use tallyproof_sketch::{QueryId, Verdict};
@@ -80,7 +80,7 @@ impl Listener {
     fn could_have_heard_all(&self, receipts: &Receipts, fleet: &FleetState) -> bool {
         let has_held = |route: &Route| {
             fleet.pings.has_stayed_in_reach(route[0], self.first_ping)
-                && route[1..].iter().all(|&it| fleet.pings.has_lasted(it))
+                && route[1..].iter().all(|&it| fleet.pings.has_lasted(it, self.first_ping))
         };
         self.unheard.iter().all(|&(part, seats)| {
             let [heard, unheard] =
@@ -130,11 +130,10 @@ impl Querier {
         }
     }
 
-    /// Whether an open record has only its last two seconds left.
-    pub(super) fn is_closing_a_record(&self) -> bool {
-        let soon = self.awake_at.map(|now| now + Duration::from_secs(2));
-        let mut sweeps = self.sweeps.iter().chain(&self.closed);
-        sweeps.any(|it| !it.listeners.is_empty() && Some(it.listens_until()) <= soon)
+    pub(super) fn has_an_open_record(&self) -> bool {
+        let mut listening =
+            self.sweeps.iter().chain(&self.closed).filter(|it| !it.listeners.is_empty());
+        self.awake_at.is_some_and(|now| listening.any(|it| now < it.listens_until()))
     }
 
     /// What has come for an answer whose record is open, if that has more than `known` matches.

@@ -32,8 +32,8 @@ const PINGS_WHILE_SILENT: u32 = 10;
 const TO_LOWER_RELAYS: u64 = 100;
 const WHILE_IN_DOUBT: u64 = 5;
 const MISSES_WHEN_DOWN: u64 = 12;
-/// As a late record closes, a lower relay is in doubt unless it was heard within this many.
-const AS_A_RECORD_CLOSES: u64 = 15;
+/// While a late record is open, a lower relay is in doubt unless it was heard within this many.
+const WHILE_LISTENING: u64 = 15;
 /// A busy relay may be behind by this many.
 const PONGS_ON_THEIR_WAY: u64 = 15;
 const COPIES: u8 = 2;
@@ -137,6 +137,8 @@ struct Link {
     has_answered: bool,
     /// The number of the ping that ended its latest spell out of reach. Pongs that are only late make none.
     back_at: u64,
+    /// The same for a lower relay, which gets only some of the pings.
+    revived_at: u64,
     /// By how many pings its quickest pong was behind, and the value of `sent` when one last was by far more.
     least_lag: u64,
     lagged_at: Option<u64>,
@@ -192,17 +194,17 @@ impl Pings {
         self.links.get(&relay).is_some_and(|link| link.missed > MISSES_WHEN_DOWN)
     }
 
-    /// Whether the latest ping goes to this lower relay, if a late record is about to close.
+    /// Whether the latest ping goes to this lower relay, while a late record is open.
     fn is_due_for_a_record(&self, relay: RelayId) -> bool {
         let is_known = self.links.get(&relay).is_some_and(|link| link.has_answered);
-        !(is_known && self.was_heard_within(relay, AS_A_RECORD_CLOSES))
+        !(is_known && self.was_heard_within(relay, WHILE_LISTENING))
             && (self.sent + u64::from(relay.0)).is_multiple_of(WHILE_IN_DOUBT)
     }
 
-    /// Whether this lower relay was still running as a late record closed.
-    pub fn has_lasted(&self, relay: RelayId) -> bool {
-        self.links.get(&relay).is_none_or(|link| link.has_answered)
-            && self.was_heard_within(relay, AS_A_RECORD_CLOSES + PONGS_ON_THEIR_WAY)
+    /// Whether this lower relay has had no long silence from this ping on, in which a record was open.
+    pub fn has_lasted(&self, relay: RelayId, since: u64) -> bool {
+        self.links.get(&relay).is_none_or(|link| link.has_answered && link.revived_at <= since)
+            && self.was_heard_within(relay, WHILE_LISTENING + PONGS_ON_THEIR_WAY)
     }
 
     /// Whether the latest ping goes to this lower relay too.
@@ -239,6 +241,7 @@ impl Pings {
             heard_after: self.sent,
             has_answered: true,
             back_at,
+            revived_at: if link.missed > MISSES { number } else { link.revived_at },
             missed: 0,
         };
         Some(())
@@ -262,7 +265,7 @@ impl Querier {
     /// it watches the fleet, it pings a few of the others too. Call it at a steady rate, which decides
     /// how soon a loss is noticed.
     pub fn ping(&mut self, out: &mut Outbox) {
-        let (hears_nobody, is_closing) = (self.hears_nobody(), self.is_closing_a_record());
+        let (hears_nobody, is_listening) = (self.hears_nobody(), self.has_an_open_record());
         let pings = &mut self.fleet.pings;
         pings.sent += 1;
         if !pings.is_deaf() {
@@ -273,7 +276,7 @@ impl Querier {
         }
         let is_due = |relay| {
             (self.idle_sweep.is_some() && pings.is_due(relay))
-                || (is_closing && pings.is_due_for_a_record(relay))
+                || (is_listening && pings.is_due_for_a_record(relay))
         };
         let relays = self.topology.registry.serving();
         let due = relays.filter(|&(id, it)| it.parents.is_empty() || is_due(id));
@@ -293,6 +296,7 @@ impl Querier {
                 heard_after: before,
                 has_answered: false,
                 back_at: 0,
+                revived_at: 0,
                 least_lag: u64::MAX,
                 lagged_at: None,
                 missed: 0,

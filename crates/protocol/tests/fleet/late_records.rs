@@ -104,16 +104,22 @@ fn a_querier_that_was_cut_off_or_frozen_meanwhile_calls_no_record_complete() {
 
 #[test]
 fn a_record_is_complete_only_if_one_of_the_stores_own_relays_has_lasted() {
-    let lose = |(relays, from_tick): (usize, u32)| {
+    let lose = |(relays, ticks): (usize, Range<u32>)| {
         is_complete(24, |world, tick| {
-            if tick == from_tick {
+            if tick == ticks.end {
+                world.heal();
+                world.unplug(|n| n == 0);
+            } else if tick == ticks.start {
                 let lost = Vec::from_iter(world.store_relays(0).into_iter().take(relays).map(port));
                 world.drop_if(move |sent| lost.contains(&sent.from));
             }
             true
         })
     };
-    assert_eq!([(2, 0), (3, 0), (3, 50), (3, 75)].map(lose), [true, false, false, false]);
+    assert_eq!(
+        [(2, 0..130), (3, 0..130), (3, 75..130), (3, 10..60)].map(lose),
+        [true, false, false, false]
+    );
 }
 
 /// For ten answers while a store of 100 is 5 s late, whether the record is complete and how many it lacks.
