@@ -1,6 +1,6 @@
 # An outbreak that is cured step by step ends as a false `suspect`
 
-**State:** fixed
+**State:** partly fixed
 
 **Found by** a model testing the core. `9816bd34` did not have this bug.
 
@@ -13,3 +13,5 @@
 **Test.** `an_outbreak_that_is_cured_step_by_step_ends_verified` in `crates/protocol/tests/fleet/remembering.rs`.
 
 **Cost.** None.
+
+**Still open.** If only two are cured between answers, each share rounds down to nobody, as it did in `9816bd34`. `so_does_one_that_is_cured_two_hosts_at_a_time` is expected to fail. Carrying the remainder over was not tried.

@@ -111,8 +111,10 @@ impl Identity {
     pub fn former_links(&self) -> Vec<(AgentId, Neighbour)> {
         let mut links = Vec::from_iter(self.place().links());
         let own = links.len();
+        // A relay is the same at any address.
+        let ends = |(agent, it): &(AgentId, Neighbour)| (*agent, it.relay, it.key);
         for place in self.former_places.iter().rev() {
-            if place.links().all(|it| !links.contains(&it)) {
+            if place.links().all(|it| links.iter().all(|known| ends(known) != ends(&it))) {
                 links.extend(place.links());
             }
         }

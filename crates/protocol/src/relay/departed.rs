@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, net::SocketAddr};
 
 use tallyproof_registry::{AgentId, PublicKey, RelayView};
 
-use super::{Relay, stores::AgentLink};
+use super::{Contact, Relay, stores::AgentLink};
 use crate::{
     Outbox,
     wire::{Frame, FromAgent, LinkKey},
@@ -19,17 +19,20 @@ const MAX_DEPARTED: usize = 1 << 16;
 pub struct Departed(BTreeMap<AgentId, Vec<(PublicKey, AgentLink)>>);
 
 impl Departed {
-    /// Adds the agents that only the `old` view serves.
-    pub fn note(&mut self, old: &RelayView, new: &RelayView) {
-        let staying = BTreeMap::from_iter(served(new));
-        served(old).filter(|(id, key)| staying.get(id) != Some(key)).for_each(|it| self.add(it));
+    /// Adds the agents that only the `old` view serves, with their `contacts` under it.
+    pub fn note(&mut self, old: &RelayView, contacts: Vec<(AgentId, Contact)>, new: &RelayView) {
+        let (staying, contacts) = (BTreeMap::from_iter(served(new)), BTreeMap::from_iter(contacts));
+        for it in served(old).filter(|(id, key)| staying.get(id) != Some(key)) {
+            self.add(it, contacts.get(&it.0));
+        }
     }
 
-    fn add(&mut self, (agent, key): (AgentId, PublicKey)) {
+    fn add(&mut self, (agent, key): (AgentId, PublicKey), contact: Option<&Contact>) {
         let known = self.0.entry(agent).or_default();
         if known.iter().all(|it| it.0 != key) {
             known.reserve_exact(1);
-            known.push((key, AgentLink::new(agent)));
+            let (_, link) = known.push_mut((key, AgentLink::new(agent)));
+            contact.into_iter().for_each(|it| link.note_elsewhere(it.address));
         }
         if self.0.len() > MAX_DEPARTED {
             self.0.pop_first();
@@ -50,7 +53,7 @@ impl Relay {
     }
 
     pub fn restore_departed(&mut self, saved: Vec<(AgentId, PublicKey)>) {
-        saved.into_iter().for_each(|it| self.departed.add(it));
+        saved.into_iter().for_each(|it| self.departed.add(it, None));
     }
 
     /// Takes a view that [contradicts](RelayView::contradicts) its own, and keeps only what it saves.
@@ -59,10 +62,10 @@ impl Relay {
         self.restore(old.contacts());
         self.restore_replay_window(&old.replay_window());
         self.departed = old.departed;
-        self.departed.note(&old.view, &self.view);
+        self.departed.note(&old.view, old.stores.contacts(), &self.view);
     }
 
-    /// Passes on a departed agent's greeting, and takes nothing else from it.
+    /// Passes on a departed agent's greeting. A run with leave sends only hellos, which show where to greet it.
     pub(super) fn take_from_departed(
         &mut self,
         from: SocketAddr,
@@ -70,10 +73,16 @@ impl Relay {
         out: &mut Outbox,
     ) -> Option<()> {
         let known = self.departed.0.get_mut(&AgentId(frame.id))?;
-        let FromAgent::Greeting(greeting) = frame.peek()? else { return None };
-        known.iter_mut().find_map(|(key, link)| {
+        let greeting = match frame.peek()? {
+            FromAgent::Greeting(greeting) => Some(greeting),
+            FromAgent::Hello { .. } => None,
+            _ => return None,
+        };
+        let link = known.iter_mut().find_map(|(key, link)| {
             link.key = link.key.or_else(|| LinkKey::between(&self.key, key));
-            link.key?.verifies(frame).then(|| link.pass_on(from, self.view.relay, greeting, out))?
-        })
+            link.key?.verifies(frame).then_some(link)
+        })?;
+        link.note_elsewhere(from);
+        link.pass_on(from, self.view.relay, greeting?, out)
     }
 }

@@ -117,8 +117,8 @@ impl Relay {
     }
 
     pub fn update(&mut self, view: RelayView) {
+        self.departed.note(&self.view, self.stores.contacts(), &view);
         self.stores.update(&view);
-        self.departed.note(&self.view, &view);
         self.has_new_keys |= view.keys().newest() != self.view.keys().newest();
         let old = std::mem::replace(&mut self.view, view);
         if (&old.parents, &old.children) != (&self.view.parents, &self.view.children) {

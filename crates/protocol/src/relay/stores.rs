@@ -232,6 +232,11 @@ impl AgentLink {
         (nonce != self.nonce).then(|| self.welcome(now, view, (nonce, 1), out))?
     }
 
+    /// Greetings also go to this address from now on.
+    pub fn note_elsewhere(&mut self, address: SocketAddr) {
+        self.elsewhere.note(address);
+    }
+
     /// Sends a greeting to one other address of the key, once, so that it amplifies no flood.
     pub fn pass_on(
         &mut self,

@@ -166,15 +166,26 @@ fn an_old_no_over_one_period_hides_no_newer_match_over_another() {
     assert_all_are_missed(&ask(&mut world, &over(3600)));
 }
 
-/// Four of its hundred matches have crashed, and eleven other hosts.
 #[test]
 fn an_outbreak_that_is_cured_step_by_step_ends_verified() {
+    assert_verified_after_a_cure_in_steps_of(10);
+}
+
+/// See journal/bugs/r3-new-slow-cure-ends-suspect.md.
+#[test]
+#[should_panic(expected = "have gone silent together")]
+fn so_does_one_that_is_cured_two_hosts_at_a_time() {
+    assert_verified_after_a_cure_in_steps_of(2);
+}
+
+/// Four of its hundred matches have crashed, and eleven other hosts.
+fn assert_verified_after_a_cure_in_steps_of(hosts: usize) {
     let mut world = World::with_stores(1000, 50, 12, 3, 9);
     world.loss = 0.0;
     world.time("n < 100", 100);
     world.unplug(|n| (96..111).contains(&n));
     world.time("n < 100", 96);
-    for cured in (10..100).step_by(10).chain([96]) {
+    for cured in (hosts..96).step_by(hosts).chain([96]) {
         world.set_fact(0..cured, 1000);
         world.ask("n < 100");
     }

@@ -6,10 +6,10 @@ use tallyproof_protocol::{
     Agent, Leave, Node, Outbox, Silent,
     wire::{Frame, FromAgent, Kind, Request, ToAgent},
 };
-use tallyproof_registry::AgentId;
+use tallyproof_registry::{AgentId, Edit, RelayViews};
 use tallyproof_sketch::Answer;
 
-use crate::world::{STORES, World, address, assert_exactly, ms, port};
+use crate::world::{STORES, World, address, assert_exactly, key, ms, port};
 
 /// No node of the world has this port.
 const COPY: usize = 60_000;
@@ -341,4 +341,32 @@ fn a_copy_of_an_agents_memory_keeps_its_host_from_saying_no() {
     let mut copy = new_run(&world, 0, world.agents[0].run());
     run_beside(&mut world, &mut copy, 30);
     assert_ne!(nobody(&mut world).0, Some([0, 0]), "the copy is ruled out");
+}
+
+/// A copy of its disk has been renamed, and runs at the port of host 1.
+#[test]
+fn a_run_that_never_heard_of_its_hosts_move_is_greeted_under_its_old_id() {
+    let mut world = World::new(24, 3, 3, 8);
+    let (mut registry, own) = ((*world.registry).clone(), key(world.agent_port(0)));
+    let [host, store, region] = ["till", "s0", "west"].map(String::from);
+    let added = Edit::AddAgent { host, store, region, key: own.public() };
+    registry.amend(registry.amendment(&[Edit::RemoveAgent(AgentId(0)), added]));
+    let views = RelayViews::new(&registry);
+    world.relays.iter_mut().for_each(|it| it.update(views.of(it.view().relay)));
+
+    let (old, credentials) = (&world.agents[0], registry.credentials(&key(0), AgentId(24)));
+    let mut moved = Agent::new(own, credentials, old.host().clone(), <_>::default(), 1, world.now);
+    moved.begin_run(world.now, 7);
+    moved.set_former_links(
+        old.credentials().store_config.relays.iter().map(|&it| (AgentId(0), it)).collect(),
+    );
+    world.agents[1] = moved;
+    world.wait(4);
+    assert_eq!(world.agents[1].twin(world.now), Some(0));
+
+    let departed = world.relays[0].departed();
+    world.restart_relays();
+    world.relays.iter_mut().for_each(|it| it.restore_departed(departed.clone()));
+    world.wait(200);
+    assert_eq!(world.agents[1].twin(world.now), Some(0));
 }

@@ -7,7 +7,7 @@ use serde_json::json;
 
 use crate::clones::{configure, copy};
 use crate::population::saved;
-use crate::rig::{Rig, eventually};
+use crate::rig::{Rig, eventually, free_port};
 
 /// Waits until the original is heard as `label` says, and at most this many machines may be infected.
 fn await_at_most(rig: &Rig, label: &str, most: u32) {
@@ -73,6 +73,23 @@ fn nor_does_one_whose_store_has_left_all_the_relays_that_the_copy_knows() {
     rig.stop("h0", Signal::TERM);
     rig.launch("h0");
     await_at_most(&rig, "true", 0);
+    let _silent = launch_the_copy(&mut rig);
+    await_at_most(&rig, "true", 1);
+}
+
+#[test]
+fn a_relays_old_address_does_not_take_the_replies_to_a_copy() {
+    let mut rig = Rig::start(3, 1, 1);
+    copy(&rig);
+    rig.stop("h0", Signal::TERM);
+    // As if it had enrolled before its relay moved.
+    let [mut present, mut old] = [(); 2].map(|()| rig.identity("h0/credentials.json"));
+    old.credentials.store_config.relays[0].address.set_port(free_port());
+    present.follow(&old);
+    std::fs::write(rig.path("h0/credentials.json"), serde_json::to_vec(&present).unwrap()).unwrap();
+    rig.launch("h0");
+    await_at_most(&rig, "true", 0);
+    assert_eq!(present.former_links(), []);
     let _silent = launch_the_copy(&mut rig);
     await_at_most(&rig, "true", 1);
 }
