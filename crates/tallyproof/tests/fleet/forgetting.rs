@@ -54,6 +54,9 @@ impl Doubt {
         let answer = about(rig, self.host(), INFECTED);
         let least = if matches!(self, TurnedAway) { 1 } else { 2 };
         assert!(answer["interval"][1].as_u64() >= Some(least), "{self:?} is ruled out: {answer}");
+        if matches!(self, Twin) {
+            assert_ne!(answer["status"], "verified", "the twin is forgotten: {answer}");
+        }
         if matches!(self, SilentMatch) {
             let answer = saved(rig, json!({ "where": WATCHED }));
             let is_listed = |list: &&str| answer[*list] == json!([self.host()]);
