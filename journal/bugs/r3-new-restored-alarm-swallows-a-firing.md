@@ -1,6 +1,6 @@
 # A restored alarm swallows the next firing
 
-**State:** fixed
+**State:** partly fixed
 
 **Found by** a model testing restores.
 
@@ -15,3 +15,5 @@
 **Second fix.** An alarm that began after the backup never got its `recovered`. Keepsakes now have a row for each open alarm, which opens it again. Which hosts matched is lost, so it ends once all that could match have said no. And a monitor that was deleted and made again since the backup could fire on the old one's silent match: it now loses the old one's state. The tests are `an_alarm_that_began_since_the_backup_recovers_once_its_host_says_no` and the one after it.
 
 **Cost.** A new table, and a new keepsake whenever an alarm opens or ends. A webhook may hear `firing` twice. An alarm that is opened again also awaits hosts that were gone before it began, until someone runs `monitor excuse`.
+
+**Still open.** Another model found a false `recovered` if an earlier alarm was open at the backup. That alarm goes on in place of the later one, so a host that was excused from it is not awaited. `OpenAlarm::reopen` should drop the excused and waived hosts when the two dates differ. That has not been tried, and has no test yet.
