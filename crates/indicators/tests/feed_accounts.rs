@@ -36,6 +36,8 @@ fn what_a_server_sends_in_place_of_its_feed_is_refused() {
         &format!(r#"{{"message": "Rate limit exceeded for 198.51.100.9", "id": "{MD5}"}}"#),
         "Too many requests from 198.51.100.9.\nSee https://feeds.example.com/terms",
         "404: Not Found",
+        "Internal Server Error",
+        "API rate limit exceeded.\nPlease try again later.",
     ] {
         let text = Wanted { kind: Some(ListKind::Text), ..Wanted::default() };
         let errors =

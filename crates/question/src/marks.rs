@@ -25,6 +25,8 @@ const DOMAIN_WORDS: [&str; 11] = [
     "sni",
     "rrname",
 ];
+/// These leave it to the words before them to say what a text is.
+const PLAIN_WORDS: [&str; 4] = ["name", "names", "query", "queries"];
 /// The agent's long facts, which have none.
 const WITHOUT_DOMAINS: [&str; 6] =
     ["processes", "sockets", "connections", "packages", "newer_packages", "other_packages"];
@@ -55,6 +57,29 @@ impl Mark {
     ];
 }
 
+/// What the name of a fact or a member says of its texts.
+#[derive(Clone, Copy)]
+enum Named {
+    /// Such as `source_host` and `dns_queries`.
+    AsDomain,
+    /// Such as `host_users` and `domain_list`.
+    WithDomain,
+    Otherwise,
+}
+
+impl Named {
+    fn followed_by(self, word: &[u8]) -> Self {
+        let is_among = |all: &[&str]| all.iter().any(|it| word.eq_ignore_ascii_case(it.as_bytes()));
+        match self {
+            _ if is_among(&DOMAIN_WORDS) => Self::AsDomain,
+            Self::AsDomain if word[0].is_ascii_alphabetic() && !is_among(&PLAIN_WORDS) => {
+                Self::WithDomain
+            }
+            _ => self,
+        }
+    }
+}
+
 /// Marks a host's packed facts.
 pub fn mark(packed: &mut [u8]) {
     let mut edits = Edits::of(packed);
@@ -68,7 +93,7 @@ pub fn mark(packed: &mut [u8]) {
     let product = Product::of_kernel(upstream, revision);
     edits.mark(member(facts, "kernel"), Mark::Version(Rules { scheme: Scheme::Kernel, product }));
     edits.mark(member(facts, "kernel_upstream"), Mark::Version(Rules::of(Scheme::Plain)));
-    mark_by_names(facts, false, &mut edits);
+    mark_by_names(facts, Named::Otherwise, &mut edits);
     mark_packages(facts, is_windows, &mut edits);
     mark_processes(member(facts, "processes"), is_windows, &mut edits);
     mark_processes(member(facts, "sockets"), is_windows, &mut edits);
@@ -104,11 +129,15 @@ pub fn mark_seen(packed: &mut [u8]) {
 
 /// `Bad.zip` could be a file's name, so only the name of its fact shows that case does not matter.
 /// Likewise, a record's `name` shows whose numbering its `version` has.
-fn mark_by_names(value: Value<'_>, is_named: bool, edits: &mut Edits) {
+fn mark_by_names(value: Value<'_>, named: Named, edits: &mut Edits) {
     let Value::Map(Map::Packed(map)) = value else {
-        let is_domain = is_named && value.text().is_some_and(could_be_a_domain);
+        let is_domain = value.text().is_some_and(|text| match named {
+            Named::AsDomain => !text.iter().any(|it| matches!(it, b'/' | b'\\')),
+            Named::WithDomain => could_be_a_domain(text),
+            Named::Otherwise => false,
+        });
         edits.mark(is_domain.then_some(value), Mark::AnyCase);
-        return items(Some(value)).for_each(|it| mark_by_names(it, is_named, edits));
+        return items(Some(value)).for_each(|it| mark_by_names(it, named, edits));
     };
     if let Some((version, name)) = map.get(b"version").zip(text(value, "name"))
         && let product = Product::of_package(name)
@@ -120,14 +149,13 @@ fn mark_by_names(value: Value<'_>, is_named: bool, edits: &mut Edits) {
         // A host's own label is compared as it was enrolled.
         let is_label = key == b"host" && map.get(b"store").is_some();
         if !is_label && !WITHOUT_DOMAINS.iter().any(|it| it.as_bytes() == key) {
-            let mut words = key.chunk_by(|a, b| {
+            let words = key.chunk_by(|a, b| {
                 a.is_ascii_alphabetic() && b.is_ascii_lowercase()
                     || a.is_ascii_uppercase() && b.is_ascii_uppercase()
             });
-            let names_one = words
-                .any(|word| DOMAIN_WORDS.iter().any(|it| word.eq_ignore_ascii_case(it.as_bytes())));
-            let is_plain = [&b"name"[..], b"names", b"query", b"queries"].contains(&key);
-            mark_by_names(value, names_one || is_named && is_plain, edits);
+            let is_plain = PLAIN_WORDS.iter().any(|it| it.as_bytes() == key);
+            let above = if is_plain { named } else { Named::Otherwise };
+            mark_by_names(value, words.fold(above, Named::followed_by), edits);
         }
     }
 }

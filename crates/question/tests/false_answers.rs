@@ -254,6 +254,10 @@ fn a_path_keeps_its_case_in_a_fact_that_is_named_for_a_host() {
         let question = format!("'{}' in host_users", text.to_lowercase());
         check(json!({"host_users": [text]}), &[(&question, NO)]);
     }
+    check(
+        json!({"source_host": "TILL-1", "dns_queries": ["WPAD"], "domain_list": ["Bad.zip"]}),
+        &[("source_host == 'till-1' && 'wpad' in dns_queries && 'bad.zip' in domain_list", YES)],
+    );
 }
 
 #[test]

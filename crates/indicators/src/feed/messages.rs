@@ -41,7 +41,7 @@ static SENTENCE: LazyLock<Regex> =
     LazyLock::new(|| regex(r"^\s*<|(?:^|\s)[^\W\d]+[,:]? [^\W\d]+(?:$|[,:.!]?\s|[.!]$)"));
 
 /// Fails if `text` is plainly no feed. One that `has_sentences` for its entries may speak of errors,
-/// so a message must start with one.
+/// so a message must start with one, or have one in every line.
 pub fn refuse(text: &str, has_sentences: bool) -> Result<()> {
     let start = &text[..text.floor_char_boundary(MAX_MESSAGE_BYTES)];
     ensure!(
@@ -52,7 +52,9 @@ pub fn refuse(text: &str, has_sentences: bool) -> Result<()> {
         Some(object) => tells_of_failure(&object),
         None => {
             could_be_one(text, usize::MAX)
-                && ERROR.find(text.trim()).is_some_and(|it| !has_sentences || it.start() == 0)
+                && ERROR.find(text.trim()).is_some_and(|it| {
+                    !has_sentences || it.start() == 0 || content(text).all(|it| ERROR.is_match(it))
+                })
                 && content(text).count() <= MAX_ERROR_LINES
                 && !content(text).any(starts_with_entry)
         }

@@ -24,14 +24,6 @@ impl Collector {
         if matches.len() < self.wanted { Outcome::Clean } else { Outcome::Found(found) }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.matches.borrow().is_empty()
-    }
-
-    pub fn clear(&self) {
-        self.matches.take();
-    }
-
     pub fn into_matches(self) -> Vec<Match> {
         self.matches.into_inner().into_iter().take(self.wanted).collect()
     }

@@ -7,7 +7,6 @@ use std::path::{Component, Path, PathBuf};
 use anyhow::Result;
 use glob::Pattern;
 
-use super::budget::Budget;
 use super::mounts::{Kind, Mount, Mounts};
 use crate::paths::{Account, MATCHING, with_start_filled_in};
 use crate::platform;
@@ -16,7 +15,6 @@ const ANY_DEPTH: &str = "**";
 /// How far down a pattern for any depth is searched for among links. Every scan pays for this.
 const LINK_LEVELS: usize = 4;
 
-#[derive(PartialEq)]
 pub struct Exclusions(Vec<Pattern>);
 
 /// Follows patterns through the host's directories, and writes each again wherever a link or a mount
@@ -25,19 +23,16 @@ struct Tracer<'a> {
     root: &'a Path,
     mounts: &'a Mounts,
     patterns: BTreeSet<PathBuf>,
-    deep: Option<&'a Budget>,
 }
 
 impl Exclusions {
-    /// With a budget to go `deep`, it looks for links below [`LINK_LEVELS`] too.
     pub fn new(
         root: &Path,
         mounts: &Mounts,
         written: &[String],
         accounts: &[Account],
-        deep: Option<&Budget>,
     ) -> Result<Self> {
-        let mut tracer = Tracer { root, mounts, patterns: BTreeSet::new(), deep };
+        let mut tracer = Tracer { root, mounts, patterns: BTreeSet::new() };
         let people = Vec::from_iter(accounts.iter().filter(|it| !it.is_a_services).cloned());
         let filled_in = |written: &String| {
             let pattern = format!("{written}/");
@@ -50,7 +45,7 @@ impl Exclusions {
                 Some(top) => tracer.add(&platform::locate(root, top), pattern.strip_prefix(top)?),
                 None if pattern.as_os_str().is_empty() => {}
                 None => {
-                    let mut links = Tracer { root, mounts, patterns: BTreeSet::new(), deep };
+                    let mut links = Tracer { root, mounts, patterns: BTreeSet::new() };
                     links.trace_below(root, &pattern, LINK_LEVELS);
                     let own = BTreeSet::from([Path::new(ANY_DEPTH).join(pattern)]);
                     // Every path is held against every pattern, and most of these add nothing.
@@ -127,11 +122,10 @@ impl Tracer<'_> {
             return;
         }
         self.trace(place, rest);
-        let goes_on = levels > 1 || self.deep.is_some_and(Budget::rest);
-        let entries = goes_on.then(|| fs::read_dir(place).ok()).flatten();
+        let entries = (levels > 1).then(|| fs::read_dir(place).ok()).flatten();
         for entry in entries.into_iter().flatten().flatten() {
             if entry.file_type().is_ok_and(|it| it.is_dir()) {
-                self.trace_below(&entry.path(), rest, levels.saturating_sub(1));
+                self.trace_below(&entry.path(), rest, levels - 1);
             }
         }
     }

@@ -8,7 +8,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 
-use super::budget::Budget;
 use super::exclusions::Exclusions;
 use super::hangs::Probes;
 use super::mounts::{Kind, Mounts};
@@ -42,7 +41,7 @@ impl Scope {
     pub fn new(root: &Path, limits: &Limits, probes: Probes) -> Result<Self> {
         let root = platform::canonical(root).with_context(|| format!("cannot read {root:?}"))?;
         let (accounts, mounts) = (accounts(&root), Mounts::under(&root)?);
-        let exclusions = Exclusions::new(&root, &mounts, &limits.exclude, &accounts, None)?;
+        let exclusions = Exclusions::new(&root, &mounts, &limits.exclude, &accounts)?;
         Ok(Self {
             root,
             accounts,
@@ -55,14 +54,6 @@ impl Scope {
         })
     }
 
-    /// Follows links at every depth, which may take a walk of every disk. Returns whether that
-    /// excludes more.
-    pub fn exclude_deeply(&mut self, budget: &Budget) -> Result<bool> {
-        let Self { root, mounts, written_exclusions, accounts, .. } = self;
-        let deep = Exclusions::new(root, mounts, written_exclusions, accounts, Some(budget))?;
-        Ok(std::mem::replace(&mut self.exclusions, deep) != self.exclusions)
-    }
-
     /// Has the exclusions apply in the container of `process`, whose files show at `root`.
     pub fn enter(&self, process: &Path, root: &Path) -> Result<()> {
         if self.exclusions.is_empty() || self.in_containers.borrow().contains_key(root) {
@@ -72,8 +63,7 @@ impl Scope {
         let mut mounts = platform::mounts_of(process).unwrap_or_default();
         mounts.iter_mut().for_each(|it| it.path = platform::locate(root, &it.path));
         let mounts = Mounts::among(root, mounts);
-        let exclusions =
-            Exclusions::new(root, &mounts, &self.written_exclusions, &self.accounts, None)?;
+        let exclusions = Exclusions::new(root, &mounts, &self.written_exclusions, &self.accounts)?;
         self.in_containers.borrow_mut().insert(root.into(), exclusions);
         Ok(())
     }

@@ -263,14 +263,9 @@ fn work(stuck_on: &mut Avoided) -> Result<serde_json::Value> {
     let look_for = |mut scan: Scan, collector: &Collector| {
         limit_memory(scan.limits.max_memory_bytes)?;
         let budget = Budget::new(scan.limits.cpu_percent)?;
-        let mut scope = Scope::new(&scan.root, &scan.limits, Probes::avoiding(avoided))?;
+        let scope = Scope::new(&scan.root, &scan.limits, Probes::avoiding(avoided))?;
         scan.memory.take_if(|it| it.hash_index.parent().is_some_and(|it| !scope.probes.makes(it)));
-        let mut scanned = look_for(&scan, &scope, &budget, collector);
-        // Only a match can give an excluded file away, so a clean host is spared this.
-        if !collector.is_empty() && scope.exclude_deeply(&budget)? {
-            collector.clear();
-            scanned = look_for(&scan, &scope, &budget, collector);
-        }
+        let scanned = look_for(&scan, &scope, &budget, collector);
         *stuck_on = scope.probes.unanswered();
         scanned
     };
