@@ -14,4 +14,4 @@
 
 **Test.** `a_path_keeps_its_case_in_a_fact_that_is_named_for_a_host`, in `crates/question/tests/false_answers.rs`.
 
-**Checked.** Another model found that `Root` still equalled `root` in `host_users`, as did two keys in `ssh_host_key`. Only a text that has the form of a domain, with a real ending, now loses its case. So a bare `TILL-1` in `remote_host` keeps it.
+**Checked.** Another model found that `Root` still equalled `root` in `host_users`, as did two keys in `ssh_host_key`. Where a word such as `users` follows, only a text with the form of a domain now loses its case. A first fix asked that of every name, and a third model found `TILL-1` denied in `source_host`.

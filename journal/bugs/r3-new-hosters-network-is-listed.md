@@ -1,0 +1,15 @@
+# A feed put a hoster's whole network on the list
+
+**State:** fixed
+
+**Found by** a model testing feeds.
+
+**How it showed.** A record with a site's `ip_address` and its `cidr_block` gave a /12, so any host that used that hoster matched.
+
+**Cause.** Every member that is named for addresses was taken.
+
+**Fix.** A prefix is left out, and named, if the same record or row gives one host inside it.
+
+**Test.** `the_network_that_a_listed_host_is_in_is_left_out_and_named`, in `crates/indicators/tests/feed_misreadings.rs`.
+
+**Cost.** A feed of bad networks that gives a sample host for each yields only the hosts. In a table, `--column` takes the networks.
