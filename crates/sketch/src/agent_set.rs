@@ -1,6 +1,6 @@
 use miniz_oxide::{deflate::compress_to_vec_zlib, inflate::decompress_to_vec_zlib_with_limit};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use tallyproof_registry::AgentId;
+use tallyproof_registry::{AgentId, Bytes};
 
 /// Room for 33 million agent IDs. Without a limit, a small file could fill a verifier's memory.
 const MAX_BITMAP_BYTES: usize = 4 << 20;
@@ -30,6 +30,12 @@ impl AgentSet {
 
     pub fn contains(&self, agent: AgentId) -> bool {
         self.bitmap.get(agent.index() / 8).is_some_and(|byte| byte >> (agent.0 % 8) & 1 == 1)
+    }
+
+    /// Tells sets apart. It is too short to prove anything.
+    pub fn digest(&self) -> Bytes<8> {
+        let hash = blake3::hash(&self.bitmap);
+        Bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
     }
 
     /// The agents in order of ID.

@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tallyproof_registry::Bytes;
 use utoipa::ToSchema;
 
 use crate::{AskOptions, Group, HostCounts, ListVersion, OtherGroups, QueryId, Version, WaitedFor};
@@ -192,6 +193,11 @@ pub struct Answer {
     /// How many such hosts there are in all. Answers saved before evidence version 4 lack it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub switched_off_hosts_count: Option<u64>,
+    /// The same in two answers if the same hosts were switched off. It is left out if none that could
+    /// match was, and by earlier releases.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub switched_off_digest: Option<Bytes<8>>,
     /// Stores in which hosts should be running, and none was heard, or most were not.
     pub unheard_stores: Vec<String>,
     pub named_relays: Vec<NamedRelay>,

@@ -290,6 +290,10 @@ fn the_interval_allows_for_dormant_hosts_and_for_those_that_the_registry_lacks()
     let outcome = |it: Answer| (it.status, it.interval.unwrap(), it.unheard_count, it.dormant);
     assert_eq!(outcome(answer_after(|_| ())), (Status::Verified, [60, 66], 3, 0));
     assert_eq!(outcome(answer_after(make_one_dormant)), (Status::Verified, [60, 66], 2, 1));
+    assert_ne!(
+        answer_after(make_one_dormant).switched_off_digest,
+        answer_after(|_| ()).switched_off_digest
+    );
     let with_strangers = answer_after(|it| it.coverage.unregistered = 4);
     assert_eq!(outcome(with_strangers), (Status::Verified, [60, 70], 3, 0));
     let restored = answer_after(|it| {

@@ -4,6 +4,7 @@
 //! hosts that go silent, switch off or begin to fail are not hosts that were cured.
 
 use serde::{Deserialize, Serialize};
+use tallyproof_registry::Bytes;
 use tallyproof_sketch::{Answer, STANDARD_ERRORS, Status};
 use utoipa::ToSchema;
 
@@ -29,6 +30,12 @@ pub struct Level {
     /// How many hosts that could match gave no verdict. Old answers do not say.
     #[serde(default)]
     unknown: Option<u64>,
+    /// How many of the unseen are on hosts that were switched off, and a digest of which those were.
+    #[serde(default)]
+    off: u64,
+    #[serde(default)]
+    #[schema(value_type = Option<String>, pattern = "^[0-9a-f]{16}$")]
+    off_digest: Option<Bytes<8>>,
     is_verified: bool,
 }
 
@@ -84,7 +91,19 @@ impl Level {
         let missing = Total::of_earlier_matches(answer).map(Total::least).iter().sum();
         let unknown = sure_interval(answer).map(|[_, most]| most.saturating_sub(count));
         let failed = answer.failed_count.min(unseen);
-        Some(Self { low, high: heard + by_chance, unseen, failed, missing, unknown, is_verified })
+        let off = answer.in_scope.map_or(0, |it| unseen.min(it.switched_off.into()));
+        let off_digest = answer.switched_off_digest;
+        Some(Self {
+            low,
+            high: heard + by_chance,
+            unseen,
+            failed,
+            missing,
+            unknown,
+            off,
+            off_digest,
+            is_verified,
+        })
     }
 
     fn unseen_beyond(self, other: Self) -> u64 {
@@ -96,7 +115,10 @@ impl Level {
         let returned = earlier.missing.saturating_sub(self.missing);
         let lost = (self.missing.saturating_sub(earlier.missing)).max(self.unseen_beyond(earlier));
         if self.low.saturating_sub(returned) > earlier.high {
-            let newly_seen = earlier.unseen_beyond(self);
+            // Unless the same hosts are off, all that were may now be on.
+            let others_off = if self.off_digest == earlier.off_digest { 0 } else { self.off };
+            let unseen = self.unseen.saturating_sub(others_off);
+            let newly_seen = earlier.unseen_beyond(Self { unseen, ..self });
             let is_sure = earlier.is_verified && self.low.saturating_sub(newly_seen) > earlier.high;
             Some(if is_sure { Change::Up } else { Change::UpOrNewlyHeard })
         } else {
@@ -382,11 +404,14 @@ mod tests {
         assert_eq!(marks([answer(20, 0, 10), later]), ["", ""]);
     }
 
-    /// An answer says how many hosts are off, and not which.
     #[test]
-    #[should_panic(expected = "taken for a sure rise")]
     fn matches_that_switch_on_as_others_switch_off_are_no_sure_rise() {
-        assert_ne!(marks([answer(0, 0, 10), answer(10, 0, 10)])[1], "up", "taken for a sure rise");
+        let with = |count, which| Answer {
+            switched_off_digest: Some(Bytes([which; 8])),
+            ..answer(count, 0, 10)
+        };
+        let later = [with(10, 2), with(11, 2), with(10, 1)];
+        assert_eq!(later.map(|it| marks([with(0, 1), it])[1]), ["up, or newly heard", "up", "up"]);
     }
 
     #[test]

@@ -82,6 +82,7 @@ impl Statement {
             silent_hosts_count: Some(self.silent_matches.len()),
             switched_off_hosts: some(&self.switched_off_matches),
             switched_off_hosts_count: Some(self.switched_off_matches.len()),
+            switched_off_digest: (scope.switched_off > 0).then(|| self.hosts.switched_off.digest()),
             unheard_stores: self.unheard_stores.clone(),
             named_relays: NamedRelay::list(
                 registry,
