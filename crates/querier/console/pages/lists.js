@@ -166,7 +166,8 @@ async function effectsOf(lists, earlier) {
 }
 
 /**
- * Names a file's lists as `tallyproof list publish` does.
+ * Names a file's lists as `tallyproof list publish` does, unless the name is of one of another
+ * file's lists.
  *
  * @param {string} name
  * @param {{kind: string, entries: string[]}[]} lists
@@ -174,13 +175,12 @@ async function effectsOf(lists, earlier) {
  * @returns {{name: string, kind: string, entries: string[]}[]}
  */
 function withNames(name, lists, earlier) {
-  const member = earlier.find((it) => it.name === name && name.endsWith(`_${it.kind}`));
+  const member = earlier.find((it) => it.name === name && it.family && it.family !== name);
   const isAlone = lists.length === 1 && earlier.length === 0;
   return lists.map((list) => {
     const kept = earlier.find((it) => it.kind === list.kind);
     if (member && !kept) {
-      const stem = name.slice(0, name.lastIndexOf("_"));
-      throw new Error(`publish this file as \`${stem}\`, or take only its ${member.kind}`);
+      throw new Error(`publish this file as \`${member.family}\`, or take only its ${member.kind}`);
     }
     return { ...list, name: kept?.name ?? (isAlone ? name : `${name}_${list.kind}`) };
   });

@@ -64,10 +64,12 @@ export function watchPage({ where, since_s }, left) {
 
   async function watch(question) {
     const { running } = watcher;
-    if (running && running !== question) {
-      const checked = await post("/v1/check", { where: question }).catch((refusal) => refusal);
-      if (checked.line) return box.markMistake(checked);
-      if (!confirm(`A tab runs one watch. End that of ${running}?`)) return;
+    if (running) {
+      const draft = { where: question, since_s: since.get() };
+      const checked = await post("/v1/check", draft).catch((refusal) => refusal);
+      const { code, line = 1, column = 1, message } = checked;
+      if (code === 400) return box.markMistake({ line, column, message });
+      if (running !== question && !confirm(`A tab runs one watch. End that of ${running}?`)) return;
     }
     [where, sinceS] = [question, since.get()];
     history.replaceState(null, "", link("watch", { where, since_s: sinceS }));

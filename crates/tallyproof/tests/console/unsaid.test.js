@@ -47,6 +47,16 @@ test("publishing and withdrawing lists say first what they replace, leave and st
   await see(await open(t, "monitors?name=hashes"), ".headline", "The question was not asked");
 });
 
+test("a list that only has a kind in its name takes a file of more kinds", async (t) => {
+  await publish("phishing_domains", ["evil.example"]);
+  const page = await open(t, "lists");
+  await page.getByText("Publish a list").click();
+  await page.getByLabel("Or paste entries").fill("worse[.]example\n192.0.2.2");
+  await page.getByLabel("Name").fill("phishing_domains");
+  assert.match(await confirming(page, "Publish"), /phishing_domains: 1, which replaces/);
+  await see(page, "[aria-label=phishing_domains]", "version 2");
+});
+
 test("a stale form neither overwrites a monitor nor brings it back", async (t) => {
   await lab.tallyproof("monitor", "set", "m", "n < 1");
   const [form, shown] = [await open(t, "monitors?name=m&edit=1"), await open(t, "monitors?name=m")];
@@ -102,8 +112,17 @@ test("a tab that was on another page when its user signed out is signed out", as
   await tab.getByLabel("Token").waitFor();
 });
 
-test("a watch takes a new period, and outlasts a slip and a reload in a cut", async (t) => {
+test("a period that its question cannot have leaves a watch running", async (t) => {
   const page = await open(t, "watch?where=true");
+  await press(page, "Start");
+  await see(page, ".headline", "600 hosts match");
+  await page.getByLabel("Period").selectOption("3600");
+  await see(page, "main", "covers a period");
+  assert.doesNotMatch(page.url(), /since_s/);
+});
+
+test("a watch takes a new period, and outlasts a slip and a reload in a cut", async (t) => {
+  const page = await open(t, `watch?where=${encodeURIComponent("true || size(seen.domains) > 0")}`);
   await press(page, "Start");
   await see(page, ".headline", "600 hosts match");
   await page.getByLabel("Period").selectOption("3600");

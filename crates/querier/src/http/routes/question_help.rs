@@ -3,6 +3,7 @@
 use axum::Json;
 use axum::extract::{FromRef, State};
 use serde::{Deserialize, Serialize};
+use tallyproof_api::period;
 use tallyproof_question::{Lint, Question, lint};
 use utoipa::ToSchema;
 
@@ -30,6 +31,9 @@ pub struct Draft {
     #[serde(rename = "where")]
     #[schema(example = r#"patch == "7.2""#)]
     expression: String,
+    /// The period that it would be asked over.
+    #[schema(maximum = 4294967295u32)]
+    since_s: Option<u32>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -70,6 +74,7 @@ pub async fn check(
 ) -> Result<Json<Checked>, Refusal> {
     let question = Question::compile(&draft.expression)?;
     super::slips::refuse(&names.ledger, &draft.expression, None)?;
+    period::check(draft.since_s, std::slice::from_ref(&question)).map_err(Refusal::bad_request)?;
     indicators::check(&names.ledger, &question).await?;
     let unknown = names.unknown_among(question.names()).await;
     let Lint { mut warnings, fixed } = lint(&draft.expression);
