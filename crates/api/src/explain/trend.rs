@@ -31,9 +31,9 @@ pub struct Level {
     #[serde(default)]
     unknown: Option<u64>,
     /// How many of the unseen are on hosts that were switched off, and a digest of which those were.
-    #[serde(default)]
-    off: u64,
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    off: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, pattern = "^[0-9a-f]{16}$")]
     off_digest: Option<Bytes<8>>,
     is_verified: bool,
@@ -91,8 +91,8 @@ impl Level {
         let missing = Total::of_earlier_matches(answer).map(Total::least).iter().sum();
         let unknown = sure_interval(answer).map(|[_, most]| most.saturating_sub(count));
         let failed = answer.failed_count.min(unseen);
-        let off = answer.in_scope.map_or(0, |it| unseen.min(it.switched_off.into()));
         let off_digest = answer.switched_off_digest;
+        let off = off_digest.and(answer.in_scope).map(|it| unseen.min(it.switched_off.into()));
         Some(Self {
             low,
             high: heard + by_chance,
@@ -116,7 +116,7 @@ impl Level {
         let lost = (self.missing.saturating_sub(earlier.missing)).max(self.unseen_beyond(earlier));
         if self.low.saturating_sub(returned) > earlier.high {
             // Unless the same hosts are off, all that were may now be on.
-            let others_off = if self.off_digest == earlier.off_digest { 0 } else { self.off };
+            let others_off = self.off.filter(|_| self.off_digest != earlier.off_digest).unwrap_or(0);
             let unseen = self.unseen.saturating_sub(others_off);
             let newly_seen = earlier.unseen_beyond(Self { unseen, ..self });
             let is_sure = earlier.is_verified && self.low.saturating_sub(newly_seen) > earlier.high;
