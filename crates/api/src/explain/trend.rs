@@ -116,7 +116,8 @@ impl Level {
         let lost = (self.missing.saturating_sub(earlier.missing)).max(self.unseen_beyond(earlier));
         if self.low.saturating_sub(returned) > earlier.high {
             // Unless the same hosts are off, all that were may now be on.
-            let others_off = self.off.filter(|_| self.off_digest != earlier.off_digest).unwrap_or(0);
+            let others_off =
+                self.off.filter(|_| self.off_digest != earlier.off_digest).unwrap_or(0);
             let unseen = self.unseen.saturating_sub(others_off);
             let newly_seen = earlier.unseen_beyond(Self { unseen, ..self });
             let is_sure = earlier.is_verified && self.low.saturating_sub(newly_seen) > earlier.high;

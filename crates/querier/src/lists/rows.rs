@@ -145,11 +145,8 @@ impl Prepared {
             published_at: tables::now(),
             owner: in_force.map_or(by, |it| &it.owner).into(),
             description: in_force.map_or("", |it| &it.description).into(),
-            family: in_force.and_then(|it| it.family.clone()),
+            family: in_force.map_or(Some(family.unwrap_or(name).into()), |it| it.family.clone()),
         });
-        // Earlier releases send a file's lists one by one, so that settles nothing about an old list.
-        let own = in_force.is_none().then_some(&**name);
-        list.family = list.family.or(family.or(own).map(String::from));
         list.owner = owner.clone().unwrap_or(list.owner);
         list.description = description.clone().unwrap_or(list.description);
         Ok(list)
@@ -258,4 +255,28 @@ fn unknown(ledger: &Ledger, name: &str) -> Refusal {
         .or_else(|| tallyproof_question::nearest(name, all.iter().map(|it| &*it.name)));
     let hint = meant.map_or(String::new(), |it| format!("; did you mean `{it}`?"));
     Refusal::not_found(format!("no list is named `{name}`{hint}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `c2_domains`, which an earlier release made, once it has been published under that name.
+    fn old_list() -> PublishedList {
+        let new = r#"{"name": "c2_domains", "list": {"kind": "domains", "entries": ["a.test"]}}"#;
+        let new = prepare(serde_json::from_str(new).unwrap()).unwrap();
+        let list = PublishedList { family: None, ..new.after(None, "ann", None).unwrap() };
+        new.after(Some(&Row { list, withdrawn: None }), "ann", Some("c2_domains")).unwrap()
+    }
+
+    #[test]
+    fn an_old_files_list_stays_with_the_others_when_it_is_corrected_by_itself() {
+        assert!(old_list().goes_by("c2"));
+    }
+
+    #[test]
+    #[should_panic(expected = "it goes with the other")]
+    fn an_old_list_that_was_published_apart_stays_apart() {
+        assert!(!old_list().goes_by("c2"), "it goes with the other");
+    }
 }
