@@ -13,3 +13,5 @@
 **Test.** `a_webhook_hears_of_an_outage_and_of_its_end_from_queriers_that_have_restarted` in `crates/lab/tests/interface/monitor_health.rs`.
 
 **Cost.** A webhook that never took `stopped` may get `resumed`.
+
+**What is left.** `a_webhook_hears_that_an_outage_is_over_although_its_querier_has_lost_its_notes`, in the same file, is expected to fail.

@@ -93,3 +93,24 @@ fn a_new_webhook_hears_that_a_monitor_is_firing_although_a_spread_was_pending() 
     set(&new);
     eventually("it is told", || new.events(SECRET).contains(&"firing".into()));
 }
+
+#[test]
+#[should_panic(expected = "its last word is `stopped`")]
+fn a_webhook_hears_that_an_outage_is_over_although_its_querier_has_lost_its_notes() {
+    let (rig, receiver) = (Rig::with_inventory(&["--loss", "0"]), Receiver::start(Some(200)));
+    put(
+        &rig,
+        "m",
+        json!({ "where": "n < 0", "every_s": 1, "webhook": receiver.url, "secret": SECRET }),
+    );
+    await_checks(&rig, "m", 3);
+    rig.fault(&["kill", "q2", "q3", "q4", "q5"]);
+    let has_heard = |word| receiver.calls(SECRET).iter().any(|(id, _)| id.ends_with(word));
+    eventually("it hears of the outage", || has_heard("_stopped"));
+    rig.fault(&["kill", "q1"]);
+    std::fs::remove_file(rig.dir.path().join("data/q1/outage.json")).unwrap();
+    rig.fault(&["start", "q1", "q2", "q3", "q4", "q5"]);
+    eventually("they are back", || rig.client().get("/readyz").is_ok_and(|it| it.status == 200));
+    await_checks(&rig, "m", 15);
+    assert!(has_heard("_resumed"), "its last word is `stopped`");
+}

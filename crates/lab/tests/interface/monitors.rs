@@ -63,7 +63,7 @@ impl Receiver {
     }
 
     /// Each call's ID and body. Every one must be signed with `secret`.
-    fn calls(&self, secret: &str) -> Vec<(String, Value)> {
+    pub fn calls(&self, secret: &str) -> Vec<(String, Value)> {
         let verified = |(headers, body): &(HeaderMap, Vec<u8>)| {
             Webhook::new(secret).unwrap().verify(body, headers).unwrap();
             (headers["webhook-id"].to_str().unwrap().into(), serde_json::from_slice(body).unwrap())
