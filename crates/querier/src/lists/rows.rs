@@ -6,7 +6,7 @@
 use axum::http::StatusCode;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use tallyproof_api::lists::{NamedList, NewList, Publication, PublishedList, contents};
+use tallyproof_api::lists::{NamedList, NewList, Publication, PublishedList, contents, stem};
 use tallyproof_ledger::{Change, Changed, Ledger, Table};
 use tallyproof_protocol::content::{ContentId, id_of};
 use tallyproof_question::list::{self, Encoded, List, ListKind};
@@ -61,6 +61,7 @@ pub async fn publish<T: Serialize>(
         for prepared in &lists {
             let old: Option<Row> = tables::get(ledger, LISTS, &prepared.name)?;
             may_change(&prepared.name, old.as_ref().map(|it| &*it.list.owner))?;
+            let family = family.or(own_family(&prepared.name, &all(ledger)?));
             let list = prepared.after(old.as_ref(), by, family)?;
             let is_new = old.as_ref().is_none_or(|it| it.list.version != list.version);
             if old.is_none_or(|it| it.list != list) {
@@ -145,12 +146,18 @@ impl Prepared {
             published_at: tables::now(),
             owner: in_force.map_or(by, |it| &it.owner).into(),
             description: in_force.map_or("", |it| &it.description).into(),
-            family: in_force.map_or(Some(family.unwrap_or(name).into()), |it| it.family.clone()),
+            family: in_force.map_or(family.map(String::from), |it| it.family.clone()),
         });
         list.owner = owner.clone().unwrap_or(list.owner);
         list.description = description.clone().unwrap_or(list.description);
         Ok(list)
     }
+}
+
+/// A list that comes by itself is apart, unless it may be of a feed that an earlier release began. Those
+/// send a file's lists one by one.
+fn own_family<'a>(name: &'a str, others: &[PublishedList]) -> Option<&'a str> {
+    others.iter().all(|it| it.family.is_some() || stem(&it.name) != stem(name)).then_some(name)
 }
 
 fn with_version(change: Change, by: &str, list: &PublishedList) -> Change {
@@ -265,13 +272,19 @@ mod tests {
     fn old_list() -> PublishedList {
         let new = r#"{"name": "c2_domains", "list": {"kind": "domains", "entries": ["a.test"]}}"#;
         let new = prepare(serde_json::from_str(new).unwrap()).unwrap();
-        let list = PublishedList { family: None, ..new.after(None, "ann", None).unwrap() };
+        let list = new.after(None, "ann", None).unwrap();
         new.after(Some(&Row { list, withdrawn: None }), "ann", Some("c2_domains")).unwrap()
     }
 
     #[test]
     fn an_old_files_list_stays_with_the_others_when_it_is_corrected_by_itself() {
         assert!(old_list().goes_by("c2"));
+    }
+
+    #[test]
+    fn a_kind_that_an_old_feed_gains_is_not_apart_from_it() {
+        let families = ["c2_hashes", "aa_hashes"].map(|it| own_family(it, &[old_list()]));
+        assert_eq!(families, [None, Some("aa_hashes")]);
     }
 
     #[test]

@@ -93,13 +93,15 @@ test("an alert leads to the host, its file and its rule, and to a scan that find
 test("a real agent gives all the entries that its answer had to cut short", async (t) => {
   const clean = OTHERS.slice(0, 40).map((it) => ({ ...it, facts: { ran: [] } }));
   const [lab, browser] = await Promise.all([startLab(clean), startBrowser()]);
+  t.after(() => Promise.all([browser.close(), lab.stop()]));
   const tallyproof = (line) => lab.tallyproof(...line.split(" "));
   const ran = ["a", "b"].map((digit) => digit.repeat(64));
   await tallyproof(`enrol agent --host ${HOST} --store s7 --region west --dir till`);
+  mkdirSync(join(lab.dir, "till/facts"));
   writeFileSync(join(lab.dir, "till/facts/own.json"), JSON.stringify({ ran }));
-  const page = await signedIn(t, browser, lab, "ask");
   const agent = lab.agent("till");
-  t.after(() => Promise.all([agent.kill("SIGKILL"), browser.close(), lab.stop()]));
+  t.after(() => agent.kill("SIGKILL"));
+  const page = await signedIn(t, browser, lab, "ask");
   writeFileSync(join(lab.dir, "feed.txt"), ran.join("\n"));
   await tallyproof("list publish ran --from feed.txt");
 
