@@ -130,7 +130,7 @@ test("a watch takes a new period, and outlasts a slip and a reload in a cut", as
   await page.locator("#where").fill("n <");
   await page.keyboard.press("Enter");
   await page.locator("[data-flaw=mistake]").waitFor();
-  await page.locator("#where").fill("n < 3");
+  await page.locator("#where").fill("size(seen.domains) > 3");
   const asked = page.waitForEvent("dialog").then((it) => it.dismiss());
   await page.keyboard.press("Enter");
   await asked;
