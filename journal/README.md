@@ -187,4 +187,6 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [judging-counts](judging-counts.md) | Holding every count against the truth | `bench` had passed exact counts that lacked 9 of 80. |
 | [promises-up-to-9816bd34](promises-up-to-9816bd34.md) | Past runs against the promises | Three of the five were known to fail against an attacker. |
 | [contradictions-about-answers](contradictions-about-answers.md), [about hosts](contradictions-about-hosts.md) | Settling 28 places where documents disagreed | The weaker side stands in most, each with its reason. |
+| [a-hidden-fifth](a-hidden-fifth.md) | Hiding a fifth of 8,000 agents, on real sockets | Nearly every answer is `suspect`, but not for flooded stores at opening time, nor always beyond the machine's capacity. |
+| [feeds-and-an-idle-agent](feeds-and-an-idle-agent.md) | Reading published advisories again, and measuring an idle agent | See its counts. |
 | [strict-checks](strict-checks.md) | Bringing back the tests and audit rows that had been loosened | Two scenes now pass on every seed, and six have an expected failure. |

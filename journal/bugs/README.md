@@ -146,7 +146,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | 2 | [An abandoned publish replaces a newer list](r3-002-abandoned-publish-replaces-a-newer-list.md) | fixed | `a_command_that_was_held_up_gives_way_to_a_later_one` |
 | 3 | [Queriers on empty disks overwrite the keepsakes](r3-003-empty-queriers-overwrite-keepsakes.md) | fixed | `queriers_that_start_on_empty_disks_wait_for_a_restore_and_leave_the_keepsakes_alone` |
 | 4 | [A restore deletes answers by the old retention period](r3-004-restore-deletes-by-old-retention.md) | fixed | `a_longer_retention_is_back_before_any_answer_expires` |
-| 5 | [A rollback of every disk is not noticed](r3-005-rollback-is-not-noticed.md) | fixed | `disks_that_are_all_rolled_back_honour_no_revoked_token_and_rule_out_no_later_host` |
+| 5 | [A rollback of every disk is not noticed](r3-005-rollback-is-not-noticed.md) | fixed, but for two limits | `rolled_back_queriers_honour_no_revoked_token_before_a_keeper_has_called`, `a_rollback_that_loses_only_an_answer_is_noticed` |
 | 6 | [A crash just after a restore skips the recovery](r3-006-crash-skips-the-recovery.md) | fixed | `every_copy_of_a_restored_ledger_knows_that_it_was_restored` |
 | 7 | [A restore revokes a rebuilt host](r3-007-restore-revokes-a-rebuilt-host.md) | fixed | `a_host_that_was_rebuilt_under_a_barred_name_is_a_member_after_the_next_restore` |
 | 8 | [A torn keepsake undoes the rotation of a token](r3-008-torn-keepsake.md) | fixed | `a_keepsake_has_all_of_a_change_or_none_of_it` |
@@ -154,7 +154,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | 10 | [After one slow write, a querier never flushes again](r3-010-one-slow-write-stops-flushing.md) | fixed | `writers_wait_for_a_slow_flush_in_place_of_filling_memory_and_its_queue` |
 | 11 | [A write that hangs and then fails keeps a querier out for good](r3-011-slow-failed-write-keeps-a-querier-out.md) | fixed | `writers_that_wait_for_a_slow_flush_learn_that_it_has_failed` |
 | 12 | [A finished restore has lost lists, monitors and a rotation](r3-012-restore-forgets-lists-monitors-keys.md) | fixed | `a_later_list_is_named_as_lost_and_monitors_and_a_rotation_are_made_again` |
-| 13 | [A restore undoes the move of a store](r3-013-restore-undoes-a-store-move.md) | fixed | `a_store_stays_off_the_relays_that_it_was_moved_from_and_keeps_its_holiday` |
+| 13 | [A restore undoes the move of a store](r3-013-restore-undoes-a-store-move.md) | fixed | `a_store_that_was_moved_twice_stays_there_after_an_older_backup_and_then_a_newer` |
 | 14 | [A restore forgets the doubt about an older disk](r3-014-restore-forgets-an-older-disk.md) | fixed | `a_clone_and_a_host_that_was_turned_away_are_still_listed_after_a_restore` |
 | 15 | [A restore forgets a spare that took a name](r3-015-restore-forgets-a-spare.md) | fixed | `hosts_that_swapped_names_and_stores_since_the_backup_have_their_new_ones` |
 | 16 | [A second restore forgets a host that was turned away](r3-016-restore-forgets-a-turned-away-host.md) | fixed | `a_clone_and_a_host_that_was_turned_away_are_still_listed_after_a_restore` |
@@ -274,7 +274,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | J9 | [Advisories' own numbering is not known outside `packages`](r3-j9-versions-outside-packages.md) | fixed | `a_version_in_an_osquery_row_is_numbered_as_its_products_advisories_are` |
 | K2 | [A restore passes for whole when every keeper was cut off](r3-k02-every-keeper-is-cut-off.md) | partly fixed | `a_certificate_that_is_later_than_every_keepsake_makes_a_finished_restore_unfinished` |
 | K4 | [Damage destroys the last copy of a revocation or a monitor](r3-k04-destroyed-change.md) | fixed | `a_destroyed_revocation_and_a_destroyed_monitor_come_back_from_a_keepsake` |
-| K1 | [A querier that is resumed from a snapshot of its memory votes as if it had forgotten nothing](r3-k1-resumed-querier-votes.md) | fixed where the snapshot holds the machine's clock | `queriers_whose_clocks_show_that_they_were_resumed_lose_no_change_and_deny_no_answer` |
+| K1 | [A resumed querier votes](r3-k1-resumed-querier-votes.md) | also fixed for checkpointed processes (no real checkpoint tried) | `nor_do_those_that_were_restored_into_new_processes_on_a_clock_that_ran_on` |
 | K18 | [Sockets in the network namespace of one thread were denied](r3-k18-namespace-of-one-thread.md) | partly fixed | `a_listener_in_the_namespace_of_one_thread_is_seen` |
 | K22 | [An event for late matches has a count that its answer lacks](r3-k22-count-of-a-late-event.md) | fixed | `an_event_for_a_late_match_has_the_count_of_the_answer_that_it_links` |
 | K29 | [After a rollback, sweeps of a lost term outrank the present ones](r3-k29-lost-term-outranks-the-present.md) | fixed | `a_rollback_that_loses_only_a_term_publishes_a_version` |
@@ -342,7 +342,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 |  | [Changes made while too few keepsakes are back reach none](r3-new-changes-while-keepsakes-are-missing.md) | fixed | `a_revocation_while_too_few_keepsakes_are_back_outlasts_the_next_restore` |
 |  | [`list check` left out a list of text, unsaid](r3-new-check-skips-a-list-of-text.md) | fixed | `a_check_names_the_list_of_text_that_it_cannot_look_up` |
 |  | [A command that was held up before it had an ID undid a later change](r3-new-command-held-up-before-its-id.md) | fixed | `a_change_that_is_held_up_before_it_has_an_id_yields_only_to_a_later_one` |
-|  | [A copy from before a move is never greeted](r3-new-copy-from-before-a-move.md) | open | none |
+|  | [A copy from before a move is never greeted](r3-new-copy-from-before-a-move.md) | fixed | `moved_clones.rs` |
 |  | [A domain was taken for its parent, or for another](r3-new-domain-becomes-its-parent.md) | fixed | `a_domain_is_never_taken_for_its_parent_or_its_neighbour` |
 |  | [An excluded file was read through a second mount](r3-new-excluded-file-under-a-second-mount.md) | fixed | `a_mount_is_excluded_with_its_later_copies_in_a_container_too` |
 |  | [The first line of a quiet log was denied](r3-new-first-line-of-a-quiet-log.md) | fixed | `the_first_line_of_a_log_is_read_though_the_log_is_moved_at_once` |
@@ -361,7 +361,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 |  | [A lost reply makes a host's own disk older](r3-new-lost-reply-ages-a-disk.md) | fixed | `a_disk_keeps_the_date_of_a_run_that_never_heard_that_it_had_leave` |
 |  | [More kinds of a server's error replaced a list](r3-new-more-errors-replace-a-list.md) | fixed | `a_few_entries_among_other_words_may_be_a_servers_message` |
 |  | [A move lifts the doubt about an older disk](r3-new-move-lifts-a-doubt.md) | fixed | `an_older_copy_stays_doubted_all_through_a_move_of_its_original` |
-|  | [Agents ignore a querier that has moved](r3-new-moved-querier-is-ignored.md) | partly fixed | `an_agent_saves_a_queriers_new_address` |
+|  | [Agents ignore a querier that has moved](r3-new-moved-querier-is-ignored.md) | fixed | `hosts_follow_a_querier_that_has_moved_after_their_next_knock_at_another` |
 |  | [No's to another list or period hide matches](r3-new-noes-on-other-terms.md) | fixed | `a_no_to_a_list_that_a_host_never_matched_cures_no_other_version` |
 |  | [Notices lapse on the fifth day of a holiday](r3-new-notices-lapse-in-a-holiday.md) | fixed | `a_notice_grows_no_older_in_a_holiday_even_one_that_is_set_again_or_has_ended` |
 |  | [After a disk fault, a querier gives an old fleet as current](r3-new-old-fleet-given-as-current.md) | fixed | none |
@@ -373,20 +373,58 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 |  | [A replaced machine's key cannot be revoked](r3-new-replaced-key-cannot-be-revoked.md) | fixed | `a_machine_that_was_replaced_can_still_be_revoked` |
 |  | [Replies leave from another address than the one that was called](r3-new-replies-leave-from-another-address.md) | fixed | `a_server_replies_to_each_peer_from_the_address_that_it_called` |
 |  | [A restore believes a later host's older disk](r3-new-restore-believes-a-later-hosts-older-disk.md) | fixed | `an_older_copy_of_a_host_that_enrolled_since_the_backup_is_doubted_after_a_restore` |
-|  | [A restored alarm swallows the next firing](r3-new-restored-alarm-swallows-a-firing.md) | partly fixed | `an_alarm_that_a_restore_opens_again_fires_again_only_if_a_host_matches` |
+|  | [A restored alarm swallows the next firing](r3-new-restored-alarm-swallows-a-firing.md) | fixed | `an_alarm_that_began_since_the_backup_recovers_once_its_host_says_no` |
 |  | [A rolling restart loses the questions that were forwarded to the leader](r3-new-rolling-restart-loses-questions.md) | fixed | `a_leader_that_retires_finishes_the_calls_that_it_has_taken` |
 |  | [A cleaned host went on matching after osquery got a new database](r3-new-row-outlives-its-database.md) | fixed | `a_quiet_querys_row_does_not_outlive_its_database_but_outlasts_anothers_edit` |
 |  | [`rpm -U` installs nothing](r3-new-rpm-upgrade-installs-nothing.md) | fixed | `the_version_is_that_of_the_changelogs_newest_release` |
 |  | [A second restore stops naming lost questions](r3-new-second-restore-forgets-lost-questions.md) | fixed | `named_questions_that_were_too_large_to_keep_are_named_by_a_second_restore_too` |
 |  | [`sockets` kept a sleeping process's old path](r3-new-sleeping-holders-old-path.md) | fixed | `a_sleeping_holder_has_the_new_path_of_its_program` |
-|  | [Two faults that blame the wrong node, and two finds that stay](r3-new-small-open-faults.md) | open | none |
+|  | [Two finds that stay](r3-new-small-open-faults.md) | left as they are | none |
 |  | [With only snapshot queries, one torn line left a gap for good](r3-new-snapshot-gap-never-ends.md) | fixed | `a_torn_snapshot_is_missed_only_until_every_query_has_had_the_time_to_run_again` |
 |  | [A stalled `data_dir` took `osquery` away](r3-new-stalled-disk-stops-osquery.md) | fixed | `a_rotated_log_is_read_on_while_the_disk_for_its_rows_is_stalled` |
 |  | [A list of text kept its quotes and invisible marks](r3-new-text-list-keeps-quotes.md) | fixed | `a_list_of_text_has_no_quotes_of_a_table_and_nothing_invisible` |
 |  | [Rows that MISP marks as not for detection were taken](r3-new-to-ids-is-ignored.md) | fixed | `a_row_that_is_not_for_detection_is_left_out_by_every_reader` |
 |  | [osquery's weekly reset left an idle host with a gap](r3-new-weekly-reset-leaves-a-gap.md) | fixed | `a_run_whose_counter_is_back_at_0_denies_no_row_that_may_still_be_there` |
 |  | [A wrapped SHA-256, and some ways of writing a path, gave `clean`](r3-new-wrapped-hash-and-paths.md) | fixed | `a_sha256_that_is_wrapped_in_its_middle_is_taken_whole` |
-|  | [Faults that later fixes brought, or left](r3-new-faults-left-by-later-fixes.md) | open | none |
+|  | [Publishing or withdrawing a list takes another with it](r3-new-list-published-apart.md) | fixed | `a_files_lists_leave_alone_one_that_was_published_apart_under_their_name_and_a_kind` |
+|  | [A change that was held up in a read undid a later one](r3-new-command-held-up-in-a-read.md) | fixed | `so_does_one_that_was_held_up_in_what_it_reads_first`, unsaid.test.js |
+|  | [Overlapping commands for different people refuse each other](r3-new-sessions-end-in-turn.md) | fixed | `a_change_that_is_held_up_yields_to_none_for_another_person_or_relay` |
+|  | [A webhook's event is given up when a clock jumps](r3-new-clock-jump-gives-up-a-call.md) | fixed | `a_call_that_has_hardly_been_tried_is_not_given_up_however_old_its_event_seems` |
+|  | [A feed's update fires a monitor on an exempt host](r3-new-feed-update-fires-on-an-exempt-host.md) | fixed | `a_check_still_has_the_list_of_its_sweep_after_that_is_replaced` |
+|  | [A match that was once ruled out is never new again](r3-new-ruled-out-match-is-never-new.md) | fixed | `a_match_that_was_ruled_out_is_new_when_it_is_back` |
+|  | [A quiet monitor fires on an unrelated question's matches](r3-new-unrelated-question-fires.md) | fixed | `a_quiet_monitor_keeps_its_silent_matches_unless_it_is_given_an_unrelated_question` |
+|  | [A daily monitor's webhook is left at `stopped`](r3-new-daily-monitor-is-left-stopped.md) | fixed | `a_querier_that_is_cut_off_warns_even_a_daily_monitors_webhook_and_then_calls_it_no_more` |
+| K25 | [A monitor stays healthy while it rests](r3-k25-healthy-while-resting.md) | partly fixed | `after_a_quiet_time_a_slow_group_rests_briefly_but_not_for_ever` |
+| J18 | [A revoked host reads for an hour](r3-j18-revoked-host-reads-for-an-hour.md) | partly fixed | `steady_revocations_get_four_rotations_at_once_and_then_one_an_hour` |
+| J19 | [A cut-off querier serves live metrics to a revoked token](r3-j19-revoked-token-reads-metrics.md) | fixed (the five minutes stay) | `a_querier_that_is_cut_off_soon_has_nothing_new_in_its_metrics` |
+|  | [A leader's wrong clock changes the age of a disk](r3-new-slow-clock-ages-a-disk.md) | fixed | `a_copy_that_was_made_while_the_leaders_clock_was_fast_is_older_all_the_same` |
+|  | [After a power cut, hosts' own disks are taken for older](r3-new-power-cut-ages-every-disk.md) | fixed | `a_guest_is_not_made_older_by_its_own_match_from_before_it_had_leave` |
+|  | [A copy that lacks only answers without leave is believed](r3-new-answers-without-leave-age-no-disk.md) | fixed | `a_copy_that_lacks_only_answers_without_leave_is_older` |
+|  | [A host that ran all through a restore is taken for an older disk](r3-new-running-host-is-older-after-a-restore.md) | fixed | `a_run_that_is_displaced_says_that_it_had_leave` |
+|  | [A host whose dock is swapped takes itself for a clone](r3-new-swapped-dock-makes-a-clone.md) | fixed | `a_physical_host_whose_dock_is_swapped_while_it_runs_is_no_clone_then_or_after_a_restart` |
+|  | [An outbreak that is cured step by step ends as a false `suspect`](r3-new-slow-cure-ends-suspect.md) | fixed | `an_outbreak_that_is_cured_step_by_step_ends_verified` |
+|  | [Relays hide part of a large store that is back from an outage](r3-new-large-store-is-partly-asked.md) | fixed | `every_part_of_a_large_store_that_is_back_from_an_outage_is_asked` |
+|  | [A new store is taken for a misspelt one](r3-new-new-store-seems-misspelt.md) | fixed | `a_new_store_is_not_taken_for_a_misspelt_one` |
+| K15 | [One token's flood of questions pushes out another's outbreak](r3-k15-flood-pushes-out-an-outbreak.md) | partly fixed | `an_outbreak_outlasts_the_flood_of_another_token` |
+| K67 | [An original that wakes during an outage is forgotten after it](r3-k67-original-wakes-in-an-outage.md) | fixed | `the_next_leader_doubts_a_host_whose_original_woke_and_checked_in_during_an_outage` |
+| J46 | [A host that starts in an outage is slow to get leave after it](r3-j46-slow-to-get-leave.md) | open | `a_host_of_a_large_fleet_asks_for_leave_soon_after_an_outage` |
+|  | [An upgrade stopped a monitor, and hid saved answers](r3-new-upgrade-refuses-stored-questions.md) | fixed | `a_slip_that_an_earlier_release_stored_still_compiles_and_can_be_asked` |
+|  | [A list that kept changing never reached the last stores](r3-new-busy-list-misses-late-stores.md) | fixed | `a_list_that_is_replaced_before_a_stores_turn_does_not_put_that_turn_off` |
+|  | [A full stop after a version gave a no](r3-new-full-stop-after-a-version.md) | fixed | `a_sentences_full_stop_is_no_part_of_a_version` |
+|  | [A place in a list with a gap was answered](r3-new-place-in-a-list-with-a-gap.md) | fixed | `what_a_further_item_could_change_fails` |
+|  | [Two hosts in a list with bullets became a range](r3-new-bullets-become-a-range.md) | fixed | `a_bullet_on_the_next_line_makes_no_range` |
+|  | [A short list of text was refused as a server's message](r3-new-sentences-pass-for-a-message.md) | fixed | `a_list_of_text_may_be_of_sentences` |
+|  | [Pulses hand the lead to a querier that hears less, or that keeps pausing](r3-new-pulses-move-the-lead-for-the-worse.md) | fixed | `the_winner_of_a_trial_is_the_fittest_for_minutes_unless_it_gives_way`, `a_querier_that_keeps_pausing_is_not_handed_the_lead_until_that_has_stopped` |
+|  | [A top relay that is behind with its work is named as a dropper](r3-new-a-top-relay-that-is-behind-is-named.md) | fixed | `a_top_relay_that_is_behind_with_its_work_is_not_named_until_it_dies` |
+|  | [Trials go to the same two queriers](r3-new-trials-go-to-the-same-two.md) | fixed | `every_querier_gets_a_trial_although_the_nearest_always_offer_first` |
+|  | [Rolled-back queriers verify answers though no keepsake has vouched for them](r3-new-nobody-vouched-for-a-rollback.md) | fixed | `a_rolling_restart_does_not_vouch_for_disks_that_were_rolled_back`, `nor_does_a_keeper_that_has_lost_its_keepsake_but_an_admin_can` |
+|  | [A second restore undoes a host's move](r3-new-second-restore-undoes-a-move.md) | fixed | `a_host_that_was_moved_back_stays_there_after_an_older_backup_and_then_a_newer` |
+|  | [What a keepsake brings back is not in the audit log](r3-new-regained-changes-are-not-logged.md) | fixed, but for dormant hosts, clones and retention | `what_comes_back_is_in_the_audit_log_once` |
+|  | [An upgrade stopped a path indicator with `{*}` for a GUID](r3-new-wildcard-guid-is-refused.md) | fixed | `a_path_is_found_as_a_report_prints_it` |
+|  | [A container that was replaced during a hash scan cost the host its verdict](r3-new-replaced-container-fails-the-scan.md) | fixed | `a_scan_goes_on_by_another_way_when_a_containers_process_ends` |
+|  | [A hardened service in a container failed every hash scan](r3-new-hardened-service-fails-the-scan.md) | fixed | `what_a_containers_service_hides_from_itself_is_no_gap_and_is_hashed` |
+|  | [A late record is complete although its store's relays died](r3-new-complete-record-with-dead-relays.md) | fixed | `a_record_is_complete_only_if_one_of_the_stores_own_relays_has_lasted` |
+| J41 to J44, J47 to J52, J57 | [Checks had been loosened](../strict-checks.md) | strict again, or judged right | see there |
 
 ### Still open
 
@@ -394,67 +432,66 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 
 | | Bug | Expected failure | What was tried |
 |--:|---|---|---|
-| 31 | A restore forgets matches first heard since its backup. They stay in the interval, but their silence makes no answer `suspect`. | none | The rows are large, and name hosts by ID. The table's restore test takes its backup after the match. |
-| new | Most hosts of a store that is over 3 s slow are not asked, so they are in no late record. It says that it is not complete if it lacks most of the store. | none | not tried: it touches the relays' guard against overload |
+| 31 | A restore forgets matches first heard since its backup. They stay in the interval, but their silence makes no answer `suspect`. | `a_restore_forgets_no_match_that_was_first_heard_since_its_backup` | The rows are large, and name hosts by ID. The table's restore test takes its backup after the match. |
+| new | Most hosts of a store that is over 3 s slow are not asked, so they are in no late record. It says that it is not complete if it lacks most of the store. | `every_host_of_a_slow_store_is_in_the_late_record` | not tried: it touches the relays' guard against overload |
 | K18 | Sockets in a network namespace that only a mount or a socket holds are not seen. | `a_listener_in_a_namespace_that_no_thread_is_in_is_seen` | Threads' namespaces are fixed. The rest needs privileges; not built. |
-| K17 | Before osquery 5.19, a new agent takes the weekly reset for a first run if nothing in the log shows that its start is gone. | none: the log is byte for byte a first run's | Tables are saved, and a log that lacks its start gives a gap. |
-| new | With one row a line, an osquery that stalls for over 1 s within a run passes for finished until the next reading. | none | Nothing marks a run's end; readings wait for 1 s of stillness. |
-| 78 | On a host with any `exclude`, an overlay with relative layers is not hashed, as before. | none | Undone, since a layer may be excluded. |
+| K17 | Before osquery 5.19, a new agent takes the weekly reset for a first run if nothing in the log shows that its start is gone. | `a_new_agent_whose_log_starts_at_the_weekly_reset_denies_no_older_row` | Tables are saved, and a log that lacks its start gives a gap. |
+| new | With one row a line, an osquery that stalls for over 1 s within a run passes for finished until the next reading. | `a_run_that_stalls_denies_none_of_its_rows` | Nothing marks a run's end; readings wait for 1 s of stillness. |
+| 78 | On a host with any `exclude`, an overlay with relative layers is not hashed, as before. | `an_exclusion_elsewhere_hides_no_overlay_with_relative_layers` | Undone, since a layer may be excluded. |
 | 87, 96 | Before Linux 6.8, a partition that is rewritten with an image of fixed times, and mounted again within one boot, may keep its old hashes. | none (needs an older kernel) | The boot's ID, the mount's ID and the disk's sequence number are used, but the mount's ID is not unique there. |
-| 83 | A program that is changed through a memory map on an overlay over tmpfs, or on Windows with its size and time kept, keeps its old `sha256`. From reading the code. | none | An overlay does not say what its upper layer is, and doubting all would fail every container host. |
-| 82 | In a fact whose name does not speak of domains or hosts, `Bad.zip` still differs from `bad.zip`. | none: an existing test demands it | It may be a file's name. |
+| 83 | On Windows, a program that is changed with its size and time kept keeps its old `sha256`. From reading the code. | none | Not tried: it needs real Windows. |
+| 82 | In a fact whose name does not speak of domains or hosts, `Bad.zip` still differs from `bad.zip`. | `a_domain_that_ends_like_a_file_has_no_case_in_any_fact` | It may be a file's name. |
 | 62 | On Windows, `exclude` is not followed through junctions: name the real directory. | none | The scanner cannot tell a junction's owner, and following a user's would let it blind the scan. |
-| K1, J2 | A querier's process that is restored on a clock that ran on, as checkpointing tools can do, still votes as if it had forgotten nothing: changes can be lost, and with two of them and a third holder down, an answer gives 404. | none (resumed.rs has the scene) | It looks exactly like a stopped process: see r3-k1. |
-| 2 | A request from a program that sends no change ID can still land after a later one, and a repeated `DELETE /v1/hosts/NAME` with neither an ID nor `repeat=true` is a new revocation. | none | It cannot be told from a new command: see r3-001 and r3-002. |
-| new | A watch says a plain "up" if matches switch on just as equally many other hosts switch off. | `matches_that_switch_on_as_others_switch_off_are_no_sure_rise` | Failing hosts no longer offset absent ones. The rest needs the sets of hosts, which answers lack. |
-| 49 | After a day of clearing, a monitor may recover on no's to an earlier version of a list, and its event says so. | none; `an_alarm_ends_although_its_list_changes_before_all_hosts_have_been_heard` pins it | Chosen, so that a busy feed can recover. |
-| 58, 59 | Queriers that were down for over five minutes call no webhook until they have a leader. `resumed` is lost if every querier that sent `stopped` loses its disk. | none | The first follows from M13. |
-| K26 | Tokens and webhooks that a revoked admin made still work. | `revoking_a_stolen_admin_token_ends_the_tokens_that_it_made` | Not attempted: a cascade would end every token when the first admin token is retired. |
-| console 6 | A saved answer has 64 bytes of a host's entries; the console now offers to ask the host for the rest. | none | The test checks the request, not a real agent's reply. |
+| 2 | A request from a program that sends no change ID can still land after a later one, and a repeated `DELETE /v1/hosts/NAME` with neither an ID nor `repeat=true` is a new revocation. | `a_repeat_with_no_id_undoes_no_later_change_either` | It cannot be told from a new command: see r3-001 and r3-002. |
+| 49 | After a day of clearing, a monitor may recover on no's to an earlier version of a list, and its event says so. | `even_after_a_day_no_alarm_ends_on_a_no_to_an_earlier_version` | Chosen, so that a busy feed can recover. |
+| 58, 59 | Queriers that were down for over five minutes call no webhook until they have a leader. `resumed` is lost if every querier that sent `stopped` loses its disk. | `a_querier_that_was_down_for_long_reports_an_outage_too`, `a_webhook_hears_that_an_outage_is_over_although_its_querier_has_lost_its_notes` | The first follows from M13. |
+| K26 | Tokens and webhooks that a revoked admin made still work. | `revoking_a_stolen_admin_token_ends_the_tokens_that_it_made` | Nothing built. A theft and a retirement are the same requests, and 9816bd34 promises that the tokens work on: r3-k26. |
 | console 7 | An answer does not say which question its earlier matches matched, and its signed reason says "probably match". | none | Reworded only (r3-console-07). |
-| new | A quiet monitor that is given an unrelated question can fire on the old one's silent matches. | none | The cost of row 53. |
 | K2 | If every keeper is cut off and no other relay shows that, a restore finishes without that time's revocations, unless a host or relay that enrolled then calls. | `a_revocation_that_no_node_outside_the_ledger_heard_of_outlasts_a_restore` | A later certificate now reopens the restore; r3-k02-every-keeper-is-cut-off.md says why the rest cannot be found. |
 | K5 | A copy of a virtual machine that has every answer, and its cards' addresses, says no for an original that is off. | a_copy_that_has_every_answer_does_not_say_no_for_its_original | Same bytes as a restart: r3-k05. |
-| K6 | A copy under a minute older than a host that gave no notice is believed after ten minutes. | none | Same bytes as a power cut: r3-k06. |
-| K7 | On Windows, or under a hidden hypervisor, a guest with a maker's address passes for physical. | none | r3-k07 |
-| K8 | A copy of an agent's memory that keeps its cards' addresses is never found. | none | r3-k08 |
+| K6 | A copy under a minute older than a host that gave no notice is believed after ten minutes. | `a_copy_that_is_under_a_minute_older_than_a_crashed_host_stays_doubted` | Same bytes as a power cut: r3-k06. |
+| K7 | On Windows, or under a hidden hypervisor, a guest with a maker's address passes for physical. | `an_older_copy_of_a_guest_is_doubted_although_its_hypervisor_is_hidden` | r3-k07 |
+| K8 | A copy of an agent's memory that keeps its cards' addresses is never found. | `a_copy_of_an_agents_memory_keeps_its_host_from_saying_no` | r3-k08 |
 | K24 | With no keepsakes, or over 16,384 changed hosts, a later host is outside every answer after `restore confirm` until it calls. | a_confirmed_restore_allows_for_hosts_that_nothing_records | The first is impossible (r3-k24). Keepsakes in pieces: not built. |
-| 5 | Until a keeper calls, rolled-back queriers honour tokens that were revoked since. A rollback that loses only answers is not noticed. | none | Answers are now `incomplete` meanwhile: r3-005. |
-| 25 | After a restore, a copy of a disk that is newer than the backup is doubted for ten minutes only. One from before a later host's first answer is not doubted. | none | Same bytes as a host that was off: r3-025. |
-| new | What a lone querier heard counts only once it has rejoined with its disk. | none | r3-new-heard-without-a-majority.md |
-| new | A copy from before its host was moved or renamed, which reaches relays and no querier, is outside a certain 0. | none | Not tried: r3-new-copy-from-before-a-move.md. |
-| new | For 3 s after a store's first hosts enrol, a question about it warns that no enrolled host could match. The interval holds them. | none | Not tried. |
-| 62 | A pattern for any depth does not follow a link below the fourth level. | `so_does_one_that_lies_deep` | Deeper takes a walk of every disk before each scan. |
-| new | An excluded mount is still read through a copy that is nearer the root, or has only a subdirectory of it. | none | Other copies are now excluded. |
-| J9 | A bare fact of your own, with no `name` beside it, has no product's numbering. | none | Records are fixed. Azul's and IBM's numbers fail against an update. |
-| J11 | `seen` has no gap for early boot, a boot with neither program on a system with no wtmp, or a clock that is never set right. | none: no trace | |
-| new | `list publish x` and `list withdraw x` also replace or end a list that was published apart as `x_domains`. | `withdrawing_a_list_spares_one_that_was_published_apart_under_its_name_and_a_kind` | Not tried: families go by name, and `list check x` relies on that. |
-| new | `LIST[0]` is answered on a list with a gap. `== "5.6.1."` is a no. | none: existing tests demand both | Both fixed, then undone for gaps.rs and version_order.rs. |
-| new | After a new osquery database, an emptied query can keep its rows if no query repeats a row, or if it first logged within the hour before. | none | The logs are the same as healthy ones'. |
+| 25 | After a restore, a copy of a disk that is newer than the backup is doubted for ten minutes only. One from before a later host's first answer is not doubted. | `a_copy_that_is_newer_than_the_backup_stays_doubted_after_a_restore` | Same bytes as a host that was off: r3-025. |
+| new | What a lone querier heard counts only once it has rejoined with its disk. | `they_count_while_that_querier_is_still_down` | r3-new-heard-without-a-majority.md |
+| 62 | A pattern for any depth does not follow a link below the fourth level. | `so_does_one_that_lies_deep` | Built and undone: a link in a container's image then blinded the host. |
+| new | An excluded mount is still read through a copy that is nearer the root. | `so_is_all_of_it_in_a_copy_that_is_nearer_the_root` | Other copies are now excluded. |
+| J9 | A bare fact of your own, with no `name` beside it, has no product's numbering. | `a_bare_fact_is_numbered_as_its_products_advisories_are` | Records are fixed. Azul's and IBM's numbers fail against an update. |
+| J11 | `seen` has no gap for early boot, a boot with neither program on a system with no wtmp, or a clock that is never set right. | `so_is_one_that_nothing_noted` |  |
+| new | After a new osquery database, an emptied query can keep its rows if no query repeats a row, or if it first logged within the hour before. | `a_row_does_not_outlive_its_database_though_the_new_one_repeats_no_row` | The logs are the same as healthy ones'. |
 | new | A program other than Firefox that gives itself a name of 15 bytes or more still fails `name.contains(...)`. | none | Nothing shows the rest. |
-| new | The console does not backdate a change whose request for an ID was held up. | none | The command line is fixed. |
 | K30 | A flood can keep a fifth of the fleet switched off for the first 15 to 30 minutes of the day, and on holidays. Unless hours are listed, also on a fleet's first day and weekend, and for 90 minutes in a week after clocks go back or after two flagged weeks of short floods. The interval holds them. | `it_is_flagged_on_a_fleets_first_saturday` | A closed store sends the same: r3-k30. |
-| J21 | Relays that keep late receipts coming until the deadline, or hide only from shared sweeps, or hide under a fifth of a late fleet, still get refusals and not `suspect`. Never `verified`. | none: the same bytes as overload | r3-k36 |
+| J21 | Relays that keep late receipts coming until the deadline, or hide only from shared sweeps, or hide under a fifth of a late fleet, still get refusals and not `suspect`. Never `verified`. | `nor_does_keeping_late_receipts_coming_until_the_deadline` | r3-k36 |
 | K31 | A relay is not named for forgeries beyond its quota, which reach no querier. | `a_relay_that_forges_only_after_using_up_its_quota_is_named` | Sampling weighed on paper, not built: r3-k32. |
 | K21 | A forgotten, stolen agent whose seat was reused can have a relay with a lost registry version named as an unproven forger. | `a_stolen_agent_that_the_queriers_forgot_cannot_get_its_relay_named` | The same bytes as an unsigned forgery: r3-k32. |
-| K20 | A relay that changes its address twice in a day is named the second time. | none; the K20 test pins it | Or a dropper could renew the wait. |
-| new | If most followers keep pausing for 0.3 s, a sound leader hands over to one of them. | none | Not built: a querier that notices its own pauses should not be offered the lead. r3-new-lossy-data-centre-bounces-the-lead.md |
+| K20 | A relay that changes its address twice in a day is named the second time. | `nor_is_one_that_moves_twice_in_a_day` | Or a dropper could renew the wait. |
 | K45 | A busy leader whose own link queues replies can refuse questions without handing over. | `so_does_the_leader_of_a_large_fleet` | Late pongs showed the queue, but the doubt did not last. Undone: r3-k45-queued-link-passes-for-overload.md |
 | J29, J30 | 429 at a new leader, or after a crash of many hosts, was seen on the draft core. | none | Like scenes pass in virtual time (own_time.rs). The seeds were not replayed. The first 429s of the audit of 5e564613 look like K49's pace, copied to the new leader; the audit was not repeated. |
 | K48 | While a store is down, a question gets 503 if lost or frozen leaders leave it under about 1.7 s. | `a_question_is_answered_even_if_its_leader_is_lost_for_good_late_in_an_outage` | A complete answer now stands however late it began. With less time, down and late hosts look alike. With a quarter hidden and leaders frozen in turn, one run refused 33 of 173, and 9816bd34 (a release build) 20 of 172. |
 | K52 | Relays that hide a little from each leader in turn can move the lead after each sweep that they let through. | `they_do_so_even_if_they_let_a_sweep_through_between_the_moves` | Not attempted: it looks just like links that fail in turn. |
 | K53, K54 | Hosts that come back, or go dark again, during a trial can cost a 503 or move the lead for nothing. | `nor_is_it_if_the_leaders_sweep_takes_a_second`, `nor_do_they_just_after_another_outage` | Not built. Starting both sweeps together would double each trial's load, and make a lone question count as shared. |
-| J15 | A leader that gives way disowns its `suspect`, and its successor's `verified` can replace it. | none | Unchanged: saving it would blame hosts for that leader's link. The successor is told who testified. |
+| J15 | A leader that gives way disowns its `suspect`, and its successor's `verified` can replace it. | `what_a_leader_found_before_it_gave_way_is_not_replaced_by_a_verified_answer` | Unchanged: saving it would blame hosts for that leader's link. The successor is told who testified. |
 | J31 | The lead moved twice after a leader was killed, and three questions got 503. | none | Not reproduced or traced. |
-| J46 | A host that starts in an outage of the queriers fails questions for up to 75 s after it. | none | Not built: a retry at the first sweep would have every such host call at once. |
+| J46 | A host that starts in an outage of the queriers fails questions for up to 75 s after it. | `a_host_of_a_large_fleet_asks_for_leave_soon_after_an_outage` | Not built: a retry at the first sweep would have every such host call at once. |
 | K34 | At 400,000 uneven agents and 600 a minute, one run verified 96%, where 23f36eb5 had over 99%. | none | r3-k34 |
 | K35 | With loss in bursts of 200 ms at that size and rate, 39% were verified and the rest refused. | none | r3-k34: sweeps count as overloaded with half the cores idle |
 | K47 | Items much larger than 10,000 addresses probably still spoil answers at 400,000 hosts on one machine. | none | not measured again |
-| J28 | If 30% of 400,000 hosts stop in one instant, answers are `suspect` for 40 s, until their notices are saved. Over 70 s, all are verified. | none | traced, no fix: r3-j28-hosts-switch-off-together.md |
+| J28 | If 30% of 400,000 hosts stop in one instant, answers are `suspect` for 40 s, until their notices are saved. Over 70 s, all are verified. | `answers_are_verified_while_the_notices_of_hosts_that_stopped_together_come_in` | traced, no fix: r3-j28-hosts-switch-off-together.md |
 | new | If 400,000 hosts start within seconds, queriers drop millions of knocks, which are repeated. | none | traced, no fix: r3-new-knocks-overflow-at-the-start.md |
-| J32 | Answers warn that the path with no relay was down while any unheard host has not knocked since the querier started. | none | Left: such a host looks like one that is hidden behind a firewall, and tests require that warning. |
-| K57 | On a slow link the direct path can leave a host in reach unheard. | so_do_those_with_a_large_store_on_a_slow_link | not traced |
-| K28, J18, J19 | A session keeps its role for eight hours. A revoked host reads questions until a rotation. A querier that is cut off serves a revoked token for five minutes, and its metrics for longer. | `a_host_that_is_revoked_just_after_a_rotation_soon_stops_reading_too`, `a_querier_that_is_cut_off_soon_serves_no_token_its_metrics_either` | Only weighed: r3-k26. |
-| K10, K12, K15 | Where the path with no relay is blocked or flooded, relays can hide some matches from a `verified` count. | none: the same bytes, or bounded memory | Only reasoned about: r3-k09. |
+| J32 | Answers warn that the path with no relay was down while any unheard host has not knocked since the querier started. | `a_host_that_died_before_the_querier_started_is_no_sign_that_the_path_is_down` | Left: such a host looks like one that is hidden behind a firewall, and tests require that warning. |
+| K57 | On a slow link the direct path can leave a host in reach unheard. | `so_do_those_with_a_large_store_on_a_slow_link`, `so_does_the_one_with_such_a_store_in_two_sweeps` | Not traced. Both seeds fail 1 to 2 s after many hosts return. |
+| K28, J18, J19 | A session keeps its role for eight hours. A host that is revoked after four rotations in a day reads questions for up to an hour. A querier that is cut off serves a revoked token for five minutes. | `a session ends when the provider lowers its role`, `a_host_that_is_revoked_after_four_rotations_soon_stops_reading_too` | Refresh tokens would fix the first, and are not built: r3-k26. |
 | J26, J33, J34 | Lists reach a large store slowly on a slow link, and its knocks may be rarer than a NAT remembers. | none | Not attempted. |
-| new | A slow clock makes a host's own disk older, and an honest top relay can be named. | none | r3-new-small-open-faults.md |
+| K1, J2 | A machine resumed from memory under a hypervisor that advances its raw clock votes as if it had forgotten nothing: changes can be lost, and with two and a third holder down, an answer gives 404. | `a_querier_that_nothing_shows_to_be_resumed_loses_no_change`, `two_queriers_that_nothing_shows_to_be_resumed_deny_no_answer` | Checkpointed processes are now noticed. The rest looks like a pause: r3-k1. |
+| 5 | Until a keeper calls, rolled-back queriers honour the first admin token (any admin's, if that had ended) though it was revoked since. A rollback of only the last 10 s of answers (minutes in a large fleet) is not noticed. | `nor_do_rolled_back_queriers_honour_the_first_admin_token_if_that_was_revoked`, `so_is_one_that_loses_only_an_answer_that_no_keeper_has_heard_of` | The same bytes as a restart: r3-005. |
+| K10 | Where the path with no relay is blocked or flooded, relays can hide some matches from a `verified` count. | `matches_cannot_be_hidden_while_the_path_is_flooded` | Built and undone: honest fleets lost a fifth of their small `verified` counts under bursts of loss. r3-k09 |
+| K12 | There, one relay can hide a host that is 0.2 s late from a large count. | `one_relay_cannot_hide_a_slightly_late_host_where_the_path_is_blocked` | Built and undone: it moved the limit to 0.7 s, and doubled the wait after each crash. r3-k09 |
+| K15 | A flood of questions pushes out an outbreak that only its own token has asked about. | `an_outbreak_outlasts_the_flood_of_its_own_token` | Other tokens' outbreaks are now kept. |
+| new | Answers without leave age no disk of a host that has never given notice. While over 1,000 runs lack leave, only each one's first answer does. | none | r3-new-answers-without-leave-age-no-disk.md |
+| new | An empty log that gets a line, is cut, and gets another before the next reading loses the first. | `so_is_one_that_is_cut_off_and_followed_by_another_before_the_next_reading` | Same inode and times. |
+| J14 | A .NET program with damage only to `typelib`, `assembly_refs` or `resources` is `clean`. | `a_dotnet_program_that_claims_too_many_resources_is_not_clean_of_its_first` | 8 of 76 are left. |
+| K16 | On Windows, outside `paths`, a locked or backdated file is `clean`. | none | Not tried: needs real Windows. |
+| new | A source's bare link at a line's start is taken with no remark. A flow's `from_ip,to_ip` is taken as a range, and named. | none | They look like a plain list and a table of ranges. |
+| new | Questions about a list that changes faster than it spreads (40 s at 400,000) stay `incomplete`. | none | The cost of K47. |
+| J41, J42 | Six scenes of timing fail on some seeds. None gives a wrong count. | one for each, in [strict-checks](../strict-checks.md) | The strict checks are back. No fix was tried. |
