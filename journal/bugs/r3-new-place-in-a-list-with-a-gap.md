@@ -10,6 +10,6 @@
 
 **Fix.** It fails, also after `filter` or `map`. Maps, and lists with no gap, are answered as before.
 
-**Test.** `what_a_further_item_could_change_fails`, in `crates/question/tests/gaps.rs`, which now has the question that expected a yes.
+**Test.** `what_a_further_item_could_change_fails`, in `crates/question/tests/gaps.rs`, which now has the question that expected a yes. `a_gap_in_the_period_fails_a_host_…` grouped by such a place, and now gets the same value with `exists`.
 
 **Cost.** `filter(...)[0]` fails on a host with a gap, even if only one item could pass the filter. `exists` is still answered.

@@ -82,7 +82,10 @@ fn a_gap_in_the_period_fails_a_host_unless_it_matches_and_the_period_is_signed()
         assert!(refusal["status"] == "refused" && refusal["reason"].to_string().contains(words));
     }
 
-    let answer = ask(&rig, &[RAN, "--since", "7d", "--by", "seen.processes[0].times"]);
+    let answer = ask(
+        &rig,
+        &[RAN, "--since", "7d", "--by", "seen.processes.exists(p, p.times == 1) ? 1 : 0"],
+    );
     assert_eq!([&answer["since_s"], &answer["groups"][0]["value"]], [604_800, 1]);
     let mut evidence = rig.get(&format!("/v1/queries/{}/evidence", answer["id"].as_str().unwrap()));
     fs::write(rig.path("registry.json"), rig.client.get("/v1/fleet").unwrap().body).unwrap();
