@@ -25,3 +25,4 @@ Each of the first two passed 100 times of 100 on three cores that 12 fleets kept
 - `an_exact_copy_is_never_clean_…` failed once at a load of about 400. A `suspect` answer lacked the original, whose own readings were overdue just then.
 - Four of the lab's benchmarks' tests failed on overloaded cores, and are not traced.
 - Three more of the lab's tests failed once on four overloaded cores, and are not traced: `a_leader_gives_way_for_one_store_although_…`, `no_answer_confirms_itself_…` and `monitors_due_every_second_leave_room_…`.
+- `a_host_that_crashes_or_loses_its_data_…` failed once at a load of 270. Its logs show a save that hung for 2.3 s, and then no leader, so its question was rightly refused.
