@@ -12,7 +12,7 @@ fn check(facts: Value, cases: &[(&str, Option<bool>)]) {
     let host = Host::new("h", "s", "r", serde_json::from_value(facts).unwrap());
     for (question, verdict) in cases {
         assert_eq!(
-            Question::compile(question).unwrap().evaluate(&host).ok(),
+            refuse_slips(question).and(Question::compile(question)).unwrap().evaluate(&host).ok(),
             *verdict,
             "{question}"
         );
@@ -101,6 +101,7 @@ fn a_version_that_cannot_be_read_is_not_just_unequal() {
         &[
             ("packages.xz == 'xz-5.6.0-2.fc40.x86_64'", FAILS),
             ("packages.xz == '5.6.0\u{2011}2.fc40'", FAILS),
+            ("packages.xz == '5.6*'", FAILS),
             ("packages.xz == '5.x.0'", FAILS),
             ("packages.xz == '5.6.1,5.6.0'", FAILS),
             ("packages.xz in ['5.6.1', ' 5.6.0'] && packages.xz == '5.x.x'", YES),

@@ -11,7 +11,9 @@ fn ask(expression: &str) -> Result<bool, EvalError> {
         "processes": [{"name": "sshd", "uid": 0}, {"name": "nc"}], "seen": "2026-03-01T12:00:00Z",
     });
     let host = Host::new("pos-04", "s0017", "west", facts.as_object().unwrap().clone());
-    let question = Question::compile(expression).unwrap_or_else(|it| panic!("{expression}: {it}"));
+    let question = tallyproof_question::refuse_slips(expression)
+        .and(Question::compile(expression))
+        .unwrap_or_else(|it| panic!("{expression}: {it}"));
     question.evaluate(&host)
 }
 

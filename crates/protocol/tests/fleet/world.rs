@@ -98,7 +98,7 @@ fn add_due(nodes: &[impl Node], first_port: usize, now: Time, due: &mut Vec<usiz
 
 /// For an outcome that chance now and then spoils: `scene` must not panic on `first`, nor on
 /// at least `needed` of the `of` seeds that count up from it. It stops once enough have passed.
-/// If `needed` is less than `of`, a twin that is expected to fail plays every seed.
+/// If `needed` is less than `of`, a twin that is expected to fail demands every seed.
 #[track_caller]
 pub fn on_most_seeds((needed, of): (u64, u64), first: u64, scene: impl Fn(u64) + RefUnwindSafe) {
     // `SEEDS=100` plays that many, and fails with the rate.

@@ -150,8 +150,6 @@ mod tests {
         assert_eq!(rested_at, 12_000);
     }
 
-    /// A short outage makes a group slow. The fleet falls silent again as the rest begins, and nobody
-    /// asks it anything, so the leader misses no hosts.
     #[test]
     fn after_a_quiet_time_a_slow_group_rests_briefly_but_not_for_ever() {
         let mut rest = Rest::default();
@@ -161,7 +159,8 @@ mod tests {
         assert_eq!(rests, [1000, 100, 1000, 1000, 1000, 4000, 5000]);
     }
 
-    /// The same, for monitors that have had no time to spare.
+    /// A short outage makes a group slow. The fleet falls silent again as the rest begins, and nobody
+    /// asks it anything, so the leader misses no hosts. The monitors have had no time to spare.
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "still resting when the event is due")]
     async fn they_do_so_even_if_nothing_shows_a_silence_that_begins_in_their_rest() {

@@ -139,6 +139,7 @@ fn assert_opens_whole(release: &str, source: Source) {
     // A backup cannot show that its hosts gave no later answer, so each is doubted, once and for that alone.
     // The early releases' disks have no record of any answer.
     if matches!(source, Source::Backup) && !is_early {
+        eventually("both disks are judged", || clones()[1].is_object());
         let describe = |it: &Value| format!("{} {}", it["host"], it["machine"]);
         let mut listed = Vec::from_iter(clones().as_array().unwrap().iter().map(describe));
         listed.sort();

@@ -19,6 +19,12 @@ fn await_all_ready(rig: &Rig) {
     (0..QUERIERS.len()).for_each(|querier| rig.await_ready(querier));
 }
 
+/// The relay has come for a second keepsake, and so has shown its first.
+fn snapshot_once_vouched_for(rig: &mut Rig) {
+    (0..2).for_each(|_| pass_all_on(rig, &["r0"]));
+    snapshot_every_disk(rig);
+}
+
 fn assert_the_later_host_is_not_ruled_out(rig: &Rig) {
     let answer = saved(rig, json!({ "where": "host == 'h0'" }));
     assert!(answer["status"] != "verified" && answer["interval"][1] != 0, "{answer}");
@@ -28,7 +34,7 @@ fn assert_the_later_host_is_not_ruled_out(rig: &Rig) {
 
 #[test]
 fn a_rolling_restart_does_not_vouch_for_disks_that_were_rolled_back() {
-    let (mut rig, _) = with_changes_after(snapshot_every_disk);
+    let (mut rig, _) = with_changes_after(snapshot_once_vouched_for);
     rig.stop("r0", Signal::KILL);
     roll_every_disk_back(&mut rig);
     await_all_ready(&rig);
@@ -42,7 +48,7 @@ fn a_rolling_restart_does_not_vouch_for_disks_that_were_rolled_back() {
 
 #[test]
 fn nor_does_a_keeper_that_has_lost_its_keepsake_but_an_admin_can() {
-    let (mut rig, _) = with_changes_after(snapshot_every_disk);
+    let (mut rig, _) = with_changes_after(snapshot_once_vouched_for);
     rig.stop("r0", Signal::KILL);
     fs::remove_file(rig.path("r0/data/keepsake.json")).unwrap();
     roll_every_disk_back(&mut rig);
@@ -63,7 +69,7 @@ fn nor_does_a_keeper_that_has_lost_its_keepsake_but_an_admin_can() {
 
 #[test]
 fn rolled_back_queriers_honour_no_revoked_token_before_a_keeper_has_called() {
-    let (mut rig, fired) = with_changes_after(snapshot_every_disk);
+    let (mut rig, fired) = with_changes_after(snapshot_once_vouched_for);
     rig.stop("r0", Signal::KILL);
     roll_every_disk_back(&mut rig);
     await_all_ready(&rig);
@@ -78,7 +84,7 @@ fn rolled_back_queriers_honour_no_revoked_token_before_a_keeper_has_called() {
 fn with_the_first_admin_revoked_after(copy: impl FnOnce(&mut Rig)) -> (Rig, String) {
     let mut rig = Rig::start(3, 1, 0);
     let heir = rig.run(&["token", "create", "heir", "--role", "admin"]);
-    pass_all_on(&rig, &["r0"]);
+    (0..2).for_each(|_| pass_all_on(&rig, &["r0"]));
     copy(&mut rig);
     rig.client_with(&heir).delete("/v1/tokens/admin").unwrap().success().unwrap();
     rig.stop("r0", Signal::KILL);

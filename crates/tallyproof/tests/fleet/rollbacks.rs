@@ -108,7 +108,12 @@ fn queriers_that_start_on_empty_disks_wait_for_a_restore_and_leave_the_keepsakes
             let own = rig.client.get_at(querier, "/v1/restore").and_then(|it| it.json::<Value>());
             own.unwrap_or_default()["unfinished"]["stage"] == "unconfirmed"
         });
-        assert_eq!(status(), 401, "{}", rig.get("/v1/restore"));
+        eventually("it can look the token up", || {
+            let reply = rig.client_with(&fired).get_at(querier, "/v1/whoami").unwrap();
+            let said = String::from_utf8_lossy(&reply.body);
+            assert!(reply.status == 401 || said.contains("cannot check that token now"), "{said}");
+            reply.status == 401
+        });
     }
     assert_ne!(rig.ask(QUESTION).1["status"], "verified");
 
@@ -266,10 +271,14 @@ fn rolled_back_past_an_answer(is_passed_on: bool) -> Rig {
     copy_every_disk(&rig);
     QUERIERS.iter().for_each(|querier| rig.signal(querier, Signal::CONT));
     let kept = || fs::read(rig.path("r0/data/keepsake.json")).unwrap();
-    let before = kept();
     saved(&rig, json!({ "where": "true" }));
     if is_passed_on {
-        eventually("the relay has a later stamp", || kept() != before);
+        // The first new keepsake may have been on its way since before the snapshots.
+        for _ in 0..2 {
+            let before = kept();
+            saved(&rig, json!({ "where": "true" }));
+            eventually("the relay has a later stamp", || kept() != before);
+        }
         // Stopping the queriers begins a term.
         rig.signal("r0", Signal::STOP);
     }

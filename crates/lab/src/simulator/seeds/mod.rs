@@ -90,7 +90,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "is in reach over links that lose nothing, and is unheard")]
     fn so_do_those_with_a_large_store_on_a_slow_link() {
         assert_kept_by_default(FleetProfile::Uneven, &[9_704_651]);
     }

@@ -14,6 +14,7 @@ pub fn refuse(ledger: &Ledger, expression: &str, group_by: Option<&str>) -> Resu
     let Err(slip) = refuse_slips(expression) else {
         return group_by.map_or(Ok(()), refuse_slips).map_err(in_group_by);
     };
+    // Its `group_by` is then let through too, since `--hits` repeats the question there.
     for (table, key) in [(DEFINITIONS, "expression"), (QUESTIONS, "where")] {
         if tables::all::<Value>(ledger, table)?.iter().any(|it| it[key] == expression) {
             return Ok(());
