@@ -429,6 +429,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 |  | [The console refuses a list's next file](r3-new-console-refuses-a-lists-next-file.md) | fixed | unsaid.test.js |
 |  | [Choosing a period spoils a watch](r3-new-period-spoils-a-watch.md) | fixed | unsaid.test.js |
 |  | [A feed put a hoster's whole network on the list](r3-new-hosters-network-is-listed.md) | fixed | `the_network_that_a_listed_host_is_in_is_left_out_and_named` |
+| K16 | [A locked or backdated file on Windows is `clean`](r3-k16-locked-or-backdated-file-on-windows.md) | open | none |
 
 ### Still open
 
@@ -502,3 +503,8 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | new | An outbreak that is cured a few hosts at a time can end as a false `suspect`, if some of its matches had crashed. | `so_does_one_that_is_cured_two_hosts_at_a_time` | Not tried: carry the excused share's remainder. |
 | new | An empty log's only line is denied if it is rotated out of the kept files while the agent is stopped. | none | Not tried. |
 | console 6 | The console's button that asks a host for all its entries has not been shown to work with a real agent. | none | A test of that failed, and was taken out untraced. |
+| new | If an earlier alarm was open at the backup, hosts excused from it are excused from a later one after a restore, which can give a false `recovered`. | none | Not tried: r3-new-restored-alarm-swallows-a-firing.md (b3-ledger 5) |
+| new | A restore lists running hosts as older disks if they restarted since the backup. The interval holds them. | none | Not tried, no journal entry (b3-ledger 4); check against counts' rule for dating |
+| new | An `x_domains` that an earlier release published apart is still replaced or ended with `x`. | `an_old_list_that_was_published_apart_stays_apart` | Settling it at its next publication broke old feeds, and was undone: r3-new-list-published-apart.md. (Also for the README.) |
+| K25 | Monitors with no idle time saved, as at a new leader, still rest through a silence. | `they_do_so_even_if_nothing_shows_a_silence_that_begins_in_their_rest` | r3-k25 |
+| new | A held-up `host readmit` or `store confirm-outage` is refused if another ran meanwhile, for any host or store. | none: the test of every route demands it | r3-new-sessions-end-in-turn.md |
