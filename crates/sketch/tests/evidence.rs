@@ -290,10 +290,6 @@ fn the_interval_allows_for_dormant_hosts_and_for_those_that_the_registry_lacks()
     let outcome = |it: Answer| (it.status, it.interval.unwrap(), it.unheard_count, it.dormant);
     assert_eq!(outcome(answer_after(|_| ())), (Status::Verified, [60, 66], 3, 0));
     assert_eq!(outcome(answer_after(make_one_dormant)), (Status::Verified, [60, 66], 2, 1));
-    assert_ne!(
-        answer_after(make_one_dormant).switched_off_digest,
-        answer_after(|_| ()).switched_off_digest
-    );
     let with_strangers = answer_after(|it| it.coverage.unregistered = 4);
     assert_eq!(outcome(with_strangers), (Status::Verified, [60, 70], 3, 0));
     let restored = answer_after(|it| {
@@ -306,6 +302,13 @@ fn the_interval_allows_for_dormant_hosts_and_for_those_that_the_registry_lacks()
     });
     open_ended.allow_for_every_host();
     assert_eq!(outcome(open_ended), (Status::Incomplete, [60, u32::MAX.into()], 3, 0));
+}
+
+#[test]
+fn the_digest_of_switched_off_hosts_follows_those_hosts_and_no_others() {
+    let digest = answer_after(|_| ()).switched_off_digest;
+    assert!(digest.is_some() && digest == answer_after(make_one_dormant).switched_off_digest);
+    assert_ne!(set([1]).digest(), set([2]).digest());
 }
 
 #[test]
