@@ -26,3 +26,4 @@ Each of the first two passed 100 times of 100 on three cores that 12 fleets kept
 - Four of the lab's benchmarks' tests failed on overloaded cores, and are not traced.
 - Three more of the lab's tests failed once on four overloaded cores, and are not traced: `a_leader_gives_way_for_one_store_although_…`, `no_answer_confirms_itself_…` and `monitors_due_every_second_leave_room_…`.
 - `a_host_that_crashes_or_loses_its_data_…` failed once at a load of 270. Its logs show a save that hung for 2.3 s, and then no leader, so its question was rightly refused.
+- Four tests failed once at a low priority under a load of 240, and are not traced further: `saves_go_on_while_two_hundred_calls_…` lost a connection, `many_open_calls_…` never got its calls open, `a_replay_that_is_cut_short_…` gave up waiting, and `no_history_leaves_a_blind_monitor_…` could not save in time.

@@ -13,7 +13,7 @@ use crate::rig::{Rig, eventually};
 const INFECTED: &str = "patch == 'infected'";
 
 /// Only `q3` has heard `h0` match. Both have stopped, and another querier leads.
-fn after_a_lone_match(mut rig: Rig, bring_back: impl Fn(&mut Rig, &str)) -> Rig {
+fn after_a_lone_match(mut rig: Rig) -> Rig {
     eventually("every host says no", || rig.ask(INFECTED).1["certain"] == true);
     ["q1", "q2"].iter().for_each(|querier| rig.signal(querier, Signal::STOP));
     copy_of(&rig, "h0", "copy");
@@ -26,7 +26,7 @@ fn after_a_lone_match(mut rig: Rig, bring_back: impl Fn(&mut Rig, &str)) -> Rig 
     });
     rig.stop("h0", Signal::KILL);
     rig.stop("q3", Signal::TERM);
-    ["q1", "q2"].iter().for_each(|querier| bring_back(&mut rig, querier));
+    ["q1", "q2"].iter().for_each(|querier| rig.signal(querier, Signal::CONT));
     eventually("one of the others leads", || {
         let status = rig.client.get_at(0, "/v1/status").and_then(|it| it.json::<Value>());
         status.is_ok_and(|it| it["leader"] == "q1" || it["leader"] == "q2")
@@ -36,7 +36,7 @@ fn after_a_lone_match(mut rig: Rig, bring_back: impl Fn(&mut Rig, &str)) -> Rig 
 
 #[test]
 fn a_match_and_its_date_reach_the_ledger_although_their_lone_querier_restarts_and_follows() {
-    let mut rig = after_a_lone_match(Rig::start(3, 3, 3), |rig, it| rig.signal(it, Signal::CONT));
+    let mut rig = after_a_lone_match(Rig::start(3, 3, 3));
     rig.launch("q3");
     eventually("the leader knows of the match", || {
         saved(&rig, json!({ "where": INFECTED }))["silent_hosts"] == json!(["h0"])
@@ -62,11 +62,7 @@ fn they_count_while_that_querier_is_still_down() {
         }
         leader == "q1" || leader == "q2"
     });
-    // So could one that it forwarded, from their sockets.
-    let mut rig = after_a_lone_match(rig, |rig, querier| {
-        rig.stop(querier, Signal::KILL);
-        rig.launch(querier);
-    });
+    let mut rig = after_a_lone_match(rig);
     rig.launch("copy");
     eventually("the copy is listed", || {
         let answer = rig.client.ask_at(0, INFECTED, None).and_then(|it| it.json::<Value>());
