@@ -433,7 +433,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 
 ### Still open
 
-[The README](../../README.md#known-issues) also has the older bugs of load and timing, most of which have not been attempted again.
+[The README](../../README.md#known-issues) ranks these. The second table has older bugs, mostly of load and timing, few of which have been attempted again.
 
 | | Bug | Expected failure | What was tried |
 |--:|---|---|---|
@@ -508,3 +508,21 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | new | An `x_domains` that an earlier release published apart is still replaced or ended with `x`. | `an_old_list_that_was_published_apart_stays_apart` | Settling it at its next publication broke old feeds, and was undone: r3-new-list-published-apart.md. (Also for the README.) |
 | K25 | Monitors with no idle time saved, as at a new leader, still rest through a silence. | `they_do_so_even_if_nothing_shows_a_silence_that_begins_in_their_rest` | r3-k25 |
 | new | A held-up `host readmit` or `store confirm-outage` is refused if another ran meanwhile, for any host or store. | none: the test of every route demands it | r3-new-sessions-end-in-turn.md |
+
+| | Older bug | Expected failure | What was tried |
+|--:|---|---|---|
+| 1 | At 400,000 agents on one machine, with loss in bursts and a tenth of the relays dead, a few of 200 questions a minute can be refused, as 5 of 97 were in the latest run, and most can be if other programs share the machine. A sudden load far beyond what a fleet can take can leave it over 15 s behind, with nearly all questions refused and the odd one `suspect`. In a fleet of thousands, a leader whose own link queues the replies, and drops few, refuses questions instead of handing over, and lateness with any other cause is taken for overload too. Relays that make most stores late and hide hosts can keep nine questions in ten refused, at five a second. The answers that are given are `suspect`. | `so_are_those_of_a_fleet_that_is_three_times_slower_still`, `nor_has_a_larger_fleet_that_stays_slow` | [Its entry](01-collapse.md) |
+| K4 | If damage destroys the last copy of a change, no keepsake has it, and an operator accepts that, it may have been a revocation. Monitors that relied on it, and tokens that it may have revoked, must be made again by hand, and a file lists them. | none | [Its entry](../spare-versions.md) |
+| 10 | A host that is late for the first time is left out of one answer if it is over 1.4 s slower than its store, or over 0.3 s if six or more other hosts match, or it is back from a silence and has yet to check in. One that is always over 2.5 s slower is added only to a count of five or less, and one over about 3.4 s to none. It is listed as unheard, and the interval holds it. | `a_host_that_is_late_for_the_first_time_is_in_a_large_count_too` | [Its entry](10-late-host-never-counted.md) |
+| 26 | A running program that watches the scanner can hide a file by deleting it and putting it back elsewhere, or by moving it through directories that it makes during the scan. On a file server that does not keep directories' change times, it need only move the file before each listing, and on a large or slow one a file that moves all the time may escape by luck. | `a_file_that_is_always_deleted_and_written_again_elsewhere_is_not_passed_over`, `a_file_that_leaves_before_every_listing_is_not_passed_over_where_directories_keep_no_times` | [Its entry](26-renamed-file-hides.md) |
+| 72 | A store with only one honest, lossy route can still go unheard while over three tenths of the stores are silent, or over a tenth in a fleet that is behind, or if outages on that route meet every try for over 2 s, or for over 1.3 s the first time. It is then listed, in the answer and among the outages until the next sweep, and the interval allows for it. If only its witnesses are lost, it is counted, and the answer can be `suspect`. | `witnesses_outlast_bursts_on_the_only_honest_route`, `a_store_that_has_just_been_left_one_route_outlasts_a_long_burst_of_losses` | [Its entry](72-stores-with-an-honest-route.md) |
+| 74 | A busy leader whose link queues the replies, and drops few, can take that for overload, and refuse questions for 8 s or more before it gives way. Relays that can hide 2% of the fleet, five witnesses, or a store and a top relay from the leader alone can make the lead move again after each sweep that they let through. After any move, a question with under two seconds left can be refused with 503, where it would have been `suspect` or, with more time, `verified`. So can one whose time ends while a trial is ahead only because hosts have come back, if the leader's own sweep needs more than about 0.4 s longer to show that. No wrong answer is given, and the log shows each move. | `nor_is_it_if_the_leaders_sweep_takes_a_second` | [Its entry](74-a-leader-that-hears-less.md) |
+| 79 | A store on a satellite link that loses everything for 3 s is left out of that answer, since its replies would come too late. It is listed as unheard, and the interval holds it. One that comes back for the last second is counted, but has no time to sign. | `a_far_store_is_counted_however_long_its_losses_last` | [Its entry](79-failing-seeds.md) |
+| 80 | If one machine or link that serves a few stores cannot keep up with the questions, the queriers do not slow down for it, and answers are `suspect` for as long as that load lasts. The half hour at 600 questions a minute on 400,000 agents has not been run again, so it is not shown that its spells of `suspect` are gone. | `nor_are_those_that_are_too_many_for_one_machine` | [Its entry](80-spells-under-long-load.md) |
+|  | A host that missed a key rotation is unheard for up to about 3 s after the first sweep reaches it, so that question can miss it. If it lost HTTPS too, or was cut off only briefly, or thousands were, that can be 1 s for each 2,000 hosts in the fleet, since it cannot tell how many are returning with it. After an outage of over two keepalives, with or without a rotation, a host with no working neighbour on its LAN first waits up to 12.5 s for its next hello. Answers list it as unheard meanwhile. | `hosts_that_were_cut_off_during_a_rotation_are_heard_within_seconds_of_their_return` | [Its entry](new-a-host-is-slow-to-return-after-a-rotation.md) |
+|  | At 50 questions a minute, a store of 3,000 hosts on one DSL line sometimes gets a `suspect` answer, where the question should have waited or been refused. | `nor_is_it_in_any_term`, `nor_is_it_with_the_direct_path_open` | [Its entry](new-a-large-store-on-dsl-is-swamped.md) |
+|  | A stolen agent can have its store's honest primary relay replaced by the next, by spoiling an aggregate. The store is then asked more slowly until the new primary's budget has grown. No wrong answer has come of it. | `stolen_agents_depose_no_primary_whatever_is_lost` | [Its entry](new-a-stolen-agent-deposes-the-primary.md) |
+|  | A small store on a satellite link that has been dark for as long as the leader has led can be left out of the first answer after it comes back. It is listed as unheard, and the interval holds it. One whose receipts are held up for 3 s is counted, but has no time to sign, so the answer can be `suspect`. So it can if any store loses every request for a witness for over 1.1 s, or for about a second if it owes only one. | `a_small_far_store_that_this_querier_has_never_heard_is_counted_as_soon_as_it_is_back`, `a_far_store_that_is_counted_at_the_last_moment_also_signs` | [Its entry](new-ten-thousand-fresh-seeds.md) |
+|  | A store of thousands of hosts on a link of 1 Mbit/s, whose hosts cannot use their LAN, may not be heard in full within one question's time. Nor may one whose own stolen hosts flood its link. The rest are listed as unheard, the interval holds them, and the answer can be `suspect`. | `so_does_one_in_which_a_single_sweep_nearly_fills_a_link`, `a_large_store_is_heard_in_full_while_its_own_hosts_flood_its_uplink` | [Its entry](new-the-last-hosts-of-large-and-far-stores.md) |
+|  | If many hosts go dark within about a second of the end of another outage, the lead can move for nothing. A question that is open then is asked again with little time, so its answer can be a lower bound, or it can be refused with 503. | `nor_do_they_just_after_another_outage` | [Its entry](new-the-lead-moves-between-two-outages.md) |
+|  | If every querier moves at once, the path with no relay does not work for up to 15 minutes. | none | [Its entry](r3-new-moved-querier-is-ignored.md) |
