@@ -663,3 +663,5 @@ New limits are a little over what the core of `0f964949` gave. Set-ups still rea
 So few seeds catch only a large fall in a rate. A demand nearer the rate would fail by chance, and more seeds would slow the suite. The scoreboard is for finer changes.
 
 The six unit tests of a lost leader in `asking/sweeper.rs` moved to `protocol/src/forwarding/tests.rs`, with the same cases. A question whose partial answer was not `verified`, and whose next leader is overloaded, is now refused as overload.
+
+`a_relay_is_named_for_passing_on_an_unknown_host_unless_a_restore_may_have_forgotten_it` let a forger go unnamed after a restore. Two stricter tests in `crates/tallyproof/tests/fleet/forgers.rs` replace it, for a plain fleet and a restored one: the relay is named in both, and only once it turns hostile.
