@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use tallyproof_protocol::{Prompt, Topology};
-use tallyproof_registry::{AgentId, Bytes, Edit};
+use tallyproof_protocol::{Agent, Prompt, Topology};
+use tallyproof_registry::{AgentId, Bytes, Edit, RelayViews};
 use tallyproof_sketch::{Answer, AskOptions, ListVersion, Status};
 
 use crate::world::{World, assert_exactly, key, ms};
@@ -58,26 +58,101 @@ fn a_silent_match_is_still_listed_under_the_next_version_of_a_list() {
     }
 }
 
+/// Only the querier is told.
+fn rename_the_matches(world: &mut World) {
+    let registry = world.querier.topology().registry.clone();
+    let rename = |n: u32| {
+        let old = registry.agents[n as usize].clone();
+        let (host, store) = (format!("till{n}"), registry.stores[old.store.index()].name.clone());
+        [
+            Edit::RemoveAgent(AgentId(n)),
+            Edit::AddAgent { host, store, region: old.region, key: old.key },
+        ]
+    };
+    let amendment = registry.amendment(&Vec::from_iter((0..20).flat_map(rename)));
+    Arc::make_mut(&mut world.registry).amend(amendment);
+    world.querier.set_topology(Topology::new(&key(0), world.registry.clone(), None).into());
+}
+
+fn run_under_new_names(world: &mut World) {
+    let first = world.registry.agents.len();
+    rename_the_matches(world);
+    let views = RelayViews::new(&world.registry);
+    world.relays.iter_mut().for_each(|it| it.update(views.of(it.view().relay)));
+    for n in 0..20 {
+        let credentials = world.registry.credentials(&key(0), AgentId((first + n) as u32));
+        let (own, host) = (key(world.agent_port(n)), world.agents[n].host().clone());
+        world.agents[n] = Agent::new(own, credentials, host, <_>::default(), n as u64, world.now);
+    }
+    world.wait(10);
+}
+
+#[derive(PartialEq)]
+enum Says {
+    Yes,
+    No,
+    NoInDoubt,
+}
+
+/// The matches give these answers, and then fall silent. They are renamed at each step in turn.
+fn assert_a_renaming_changes_nothing(
+    answers: &[(AskOptions, Says)],
+    last: &AskOptions,
+    status: Status,
+) {
+    for renamed_after in 0..answers.len() {
+        let mut world = World::new(2400, 12, 3, 10);
+        world.loss = 0.0;
+        for (step, (options, says)) in answers.iter().enumerate() {
+            world.set_fact(0..20, if *says == Says::Yes { 1 } else { 99 });
+            let doubted = (0..20).chain(2400..2420).filter(|_| *says == Says::NoInDoubt);
+            world.querier.set_doubted(doubted.map(AgentId).collect());
+            assert_eq!(ask(&mut world, options).silent_hosts_count, Some(0));
+            if step == renamed_after {
+                run_under_new_names(&mut world);
+            }
+        }
+        world.unplug(|n| n < 20);
+        for _ in 0..2 {
+            assert_eq!(ask(&mut world, last).status, status, "renamed after step {renamed_after}");
+        }
+    }
+}
+
+#[test]
+fn a_no_on_other_terms_outlasts_a_renaming() {
+    let answers = [(over(86_400), Says::Yes), (over(3600), Says::No)];
+    assert_a_renaming_changes_nothing(&answers, &over(3600), Status::Verified);
+}
+
+#[test]
+fn it_still_ends_with_the_hosts_next_match() {
+    let answers = [(over(86_400), Says::Yes), (over(3600), Says::No), (over(600), Says::Yes)];
+    assert_a_renaming_changes_nothing(&answers, &over(3600), Status::Suspect);
+}
+
+#[test]
+fn a_renamed_hosts_no_cures_no_list_but_one_that_it_matched() {
+    let answers = [(1, Says::Yes), (2, Says::NoInDoubt), (1, Says::NoInDoubt), (2, Says::No)];
+    let answers = answers.map(|(version, says)| (with_list(version), says));
+    assert_a_renaming_changes_nothing(&answers, &with_list(1), Status::Suspect);
+}
+
+#[test]
+fn a_renamed_host_is_cured_for_a_lists_earlier_versions_too() {
+    let answers = [(1, Says::Yes), (2, Says::Yes), (2, Says::No)];
+    let answers = answers.map(|(version, says)| (with_list(version), says));
+    assert_a_renaming_changes_nothing(&answers, &with_list(1), Status::Verified);
+}
+
 #[test]
 fn matches_are_remembered_under_the_names_that_they_have_now() {
     for learns_from_answers in [false, true] {
         let mut world = World::new(2400, 12, 3, 3);
         assert_exactly(&world.ask(QUESTION), 20);
         let saved = world.evidence.take().unwrap().statement;
-        let registry = world.querier.topology().registry.clone();
-        let rename = |n: u32| {
-            let old = registry.agents[n as usize].clone();
-            let (host, store) =
-                (format!("till{n}"), registry.stores[old.store.index()].name.clone());
-            [
-                Edit::RemoveAgent(AgentId(n)),
-                Edit::AddAgent { host, store, region: old.region, key: old.key },
-            ]
-        };
         // Nothing runs under the new names.
-        let amendment = registry.amendment(&Vec::from_iter((0..20).flat_map(rename)));
-        Arc::make_mut(&mut world.registry).amend(amendment);
-        world.querier.set_topology(Topology::new(&key(0), world.registry.clone(), None).into());
+        rename_the_matches(&mut world);
         if learns_from_answers {
             world.restart_querier(9);
             world.querier.learn_from(0, &saved);
@@ -171,23 +246,40 @@ fn an_outbreak_that_is_cured_step_by_step_ends_verified() {
     assert_verified_after_a_cure_in_steps_of(10);
 }
 
-/// See journal/bugs/r3-new-slow-cure-ends-suspect.md.
 #[test]
-#[should_panic(expected = "have gone silent together")]
-fn so_does_one_that_is_cured_two_hosts_at_a_time() {
-    assert_verified_after_a_cure_in_steps_of(2);
+fn so_does_one_that_is_cured_one_or_two_hosts_at_a_time() {
+    [1, 2].into_iter().for_each(assert_verified_after_a_cure_in_steps_of);
 }
 
 /// Four of its hundred matches have crashed, and eleven other hosts.
 fn assert_verified_after_a_cure_in_steps_of(hosts: usize) {
-    let mut world = World::with_stores(1000, 50, 12, 3, 9);
-    world.loss = 0.0;
-    world.time("n < 100", 100);
+    let mut world = outbreak_of_a_hundred();
     world.unplug(|n| (96..111).contains(&n));
     world.time("n < 100", 96);
     for cured in (hosts..96).step_by(hosts).chain([96]) {
         world.set_fact(0..cured, 1000);
+        world.time("n < 100", 96 - cured as u64);
+    }
+    assert_eq!(world.ask("n < 100").silent_hosts_count, Some(4));
+}
+
+fn outbreak_of_a_hundred() -> World {
+    let mut world = World::with_stores(1000, 50, 12, 3, 9);
+    world.loss = 0.0;
+    world.time("n < 100", 100);
+    world
+}
+
+/// They hide one more after every sixth step, so that chance explains the silent ones at any time.
+#[test]
+fn relays_cannot_have_hidden_matches_excused_one_by_one_during_a_slow_cure() {
+    let mut world = outbreak_of_a_hundred();
+    for step in 0..=48 {
+        let first_hidden = 99 - step / 6;
+        world.unplug(move |n| (first_hidden..107).contains(&n));
+        world.set_fact(0..(2 * step).min(91), 1000);
         world.ask("n < 100");
     }
-    world.time("n < 100", 0);
+    let answer = world.ask("n < 100");
+    assert_eq!((answer.status, answer.silent_hosts_count), (Status::Suspect, Some(9)));
 }

@@ -74,7 +74,7 @@ pub struct Asked {
     matched: u32,
     /// Matches whose witnesses were withheld in a *spoiled* query, meaning a query that lacked the
     /// witnesses of more than a tenth of its sample.
-    spoiled: Vec<AgentId>,
+    spoiled: Box<[AgentId]>,
     /// Former matches that may well have been cured, but were not heard to say so. Their silence is
     /// judged apart, so that they neither raise a false alarm nor cover for hidden `matches`.
     excused: Vec<AgentId>,
@@ -91,7 +91,19 @@ pub struct Asked {
     /// Two bits for each token that has asked it, chosen by the token's name.
     #[serde(deserialize_with = "if_any")]
     pub(super) askers: u64,
+    #[serde(deserialize_with = "if_any")]
+    remainder: Remainder,
 }
+
+/// The cures that have yet to add up to one more excused host.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Remainder {
+    /// For the unheard matches and for those that are away, in parts of [`WHOLE_HOST`].
+    shares: [u16; 2],
+    cured: u32,
+}
+
+const WHOLE_HOST: u64 = 1 << u16::BITS;
 
 /// For the end of a postcard row, where rows of earlier releases have nothing.
 fn if_any<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
@@ -247,6 +259,7 @@ impl EarlierMatches {
         finding: impl Fn(AgentId) -> Finding,
     ) {
         let unix_ms = self.agreed_ms.map_or(unix_ms, |it| unix_ms.min(it + CLOCK_SLACK_MS));
+        self.renumber(expression, topology);
         let old = self.nearest(question).cloned().unwrap_or_default();
         if old.terms == terms || (old.listed().next().is_none() && old.denied.is_empty()) {
             self.take(old.question());
@@ -282,7 +295,7 @@ impl EarlierMatches {
         let is_still_missing = |agent: &AgentId| may_match(agent) && !matches.contains(agent);
         let spoiled =
             latest(withheld, old.spoiled.iter().copied().filter(is_still_missing), MAX_MATCHES);
-        let (newly_excused, newly_cured) = old.to_excuse(silence, finding);
+        let (newly_excused, newly_cured, remainder) = old.to_excuse(silence, finding);
         let excused = latest(
             newly_excused.clone(),
             old.excused.iter().copied().filter(is_still_missing),
@@ -304,13 +317,14 @@ impl EarlierMatches {
                 matches,
                 decoys: decoys.into(),
                 matched,
-                spoiled,
+                spoiled: spoiled.into(),
                 excused,
                 cured,
                 terms,
                 denied: denied.into(),
                 inherited: inherited.into(),
                 askers: old.askers,
+                remainder,
             };
             self.recent.push_back(Arc::new(asked));
         }
@@ -318,6 +332,15 @@ impl EarlierMatches {
         self.recent.retain(is_current);
         self.older.expire(is_current);
         self.make_room();
+    }
+
+    /// A query also changes what the same words matched on other terms, and knows only today's IDs.
+    fn renumber(&mut self, expression: &str, topology: &Topology) {
+        for asked in self.recent.iter_mut().filter(|it| it.expression == expression) {
+            if let Cow::Owned(renumbered) = asked.renumbered(topology) {
+                *asked = Arc::new(renumbered);
+            }
+        }
     }
 
     /// A host that matches again may have changed since its no on any other terms.
@@ -342,9 +365,8 @@ impl EarlierMatches {
                 && asked.listed().any(|it| cured.contains(&it))
             {
                 let Asked { matches, spoiled, excused, .. } = Arc::make_mut(asked);
-                [matches, spoiled, excused]
-                    .into_iter()
-                    .for_each(|it| it.retain(|it| !cured.contains(it)));
+                [matches, excused].into_iter().for_each(|it| it.retain(|it| !cured.contains(it)));
+                *spoiled = spoiled.iter().copied().filter(|it| !cured.contains(it)).collect();
             }
         }
     }
@@ -395,6 +417,7 @@ impl EarlierMatches {
         let (question, left) = (Question::compile(present.expression).ok(), MAX_COMPARISONS.into());
         let same = self.nearest((present.expression, present.terms));
         let own = same.filter(|it| it.terms == present.terms);
+        let own = own.map(|it| it.renumbered(&receipts.topology));
         let denied = HashSet::<_>::from_iter(own.iter().flat_map(|it| &it.denied));
         for (asked, is_recent) in self.recent.iter().map(|it| (it, true)).chain(older) {
             let [matches, mut excused] =
@@ -409,6 +432,9 @@ impl EarlierMatches {
                     && (is_same || asked.expression != present.expression || !denied.contains(&it))
             };
             excused.heard = excused.heard.saturating_add(asked.cured);
+            let mut together = excused;
+            together += matches;
+            together.heard = together.heard.saturating_add(asked.remainder.cured);
             let mut witnesses = presences.count(&asked.decoys);
             witnesses += matches;
             let both =
@@ -436,7 +462,9 @@ impl EarlierMatches {
                         && asked.listed().any(|it| is_missing(&it))
                         && (counts_anyway(chance) || *is_alike)
                 };
-                let is_unexplained = is_unlikely(matches) || is_unlikely(witnesses);
+                // Or relays could hide a few more each time that some had been excused.
+                let are_too_many = !asked.excused.is_empty() && is_unlikely(together);
+                let is_unexplained = are_too_many || is_unlikely(matches) || is_unlikely(witnesses);
                 if is_same {
                     missing.listed.extend(asked.listed().filter(is_missing));
                 }
@@ -449,7 +477,8 @@ impl EarlierMatches {
                     }
                     false => &[],
                 };
-                let no_longer_excused = if is_unlikely(excused) { &asked.excused[..] } else { &[] };
+                let no_longer_excused =
+                    if are_too_many || is_unlikely(excused) { &asked.excused[..] } else { &[] };
                 let mut weight = None;
                 for host in suspects.iter().chain(no_longer_excused).copied().filter(is_missing) {
                     let weight = *weight.get_or_insert_with(|| {
@@ -473,24 +502,51 @@ impl Asked {
 
     /// With each host under the ID that it has now. One that is moved or renamed gets a new one.
     fn renumbered(&self, Topology { moved, .. }: &Topology) -> Cow<'_, Self> {
-        let lists: [&[AgentId]; 4] = [&self.matches, &self.decoys, &self.spoiled, &self.excused];
-        if moved.is_empty() || !lists.into_iter().flatten().any(|it| moved.contains_key(it)) {
+        if moved.is_empty() || !self.lists().into_iter().flatten().any(|it| moved.contains_key(it))
+        {
             return Cow::Borrowed(self);
         }
-        let [matches, decoys, spoiled, excused] = lists.map(|hosts| {
+        Cow::Owned(self.with_lists(|hosts| {
             latest(Vec::new(), hosts.iter().map(|it| *moved.get(it).unwrap_or(it)), MAX_MATCHES)
-        });
-        Cow::Owned(Self { matches, decoys: decoys.into(), spoiled, excused, ..self.clone() })
+        }))
+    }
+
+    /// Every list of hosts. It names all the fields, so that a new one cannot be left out.
+    fn lists(&self) -> [&[AgentId]; 6] {
+        let Self {
+            matches,
+            decoys,
+            spoiled,
+            excused,
+            denied,
+            inherited,
+            expression: _,
+            unix_ms: _,
+            matched: _,
+            cured: _,
+            terms: _,
+            askers: _,
+            remainder: _,
+        } = self;
+        [matches, decoys, spoiled, excused, denied, inherited]
+    }
+
+    fn with_lists(&self, change: impl Fn(&[AgentId]) -> Vec<AgentId>) -> Self {
+        let [matches, decoys, spoiled, excused, denied, inherited] = self.lists().map(change);
+        let [decoys, spoiled, denied, inherited] =
+            [decoys, spoiled, denied, inherited].map(Into::into);
+        let expression = self.expression.clone();
+        Self { expression, matches, decoys, spoiled, excused, denied, inherited, ..*self }
     }
 
     /// With the hosts of an `earlier` asking that this one did not know of. They stay until they say no.
     pub(super) fn joined(&self, earlier: &Self) -> Self {
-        let both = |list: fn(&Self) -> &Vec<AgentId>| {
-            latest(list(self).clone(), list(earlier).iter().copied(), MAX_MATCHES)
+        let both = |list: fn(&Self) -> &[AgentId]| {
+            latest(list(self).to_vec(), list(earlier).iter().copied(), MAX_MATCHES)
         };
         Self {
             matches: both(|it| &it.matches),
-            spoiled: both(|it| &it.spoiled),
+            spoiled: both(|it| &it.spoiled).into(),
             excused: both(|it| &it.excused),
             cured: self.cured.max(earlier.cured),
             askers: self.askers | earlier.askers,
@@ -504,13 +560,9 @@ impl Asked {
 
     /// Without the decoys, and with no more matches than one query reveals.
     fn abridged(&self) -> Self {
-        let [mut matches, spoiled, excused, denied, inherited] =
-            [&self.matches[..], &self.spoiled, &self.excused, &self.denied, &self.inherited]
-                .map(|it| it[..it.len().min(Sketch::MATCHES)].to_vec());
-        matches.sort_unstable();
-        let (expression, decoys) = (self.expression.clone(), Box::default());
-        let [denied, inherited] = [denied, inherited].map(Into::into);
-        Self { expression, matches, decoys, spoiled, excused, denied, inherited, ..*self }
+        let mut abridged = self.with_lists(|it| it[..it.len().min(Sketch::MATCHES)].to_vec());
+        abridged.matches.sort_unstable();
+        Self { decoys: Box::default(), ..abridged }
     }
 
     /// Whether `matches` has all that its latest query counted, and is no mere sample.
@@ -525,15 +577,7 @@ impl Asked {
 
     /// About how much memory it takes.
     pub(super) fn bytes(&self) -> usize {
-        let hosts = [
-            &self.matches[..],
-            &self.decoys,
-            &self.spoiled,
-            &self.excused,
-            &self.denied,
-            &self.inherited,
-        ]
-        .map(<[_]>::len);
+        let hosts = self.lists().map(<[_]>::len);
         size_of::<Self>()
             + self.expression.len()
             + size_of::<AgentId>() * hosts.iter().sum::<usize>()
@@ -543,26 +587,38 @@ impl Asked {
     /// the few that had crashed would be left, and would seem to have gone silent together. So where
     /// chance explains the silent matches, the same share of them is excused, oldest first.
     ///
-    /// Also returns how many hosts were cured beside the silent ones that it excuses.
+    /// Also returns how many hosts were cured beside the silent ones that it excuses, and what is left
+    /// over, since a slow cure excuses less than one host at each step.
     fn to_excuse(
         &self,
         silence: [(Finding, f64); 2],
         finding: impl Fn(AgentId) -> Finding,
-    ) -> (Vec<AgentId>, u32) {
+    ) -> (Vec<AgentId>, u32, Remainder) {
         let found = Vec::from_iter(self.matches.iter().rev().map(|&it| (it, finding(it))));
         let all = |kind| found.iter().filter(move |it| it.1 == kind).map(|it| it.0);
         let cured = all(Finding::NoMatch).count();
         let left = all(Finding::Match).chain(all(Finding::MayMatch)).count();
-        let mut excused = Vec::new();
-        for (kind, rate) in silence {
+        let (mut excused, mut shares) = (Vec::new(), [0; 2]);
+        if cured + left == 0 {
+            return (excused, 0, self.remainder);
+        }
+        for (at, (kind, rate)) in silence.into_iter().enumerate() {
             let silent = all(kind).count();
             let chance = chance_of_at_least(silent as u64, (cured + left + silent) as u64, rate);
-            let share =
-                if chance < FALSE_ALARMS { 0 } else { silent * cured / (cured + left).max(1) };
-            excused.extend(all(kind).filter(|it| !self.spoiled.contains(it)).take(share));
+            let mut excusable = all(kind).filter(|it| !self.spoiled.contains(it));
+            if chance >= FALSE_ALARMS {
+                let share = u64::from(self.remainder.shares[at])
+                    + WHOLE_HOST * (silent * cured) as u64 / (cured + left) as u64;
+                excused.extend(excusable.by_ref().take((share / WHOLE_HOST) as usize));
+                shares[at] = excusable.next().map_or(0, |_| (share % WHOLE_HOST) as u16);
+            }
         }
-        let cured = if excused.is_empty() { 0 } else { cured as u32 };
-        (excused, cured)
+        let cured = self.remainder.cured.saturating_add(cured as u32);
+        match (excused.is_empty(), shares) {
+            (false, _) => (excused, cured, Remainder { shares, cured: 0 }),
+            (true, [0, 0]) => (excused, 0, Remainder::default()),
+            (true, _) => (excused, 0, Remainder { shares, cured }),
+        }
     }
 
     /// How many matches of the present query each of this question's remembered matches represents.
