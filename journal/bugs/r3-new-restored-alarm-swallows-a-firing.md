@@ -1,6 +1,6 @@
 # A restored alarm swallows the next firing
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by** a model testing restores.
 
@@ -16,4 +16,4 @@
 
 **Cost.** A new table, and a new keepsake whenever an alarm opens or ends. A webhook may hear `firing` twice. An alarm that is opened again also awaits hosts that were gone before it began, until someone runs `monitor excuse`.
 
-**Still open.** Another model found a false `recovered` if an earlier alarm was open at the backup. That alarm goes on in place of the later one, so a host that was excused from it is not awaited. `OpenAlarm::reopen` should drop the excused and waived hosts when the two dates differ. That has not been tried, and has no test yet.
+[A backup's excuses](r3-new-old-excuse-ends-an-alarm.md) could still end such an alarm.

@@ -12,6 +12,7 @@ use super::stored::{CHECKS, EVENTS, KEPT_CHECKS, OUTBOX, STATES, Stored, numbere
 use super::webhook::{self, Particulars, Webhooks};
 use crate::asking::fact_names::FactNames;
 use crate::deadlines::ledger_deadline;
+use crate::fleet::restore::handing_out::may_hand_out;
 use crate::refusal::Refusal;
 use crate::tables;
 
@@ -50,6 +51,7 @@ impl<'a> Draft<'a> {
     ) -> Self {
         let mut draft = Self::new(monitor, found.check, found.memory);
         let Self { state, check, about, memory, .. } = &mut draft;
+        state.has_stale_excuses = false;
         state.unconfirmed_count = check.unconfirmed;
         state.unconfirmed_hosts = found.unconfirmed_hosts;
         state.awaited_count = check.awaited.unwrap_or(0);
@@ -135,7 +137,9 @@ impl Outcome<'_> {
         }
         state.checked_revision = monitor.revision;
         change = change.put(STATES, name, tables::encode(&state));
-        change = monitor.open_alarm.follow(change, (name, &definition.id), &state);
+        // While a restore is under way, writing the row would keep a keepsake's from coming back.
+        let is_news = memory.has_ended_an_excuse(saved) && may_hand_out(ledger);
+        change = monitor.open_alarm.follow(change, (name, &definition.id), &state, is_news);
         let changed = ledger.change(change, ledger_deadline()).await?;
         for event in events.iter().filter(|_| changed != Changed::Conflict) {
             tracing::info!(monitor = name, ?event, "a monitor changed");

@@ -10,6 +10,7 @@ use tallyproof_sketch::{AgentSet, Answer, HostSets, Verdict};
 
 use super::clearing::{Clearing, excused_from, still_excused};
 use super::matches::Matches;
+use super::state::State;
 use super::stored::{CLEARED, EXCUSED, MATCHES, RULED_OUT, Stored, WAIVED};
 use super::verdicts::{MAX_NAMED, Verdicts};
 use super::{sight, state};
@@ -79,8 +80,26 @@ impl Memory {
         (self.excused, self.cleared, self.waived) = (None, None, None);
     }
 
-    pub fn take_in(self, sighting: Sighting, fleet: &Fleet) -> Findings {
+    /// See [`State::has_stale_excuses`], which the caller clears when it saves this.
+    pub fn drop_stale_excuses(&mut self, state: &State) {
+        if state.has_stale_excuses {
+            (self.excused, self.waived) = (Some(AgentSet::default()), None);
+        }
+    }
+
+    /// Whether a host that `earlier` excuses is excused no longer.
+    pub fn has_ended_an_excuse(&self, earlier: &Self) -> bool {
+        [(&earlier.excused, &self.excused), (&earlier.waived, &self.waived)].into_iter().any(
+            |(before, now)| {
+                let is_kept = |host| now.as_ref().is_some_and(|it| it.contains(host));
+                !before.iter().flat_map(AgentSet::iter).all(is_kept)
+            },
+        )
+    }
+
+    pub fn take_in(mut self, sighting: Sighting, fleet: &Fleet) -> Findings {
         let Sighting { at, monitor, answer, verdicts, mut turned_away, doubted } = sighting;
+        self.drop_stale_excuses(&monitor.state);
         let undoubted = |set: AgentSet| set.iter().filter(|&it| !doubted.contains(it)).collect();
         let hosts = &verdicts.statement.hosts;
         let is_open = |&it: &_| !matches!(verdicts.of(it), Some(Verdict::Match | Verdict::NoMatch));
@@ -135,7 +154,6 @@ mod tests {
     use tallyproof_registry::AgentId;
 
     use super::*;
-    use crate::monitors::state::State;
 
     #[test]
     fn the_rows_of_a_monitor_stay_small_at_400_000_hosts() {

@@ -1,5 +1,6 @@
 //! The row that says that an alarm is open. Unlike the monitor's state it seldom changes, so keepsakes
-//! have it, and an alarm that began since a backup still gets its `recovered`.
+//! have it, and an alarm that began since a backup still gets its `recovered`. It is written again
+//! whenever an excuse ends, which shows a restore that the backup's excuses are out of date.
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -32,10 +33,10 @@ impl OpenAlarm {
     /// Opens the alarm in a state that is older than the row. Which hosts matched is lost, so all are awaited.
     pub fn reopen(&self, monitor_id: &str, state: &mut State, state_revision: Option<Revision>) {
         let began = self.began.as_ref().filter(|it| it.monitor_id == monitor_id);
-        if let Some(began) = began.filter(|_| self.revision > state_revision)
-            && state.firing_since.is_none()
-        {
-            state.firing_since = Some(began.at);
+        let Some(began) = began.filter(|_| self.revision > state_revision) else { return };
+        state.has_stale_excuses = true;
+        if state.firing_since != Some(began.at) {
+            (state.firing_since, state.clearing_since) = (Some(began.at), None);
             (state.was_restored, state.has_new_webhook) = (true, false);
         }
     }
@@ -46,11 +47,14 @@ impl OpenAlarm {
         change: Change,
         (name, monitor_id): (&str, &str),
         state: &State,
+        has_ended_an_excuse: bool,
     ) -> Change {
         match state.firing_since.map(|at| Began { monitor_id: monitor_id.into(), at }) {
-            began if began == self.began => change,
-            Some(began) => change.put(OPEN_ALARMS, name, tables::encode(&began)),
-            None => change.delete(OPEN_ALARMS, name),
+            Some(began) if has_ended_an_excuse || self.began.as_ref() != Some(&began) => {
+                change.put(OPEN_ALARMS, name, tables::encode(&began))
+            }
+            None if self.began.is_some() => change.delete(OPEN_ALARMS, name),
+            _ => change,
         }
     }
 }

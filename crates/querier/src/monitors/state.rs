@@ -76,6 +76,8 @@ pub struct State {
     pub has_new_webhook: bool,
     /// Whether the ledger has been restored since that event.
     pub was_restored: bool,
+    /// Whether the saved excuses are a backup's, and some may have ended since. Then none counts.
+    pub has_stale_excuses: bool,
     /// Whether the webhook has yet to hear of `health`.
     pub owes_health: bool,
     /// The number of the last `suspect` or `stopped` event.

@@ -9,9 +9,10 @@ use tallyproof_api::token::Token;
 use tallyproof_ledger::{Change, Ledger};
 use tallyproof_sketch::AgentSet;
 
+use super::memory::Memory;
 use super::owners;
 use super::state::State;
-use super::stored::{STATES, Stored, WAIVED};
+use super::stored::{STATES, Stored};
 use crate::fleet::registry::Fleet;
 use crate::refusal::Refusal;
 use crate::tables;
@@ -54,12 +55,13 @@ pub fn grant(
             "the monitor {name} has no open alarm, so it waits for no host"
         )));
     }
-    let earlier: AgentSet = tables::get(ledger, WAIVED, name)?.unwrap_or_default();
-    let all = AgentSet::from_iter(earlier.iter().chain(hosts.iter()));
+    let saved = Memory::read(ledger, name)?;
+    let mut memory = saved.clone();
+    memory.drop_stale_excuses(state);
+    memory.waived = Some(memory.waived.unwrap_or_default().iter().chain(hosts.iter()).collect());
     let stores = excuse.stores.iter().map(|it| format!("store {it}"));
     let named = Vec::from_iter(excuse.hosts.iter().cloned().chain(stores)).join(", ");
-    let state = State { is_check_wanted: true, ..state.clone() };
-    Ok(tables::audited(&by.name, "monitor.excuse", &format!("{name}: {named}"))
-        .put(WAIVED, name, tables::encode(&all))
-        .put(STATES, name, tables::encode(&state)))
+    let state = State { is_check_wanted: true, has_stale_excuses: false, ..state.clone() };
+    let change = tables::audited(&by.name, "monitor.excuse", &format!("{name}: {named}"));
+    Ok(memory.write(&saved, name, change).put(STATES, name, tables::encode(&state)))
 }

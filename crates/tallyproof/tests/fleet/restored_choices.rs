@@ -185,3 +185,53 @@ fn what_comes_back_is_in_the_audit_log_once() {
         assert_eq!(lines.count(), 1, "{words:?} in {log}");
     }
 }
+
+/// Makes a backup in which h1, which is off, is excused from h0's alarm.
+fn back_up_an_excuse() -> Rig {
+    let mut rig = Rig::start(3, 1, 2);
+    rig.stop("h1", Signal::TERM);
+    rig.set_facts("h0", json!({ "patch": "bad" }));
+    rig.run(&["monitor", "set", "m", "patch == 'bad'", "--every", "2s"]);
+    eventually("it fires", || events_of(&rig, "m", "monitor.firing") == 1);
+    rig.run(&["monitor", "excuse", "m", "h1"]);
+    ledger(&rig, "backup");
+    rig
+}
+
+#[test]
+fn an_excuse_that_has_ended_since_the_backup_ends_no_alarm() {
+    for is_a_later_alarm in [true, false] {
+        let mut rig = back_up_an_excuse();
+        let monitor = |rig: &Rig| rig.get("/v1/monitors/m");
+        rig.launch("h1");
+        rig.await_hosts(0, 2);
+        if is_a_later_alarm {
+            rig.set_facts("h0", json!({ "patch": "good" }));
+            eventually("it recovers", || monitor(&rig)["state"] == "ok");
+        }
+        rig.set_facts("h1", json!({ "patch": "bad" }));
+        let matches = if is_a_later_alarm { 1 } else { 2 };
+        eventually("h1 matches", || monitor(&rig)["last_check"]["count"] == matches);
+        let since = monitor(&rig)["firing_since"].take();
+        rig.stop("h1", Signal::TERM);
+        rig.set_facts("h0", json!({ "patch": "good" }));
+
+        restore_whole(&mut rig);
+        let recoveries = || events_of(&rig, "m", "monitor.recovered");
+        eventually("h1 is awaited", || {
+            assert_eq!(recoveries(), 0, "a later alarm: {is_a_later_alarm}");
+            monitor(&rig)["awaited_hosts"] == json!(["h1"])
+        });
+        assert_eq!(monitor(&rig)["firing_since"], since);
+        rig.run(&["monitor", "excuse", "m", "h1"]);
+        eventually("a new excuse ends it", || recoveries() == 1);
+    }
+}
+
+#[test]
+fn an_excuse_that_has_not_ended_outlasts_a_restore() {
+    let mut rig = back_up_an_excuse();
+    restore_whole(&mut rig);
+    rig.set_facts("h0", json!({ "patch": "good" }));
+    eventually("it recovers", || events_of(&rig, "m", "monitor.recovered") == 1);
+}
