@@ -3,7 +3,8 @@
 import { mkdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { test } from "node:test";
-import { openPage, photograph, startBrowser, startLab } from "./lab.js";
+import { setTimeout as sleep } from "node:timers/promises";
+import { openPage, photograph, signedIn, startBrowser, startLab } from "./lab.js";
 
 const HOST = "s7-pos-04";
 const FILE = "/opt/larkspur/till/plugins/payments/drivers/.cache/libcardreader-update.so";
@@ -87,4 +88,32 @@ test("an alert leads to the host, its file and its rule, and to a scan that find
 
   await page.goto(`${lab.queriers[2].url}/#/host?name=nobody`);
   await see(".problem", "No host has ever been named");
+});
+
+test("a real agent gives all the entries that its answer had to cut short", async (t) => {
+  const clean = OTHERS.slice(0, 40).map((it) => ({ ...it, facts: { ran: [] } }));
+  const [lab, browser] = await Promise.all([startLab(clean), startBrowser()]);
+  t.after(() => Promise.all([browser.close(), lab.stop()]));
+  const tallyproof = (line) => lab.tallyproof(...line.split(" "));
+  const ran = ["a", "b"].map((digit) => digit.repeat(64));
+  await tallyproof(`enrol agent --host ${HOST} --store s7 --region west --dir till`);
+  const [config, facts] = [join(lab.dir, "till/agent.toml"), join(lab.dir, "till/facts")];
+  writeFileSync(config, readFileSync(config, "utf8").replace("/etc/tallyproof/facts.d", facts));
+  mkdirSync(facts);
+  writeFileSync(join(facts, "own.json"), JSON.stringify({ ran }));
+  const agent = lab.agent("till");
+  t.after(() => agent.kill("SIGKILL"));
+  const page = await signedIn(t, browser, lab, "ask");
+  writeFileSync(join(lab.dir, "feed.txt"), ran.join("\n"));
+  await tallyproof("list publish ran --from feed.txt");
+
+  const words = ["ask", "ran.exists(it, it in lists.ran)", "--hits", "--json"];
+  let answer = {};
+  for (const until = Date.now() + 120_000; Date.now() < until; await sleep(500)) {
+    answer = JSON.parse((await lab.tallyproof(...words).catch((it) => it)).stdout || "{}");
+    if (answer.saved && answer.hosts.includes(HOST)) break;
+  }
+  await page.goto(`${lab.queriers[0].url}/#/ask?answer=${answer.id}`);
+  await page.getByRole("button", { name: "Ask it for all its entries" }).click();
+  await page.locator("td", { hasText: RegExp(ran.join(".*")) }).waitFor();
 });
