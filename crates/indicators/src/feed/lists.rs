@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
-use tallyproof_question::list::{ListKind, MAX_ENTRIES};
+use tallyproof_question::list::{ListKind, MAX_ENTRIES, written_name};
 use tallyproof_question::spelling::Addresses;
 use utoipa::ToSchema;
 
@@ -96,6 +96,22 @@ impl FeedLists {
             false => messages::could_be_one(&text, count),
         };
         Ok(Self { is_like_a_message, ..read })
+    }
+
+    /// For one that [`Self::is_like_a_message`], and would replace the `old` entries of the list `name`.
+    /// A server's message may be in any words, and may name a few addresses or links. But it has
+    /// fewer entries than the feed had, and none of the same.
+    pub fn refuse_a_message(&self, name: &str, old: &[String]) -> Result<()> {
+        let new = HashSet::<_>::from_iter(self.lists.iter().flat_map(|it| &it.entries));
+        ensure!(
+            old.len() <= new.len() || old.iter().any(|it| new.contains(it)),
+            "this reads like a server's message, and has none of the {} entries of {}, which stays \
+             as it was. If it is the next version, give its entries alone, one to a line, or texts \
+             as a JSON list of strings",
+            old.len(),
+            written_name(name)
+        );
+        Ok(())
     }
 
     fn of_texts(text: &str, column: Option<Column>) -> Result<Self> {

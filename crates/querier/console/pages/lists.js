@@ -61,6 +61,7 @@ function publishing(onPublished) {
       const text = file ? await textOf(file) : pasted;
       const feed = await post("/v1/feeds/lists", {
         text,
+        name: name.trim(),
         kind: kind || null,
         column: column || null,
         skip_damaged: Boolean(skip),

@@ -1,6 +1,5 @@
 //! `tallyproof list`: publish an advisory's or a feed's entries, and find the hosts that touched them.
 
-use std::collections::HashSet;
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::PathBuf;
@@ -183,10 +182,11 @@ impl Publish {
     }
 
     fn run(&self, client: &Client, feed: FeedLists) -> Result<()> {
-        let (mut earlier, lists) = (family(client, &self.name)?, feed.lists);
+        let mut earlier = family(client, &self.name)?;
         if feed.is_like_a_message {
-            self.refuse_a_message(client, &earlier, &lists)?;
+            self.refuse_a_message(client, &earlier, &feed)?;
         }
+        let lists = feed.lists;
         let is_alone = lists.len() == 1 && earlier.is_empty();
         let with_name = |FeedList { kind, entries }| {
             let kept =
@@ -225,15 +225,12 @@ impl Publish {
         Ok(())
     }
 
-    /// A server's message may be in any words, and may name a few addresses or links. But it has
-    /// fewer entries than the feed had, and none of the same.
     fn refuse_a_message(
         &self,
         client: &Client,
         earlier: &[ShownList],
-        lists: &[FeedList],
+        feed: &FeedLists,
     ) -> Result<()> {
-        let new = HashSet::<_>::from_iter(lists.iter().flat_map(|it| &it.entries));
         let mut old = Vec::new();
         for ShownList { list, .. } in
             earlier.iter().filter(|it| self.kind.is_none_or(|kind| kind == it.list.kind))
@@ -241,16 +238,8 @@ impl Publish {
             let reply = client.get(&with_entries(&list.name))?.success()?;
             old.extend(reply.json::<ShownList>()?.entries.unwrap_or_default());
         }
-        ensure!(
-            old.len() <= new.len() || old.iter().any(|it| new.contains(it)),
-            "{} reads like a server's message, and has none of the {} entries of {}, which stays as \
-             it was. If it is the next version, give its entries alone, one to a line, or texts \
-             as a JSON list of strings",
-            self.from.display(),
-            old.len(),
-            written_name(&self.name)
-        );
-        Ok(())
+        feed.refuse_a_message(&self.name, &old)
+            .with_context(|| format!("in {}", self.from.display()))
     }
 }
 

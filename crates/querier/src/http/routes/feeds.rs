@@ -1,13 +1,17 @@
 //! Reads a published feed for a client, so that the console takes from it what the command line does.
 
 use axum::Json;
+use axum::extract::State;
 use serde::Deserialize;
 use tallyproof_indicators::feed::{Feed, FeedLists, MAX_FEED_BYTES, Taken, Wanted};
-use tallyproof_question::list::ListKind;
+use tallyproof_ledger::Ledger;
+use tallyproof_question::list::{ListKind, MAX_ENTRIES};
 use utoipa::ToSchema;
 
 use super::extract::{Admin, Analyst, Body};
 use crate::blocking::run_blocking;
+use crate::deadlines::ledger_deadline;
+use crate::lists;
 use crate::refusal::Refusal;
 
 /// Leaves room for JSON's escapes.
@@ -46,6 +50,9 @@ pub struct FeedOfLists {
     /// Leave out an entry that is damaged, with a remark, in place of refusing the feed.
     #[serde(default)]
     skip_damaged: bool,
+    /// The name that it is to be published under. It is then refused if it reads like a server's
+    /// message, and has fewer entries than the lists of that name and none of the same.
+    name: Option<String>,
 }
 
 /// Read the lists in a feed
@@ -55,11 +62,23 @@ pub struct FeedOfLists {
     request_body = FeedOfLists,
     responses((status = 200, description = "Its entries of each kind, and what else it holds.", body = FeedLists)))]
 pub async fn lists(
+    State(ledger): State<Ledger>,
     _: Analyst,
-    Body(FeedOfLists { text, kind, column, skip_damaged }): Body<FeedOfLists>,
+    Body(FeedOfLists { text, kind, column, skip_damaged, name }): Body<FeedOfLists>,
 ) -> Result<Json<FeedLists>, Refusal> {
     let read = move || FeedLists::read(text.as_bytes(), &Wanted { kind, column, skip_damaged });
-    run_blocking(read).await.map(Json).map_err(unreadable)
+    let feed = run_blocking(read).await.map_err(unreadable)?;
+    if let Some(name) = name.filter(|_| feed.is_like_a_message) {
+        ledger.sync(ledger_deadline()).await?;
+        let mut old = Vec::new();
+        for list in lists::all(&ledger)? {
+            if list.goes_by(&name) && kind.is_none_or(|it| it == list.kind) {
+                old.extend(lists::entries(&ledger, &list, MAX_ENTRIES).await?);
+            }
+        }
+        feed.refuse_a_message(&name, &old).map_err(unreadable)?;
+    }
+    Ok(Json(feed))
 }
 
 fn unreadable(error: anyhow::Error) -> Refusal {
