@@ -41,7 +41,7 @@ export function historyPage({ text = "", asked_by = "", status = "", where = "" 
   async function load(before) {
     const query = new URLSearchParams({ text, asked_by, status, where, limit: PAGE_SIZE });
     query.set("explain", true);
-    query.set("utc_offset_min", -new Date().getTimezoneOffset());
+    query.set("utc_offset_min", utcOffsetMin(text));
     if (!where) query.set("per_question", PER_QUESTION);
     if (before != null) query.set("before", before);
     const { answers, next } = await get(`/v1/queries?${query}`);
@@ -89,6 +89,14 @@ export function historyPage({ text = "", asked_by = "", status = "", where = "" 
     footer,
   );
   return [h("h1.unseen", "History"), questionsView(), saved];
+}
+
+/** The offset at the day and time that a search names, since the clocks may have changed since. */
+function utcOffsetMin(text) {
+  const [day] = text.match(/\d{4}-\d\d-\d\d/) ?? [];
+  const [time] = text.match(/\d\d:\d\d/) ?? ["12:00"];
+  const named = new Date(`${day}T${time}`);
+  return -(day && !isNaN(named) ? named : new Date()).getTimezoneOffset();
 }
 
 /** Fires `popstate` by hand, so that repeating the same search loads newer answers. */

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, ValueEnum};
+use jiff::civil::{self, Date, Time};
 use jiff::{Timestamp, tz::TimeZone};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -175,7 +176,8 @@ impl History {
         let [text, by, status] = [&self.text, &self.by, &self.status]
             .map(|filter| escaped(filter.as_deref().unwrap_or_default()));
         let search = format!("/v1/queries?text={text}&asked_by={by}&status={status}");
-        let offset_min = TimeZone::system().to_offset(Timestamp::now()).seconds() / 60;
+        let offset_min =
+            utc_offset_min(self.text.as_deref().unwrap_or_default(), TimeZone::system());
         let search = format!("{search}&utc_offset_min={offset_min}");
         let search = if self.latest { search + "&per_question=1&by_options=true" } else { search };
         let (mut found, mut next) = (Vec::new(), Some(u64::MAX));
@@ -191,6 +193,16 @@ impl History {
         }
         Ok(found)
     }
+}
+
+/// The offset at the day and time that a search names, since the clocks may have changed since.
+fn utc_offset_min(text: &str, zone: TimeZone) -> i32 {
+    let words = || text.split_whitespace();
+    let time = words().filter(|it| it.contains(':')).find_map(|it| it.parse::<Time>().ok());
+    let named = words().find_map(|it| it.parse::<Date>().ok()).and_then(|day| {
+        zone.to_timestamp(day.to_datetime(time.unwrap_or(civil::time(12, 0, 0, 0)))).ok()
+    });
+    zone.to_offset(named.unwrap_or_else(Timestamp::now)).seconds() / 60
 }
 
 impl Show {
@@ -272,4 +284,17 @@ pub fn provenance(answer: &Answer) -> [String; 3] {
     let at = local_time(&answer.asked_at, "%F %T %Z");
     let asked = paint(DIM, format!("asked {at}{}", by.unwrap_or_default()));
     [harmless(&explain::question(answer)), asked, String::new()]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_search_goes_by_the_clocks_of_the_time_that_it_names() {
+        let zone = TimeZone::posix("CET-1CEST,M3.5.0,M10.5.0/3").unwrap();
+        let searches =
+            ["patch 2027-01-31", "2027-07-31", "2027-03-28 01:30", "03:30:05 2027-03-28"];
+        assert_eq!(searches.map(|it| utc_offset_min(it, zone.clone())), [60, 120, 60, 120]);
+    }
 }
