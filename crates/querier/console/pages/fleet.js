@@ -48,7 +48,7 @@ export function fleetPage(chosen, left) {
     choose(node);
     if (node || !name) return;
     await get(`/v1/hosts/${encodeURIComponent(name)}`).then(
-      () => (location.hash = link("host", { name })),
+      () => notFound.isConnected && (location.hash = link("host", { name })),
       ({ code, message }) =>
         fill(notFound, code === 404 ? "No host, relay or store has that name." : message),
     );

@@ -110,8 +110,9 @@ function actionsFor(name) {
   };
   const erase = async () => {
     if (!confirm(`Delete ${name} and its history, for everyone?`)) return;
+    const from = location.hash;
     await remove(monitorPath(name));
-    location.hash = link("monitors");
+    if (location.hash === from) location.hash = link("monitors");
   };
   /** @param {string[]} hosts */
   const excuse = async (hosts) => {

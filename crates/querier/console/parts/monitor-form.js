@@ -37,7 +37,7 @@ export function monitorForm(monitor) {
       if (question.value !== untouched) body.where = question.value;
       const { secret } = await put(monitorPath(name), body);
       if (secret && !webhook) element.replaceWith(secretView(name, secret));
-      else location.hash = link("monitors", { name });
+      else if (element.isConnected) location.hash = link("monitors", { name });
     } catch (error) {
       if (error.line) box.markMistake(error);
       fill(failure, complaint(error));
