@@ -56,6 +56,8 @@ test("a link that is copied, and a reload, both work after the page's querier ha
   await page.locator("#where").fill("n < 8");
   await page.keyboard.press("Enter");
   await page.locator(".headline", { hasText: "8 hosts match" }).waitFor();
+  const permanent = await page.getByRole("link", { name: "Permanent link" }).getAttribute("href");
+  assert.notEqual(new URL(permanent).origin, lab.queriers[0].url);
 
   await page.goto(copied);
   await page.getByLabel("Token").fill(lab.token);

@@ -57,6 +57,22 @@ test("a list that only has a kind in its name takes a file of more kinds", async
   await see(page, "[aria-label=phishing_domains]", "version 2");
 });
 
+test("a server's message in any words replaces no list", async (t) => {
+  await publish("c2", ["203.0.113.7", "203.0.113.9", "203.0.113.11"]);
+  const page = await open(t, "lists");
+  await page.getByText("Publish a list").click();
+  await page.getByLabel("Name").fill("c2");
+  page.on("dialog", (it) => it.accept());
+  const paste = (text) => page.getByLabel("Or paste entries").fill(text);
+  await paste("Wir sind gleich wieder da.\nIhre Adresse: 198.51.100.9");
+  await press(page, "Publish");
+  const outcome = page.locator(".problem, [aria-label=c2]", { hasText: /message|version 2/ });
+  assert.match(await outcome.textContent(), /reads like a server's message/);
+  await paste("It now calls only 203.0.113.7 and 203.0.113.9.");
+  await press(page, "Publish");
+  await see(page, "[aria-label=c2]", "addresses: 2 · version 2");
+});
+
 test("a stale form neither overwrites a monitor nor brings it back", async (t) => {
   await lab.tallyproof("monitor", "set", "m", "n < 1");
   const [form, shown] = [await open(t, "monitors?name=m&edit=1"), await open(t, "monitors?name=m")];
@@ -69,6 +85,27 @@ test("a stale form neither overwrites a monitor nor brings it back", async (t) =
   await press(form, "Save");
   await see(form, ".problem", "has been deleted");
   await shown.locator(".answer").waitFor({ state: "detached" });
+});
+
+test("a slow save or deletion leaves its user on the page that they have gone to", async (t) => {
+  await lab.tallyproof("monitor", "set", "slow", "n < 0");
+  for (const [path, action, method] of [
+    ["monitors?name=slow&edit=1", "Save", "PUT"],
+    ["monitors?name=slow", "Delete", "DELETE"],
+  ]) {
+    const page = await open(t, path);
+    page.on("dialog", (it) => it.accept());
+    const held = new Promise((resolve) => page.route("**/v1/change-id", resolve, { times: 1 }));
+    await press(page, action);
+    const request = await held;
+    await page.getByRole("link", { name: "Lists" }).click();
+    const ended = page.waitForResponse((it) => it.request().method() === method);
+    await request.continue();
+    await ended;
+    // Nothing shows that the page has dealt with the reply.
+    await page.waitForTimeout(500);
+    assert.match(page.url(), /#\/lists$/);
+  }
 });
 
 test("a change whose request for an ID is held up gives way to a later one", async (t) => {
@@ -143,6 +180,24 @@ test("a watch takes a new period, and outlasts a slip and a reload in a cut", as
   await see(page, ".answer .period", "hour");
 });
 
+test("a monitor with a misspelt fact has a lasting warning, and is not OK", async (t) => {
+  await lab.tallyproof("monitor", "set", "typo", "n < 2 && pach == '7.2'", "--every", "1s");
+  const page = await open(t, "monitors?name=typo");
+  const checked = async (response) =>
+    response.url().includes("/typo/history") && (await response.json()).checks?.length > 2;
+  await page.waitForResponse(checked);
+  await see(page, ".notable", "Did you mean patch");
+  assert.equal(await page.locator("article .badge.good", { hasText: "OK" }).count(), 0);
+  await lab.tallyproof("monitor", "delete", "typo");
+});
+
+test("asking again by region asks", async (t) => {
+  const page = await open(t, "ask?where=true");
+  await press(page, "Ask");
+  await press(page, "For each region’s count, ask again by region");
+  await see(page, ".groups div", /^west/);
+});
+
 test("a reader is told why buttons are missing", async (t) => {
   await see(await open(t, "monitors", "reader"), ".role", "needs the analyst or admin role");
 });
@@ -163,6 +218,26 @@ test("history keeps an answer's warning, and finds it by what its row shows", as
   const when = await page.locator(".saved td").first().textContent();
   const search = new URLSearchParams({ text: `${when} patch=="7.2"`, asked_by: "Admin " });
   await see(await open(t, `history?${search}`), ".saved td", "West");
+});
+
+test("history finds an answer by its time after the clocks have changed", async (t) => {
+  await lab.tallyproof("ask", "n == 99");
+  const page = await open(t, "history?text=99");
+  const browsing = await page.context().newCDPSession(page);
+  await browsing.send("Emulation.setTimezoneOverride", { timezoneId: "Europe/Berlin" });
+  const otherSeason = await page.evaluate(() =>
+    [new Date(2030, 0), new Date(2030, 6)]
+      .find((it) => it.getTimezoneOffset() !== new Date().getTimezoneOffset())
+      .getTime(),
+  );
+  await page.clock.setFixedTime(otherSeason);
+  await page.reload();
+  const when = page.locator(".saved tr", { hasText: "n == 99" }).locator("td").first();
+  await page.getByRole("searchbox").fill(await when.textContent());
+  const found = page.waitForResponse(/queries\?text=\d+-/);
+  await press(page, "Search");
+  const { answers } = await (await found).json();
+  assert.ok(answers.some((it) => it.where === "n == 99"));
 });
 
 test("the download of an unsaved answer says how many matches it lacks", async (t) => {
