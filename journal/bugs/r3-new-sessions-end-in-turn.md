@@ -12,4 +12,6 @@
 
 **Test.** `a_change_that_is_held_up_yields_to_none_for_another_person_or_relay` in `crates/tallyproof/tests/fleet/changes.rs`.
 
-**Cost.** None. `host readmit` and `store confirm-outage` name their hosts and stores in the body, so each is still one subject: one that is held up past another is refused, says so, and must be given again.
+**Cost.** None.
+
+**Second fix.** `host readmit` and `store confirm-outage` name their hosts and stores in the body, so each was still one subject. Now [each name is one](r3-new-two-feeds-refuse-each-other.md), for one more sync with the leader. Subjects share 65,536 rows, so commands with over 100 names still share one subject, which `--all-expired` has too.

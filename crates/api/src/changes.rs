@@ -14,7 +14,8 @@ pub struct NewChangeId {
 /// A request that changes something.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Changing {
-    /// Two changes that could undo each other have the same subject. `None` if none can undo this.
+    /// Two changes that could undo each other have the same subject. `None` if none can undo this,
+    /// or if only the body names its subjects.
     pub subject: Option<String>,
     pub repeat: Repeat,
 }
@@ -38,13 +39,13 @@ pub fn changing(method: &str, path: &str) -> Option<Changing> {
     let steps = Vec::from_iter(steps.iter().map(|it| &**it));
     let person;
     let (name, repeat) = match (method, &steps[..]) {
-        ("POST", ["tokens"]) => return Some(Changing { subject: None, repeat: Replayed }),
+        ("POST", ["tokens" | "outages" | "readmissions"]) => {
+            return Some(Changing { subject: None, repeat: Replayed });
+        }
         ("DELETE", ["hosts" | "relays", _]) => {
             return Some(Changing { subject: None, repeat: Resumed });
         }
-        ("PUT" | "DELETE", ["lists", name] | ["lists", name, "family"]) => {
-            (crate::lists::stem(name), Replayed)
-        }
+        ("PUT" | "DELETE", ["lists", name] | ["lists", name, "family"]) => (*name, Replayed),
         ("PUT", ["monitors", name] | ["stores", name, _] | ["queriers", name, _])
         | ("POST", ["monitors", name, "excuse"]) => (*name, Resumed),
         ("PUT" | "DELETE", ["indicators" | "questions" | "holidays" | "sensitive-facts", name])
@@ -57,10 +58,13 @@ pub fn changing(method: &str, path: &str) -> Option<Changing> {
         ("PUT", ["settings"]) | ("DELETE", ["restore"]) => ("", Resumed),
         ("PUT", ["store-list"])
         | ("DELETE", ["quarantine"])
-        | ("POST", ["outages" | "expiries" | "readmissions"] | ["keys", "rotations"]) => {
-            ("", Replayed)
-        }
+        | ("POST", ["expiries"] | ["keys", "rotations"]) => ("", Replayed),
         _ => return None,
     };
-    Some(Changing { subject: Some(format!("{}/{name}", steps[0])), repeat })
+    Some(Changing { subject: Some(subject(steps[0], name)), repeat })
+}
+
+/// `kind` is the first step of the route.
+pub fn subject(kind: &str, name: &str) -> String {
+    format!("{kind}/{name}")
 }

@@ -358,3 +358,42 @@ fn a_repeat_with_no_id_undoes_no_later_change_either() {
     let wording = &rig.get("/v1/questions")["questions"][0]["where"];
     assert_eq!(wording, "false", "it undid the later change");
 }
+
+#[test]
+fn a_change_that_is_held_up_yields_only_to_one_of_the_same_list_or_store() {
+    let mut rig = Rig::start(3, 6, 2);
+    rig.stop("h1", Signal::KILL);
+    let caller = Caller::of(&rig);
+    let publish = |family: &str, name: &str| {
+        let body = json!({ "lists": [{ "name": name, "list": addresses("192.0.2.1") }] });
+        (format!("PUT /v1/lists/{family}/family"), body)
+    };
+    let alone = |name| publish(name, name);
+    let withdraw = |path: &str| (format!("DELETE /v1/lists/{path}"), Value::Null);
+    for (held_up, later, yields) in [
+        (alone("a_addresses"), alone("a_hashes"), false),
+        (alone("a_addresses"), alone("a"), false),
+        (alone("a"), alone("a_addresses"), false),
+        (alone("b_addresses"), publish("b", "b_addresses"), true),
+        (publish("b", "b_addresses"), alone("b_addresses"), true),
+        (withdraw("b/family"), alone("b_addresses"), true),
+        (alone("b_addresses"), withdraw("b/family"), true),
+        (publish("c", "c_addresses"), withdraw("c_addresses"), true),
+        (publish("c", "c_addresses"), withdraw("c/family"), true),
+    ] {
+        let id = new_id(&rig);
+        caller.until_done(0, &later.0, Some(&new_id(&rig)), &later.1);
+        let reply = caller.until_done(1, &held_up.0, Some(&id), &held_up.1);
+        assert_eq!(reply.0 == 412, yields, "{held_up:?} after {later:?}: {reply:?}");
+    }
+
+    let confirm = |store, id: &str| {
+        caller.until_done(0, "POST /v1/outages", Some(id), &json!({ "stores": [store] })).0
+    };
+    let held_up = ["s0", "s1"].map(|store| (store, new_id(&rig)));
+    eventually("its host is unheard", || {
+        rig.client.ask_at(0, "true", None).ok();
+        confirm("s1", &new_id(&rig)) == 200
+    });
+    assert_eq!(held_up.map(|(store, id)| confirm(store, &id) == 412), [false, true]);
+}

@@ -8,11 +8,12 @@ use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tallyproof_api::lists::{
     AllLists, NamedList, NewFamily, NewList, Publication, PublishedFamily, PublishedList,
-    ShownList, is_named_after,
+    ShownList, is_named_after, of_kind,
 };
 use tallyproof_api::token::{Role, Token};
 use tallyproof_ledger::Ledger;
 use tallyproof_question::Question;
+use tallyproof_question::list::ListKind;
 use utoipa::IntoParams;
 
 use super::extract::{Analyst, Body, Path, Query, Reader, check_name};
@@ -22,6 +23,7 @@ use crate::deadlines::ledger_deadline;
 use crate::monitors::owners;
 use crate::monitors::stored::{DEFINITIONS, Definition};
 use crate::refusal::Refusal;
+use crate::tables::once;
 use crate::{lists, tables};
 
 /// Holds 200,000 of the longest hashes.
@@ -125,6 +127,7 @@ async fn publish_all<T: Serialize>(
             ));
         }
     }
+    once::add_subjects("lists", &Vec::from_iter(lists.iter().map(|it| it.name.clone()))).await?;
     let may_change = |name: &str, owner: Option<&str>| check_change(ledger, by, name, owner);
     let (status, body) = lists::publish(ledger, &by.name, family, lists, may_change, reply).await?;
     Ok((status, Json(body)))
@@ -154,6 +157,7 @@ pub async fn withdraw_family(
     Analyst(by): Analyst,
     Path(name): Path,
 ) -> Result<StatusCode, Refusal> {
+    once::add_subjects("lists", &ListKind::ALL.map(|kind| of_kind(&name, kind))).await?;
     withdraw_all(&ledger, &by, &name, |it| it.goes_by(&name)).await
 }
 

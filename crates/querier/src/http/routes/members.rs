@@ -324,6 +324,7 @@ pub async fn readmit_hosts(
     if hosts.is_empty() != all_expired {
         return Err(Refusal::bad_request("give either `hosts` or `all_expired`"));
     }
+    once::add_subjects("readmissions", &hosts).await?;
     let hosts = outsiders.readmit(&admin.name, (!all_expired).then_some(&hosts)).await?;
     Ok(Json(Readmitted { hosts }))
 }

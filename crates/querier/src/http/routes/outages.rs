@@ -68,6 +68,7 @@ pub async fn confirm(
     let registry = fleet.registry();
     let stores = names.iter().map(|name| stores::find(&registry, name));
     let stores = stores.collect::<Result<Vec<_>, _>>()?;
+    once::add_subjects("outages", &names).await?;
     let audit = |hosts| {
         once::will_reply(StatusCode::OK, &Confirmed { hosts });
         let subject = format!("{} with {hosts} unheard", names.join(" "));

@@ -55,6 +55,7 @@ pub async fn list(State(ledger): State<Ledger>, _: Reader) -> Result<Json<Questi
 /// Name a question
 ///
 /// Replaces any question of that name. Needs the analyst role, or the admin role if another named it.
+/// One that reads a sensitive fact needs the right to see those.
 #[utoipa::path(put, path = "/v1/questions/{name}", tag = "questions", operation_id = "name_question",
     params(("name" = String, Path)), request_body = Wording,
     responses((status = 200, description = "The saved question.", body = NamedQuestion)))]

@@ -1,7 +1,7 @@
 //! A caller's change is made at most once, to the thing that was meant, and never after a later one.
 //!
-//! All attempts of a change carry one [`ChangeId`]. Two rows are committed with the change itself:
-//! its outcome, which a repeat is given, and a row for its subject. An ID from before that row's
+//! All attempts of a change carry one [`ChangeId`]. Rows are committed with the change itself:
+//! its outcome, which a repeat is given, and a row for each subject. An ID from before such a row's
 //! revision makes nothing, so a request that was held up somewhere cannot undo what came after it.
 //!
 //! The HTTP layer runs each changing request in an [`Attempt`], and [`commit`] adds those rows.
@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use axum::http::StatusCode;
 use serde::Serialize;
-use tallyproof_api::changes::{Changing, Repeat};
+use tallyproof_api::changes::{Changing, Repeat, subject};
 use tallyproof_ledger::{Change, Changed, Ledger, Revision};
 
 pub use self::id::ChangeId;
@@ -26,6 +26,9 @@ use crate::refusal::Refusal;
 /// How far two queriers may differ on their agreed time.
 const CLOCK_SLACK_MS: u64 = 250;
 
+/// A change to more things of one kind has that kind for its subject, since subjects share rows.
+const MAX_SUBJECTS: usize = 100;
+
 tokio::task_local! {
     static ATTEMPT: Arc<Attempt>;
 }
@@ -33,8 +36,6 @@ tokio::task_local! {
 /// One request to make a change.
 pub struct Attempt {
     ledger: Ledger,
-    /// Several share a row, which is named by the start of this.
-    subject: Option<blake3::Hash>,
     /// A request with no ID is a change of its own, and only holds back earlier ones.
     id: Option<(ChangeId, Slot)>,
     state: Mutex<State>,
@@ -42,6 +43,8 @@ pub struct Attempt {
 
 #[derive(Default)]
 struct State {
+    /// Several share a row, which is named by the start of the hash.
+    subjects: Vec<blake3::Hash>,
     rows: Rows,
     /// What the next commit saves.
     outcome: Outcome,
@@ -50,18 +53,20 @@ struct State {
 
 #[derive(Default, PartialEq)]
 struct Rows {
-    subject: Option<Revision>,
-    /// When this very subject was last changed, by the agreed time.
+    /// One for each of the subjects.
+    subjects: Vec<Option<Revision>>,
+    /// When one of these very subjects was last changed, by the agreed time.
     changed_ms: Option<u64>,
     saved: Option<(Revision, Outcome)>,
 }
 
 impl Attempt {
     pub fn without_id(ledger: Ledger, changing: Changing) -> Self {
-        let subject = changing.subject.map(|it| blake3::hash(it.as_bytes()));
+        let subjects = Vec::from_iter(changing.subject.map(|it| blake3::hash(it.as_bytes())));
         let reply = (changing.repeat == Repeat::Replayed).then(|| (204, Vec::new()));
-        let state = State { outcome: Outcome { reply, ..Outcome::default() }, ..State::default() };
-        Self { ledger, subject, id: None, state: state.into() }
+        let outcome = Outcome { reply, ..Outcome::default() };
+        let state = State { subjects, outcome, ..State::default() };
+        Self { ledger, id: None, state: state.into() }
     }
 
     /// `token` is the caller's secret, and `request` the method and the URL.
@@ -81,7 +86,9 @@ impl Attempt {
                 let reason = "this ID is over an hour old, so its change may have been made: look";
                 return Err(Refusal::new(StatusCode::GONE, reason));
             }
-            None if rows.subject > Some(id.revision) || !id.is_of_this_history(&self.ledger)? => {
+            None if rows.subjects.iter().any(|&it| it > Some(id.revision))
+                || !id.is_of_this_history(&self.ledger)? =>
+            {
                 return Err(overtaken());
             }
             None if id
@@ -117,7 +124,7 @@ impl Attempt {
         // Deleting what is not there must also keep a creation that was given up from landing.
         let settles = succeeded || reply.as_ref().is_some_and(|(status, _)| *status == 404);
         let (is_news, is_first) = {
-            let State { rows, outcome, has_committed } = &mut *self.state();
+            let State { rows, outcome, has_committed, .. } = &mut *self.state();
             let promised = std::mem::replace(&mut outcome.reply, reply).filter(|_| *has_committed);
             debug_assert!(
                 !succeeded || promised.is_none() || promised == outcome.reply,
@@ -141,8 +148,8 @@ impl Attempt {
     }
 
     async fn commit(&self, mut change: Change, is_later: bool) -> Result<Changed, Refusal> {
-        let subject = self.subject.as_ref().filter(|_| is_later);
-        if let Some(subject) = subject {
+        let subjects = if is_later { self.state().subjects.clone() } else { Vec::new() };
+        for subject in &subjects {
             change = change.put(
                 SUBJECTS,
                 &row_of(subject),
@@ -151,8 +158,10 @@ impl Attempt {
         }
         if let Some((_, slot)) = &self.id {
             let State { rows, outcome, .. } = &*self.state();
-            if let (Some(subject), None) = (subject, &rows.saved) {
-                change = change.expect(SUBJECTS, &row_of(subject), rows.subject);
+            if rows.saved.is_none() {
+                for (subject, revision) in subjects.iter().zip(&rows.subjects) {
+                    change = change.expect(SUBJECTS, &row_of(subject), *revision);
+                }
             }
             let saved = rows.saved.as_ref().map(|(revision, _)| *revision);
             change = slot.write(&self.ledger, change.expect(RESULTS, &slot.key, saved), outcome)?;
@@ -167,8 +176,8 @@ impl Attempt {
             (Changed::Conflict, Some((_, slot))) => {
                 let (now, before) = (self.read_rows(slot).await?, &self.state().rows);
                 if now.saved != before.saved {
-                    return Err(Refusal::unavailable("this change is under way: ask again"));
-                } else if now.saved.is_none() && now.subject != before.subject {
+                    return Err(under_way());
+                } else if now.saved.is_none() && now.subjects != before.subjects {
                     return Err(overtaken());
                 }
             }
@@ -177,15 +186,18 @@ impl Attempt {
         Ok(changed)
     }
 
-    /// The subject is read first, so that this change's own commit is never taken for another's.
+    /// The subjects are read first, so that this change's own commit is never taken for another's.
     async fn read_rows(&self, slot: &Slot) -> Result<Rows, Refusal> {
         self.ledger.sync(ledger_deadline()).await?;
-        let row =
-            self.subject.map(|it| self.ledger.get(SUBJECTS, &row_of(&it))).transpose()?.flatten();
-        let changed_ms = row.as_ref().zip(self.subject).and_then(|(row, subject)| {
-            Some(u64::from_be_bytes(row.value.strip_prefix(subject.as_bytes())?.try_into().ok()?))
-        });
-        Ok(Rows { subject: row.map(|it| it.revision), changed_ms, saved: slot.read(&self.ledger)? })
+        let (subjects, mut rows) = (self.state().subjects.clone(), Rows::default());
+        for subject in subjects {
+            let row = self.ledger.get(SUBJECTS, &row_of(&subject))?;
+            let time = row.as_ref().and_then(|it| it.value.strip_prefix(subject.as_bytes()));
+            let changed_ms = time.and_then(|it| it.try_into().ok()).map(u64::from_be_bytes);
+            rows.changed_ms = rows.changed_ms.max(changed_ms);
+            rows.subjects.push(row.map(|it| it.revision));
+        }
+        Ok(Rows { saved: slot.read(&self.ledger)?, ..rows })
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -199,6 +211,21 @@ pub async fn commit(ledger: &Ledger, change: Change) -> Result<Changed, Refusal>
         Some(attempt) => attempt.commit(change, true).await,
         None => propose(ledger, change).await,
     }
+}
+
+/// Adds subjects that the URL does not name, and refuses the change if a later one to any came first.
+/// Every attempt must give the same `names`. With none, the subject is the whole `kind`.
+pub async fn add_subjects(kind: &str, names: &[String]) -> Result<(), Refusal> {
+    let Some(attempt) = present() else { return Ok(()) };
+    let names = if (1..=MAX_SUBJECTS).contains(&names.len()) { names } else { &[String::new()] };
+    let mut added =
+        Vec::from_iter(names.iter().map(|it| blake3::hash(subject(kind, it).as_bytes())));
+    added.retain(|it| !attempt.state().subjects.contains(it));
+    if added.is_empty() {
+        return Ok(());
+    }
+    attempt.state().subjects.extend(added);
+    attempt.earlier_reply().await?.map_or(Ok(()), |_| Err(under_way()))
 }
 
 /// Says, before the commit, what the reply will be. Without this a repeat is given a 204.
@@ -253,6 +280,10 @@ fn row_of(subject: &blake3::Hash) -> String {
 
 fn present() -> Option<Arc<Attempt>> {
     ATTEMPT.try_with(Arc::clone).ok()
+}
+
+fn under_way() -> Refusal {
+    Refusal::unavailable("this change is under way: ask again")
 }
 
 fn overtaken() -> Refusal {
