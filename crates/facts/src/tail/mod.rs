@@ -56,6 +56,9 @@ pub struct Position {
     /// Whether it stands for the log while that is empty. `file` is then its [`Listed::identity`].
     #[serde(default)]
     is_empty: bool,
+    /// For an empty log, the modification time of the file that was rotated last.
+    #[serde(default)]
+    follows: Option<SystemTime>,
 }
 
 pub struct Tail {
@@ -119,7 +122,8 @@ impl Tail {
 
     /// Whether files have come, gone or been left. If not, a restart can read on from `earlier`.
     pub fn was_rotated_since(&self, earlier: &[Position]) -> bool {
-        let role = |at: &Position| (at.file, at.is_left, at.is_empty.then_some(at.written));
+        let role =
+            |at: &Position| (at.file, at.is_left, at.is_empty.then_some((at.written, at.follows)));
         !self.positions().iter().map(role).eq(earlier.iter().map(role))
     }
 
@@ -223,7 +227,8 @@ impl Tail {
         }
         let [before, log] = [&list, &again].map(|it| it.first().filter(|it| it.path == self.path));
         let others = &again[usize::from(log.is_some())..];
-        if let Some(was) = std::mem::replace(&mut self.was_empty, before.and_then(empty::position))
+        let now = before.and_then(|it| empty::position(it, others));
+        if let Some(was) = std::mem::replace(&mut self.was_empty, now)
             && empty::may_have_lost_lines(&was, log, others, self.was_watched())
         {
             lost = Some(SystemTime::now());
@@ -330,9 +335,9 @@ impl Tail {
 
 impl Position {
     fn start_of(file: FirstLine) -> Self {
-        let (is_left, is_finished, is_empty) = Default::default();
+        let (is_left, is_finished, is_empty, follows) = Default::default();
         let written = SystemTime::UNIX_EPOCH;
-        Self { file, offset: 0, written, writer: 0, is_left, is_finished, is_empty }
+        Self { file, offset: 0, written, writer: 0, is_left, is_finished, is_empty, follows }
     }
 }
 

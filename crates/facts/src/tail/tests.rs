@@ -142,12 +142,16 @@ fn the_first_line_of_a_log_is_read_though_the_log_is_moved_at_once() {
 
 /// What is read of a log that was empty at the last reading, once `script` has run beside it.
 fn after_being_empty(script: &str, restarts: bool) -> String {
+    after_being_empty_beside("touch -d '1 week ago' log.9", script, restarts)
+}
+
+fn after_being_empty_beside(set_up: &str, script: &str, restarts: bool) -> String {
     let dir = tempfile::tempdir().unwrap();
-    let run = |script| {
+    let run = |script: &str| {
         let mut shell = std::process::Command::new("sh");
         assert!(shell.args(["-ec", script]).current_dir(&dir).status().unwrap().success());
     };
-    run("mkdir old; touch -d '1 hour ago' log; touch -d '1 week ago' log.9");
+    run(&format!("mkdir old; touch -d '1 hour ago' log; {set_up}"));
     let mut tail = Tail::new(&dir.path().join("log"), None);
     assert_eq!(lines(&mut tail), "");
     run(script);
@@ -187,4 +191,52 @@ fn the_first_line_of_an_empty_log_is_read_or_reported_as_lost() {
 fn so_is_one_that_is_cut_off_and_followed_by_another_before_the_next_reading() {
     let read = after_being_empty("echo one >>log; cp log old/; echo two >log", false);
     assert_ne!(read, "two\n", "the first line was passed over");
+}
+
+const RENAME: &str = "mv log log.1; : >log";
+const COMPRESS: &str = "mv log log.1; gzip -f log.1; : >log";
+const COPY: &str = "cp log log.1; : >log";
+
+#[test]
+fn a_line_that_is_rotated_out_of_the_kept_files_while_nobody_watches_is_reported_as_lost() {
+    let leftover = "touch -d '1 year ago' log.7 log.bak";
+    for (set_up, rotation) in [
+        (":".into(), RENAME),
+        (":".into(), COMPRESS),
+        (format!("{leftover}; touch -r log log.1"), RENAME),
+        (format!("{leftover}; touch -r log log.1"), COPY),
+        (format!("{leftover}; touch -r log log.1; gzip log.1"), COMPRESS),
+    ] {
+        let script = format!("echo one >>log; {rotation}; {rotation}");
+        assert_eq!(
+            after_being_empty_beside(&set_up, &script, true),
+            "LOST\n",
+            "{set_up}; {script}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "passed over")]
+fn so_is_one_that_goes_with_the_first_copy_that_was_ever_made() {
+    let read = after_being_empty_beside(":", &format!("echo one >>log; {COPY}; {COPY}"), true);
+    assert_ne!(read, "", "the line was passed over");
+}
+
+#[test]
+fn a_quiet_log_loses_nothing_while_its_rotated_files_reach_back_to_the_last_reading() {
+    let (yesterdays, shift) = ("touch -d '1 day ago' log.1", "mv log.1 log.2; gzip log.2");
+    for (set_up, script, expected) in [
+        (":", RENAME.into(), ""),
+        (":", COMPRESS.into(), ""),
+        (":", COPY.into(), ""),
+        (yesterdays, RENAME.into(), ""),
+        (yesterdays, format!("{shift}; {COPY}"), ""),
+        (yesterdays, format!("echo one >>log; {RENAME}"), "one\n"),
+        (yesterdays, format!("echo one >>log; {shift}; {COMPRESS}"), "one\n"),
+        (":", format!("{RENAME}; {shift}; {RENAME}"), ""),
+        (":", format!("echo one >>log; {RENAME}; mv log.1 log.2; {RENAME}"), "one\n"),
+    ] {
+        assert_eq!(after_being_empty_beside(set_up, &script, true), expected, "{set_up}; {script}");
+    }
 }
