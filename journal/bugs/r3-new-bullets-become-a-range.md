@@ -8,7 +8,7 @@
 
 **Cause.** The dash of a range could stand after the end of a line.
 
-**Fix.** It cannot. Columns named `from_ip` and `to_ip` are still a range if they span less than a /8, since tables of ranges are headed so. The remarks name it.
+**Fix.** It cannot. [A flow's two hosts](r3-new-flow-becomes-a-range.md) came with the same report.
 
 **Test.** `a_bullet_on_the_next_line_makes_no_range`, in `crates/indicators/tests/feed_misreadings.rs`.
 

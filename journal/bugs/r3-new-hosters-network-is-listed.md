@@ -13,3 +13,6 @@
 **Test.** `the_network_that_a_listed_host_is_in_is_left_out_and_named`, in `crates/indicators/tests/feed_misreadings.rs`.
 
 **Cost.** A feed of bad networks that gives a sample host for each yields only the hosts. In a table, `--column` takes the networks.
+
+**Checked.** Another model found the network still listed under a key such as `network` or `range`, or in an inner object, as services that enrich addresses give it. `9816bd34` had taken only the address there.
+Now only the host needs a label. The network may have any key, or lie in an object within the record. One in an array is still taken. The same test has those cases.

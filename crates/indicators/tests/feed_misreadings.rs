@@ -111,6 +111,42 @@ fn a_bullet_on_the_next_line_makes_no_range() {
 }
 
 #[test]
+fn the_two_hosts_of_a_flow_make_no_range() {
+    for (feed, last) in [
+        ("from_ip,to_ip\n203.0.113.7,203.9.200.9", "203.9.200.9"),
+        ("from_ip,to_ip,port\n203.0.113.7,203.0.200.9,443", "203.0.200.9"),
+        ("Protocol;From;To\ntcp;203.0.113.7;203.0.113.9", "203.0.113.9"),
+        (r#"[{"fromIp": "203.0.113.7", "toIp": "203.0.200.9", "toPort": 443}]"#, "203.0.200.9"),
+    ] {
+        let read = read(feed, None, None);
+        assert_eq!(entries(&read), format!("203.0.113.7 {last}"), "{feed}");
+        assert!(read.remarks.concat().contains(&format!("203.0.113.7-{last}")), "{feed}");
+    }
+    for (feed, range) in [
+        ("from_ip,to_ip,reported\n203.0.113.7,203.0.200.9,today", "203.0.113.7-203.0.200.9"),
+        ("from_ip,to_ip,port\n203.0.113.64,203.0.113.127,443", "203.0.113.64/26"),
+        ("start_ip,end_ip,port\n203.0.113.7,203.9.200.9,443", "203.0.113.7-203.9.200.9"),
+    ] {
+        assert_eq!(entries(&read(feed, None, None)), range, "{feed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is taken as a range")]
+fn nor_do_two_that_are_near_each_other_in_a_table_with_no_ports() {
+    let read = read("time,from_ip,to_ip\n09:14,203.0.113.7,203.0.200.9", None, None);
+    assert!(!entries(&read).contains('-'), "it is taken as a range");
+}
+
+#[test]
+#[should_panic(expected = "it is taken unsaid")]
+fn a_sources_bare_link_at_the_start_of_a_line_is_left_out_or_named() {
+    let read = read("Written by\nhttps://lab-notes.org\n\nServers\nevil-c2.com", None, None);
+    let is_said = read.remarks.concat().contains("lab-notes.org");
+    assert!(is_said || !entries(&read).contains("lab-notes.org"), "it is taken unsaid");
+}
+
+#[test]
 fn a_list_of_text_may_be_of_sentences() {
     for (feed, is_like_a_message) in [
         ("ET MALWARE Skimmer check-in\nET MALWARE Beacon seen", false),
@@ -162,6 +198,11 @@ fn the_network_that_a_listed_host_is_in_is_left_out_and_named() {
     for feed in [
         r#"[{"details": [{"ip_address": "203.0.113.7", "cidr_block": "203.0.0.0/12"}]}]"#,
         "ip,asn,cidr\n203.0.113.7,64500,203.0.0.0/12",
+        "ip,network\n203.0.113.7,203.0.0.0/12",
+        r#"[{"source": {"ip": "203.0.113.7", "range": "203.0.0.0/12", "scope": "Ip"}}]"#,
+        r#"{"ip": "203.0.113.7", "asn": {"route": "203.0.0.0/12"}}"#,
+        r#"{"ip": "203.0.113.7", "a": {"b": {"cidr": "203.0.0.0/12"}}, "net": "203.0.0.0/12"}"#,
+        r#"{"ip": "203.0.113.7", "inetnum": "203.0.0.0 - 203.15.255.255"}"#,
     ] {
         let read = read(feed, None, None);
         assert_eq!(entries(&read), "203.0.113.7");
@@ -171,6 +212,9 @@ fn the_network_that_a_listed_host_is_in_is_left_out_and_named() {
         r#"[{"ip": "203.0.0.0", "cidr": "203.0.0.0/12"}]"#,
         r#"{"ips": ["203.0.113.7"], "cidr": "203.0.0.0/12"}"#,
         r#"{"1": "203.0.113.7", "2": "203.0.0.0/12"}"#,
+        r#"{"ip": "203.0.113.7", "blocked": [{"cidr": "203.0.0.0/12"}]}"#,
+        r#"{"day": "1", "a": {"ip": "203.0.113.7"}, "b": {"cidr": "203.0.0.0/12"}}"#,
+        r#"{"ip": "192.0.2.1", "network": "203.0.0.0/12"}"#,
         "203.0.113.7 203.0.0.0/12",
     ] {
         assert!(entries(&read(feed, None, None)).contains("203.0.0.0/12"), "{feed}");

@@ -115,7 +115,7 @@ fn collect(value: &Value, key: &str, entries: &mut Vec<Entry>) {
                 && found.iter().all(|it| it.kind != Kind::PerhapsRange)
             {
                 let fields = object.iter().filter_map(|(key, it)| Some((&**key, scalar(it)?)));
-                ranges::join(&mut found, fields);
+                ranges::join(&mut found, fields.chain(inner_prefixes(object)));
             }
             entries.append(&mut found);
             if is_withdrawn(object) {
@@ -124,6 +124,15 @@ fn collect(value: &Value, key: &str, entries: &mut Vec<Entry>) {
         }
         _ => {}
     }
+}
+
+/// What may be prefixes in the objects within a record, where it tells of its host's network.
+fn inner_prefixes(record: &Map<String, Value>) -> impl Iterator<Item = (&str, Cow<'_, str>)> {
+    let mut left = Vec::from_iter(record.values().filter(|it| it.is_object()));
+    let values = std::iter::from_fn(move || {
+        left.pop().inspect(|it| left.extend(it.as_object().into_iter().flat_map(Map::values)))
+    });
+    values.filter_map(Value::as_str).filter(|it| it.contains('/')).map(|it| ("", it.into()))
 }
 
 fn withdraw(entries: &mut [Entry]) {

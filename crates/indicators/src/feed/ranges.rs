@@ -49,6 +49,10 @@ static END_LABEL: LazyLock<Regex> = LazyLock::new(|| {
         "(?:^| )(?:ip)?(?:(start|begin|first|from|low|min)|end|stop|last|to|high|max)(?:ip|ing)?(?: |$)",
     )
 });
+/// These also label two hosts that have talked.
+static FROM_LABEL: LazyLock<Regex> = LazyLock::new(|| regex("^from(?: ?ip| addr(?:ess)?)?$"));
+static FLOW_LABEL: LazyLock<Regex> =
+    LazyLock::new(|| regex("(?:^| )(?:[sd]?port|proto(?:col)?|bytes|packets)(?: |$)"));
 static LENGTH_LABEL: LazyLock<Regex> = LazyLock::new(|| {
     regex("^(?:(?:cidr|prefix|(?:sub)?net|(?:subnet |net)?mask|netblock) ?(?:len|length|bits)?)$")
 });
@@ -124,12 +128,14 @@ pub fn join<'a>(found: &mut Vec<Entry>, fields: impl Iterator<Item = (&'a str, C
         let [first, last] = addresses[..] else { return None };
         Some(format!("{}-{}", first.value, last.value))
     };
-    let labelled = by_labels(fields.into_iter());
+    let labelled = by_labels(&fields);
     let is_labelled = labelled.is_some();
     let Some(range) = labelled.or_else(by_form) else { return };
     let Some(all) = Addresses::parse(&range).filter(|it| span(it) > 0) else { return };
-    // `from` and `to` also label two hosts that have talked.
-    let is_sure = is_block(&all) || is_labelled && (span(&all) < 1 << 24 || range.contains('/'));
+    let has = |label: &Regex| fields.iter().any(|it| label.is_match(&words_of(it.0)));
+    let may_be_a_flow = || has(&FROM_LABEL) && (span(&all) >= NEAR || has(&FLOW_LABEL));
+    let is_sure = is_block(&all)
+        || is_labelled && (range.contains('/') || span(&all) < 1 << 24 && !may_be_a_flow());
     if !is_sure {
         let may_be_one = is_labelled || span(&all) < NEAR;
         return found.extend(may_be_one.then(|| Entry::new(Kind::PerhapsRange, &range)));
@@ -147,23 +153,24 @@ pub fn join<'a>(found: &mut Vec<Entry>, fields: impl Iterator<Item = (&'a str, C
 fn leave_out_hosters(found: &mut [Entry], fields: &[(&str, Cow<'_, str>)]) {
     // A feed may also be a map from IDs to its entries.
     let is_labelled = |it: &&(&str, _)| Place::under(it.0) == Some(Place::Labelled);
-    let may_have_one = fields.len() <= MAX_FIELDS
-        && found.iter().any(|it| it.kind == Kind::Address && it.value.contains('/'));
-    let values =
-        || fields.iter().filter(|it| may_have_one && is_labelled(it)).map(|it| it.1.trim());
+    let is_network = |it: &Entry| it.kind == Kind::Address && it.value.contains(['/', '-']);
+    if fields.len() > MAX_FIELDS || !found.iter().any(is_network) {
+        return;
+    }
+    let hosts = fields.iter().filter(is_labelled).filter_map(|it| Addresses::parse(it.1.trim()));
+    let hosts = Vec::from_iter(hosts.filter(|it| span(it) == 0));
     let holds_a_host = |network: Addresses| {
-        let mut hosts = values().filter_map(Addresses::parse).filter(|it| span(it) == 0);
-        hosts.any(|it| network.first < it.first && it.last < network.last)
+        hosts.iter().any(|it| network.first < it.first && it.last < network.last)
     };
-    let networks =
-        values().filter(|it| it.contains('/') && Addresses::parse(it).is_some_and(holds_a_host));
-    for network in networks.filter_map(|it| ListKind::Addresses.usual(it).ok()) {
+    let values = fields.iter().map(|it| as_words(it.1.trim()));
+    let networks = values.filter(|it| Addresses::parse(it).is_some_and(holds_a_host));
+    for network in networks.filter_map(|it| ListKind::Addresses.usual(&it).ok()) {
         let own = found.iter_mut().find(|it| it.kind == Kind::Address && it.value == network);
         own.into_iter().for_each(|it| it.kind = Kind::Mentioned);
     }
 }
 
-fn by_labels<'a>(fields: impl Iterator<Item = (&'a str, Cow<'a, str>)>) -> Option<String> {
+fn by_labels(fields: &[(&str, Cow<'_, str>)]) -> Option<String> {
     let (mut first, mut last, mut other, mut length) = (None, None, None, None);
     for (label, value) in fields {
         let (label, value) = (words_of(label), value.trim());
