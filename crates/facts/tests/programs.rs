@@ -69,3 +69,15 @@ fn sockets_are_known_only_in_part_where_other_users_processes_are_hidden() {
         assert!(facts[list].is_array() && facts["fact_gaps"][list].is_string(), "{list}");
     }
 }
+
+#[test]
+#[should_panic(expected = "it passes for cut")]
+fn a_name_of_just_15_bytes_that_a_program_gives_itself_is_whole() {
+    let script = "printf 'lane 4 receipts' >/proc/$$/comm; echo; read line";
+    let (mut child, _) = start(Command::new("sh").args(["-c", script])).unwrap();
+    let facts = collect(&Config::default());
+    child.wait().unwrap();
+    let all = facts["processes"].as_array().unwrap();
+    let process = all.iter().find(|it| it["pid"] == child.id()).unwrap();
+    assert_eq!(process.get("name_is_cut"), None, "it passes for cut");
+}
