@@ -124,7 +124,8 @@ impl Scope {
         if self.hangs(&real) { Err(ErrorKind::TimedOut.into()) } else { Ok(real) }
     }
 
-    /// Whether it lies in what is excluded, by this name or by its real one.
+    /// Whether it lies in what is excluded, by this name or by its real one. A container's file has
+    /// only its names in there: the way in through `/proc` is the scanner's own.
     pub fn excludes(&self, located: &Path) -> bool {
         let is_covered = |path: &Path| self.exclusions.cover(&self.on_host(path));
         let is_really_covered = |(start, real): (&PathBuf, &PathBuf)| {
@@ -134,8 +135,9 @@ impl Scope {
         let is_covered_inside = |(root, exclusions): (&PathBuf, &Exclusions)| {
             located.starts_with(root) && exclusions.cover(&platform::on_host(root, located))
         };
+        let is_contained = || self.in_containers.borrow().keys().any(|it| located.starts_with(it));
         !self.exclusions.is_empty()
-            && (is_covered(located)
+            && (is_covered(located) && !is_contained()
                 || self.in_containers.borrow().iter().any(is_covered_inside)
                 || self.real_starts.borrow().iter().any(is_really_covered))
     }

@@ -156,6 +156,16 @@ fn all_that_is_in_a_copy_or_behind_a_way_to_the_root_can_be_excluded_alone() {
     }
 }
 
+#[test]
+fn the_kernels_links_exclude_nothing() {
+    for pattern in ["/proc/*/root", "/proc/*/root/*", "/proc/*/cwd", "/proc/**/root", "cwd"] {
+        let host = host_that_excludes(pattern);
+        host.plant("opt/till/a", "abc");
+        let Some(host) = host.after("mkdir -p proc; mount --rbind /proc proc") else { return };
+        assert_eq!(finds(&host, "/opt/till/a"), [true; 3], "{pattern}");
+    }
+}
+
 /// The excluded `/srv/disk` is a file system, whose `part` is also mounted on `/opt`.
 fn finds_in_a_mount_of(part: &str) -> Option<[bool; 3]> {
     let set_up = format!(

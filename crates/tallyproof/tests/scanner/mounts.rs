@@ -35,7 +35,15 @@ fn a_file_system_that_only_a_container_has_is_hashed() {
     let set_up = "mkdir -p proc shm; mount --rbind /proc proc; rm -f ready; mkfifo ready; \
         unshare -m sh -ec 'mount -t tmpfs x shm; mkdir shm/in; mount -t tmpfs x shm/in; \
         printf abc >shm/in/x.pem; echo >ready; exec sleep 600' & read _ <ready";
-    for (limits, end) in [("", "/shm/in/x.pem"), ("exclude = ['*.pem']", "clean")] {
+    for (limits, end) in [
+        ("", "/shm/in/x.pem"),
+        ("exclude = ['*.pem']", "clean"),
+        ("exclude = ['/proc', 'shm/in']", "clean"),
+        // These cover only the scanner's way in.
+        ("exclude = ['/proc', '/sys']", "/shm/in/x.pem"),
+        ("exclude = ['/proc/*/root']", "/shm/in/x.pem"),
+        ("exclude = ['[0-9]*/root']", "/shm/in/x.pem"),
+    ] {
         let Some(host) = Host::new(limits).after(set_up) else { return };
         let said = host.scan(&["--hash", HASH]);
         assert!(said.ends_with(end) && !said.contains("not scanned"), "{said}");
