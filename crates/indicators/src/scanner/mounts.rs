@@ -33,8 +33,10 @@ pub struct Mounts {
     root: PathBuf,
     /// The newest at each path.
     by_path: BTreeMap<PathBuf, Mount>,
-    /// Their paths, oldest first.
-    in_order: Vec<PathBuf>,
+    /// How many mounts came before the first at each path.
+    ranks: BTreeMap<PathBuf, usize>,
+    /// Where each directory is mounted. A container host has thousands of mounts.
+    by_source: BTreeMap<(u64, PathBuf), Vec<PathBuf>>,
 }
 
 impl Mount {
@@ -52,14 +54,18 @@ impl Mounts {
 
     /// `mounts` come in the order in which they were made.
     pub fn among(root: &Path, mounts: Vec<Mount>) -> Self {
-        let in_order = mounts.iter().map(|it| it.path.clone()).collect();
+        let ranks = mounts.iter().enumerate().rev().map(|(at, it)| (it.path.clone(), at)).collect();
         let by_path = mounts.into_iter().map(|it| (it.path.clone(), it)).collect();
-        let mut all = Self { root: root.into(), by_path, in_order };
+        let mut all = Self { root: root.into(), by_path, ranks, by_source: BTreeMap::new() };
         let top = Mount { path: root.into(), kind: Kind::Local, source: all.source_of(root) };
         // On Windows, each drive is a root.
         all.by_path
             .retain(|it, _| it.starts_with(root) || (cfg!(windows) && it.parent().is_none()));
         all.by_path.insert(root.into(), top);
+        for Mount { path, source, .. } in all.by_path.values() {
+            let Some(source) = source.clone() else { continue };
+            all.by_source.entry(source).or_default().push(path.clone());
+        }
         all
     }
 
@@ -82,19 +88,17 @@ impl Mounts {
 
     /// The other places at which this very directory is mounted.
     pub fn of_directory(&self, path: &Path) -> Vec<PathBuf> {
-        let source = self.source_of(path);
-        let is_other = |it: &&Mount| it.path != path && it.path != self.root;
-        let mounts = self.all().filter(|it| source.is_some() && it.source == source);
-        mounts.filter(is_other).map(|it| it.path.clone()).collect()
+        let places = self.places_of(self.source_of(path)).iter();
+        places.filter(|it| *it != path && **it != self.root).cloned().collect()
     }
 
     /// Where the very directory of `mount` was mounted first. A new namespace keeps the order only
     /// among neighbours, so none counts as the first if another is nearer the root.
     pub fn original_of(&self, mount: &Mount) -> Option<&PathBuf> {
-        let is_same = |it: &Mount| it.source.is_some() && it.source == mount.source;
-        let paths = self.in_order.iter().filter(|it| self.by_path.get(*it).is_some_and(is_same));
-        let first = paths.clone().next();
-        paths.min_by_key(|it| it.iter().count()).filter(|it| Some(*it) == first)
+        let places = self.places_of(mount.source.clone()).iter();
+        let mut ranked = places.filter_map(|it| Some((self.ranks.get(it)?, it)));
+        let (_, first) = ranked.clone().min()?;
+        ranked.all(|it| it.1.iter().count() >= first.iter().count()).then_some(first)
     }
 
     /// Whether `path` is a mount of what may have another place for its real one.
@@ -115,19 +119,48 @@ impl Mounts {
 
     /// If `path` is a mount, the places at which its directory shows in other mounts.
     pub fn sources_of(&self, path: &Path) -> Vec<PathBuf> {
-        let in_other = |other: &Mount| {
-            let (source, (_, top)) =
-                self.by_path.get(path)?.source.as_ref().zip(other.source.as_ref())?;
-            let place =
-                PathBuf::from_iter(other.path.iter().chain(source.1.strip_prefix(top).ok()?));
-            (place != path && self.source_of(&place)? == *source).then_some(place)
+        let Some(source) = self.by_path.get(path).and_then(|it| it.source.as_ref()) else {
+            return Vec::new();
         };
-        self.all().filter_map(in_other).collect()
+        let mut places = Vec::new();
+        for top in source.1.ancestors() {
+            let rest = source.1.iter().skip(top.iter().count());
+            let others = self.places_of(Some((source.0, top.into()))).iter();
+            places.extend(others.map(|it| PathBuf::from_iter(it.iter().chain(rest.clone()))));
+        }
+        places.retain(|it| it != path && self.source_of(it).as_ref() == Some(source));
+        places
+    }
+
+    fn places_of(&self, source: Option<(u64, PathBuf)>) -> &[PathBuf] {
+        source.and_then(|it| self.by_source.get(&it)).map_or(&[], Vec::as_slice)
     }
 
     fn source_of(&self, path: &Path) -> Option<(u64, PathBuf)> {
         let mount = self.holding(path)?;
         let (device, top) = mount.source.as_ref()?;
         Some((*device, top.join(path.strip_prefix(&mount.path).ok()?)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mounts_other_names_are_found_among_very_many() {
+        let mount = |path: String, top: String| Mount {
+            path: path.into(),
+            kind: Kind::Local,
+            source: Some((1, top.into())),
+        };
+        let pods = (0..50_000).map(|it| mount(format!("/pods/{it}"), format!("/data/{it}")));
+        let all = [mount("/".into(), "/".into())].into_iter().chain(pods).collect();
+        let mounts = Mounts::among("/".as_ref(), all);
+        for pod in mounts.all().skip(1) {
+            assert_eq!(mounts.sources_of(&pod.path), [pod.source.clone().unwrap().1]);
+            assert_eq!(mounts.original_of(pod), Some(&pod.path));
+            assert!(mounts.of_directory(&pod.path).is_empty());
+        }
     }
 }
