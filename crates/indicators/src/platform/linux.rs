@@ -12,7 +12,9 @@ use std::{env, io};
 
 use anyhow::{Context, Result};
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, RawDir, StatxFlags, fstatfs, statfs, statx};
+use rustix::fs::{
+    AtFlags, CWD, Mode, OFlags, RawDir, StatxAttributes, StatxFlags, fstatfs, statfs, statx,
+};
 use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
@@ -288,7 +290,14 @@ impl Watches {
     }
 }
 
+/// Before Linux 5.8, only this process's own mounts are known.
 pub fn is_mount_point(path: &Path) -> bool {
+    let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT | AtFlags::STATX_DONT_SYNC;
+    if let Ok(it) = statx(CWD, path, flags, StatxFlags::empty())
+        && it.stx_attributes_mask.contains(StatxAttributes::MOUNT_ROOT)
+    {
+        return it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT);
+    }
     let parent = path.parent().and_then(|it| it.canonicalize().ok());
     let path = parent.zip(path.file_name()).map(|(parent, name)| parent.join(name));
     path.zip(mounts().ok()).is_some_and(|(path, mounts)| mounts.iter().any(|it| it.path == path))

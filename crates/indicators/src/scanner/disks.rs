@@ -86,6 +86,9 @@ impl Disks {
                 if reached.contains(&device) || !has_own_files(scope, mount, &top) {
                     continue;
                 }
+                // A file that was bound and then deleted lies under no other part.
+                let is_deleted = part.to_string_lossy().ends_with("//deleted") && top.is_file();
+                let part = if is_deleted { top.iter().skip(1).collect() } else { part };
                 let below = newest.keys().filter_map(|it| it.strip_prefix(&mount.path).ok());
                 let covered = below.map(|it| part.join(it)).filter(|it| *it != part).collect();
                 let way = Way { part, covered, top, process: process.clone(), view: view.clone() };

@@ -68,6 +68,20 @@ fn scan_containers(limits: &str, script: &str) -> Option<String> {
 }
 
 #[test]
+fn a_file_that_a_sandbox_has_bound_over_another_is_no_gap_and_is_hashed() {
+    for (contents, end) in [("other", "clean"), ("abc", "/info")] {
+        for then in [":", "mount --rbind srv/new home; umount -l srv"] {
+            let script = format!(
+                "apart 5000 1 'mount -t tmpfs x srv; mkdir srv/new; : >srv/new/info
+                printf {contents} >srv/data; mount --bind srv/data srv/new/info; rm srv/data; {then}'"
+            );
+            let Some(said) = scan_containers("", &script) else { return };
+            assert!(said.ends_with(end) && !said.contains("not scanned"), "{then}: {said}");
+        }
+    }
+}
+
+#[test]
 fn what_a_containers_service_hides_from_itself_is_no_gap_and_is_hashed() {
     for (limits, in_init, hidden, end) in [
         ("", ":", "home", "clean"),
