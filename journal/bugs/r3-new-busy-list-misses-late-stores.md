@@ -12,4 +12,4 @@
 
 **Test.** `a_list_that_is_replaced_before_a_stores_turn_does_not_put_that_turn_off`, in `crates/protocol/tests/fleet/content.rs`.
 
-**Cost.** The last stores of one version then fetch beside the first of the next. They still skip versions, so questions that read a list which changes faster than it spreads stay `incomplete`.
+**Cost.** The last stores of one version then fetch beside the first of the next. They still skip versions, so questions that read a list which changes faster than it spreads stay `incomplete`: `a_list_that_changes_faster_than_it_spreads_is_whole_on_every_host_now_and_then` is expected to fail.

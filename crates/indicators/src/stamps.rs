@@ -70,13 +70,17 @@ impl Stamp {
     fn under(start: impl AsFd, path: &Path) -> io::Result<Self> {
         let wanted = StatxFlags::BASIC_STATS | StatxFlags::MNT_ID | UNIQUE_MOUNT_ID;
         let it = statx(start, path, AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH, wanted)?;
-        Ok(Self {
+        Ok(Self::told_by(it))
+    }
+
+    fn told_by(it: Statx) -> Self {
+        Self {
             device: makedev(it.stx_dev_major, it.stx_dev_minor),
             inode: it.stx_ino,
             size: it.stx_size,
             changed: (it.stx_ctime.tv_sec, it.stx_ctime.tv_nsec.into()),
             mounting: (it.stx_ctime.tv_nsec == 0).then(|| mounting(&it)),
-        })
+        }
     }
 
     /// Whether the process whose `exe` this is still runs the file, which may have been renamed or
@@ -125,5 +129,25 @@ impl Writes {
             Ok(kind) if !FORGETFUL_FILE_SYSTEMS.contains(&kind) => Self::ShowOnceClosed,
             _ => Self::MayHide,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The kernel is a stand-in: it tells of an image's file as one before 6.8 does, which gives the
+    /// next mounting of a partition the last one's ID.
+    #[test]
+    #[should_panic(expected = "the old hash is kept")]
+    fn a_rewritten_image_gets_new_stamps_on_a_kernel_that_reuses_mounts_ids() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let [old, new] = ["old", "new"].map(|contents| {
+            fs::write(&file, contents).unwrap();
+            let mut told = statx(&file, "", AtFlags::EMPTY_PATH, StatxFlags::BASIC_STATS).unwrap();
+            (told.stx_ctime.tv_sec, told.stx_ctime.tv_nsec, told.stx_mnt_id) = (0, 0, 31);
+            Stamp::told_by(told)
+        });
+        assert_ne!(old, new, "the old hash is kept");
     }
 }

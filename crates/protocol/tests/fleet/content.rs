@@ -348,3 +348,17 @@ fn the_stores_of_a_large_fleet_begin_on_a_new_list_in_turn_unless_it_is_small() 
     stores.all_have_it_within(15);
     assert_eq!(stores.downloads, 0);
 }
+
+#[test]
+#[should_panic(expected = "no version reaches every host")]
+fn a_list_that_changes_faster_than_it_spreads_is_whole_on_every_host_now_and_then() {
+    let mut stores = Store::of(World::with_stores(HOSTS, 20, 12, 3, 1));
+    stores.publish(&[&noise(40_000)]);
+    stores.all_have_it_within(15);
+    let reaches_all = |version: usize| {
+        stores.publish(&[&noise(40_000 + version)]);
+        stores.pass(ms(20_000));
+        stores.holders() == HOSTS
+    };
+    assert!((1..=3).any(reaches_all), "no version reaches every host");
+}
