@@ -42,6 +42,7 @@ mod replay;
 mod restore;
 mod restored_access;
 mod restored_choices;
+mod restored_runs;
 mod revocation;
 mod rig;
 mod roll_call;

@@ -137,7 +137,7 @@ fn match_without_leave(rig: &mut Rig) -> (TcpListener, String) {
     (port, urls[0].trim_start_matches("https://").into())
 }
 
-fn pass_on(call: TcpStream, querier: &str) {
+pub fn pass_on(call: TcpStream, querier: &str) {
     let Ok(querier) = TcpStream::connect(querier) else { return };
     let back = (querier.try_clone().unwrap(), call.try_clone().unwrap());
     for (mut from, mut to) in [(call, querier), back] {

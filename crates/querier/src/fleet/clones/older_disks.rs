@@ -87,6 +87,7 @@ impl Clones {
         {
             let (last, without_leave_s) = self.dates.of(agents, run).await?;
             let last = match last {
+                _ if self.has_lost_leave(claim, earlier)? => LastAnswer::Never,
                 LastAnswer::Never if earlier.is_none() && self.dates.may_have_lost(swept_s)? => {
                     LastAnswer::Unknown { not_before: None }
                 }
@@ -109,6 +110,13 @@ impl Clones {
             hardware::note_run(&self.ledger, claim.hardware.as_deref(), host.key).await?;
         }
         Ok(())
+    }
+
+    /// Whether the caller has a leave that a restore has lost, and no run has been given leave since. Its
+    /// disk was judged then, and the host's latest no's are its own, given while it repeated its claim.
+    fn has_lost_leave(&self, claim: &Claim, earlier: Option<Entry>) -> Result<bool, Refusal> {
+        let given_s = earlier.filter(|it| it.run != 0).map_or(0, |it| it.at_s as u32);
+        Ok(!claim.lacks_leave && self.dates.may_have_lost(given_s)?)
     }
 
     /// Notes that this run's machine is now asked under a key of its own. So the next run leaves no
