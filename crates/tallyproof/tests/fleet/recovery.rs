@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use tallyproof_api::token::{self, Role, Token};
 use tallyproof_ledger::{Change, Ledger, Table};
 use tallyproof_querier::config::QuerierConfig;
+use tokio::runtime::Runtime;
 
 use crate::restore::{ledger, lose_keepsakes, restart_from_backup};
 use crate::rig::{QUESTION, Rig, eventually};
@@ -285,14 +286,18 @@ fn facts_that_were_made_sensitive_since_the_backup_are_never_open_after_the_rest
     assert_eq!(rig.get("/v1/sensitive-facts"), marks);
 }
 
+/// The ledger of a querier that is stopped.
+pub fn open_in_place_of(rig: &Rig, querier: &str, runtime: &Runtime) -> Ledger {
+    let config = QuerierConfig::load(&rig.path(&format!("fleet/{querier}/querier.toml"))).unwrap();
+    let config = QuerierConfig { data_dir: rig.path(&format!("data/{querier}")), ..config };
+    runtime.block_on(Ledger::open(tallyproof_querier::ledger_config(&config).unwrap())).unwrap()
+}
+
 /// Saves a session as a sign-on does, by joining the ledger in the place of q3.
 pub fn begin_session(rig: &mut Rig) -> String {
     rig.stop("q3", Signal::TERM);
-    let config = QuerierConfig::load(&rig.path("fleet/q3/querier.toml")).unwrap();
-    let config = QuerierConfig { data_dir: rig.path("data/q3"), ..config };
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let ledger = Ledger::open(tallyproof_querier::ledger_config(&config).unwrap());
-    let ledger = runtime.block_on(ledger).unwrap();
+    let runtime = Runtime::new().unwrap();
+    let ledger = open_in_place_of(rig, "q3", &runtime);
     let secret = token::generate_session();
     let session = serde_json::to_vec(&Token::new("person:ann".into(), Role::Admin)).unwrap();
     eventually("the session is saved", || {

@@ -1,14 +1,20 @@
 //! Queriers that have all restarted trust their disks only once a keeper or an admin vouches for those.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use serde_json::json;
+use tallyproof_api::enrolment::{AgentApplication, Certificate, Voucher};
+use tallyproof_ledger::{Change, Scan, Table};
+use tallyproof_registry::SecretKey;
+use tokio::runtime::Runtime;
 
+use crate::forgetting::restart_querier;
 use crate::population::saved;
-use crate::recovery::{await_keepsakes, status};
-use crate::regaining::pass_all_on;
-use crate::restore::QUERIERS;
+use crate::recovery::{await_keepsakes, await_whole, open_in_place_of, status};
+use crate::regaining::{pass_all_on, restore_whole};
+use crate::restore::{QUERIERS, ledger};
 use crate::rig::{Rig, eventually};
 use crate::rollbacks::{
     await_unconfirmed, roll_every_disk_back, snapshot_every_disk, while_all_are_stopped,
@@ -78,6 +84,90 @@ fn rolled_back_queriers_honour_no_revoked_token_before_a_keeper_has_called() {
     await_unconfirmed(&rig);
     rig.run(&["restore", "confirm"]);
     eventually("the token is refused for good", || status(&rig, &fired) == 401);
+}
+
+#[test]
+fn nor_does_its_voucher_enrol_a_host() {
+    // Vouchers count only in a ledger that was once restored.
+    let mut rig = Rig::start(3, 1, 0);
+    ledger(&rig, "backup");
+    restore_whole(&mut rig);
+    let stolen = rig.run(&["token", "create", "stolen", "--role", "agent"]);
+    snapshot_once_vouched_for(&mut rig);
+    rig.run(&["token", "revoke", "stolen"]);
+    pass_all_on(&rig, &["r0"]);
+    rig.stop("r0", Signal::KILL);
+    roll_every_disk_back(&mut rig);
+    await_all_ready(&rig);
+
+    let key = SecretKey::generate();
+    let mut application = AgentApplication::new(&key, "thief".into(), "s0".into(), "".into());
+    application.voucher = Some(Voucher::new(&stolen, &application.terms()));
+    let client = rig.client_with(&Certificate::new(&key, 1, &application.terms()).token());
+    let client = client.signing(&key);
+    let ask_in = || client.post("/v1/readmissions/hosts", &application).map_or(503, |it| it.status);
+    assert_eq!(ask_in(), 503);
+    rig.launch("r0");
+    await_unconfirmed(&rig);
+    rig.run(&["restore", "confirm"]);
+    await_whole(&rig);
+    eventually("the voucher is refused for good", || ask_in() == 401);
+}
+
+/// Stops every querier, and runs bare ledgers in their place, which are as an earlier release's: they
+/// take no roll call, and have no row about one. `then` is given a way to stop each. The only relay is down.
+fn with_an_earlier_release(then: impl FnOnce(&mut Rig, &mut dyn FnMut(&str))) -> Rig {
+    let mut rig = Rig::start(3, 1, 0);
+    rig.enrol_all(&["h1".into()]);
+    rig.stop("r0", Signal::KILL);
+    QUERIERS.iter().for_each(|querier| _ = rig.stop(querier, Signal::TERM));
+    let mut running = std::collections::BTreeMap::from(QUERIERS.map(|querier| {
+        let runtime = Runtime::new().unwrap();
+        (querier, (open_in_place_of(&rig, querier, &runtime), runtime))
+    }));
+    let (table, soon) = (Table::named("restore-mark"), || Instant::now() + Duration::from_secs(2));
+    for (ledger, runtime) in running.values() {
+        runtime.block_on(ledger.ready());
+        eventually("the rows are gone", || {
+            let rows = ledger.scan(table, Scan::default()).unwrap_or_default();
+            let change = rows.iter().fold(Change::new(), |all, it| all.delete(table, &it.key));
+            runtime.block_on(ledger.change(change, soon())).is_ok()
+        });
+    }
+    then(&mut rig, &mut |querier| {
+        let (ledger, runtime) = running.remove(querier).unwrap();
+        runtime.block_on(ledger.shutdown());
+        // Or the one that starts next might be elected, and begin a term afresh.
+        if let [(ledger, runtime), _] = &Vec::from_iter(running.values())[..] {
+            eventually("the others have a leader", || {
+                runtime.block_on(ledger.sync(soon())).is_ok()
+            });
+        }
+    });
+    rig
+}
+
+#[test]
+fn a_rolling_upgrade_needs_no_keeper() {
+    let rig = with_an_earlier_release(|rig, stop| {
+        for (at, querier) in QUERIERS.into_iter().enumerate() {
+            stop(querier);
+            rig.launch_in_our_place(querier);
+            rig.await_ready(at);
+        }
+    });
+    eventually("no keeper is awaited", || rig.run(&["restore", "status"]).starts_with("No "));
+}
+
+#[test]
+fn but_disks_from_before_the_upgrade_do_even_after_a_rolling_restart() {
+    let mut rig = with_an_earlier_release(|rig, stop| {
+        QUERIERS.into_iter().for_each(stop);
+        QUERIERS.iter().for_each(|querier| rig.launch_in_our_place(querier));
+    });
+    await_all_ready(&rig);
+    QUERIERS.iter().for_each(|querier| restart_querier(&mut rig, querier, Signal::TERM));
+    assert_the_later_host_is_not_ruled_out(&rig);
 }
 
 /// Returns the secret of the admin who revoked the first. The only relay is down.

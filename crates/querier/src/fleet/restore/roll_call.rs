@@ -104,6 +104,9 @@ impl RollCall {
             if keepers == 0 {
                 self.vouch_if(|it| !it.holds || it.by_a_keepsake, false).await.ok();
             }
+            if let Ok(Some(change)) = vouched::first_word(ledger, has_joined_others) {
+                ledger.change(change, ledger_deadline()).await.ok();
+            }
             have_most_called |= keepers == 0 || 2 * self.present().len() > keepers;
             match Vouched::read(ledger) {
                 Ok(Vouched { holds: true, .. }) => self.was_answered.store(true, SeqCst),

@@ -8,6 +8,8 @@ use crate::refusal::Refusal;
 use crate::tables::{self, RESTORE_MARK};
 
 const ROW: &str = "vouched";
+/// Says that queriers have started afresh and asked for a word, though the ledger has never had one.
+const AWAITED: &str = "awaited";
 
 #[derive(Default)]
 pub struct Vouched {
@@ -32,6 +34,20 @@ impl Vouched {
 
 pub fn write(change: Change, by_a_keepsake: bool) -> Change {
     change.put(RESTORE_MARK, ROW, tables::encode(&by_a_keepsake))
+}
+
+/// The first word on a ledger of a release that took no roll call. It stands as it is if it has been in
+/// service ever since, as in a rolling upgrade.
+pub fn first_word(ledger: &Ledger, is_in_service: bool) -> Result<Option<Change>, Refusal> {
+    if ledger.get(RESTORE_MARK, ROW)?.is_some() || ledger.get(RESTORE_MARK, AWAITED)?.is_some() {
+        return Ok(None);
+    }
+    let change = Change::new().expect(RESTORE_MARK, ROW, None).expect(RESTORE_MARK, AWAITED, None);
+    Ok(Some(if is_in_service {
+        write(change, false)
+    } else {
+        change.put(RESTORE_MARK, AWAITED, "")
+    }))
 }
 
 /// Where the last term began whose leader had only just started.

@@ -29,6 +29,7 @@ use crate::fleet::registry::Fleet;
 use crate::fleet::relay_addresses;
 use crate::fleet::restore::mark::Mark;
 use crate::fleet::restore::recovery::Recovery;
+use crate::fleet::restore::roll_call::RollCall;
 use crate::fleet::turned_away::{self, Applicant};
 use crate::http::connections::Connection;
 use crate::http::downloads::Downloads;
@@ -90,6 +91,7 @@ pub async fn readmit_agent(
     State(fleet): State<Arc<Fleet>>,
     State(edits): State<Arc<Edits>>,
     State(recovery): State<Arc<Recovery>>,
+    State(roll_call): State<Arc<RollCall>>,
     Claimed(certificate): Claimed,
     signed: Signed,
     Body(application): Body<AgentApplication>,
@@ -135,6 +137,8 @@ pub async fn readmit_agent(
     {
         recovery.note_stranger(certificate.version).await?;
     }
+    // In this order, since a keeper that shows a loss vouches only once the mark is set.
+    let is_vouched_for = roll_call.admit(|| Ok(false));
     if own.is_none() && Mark::read(&ledger)?.is_some() {
         if was_signed {
             turn_away().await?;
@@ -142,6 +146,9 @@ pub async fn readmit_agent(
         return Err(Refusal::unavailable(
             "the ledger was restored, and does not know yet whether this host was revoked",
         ));
+    }
+    if own.is_none() {
+        is_vouched_for?;
     }
     let id = match (own, accepted) {
         (Some(id), _) if entry(id).since >= certificate.version => Some(id),
