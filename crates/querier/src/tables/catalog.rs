@@ -126,7 +126,7 @@ tables! {
     CONTENT_BYTES = "content-bytes", Lost, WithItsChange;
     /// One row, which every change to those replaces. Its revision is their version.
     CONTENT_VERSION = "content-version", Lost, Along;
-    /// An empty row for each restore or rollback of the whole ledger.
+    /// A row for each restore or rollback of the whole ledger, with its Unix time. Earlier releases' are empty.
     RESTORES = "restores", Remade, Dropped;
     /// A row for each keepsake whose rows were brought back, in the order of that.
     REGAINED = "regained", Remade, Dropped;

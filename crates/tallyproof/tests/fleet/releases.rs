@@ -129,7 +129,9 @@ fn assert_opens_whole(release: &str, source: Source) {
     let state = |host| rig.get(&format!("/v1/hosts/{host}"))["state"].take();
     assert_eq!(state("revoked"), "revoked");
     assert_ne!(rig.get("/v1/hosts/expired")["until"].is_null(), is_early);
-    eventually("the notice is in force", || state("off") == "switched_off");
+    // A backup cannot show that the host has stayed off.
+    let expected = if let Source::Backup = source { "unheard" } else { "switched_off" };
+    eventually("the notice is in force until a restore", || state("off") == expected);
 
     ["r0", "h0", "h1"].iter().for_each(|node| rig.launch(node));
     let matches = |expression| rig.ask(expression).1["hosts"].take();

@@ -1,4 +1,4 @@
-//! Agents that run all through a restore, with a leave of which the backup knows nothing.
+//! Agents that have started since the backup, which therefore lacks their notices.
 
 use std::net::TcpListener;
 use std::sync::Arc;
@@ -86,4 +86,27 @@ fn a_running_host_is_not_made_older_by_its_own_answers_but_a_copy_is() {
     await_taken(&rig, &notifier);
     regain_leave(&rig, run ^ 1, asked_s);
     eventually("the copy is listed", || rig.get("/v1/clones").to_string().contains("older_disk"));
+}
+
+#[test]
+fn a_host_that_was_off_at_the_backup_and_has_since_gone_dark_is_not_taken_to_be_off() {
+    let mut rig = Rig::start(3, 1, 2);
+    await_its_no(&rig);
+    rig.stop("h0", Signal::TERM);
+    ledger(&rig, "backup");
+    rig.launch("h0");
+    await_its_no(&rig);
+    rig.stop("h0", Signal::KILL);
+    restore_whole(&mut rig);
+    let answer = |rig: &Rig| saved(rig, json!({ "where": "false" }));
+    // Notices are set aside for a while after any outage, so only the host's state is sure to show this.
+    eventually("its notice has ended", || rig.get("/v1/hosts/h0")["state"] != "switched_off");
+    eventually("answers say so", || {
+        let answer = answer(&rig);
+        assert_ne!(answer["status"], "verified", "{answer}");
+        answer["status"] == "suspect" && answer["switched_off"] == 0
+    });
+
+    rig.stop("h1", Signal::TERM);
+    eventually("a later notice counts", || answer(&rig)["switched_off"] == 1);
 }

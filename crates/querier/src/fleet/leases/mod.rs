@@ -1,11 +1,12 @@
 //! Which hosts are switched off. A host's notice that it is going off is a lease, which ends when it
 //! expires, when the host gives notice that it is on, when a receipt is heard from it, or for as
-//! long as its store should be open and is not.
+//! long as its store should be open and is not. A restore ends every one, since it may have lost what did.
 
 mod log;
 mod table;
 mod writer;
 
+use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -23,7 +24,7 @@ use crate::blocking::{run_blocking, run_queued};
 use crate::deadlines::ledger_deadline;
 use crate::overlay::Overlay;
 use crate::refusal::Refusal;
-use crate::tables::NOTICES;
+use crate::tables::{self, NOTICES, RESTORES};
 
 /// The list of switched-off hosts is rebuilt at most this often, since rebuilding visits every
 /// host.
@@ -37,6 +38,8 @@ pub struct Leases {
     /// How long a notice of switching off lasts.
     off_lease_s: u32,
     table: Mutex<Table>,
+    /// When the ledger was last restored, or found to be rolled back. 0 if never.
+    restored_s: AtomicI64,
     reader: tokio::sync::Mutex<Reader>,
     switched_off: watch::Sender<Arc<Vec<AgentId>>>,
     lapsed: watch::Sender<Arc<Vec<AgentId>>>,
@@ -63,6 +66,7 @@ pub struct Outcome {
 struct Reader {
     last_key: Option<String>,
     revision: Revision,
+    restores: Revision,
     /// The log's revision and the registry's version.
     published: Option<(Revision, u32)>,
     next_expiry_s: i64,
@@ -77,13 +81,14 @@ impl Leases {
         off_lease_s: u32,
     ) -> (Self, mpsc::Receiver<Request>) {
         let (requests, inbox) = mpsc::channel(MAX_WAITING);
-        let (table, reader, switched_off, lapsed, closures, runs) = Default::default();
+        let (table, restored_s, reader, switched_off, lapsed, closures, runs) = Default::default();
         (
             Self {
                 ledger,
                 fleet,
                 off_lease_s,
                 table,
+                restored_s,
                 reader,
                 switched_off,
                 lapsed,
@@ -167,7 +172,7 @@ impl Leases {
     /// The host's latest notice, or the end of its latest lease.
     pub fn latest(&self, agent: AgentId) -> Option<Entry> {
         let entry = self.table().get(agent)?;
-        Some(self.prolonged(entry, &self.fleet.registry()))
+        Some(self.as_it_stands(entry, &self.fleet.registry()))
     }
 
     /// When the oldest lease in force began.
@@ -179,14 +184,18 @@ impl Leases {
     /// In order of agent ID.
     fn in_force(&self, now_s: i64, registry: &Registry) -> Vec<Entry> {
         let table = self.table();
-        let leases = table.leases().map(|&it| self.prolonged(it, registry));
+        let leases = table.leases().map(|&it| self.as_it_stands(it, registry));
         leases.filter(|it| it.is_off_at(now_s)).collect()
     }
 
-    /// Adds its store's holidays to a lease.
-    fn prolonged(&self, entry: Entry, registry: &Registry) -> Entry {
+    /// Adds its store's holidays to a lease, and ends it at a later restore. It still shows that its run stopped.
+    fn as_it_stands(&self, entry: Entry, registry: &Registry) -> Entry {
         let Some(host) = registry.agents.get(entry.agent.index()) else { return entry };
-        let ends_s = self.closures.borrow().prolong(host.store, entry.at_s..entry.ends_s());
+        let mut ends_s = self.closures.borrow().prolong(host.store, entry.at_s..entry.ends_s());
+        let restored_s = self.restored_s.load(SeqCst);
+        if entry.at_s < restored_s {
+            ends_s = ends_s.min(restored_s);
+        }
         Entry { lease_s: (ends_s - entry.at_s).try_into().unwrap_or(u32::MAX), ..entry }
     }
 
@@ -281,7 +290,13 @@ impl Leases {
     /// key, so a querier that never read the deleted rows misses nothing.
     pub async fn read_new(self: &Arc<Self>) -> Result<(), Refusal> {
         let mut reader = self.reader.lock().await;
-        let revision = *self.ledger.watch(NOTICES).borrow();
+        let [revision, restores] = [NOTICES, RESTORES].map(|it| *self.ledger.watch(it).borrow());
+        if reader.restores != restores {
+            let rows = self.ledger.scan(RESTORES, Scan::default())?;
+            let last = rows.iter().max_by_key(|it| it.revision);
+            self.restored_s.store(last.and_then(|it| tables::decode(it).ok()).unwrap_or(0), SeqCst);
+            (reader.restores, reader.published) = (restores, None);
+        }
         while reader.revision != revision {
             let scan =
                 Scan { after: reader.last_key.clone(), limit: ROWS_AT_ONCE, ..Scan::default() };

@@ -152,7 +152,8 @@ impl Recovery {
         cause: &str,
     ) -> Result<(), Refusal> {
         let change = tables::also_audited(change, OPERATOR, "ledger.restore", cause);
-        let change = change.expect(RESTORES, name, None).put(RESTORES, name, "");
+        let now_s = tables::encode(&(self.ledger.agreed_time_ms() / 1000));
+        let change = change.expect(RESTORES, name, None).put(RESTORES, name, now_s);
         let change = self.emptying(change, tables::with_fate(InRestore::Emptied))?;
         self.ledger.change(mark.write(renewal::request(change)), ledger_deadline()).await?;
         Ok(())
