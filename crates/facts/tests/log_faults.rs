@@ -66,7 +66,10 @@ impl Logs {
         let at = |name| self.0.path().join(name);
         let config = Config {
             suricata: Some(SuricataConfig { log: at("eve.json"), ..SuricataConfig::default() }),
-            osquery: Some(OsqueryConfig { logs: vec![at("results.log")], max_age_s: 3600 }),
+            osquery: Some(OsqueryConfig {
+                logs: vec![at("results.log"), at("snapshots.log")],
+                max_age_s: 3600,
+            }),
             data_dir: Some(at("data")),
             root: "/nonexistent".into(),
             ..Config::default()
@@ -172,6 +175,56 @@ fn a_quiet_querys_rows_outlast_their_lines_and_a_new_agent_does_not_deny_them() 
     // Before osquery 5.19, this may be the weekly reset.
     logs.row("quiet", 5, (0, 0), "c");
     assert_eq!(logs.says(&has_row("quiet", "a")), None);
+}
+
+#[test]
+fn a_newly_scheduled_query_says_no_unless_its_own_log_has_lost_lines() {
+    for (counter, script, expected) in [
+        (0, "true", Some(false)),
+        (1, "true", Some(false)),
+        (0, "echo '{\"snap' >snapshots.log", Some(false)),
+        (0, "echo '{\"name' >>results.log", None),
+        (1, "mv $l $l.1", None),
+        (2, "true", None),
+    ] {
+        let logs = Logs::new();
+        logs.row("logins", 600, (0, counter), "clerk");
+        logs.run(script);
+        logs.host();
+        logs.row("logins", 500, (0, counter + 1), "manager");
+        logs.row("crontab", 20, (0, 0), "backup");
+        assert_eq!(logs.says_later(&has_row("crontab", "miner")), expected, "{counter}; {script}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it cannot say no")]
+fn so_does_one_on_a_host_whose_osquery_ran_long_before_the_agent() {
+    let logs = Logs::new();
+    logs.row("logins", 600, (0, 57), "clerk");
+    logs.row("crontab", 20, (0, 0), "backup");
+    assert_eq!(logs.says_later(&has_row("crontab", "miner")), Some(false), "it cannot say no");
+}
+
+#[test]
+fn the_queries_of_an_earlier_schedule_make_room_and_are_not_denied() {
+    for are_snapshots in [true, false] {
+        let logs = Logs::new();
+        logs.row("quiet", 900, (0, 0), "a");
+        for (pack, age_s, epoch) in [("old", 600, 0), ("new", 5, u64::from(!are_snapshots))] {
+            (0..200).map(|it| format!("{pack}{it}")).for_each(|query| match are_snapshots {
+                true => logs.snapshot(&query, age_s, epoch, json!([{"v": "a"}])),
+                false => logs.row(&query, age_s, (epoch, 0), "a"),
+            });
+            logs.run("touch -d '5 seconds ago' $l");
+            logs.host();
+        }
+        let host = logs.host();
+        let said = [("new0", "a"), ("new199", "a"), ("new199", "b"), ("old0", "a"), ("quiet", "a")]
+            .map(|(query, value)| verdict(&host, &has_row(query, value)));
+        let quiet = are_snapshots.then_some(true);
+        assert_eq!(said, [Some(true), Some(true), Some(false), None, quiet], "{are_snapshots}");
+    }
 }
 
 #[test]

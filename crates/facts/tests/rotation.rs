@@ -237,3 +237,40 @@ fn logs_that_suricata_names_by_their_dates_are_read() {
     host.alert_in("eve-2031-01-02.json", "c", 0);
     assert_eq!(host.signatures(), Some(json!(["a", "b", "c", "sid:1"])));
 }
+
+#[test]
+fn a_shippers_bookmark_beside_the_log_is_none_of_its_files() {
+    for log in ["eve.json", "eve.1.json"] {
+        let host = Host::new();
+        host.alert_in(log, "a", 0);
+        for (offset, script) in [":", "mv $l $l.1; : >$l", ":", ":"].iter().enumerate() {
+            host.run(&format!(r#"l={log}; {script}; echo '{{"offset":{offset}}}' >$l.bookmark"#));
+            assert_eq!(host.signatures(), Some(json!(["a", "sid:1"])), "{log}, {offset}");
+        }
+    }
+}
+
+#[test]
+fn a_shippers_bookmark_does_not_pass_for_what_an_empty_log_became() {
+    let host = Host::new();
+    host.run("mkdir old; touch -d '1 hour ago' eve.json");
+    host.signatures();
+    host.alert("a", 0);
+    host.run(r#"cp eve.json old/; : >eve.json; echo '{"offset":0}' >eve.json.bookmark"#);
+    host.signatures();
+    host.alert("b", 0);
+    assert_eq!(host.signatures(), None);
+}
+
+#[test]
+fn a_day_or_an_hour_after_a_dot_is_not_taken_for_a_threads_number() {
+    for start in ["eve-2031.12.", "eve.2031.12.", "eve-2031-12-01."] {
+        let host = Host::new();
+        for (end, name, age) in [(13, "older", 90), (14, "old", 80), (15, "a", 0)] {
+            host.alert_in(&format!("{start}{end}.json"), name, age);
+        }
+        host.signatures();
+        host.run(&format!("rm {start}13.json {start}14.json"));
+        assert_eq!(host.signatures(), Some(json!(["a", "sid:1"])), "{start}");
+    }
+}

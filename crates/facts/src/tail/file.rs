@@ -7,12 +7,15 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use flate2::read::MultiGzDecoder;
+use serde_json::{Map, Value};
 
 use super::{Entry, MAX_LINE_BYTES, Position};
 
 /// Suffixes other than `gz`, and the programs that read them.
 const DECOMPRESSORS: [(&str, &str); 4] =
     [("xz", "xz"), ("zst", "zstd"), ("bz2", "bzip2"), ("lz4", "lz4")];
+/// Each of Suricata's lines has the first, and each of osquery's the second.
+const KEYS: [&str; 2] = ["event_type", "unixTime"];
 const BUFFER_BYTES: usize = 256 << 10;
 
 /// Its hash.
@@ -23,6 +26,7 @@ pub struct LogFile {
     format: Format,
     first_line: FirstLine,
     start: Start,
+    is_foreign: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -81,10 +85,18 @@ impl LogFile {
             bytes.peek().is_none() || bytes.find(|it| !matches!(it, b' '..=b'z')) == Some(&b'{');
         // As `jq` prints a log.
         let is_indented = line.trim_ascii() == b"{" && start == Start::Line;
-        if format == Format::Plain && !suffix.is_empty() && (!is_json || is_indented) {
+        let has_odd_suffix = format == Format::Plain && !suffix.is_empty();
+        if has_odd_suffix && (!is_json || is_indented) {
             return Err(io::Error::new(Unsupported, "its format is unknown"));
         }
-        Ok(Self { file, format, first_line: hash(&line), start })
+        let is_no_event = |it: Map<String, Value>| KEYS.iter().all(|key| !it.contains_key(*key));
+        let is_foreign = has_odd_suffix && serde_json::from_slice(&line).is_ok_and(is_no_event);
+        Ok(Self { file, format, first_line: hash(&line), start, is_foreign })
+    }
+
+    /// Whether it is another program's JSON, such as a shipper's `eve.json.bookmark`.
+    pub fn is_foreign(&self) -> bool {
+        self.is_foreign
     }
 
     /// An unfinished one counts if the file `is_closed`.

@@ -116,6 +116,11 @@ impl Tail {
         &self.path
     }
 
+    /// Whether any lie beside it, or might.
+    pub fn has_other_files(&self) -> bool {
+        !rotated::list(&self.path).is_ok_and(|all| all.iter().all(|it| it.path == self.path))
+    }
+
     pub fn positions(&self) -> Vec<Position> {
         self.files.iter().map(|it| it.at).chain(self.was_empty).collect()
     }
@@ -173,6 +178,7 @@ impl Tail {
     ) -> io::Result<Option<Vec<Found>>> {
         let list = rotated::list(&self.path)?;
         let (mut found, mut passed, mut lost) = (Vec::<Found>::new(), Vec::new(), None);
+        let mut foreign = Vec::new();
         for listed in list.iter().cloned() {
             let newer = || found.iter().filter(|it| it.listed.writer == listed.writer);
             // Compression may give an old file a new time.
@@ -189,6 +195,10 @@ impl Tail {
                 continue;
             }
             let file = match LogFile::open(&listed.path, &listed.suffix) {
+                Ok(file) if file.is_foreign() => {
+                    foreign.push(listed.path);
+                    continue;
+                }
                 Ok(file) if file.has_a_line(is_left) => file,
                 Ok(file) => {
                     self.empty
@@ -221,10 +231,11 @@ impl Tail {
                 _ => found.push(Found { listed, file: Some(file), known, is_left }),
             }
         }
-        let again = rotated::list(&self.path)?;
+        let mut again = rotated::list(&self.path)?;
         if !rotated::are_in_place(&list, &again) {
             return Ok(None);
         }
+        again.retain(|it| !foreign.contains(&it.path));
         let [before, log] = [&list, &again].map(|it| it.first().filter(|it| it.path == self.path));
         let others = &again[usize::from(log.is_some())..];
         let now = before.and_then(|it| empty::position(it, others));

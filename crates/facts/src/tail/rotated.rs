@@ -132,6 +132,9 @@ fn beside(log: &Path) -> io::Result<Vec<Listed>> {
     if !found.iter().any(|it| (1..10).contains(&it.number)) {
         found.iter_mut().for_each(|it| it.number = 0);
     }
+    if !found.iter().any(|it| (1..10).contains(&it.writer)) {
+        found.iter_mut().for_each(|it| it.writer = 0);
+    }
     found.sort_by_key(|it| (it.number, Reverse((it.written, it.path.clone()))));
     // Numbers outrank times, which a clock may upset. Only times can place dated files among them.
     let mut numbered = found.split_off(found.partition_point(|it| it.number == 0));

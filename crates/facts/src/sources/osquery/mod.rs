@@ -8,7 +8,7 @@ mod gap;
 mod line;
 mod table;
 
-use std::collections::btree_map::Entry::{Occupied, Vacant};
+use std::collections::btree_map::Entry::Occupied;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::io::ErrorKind;
@@ -60,6 +60,7 @@ impl Osquery {
     fn catch_up(&mut self, number: usize) -> Result<Option<String>> {
         let (log, mut waits) = (&mut self.logs[number], 0..MAX_WAITS);
         let mut mid_run = None;
+        let is_new = !self.tables.last_logged_s.contains_key(&number) && !log.has_other_files();
         loop {
             let read = log.read(SystemTime::now(), |entry| {
                 match entry {
@@ -68,7 +69,7 @@ impl Osquery {
                         Ok(line) => {
                             mid_run = line.is_one_row.then(|| line.name.clone());
                             self.tables.outlive_loss(number, line.run, self.max_age_s);
-                            self.tables.apply(number, line);
+                            self.tables.apply(number, line, is_new);
                         }
                         Err(error) => {
                             // Its query's next line will be too long as well.
@@ -132,6 +133,9 @@ struct Tables {
     by_name: BTreeMap<String, Table>,
     /// Why there may be other queries, apart from lost lines.
     gap: Option<Gap>,
+    /// Whether `gap` is no sign that a differential query's runs in this epoch are missing.
+    #[serde(default)]
+    has_every_run: bool,
     /// The latest differential run, which has osquery's present epoch.
     latest: Option<Run>,
     /// The time in each log's latest line.
@@ -239,7 +243,25 @@ impl Tables {
             .for_each(|it| it.forget(Gap::LostLine));
     }
 
-    fn apply(&mut self, log: usize, Line { name, run, is_one_row, changes }: Line) {
+    fn may_lack_queries(&mut self, why: Gap, lacks_runs: bool) {
+        self.has_every_run = !lacks_runs && (self.gap.is_none() || self.has_every_run);
+        self.gap.get_or_insert(why);
+    }
+
+    /// Drops the query that logged longest before `run`, of those whose next run has all their rows.
+    fn make_room(&mut self, run: Run) {
+        let can_go =
+            |it: &Run| it.is_snapshot || self.latest.is_some_and(|now| now.epoch != it.epoch);
+        let runs = self.by_name.iter().map(|(name, table)| (name, table.run));
+        let spare = runs.filter(|it| it.1.time_s < run.time_s && can_go(&it.1));
+        if let Some(name) = spare.min_by_key(|it| it.1.time_s).map(|it| it.0.clone()) {
+            self.by_name.remove(&name);
+            self.may_lack_queries(Gap::TooMany, false);
+        }
+    }
+
+    /// A log `is_new` if it is read for the first time, and shows no sign of rotation.
+    fn apply(&mut self, log: usize, Line { name, run, is_one_row, changes }: Line, is_new: bool) {
         let follows_loss = self.after_loss.remove(&log);
         if follows_loss {
             let lost_s = self.lost_s.entry(log).or_default();
@@ -263,25 +285,29 @@ impl Tables {
         if let Some(kept) = self.by_name.get(&name).and_then(|it| it.counts_on(run)) {
             self.by_name.values_mut().for_each(|it| it.trust(&kept));
         }
-        let is_full = self.by_name.len() >= MAX_QUERIES;
-        let lacks_lines = self.gap().is_some();
-        let table = match self.by_name.entry(name) {
-            Vacant(_) if is_full => return self.gap = Some(Gap::TooMany),
-            Vacant(entry) => {
-                let table = entry.insert(Table::new(log, run));
-                // Other queries' only lines may have gone with this one's earlier runs. Further into
-                // a log, counter 1 more likely follows an empty run.
-                if !run.is_snapshot && run.counter > u64::from(!is_first_line) {
-                    self.gap.get_or_insert(Gap::LacksRuns);
-                }
-                // Where lines are missing, counter 0 may be a reset, and not the query's first run.
-                if !run.is_snapshot && lacks_lines {
-                    table.forget(Gap::LacksRuns);
-                }
-                table
+        if !self.by_name.contains_key(&name) {
+            if self.by_name.len() >= MAX_QUERIES {
+                self.make_room(run);
             }
-            Occupied(entry) => entry.into_mut(),
-        };
+            if self.by_name.len() >= MAX_QUERIES {
+                return self.may_lack_queries(Gap::TooMany, !run.is_snapshot);
+            }
+            // Other queries' only lines may have gone with this one's earlier runs. Further into a
+            // log, or in a new one, counter 1 more likely follows an empty run.
+            if !run.is_snapshot && run.counter > u64::from(!is_first_line) {
+                self.may_lack_queries(Gap::LacksRuns, run.counter > 1 || !is_new);
+            }
+        }
+        let lacks_runs =
+            self.gap.is_some() && !self.has_every_run || self.lost_s.contains_key(&log);
+        let table = self.by_name.entry(name).or_insert_with(|| {
+            let mut table = Table::new(log, run);
+            // Where lines are missing, counter 0 may be a reset, and not the query's first run.
+            if !run.is_snapshot && lacks_runs {
+                table.forget(Gap::LacksRuns);
+            }
+            table
+        });
         // A query that switched between snapshot and differential still has old lines in the other
         // log.
         if run.is_snapshot != table.run.is_snapshot && run.time_s < table.run.time_s {

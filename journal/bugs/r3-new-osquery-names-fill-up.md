@@ -1,0 +1,15 @@
+# Old osquery queries kept their places for good
+
+**State:** fixed
+
+**Found by** a model testing monitors and logs.
+
+**How it showed.** After a pack of 130 queries was renamed, the last of its new names stayed missing, even in a new epoch. At `9816bd34` a restart had cured that.
+
+**Cause.** Tables are now saved, and none was ever dropped, so the 256 places stayed full.
+
+**Fix.** The query that logged longest ago makes room, if its next run would have all its rows anyway: a snapshot query, or one of an earlier epoch.
+
+**Test.** `the_queries_of_an_earlier_schedule_make_room_and_are_not_denied`, in `crates/facts/tests/log_faults.rs`.
+
+**Cost.** The dropped query may still be scheduled, so `has` fails for unknown names until the next epoch. A schedule of over 256 lacks the queries that ran longest ago, where it lacked the newest.
