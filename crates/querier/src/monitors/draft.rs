@@ -138,8 +138,10 @@ impl Outcome<'_> {
         state.checked_revision = monitor.revision;
         change = change.put(STATES, name, tables::encode(&state));
         // While a restore is under way, writing the row would keep a keepsake's from coming back.
-        let is_news = memory.has_ended_an_excuse(saved) && may_hand_out(ledger);
-        change = monitor.open_alarm.follow(change, (name, &definition.id), &state, is_news);
+        if may_hand_out(ledger) {
+            let has_ended = memory.has_ended_an_excuse(saved);
+            change = monitor.open_alarm.follow(change, (name, &definition.id), &state, has_ended);
+        }
         let changed = ledger.change(change, ledger_deadline()).await?;
         for event in events.iter().filter(|_| changed != Changed::Conflict) {
             tracing::info!(monitor = name, ?event, "a monitor changed");

@@ -229,6 +229,26 @@ fn an_excuse_that_has_ended_since_the_backup_ends_no_alarm() {
 }
 
 #[test]
+fn an_alarm_that_fires_before_the_keepsakes_are_back_is_still_the_one_that_was_open() {
+    let mut rig = Rig::start(3, 4, 2);
+    rig.run(&["monitor", "set", "m", "patch == 'bad'", "--every", "2s"]);
+    eventually("it is checked", || rig.get("/v1/monitors/m")["last_check"]["count"] == 0);
+    ledger(&rig, "backup");
+    rig.set_facts("h0", json!({ "patch": "bad" }));
+    eventually("it fires", || events_of(&rig, "m", "monitor.firing") == 1);
+    let since = rig.get("/v1/monitors/m")["firing_since"].take();
+    pass_all_on(&rig, &["r0", "r1", "r2", "r3"]);
+
+    // The monitor is checked while the restore waits for this keeper.
+    rig.stop("r3", Signal::KILL);
+    restart_from_backup(&mut rig);
+    await_whole(&rig);
+    (0..3).for_each(|querier| rig.await_ready(querier));
+    // A new alarm would excuse the hosts that were away at the backup.
+    eventually("it has its date", || rig.get("/v1/monitors/m")["firing_since"] == since);
+}
+
+#[test]
 fn an_excuse_that_has_not_ended_outlasts_a_restore() {
     let mut rig = back_up_an_excuse();
     restore_whole(&mut rig);
