@@ -20,6 +20,8 @@ use crate::refusal::Refusal;
 
 /// A caller may use one core, and run ahead of that by this much.
 const PROCESSOR_BURST: Duration = Duration::from_millis(200);
+/// How many results may be saved in the time of one change. They expire, and are in no audit log.
+const RESULTS_PER_CHANGE: u32 = 100;
 const THREADS: usize = 8;
 const LARGE_BODIES: usize = 8;
 /// A caller with this much unread gets no large reply. With twice as much it gets nothing done.
@@ -86,6 +88,8 @@ struct Used {
     processor_until: Instant,
     /// The same for its changes, at their steady rate.
     changes_until: Instant,
+    /// The same for its results that were saved without a change.
+    results_until: Instant,
     /// By where each reply is in memory, since several may be the same bytes.
     unread: HashMap<(usize, usize), usize>,
     unread_bytes: usize,
@@ -198,13 +202,27 @@ async fn turn_to_read() -> Box<dyn FnOnce(&mut dyn FnMut()) + Send> {
 
 /// Counts a change to the ledger against the present caller.
 pub fn count_change() -> Result<(), Refusal> {
+    count(|used| &mut used.changes_until, 1, "changes lately: try again in a minute")
+}
+
+/// Counts the result of a request that changed nothing. No number of those holds up a change.
+pub fn count_result() -> Result<(), Refusal> {
+    count(
+        |used| &mut used.results_until,
+        RESULTS_PER_CHANGE,
+        "requests that change nothing: slow down",
+    )
+}
+
+fn count(spent: fn(&mut Used) -> &mut Instant, rate: u32, what: &str) -> Result<(), Refusal> {
     let Some(share) = present() else { return Ok(()) };
     let ((at_once, apart), now, mut used) = (share.limits.changes, Instant::now(), share.used());
-    let until = used.changes_until.max(now) + apart;
+    let (apart, spent) = (apart / rate, spent(&mut used));
+    let until = now.max(*spent) + apart;
     if until > now + apart * at_once {
-        return Err(too_many("changes lately: try again in a minute"));
+        return Err(too_many(what));
     }
-    used.changes_until = until;
+    *spent = until;
     Ok(())
 }
 
@@ -228,13 +246,21 @@ impl Callers {
     fn share(&self, caller: (Lane, String), limits: Limits) -> Arc<Share> {
         let (mut shares, now) = (lock(&self.0), Instant::now());
         if shares.all.len() > 2 * shares.kept {
-            let owes = |used: &Used| used.processor_until.max(used.changes_until) > now;
+            let owes = |used: &Used| {
+                used.processor_until.max(used.changes_until).max(used.results_until) > now
+            };
             shares.all.retain(|_, share| Arc::strong_count(share) > 1 || owes(&share.used()));
             shares.kept = shares.all.len();
         }
         let share = shares.all.entry(caller).or_insert_with(|| {
             let unread = HashMap::new();
-            let used = Used { processor_until: now, changes_until: now, unread, unread_bytes: 0 };
+            let used = Used {
+                processor_until: now,
+                changes_until: now,
+                results_until: now,
+                unread,
+                unread_bytes: 0,
+            };
             let [places, threads, large_bodies] =
                 [limits.in_progress, THREADS, LARGE_BODIES].map(|n| Semaphore::new(n).into());
             Arc::new(Share {
@@ -421,6 +447,8 @@ pub mod tests {
         assert_eq!(visit(&callers, "carrier", spend()).await.unwrap(), at_once);
         assert_eq!(visit(&callers, "ann", spend()).await.unwrap(), at_once);
         tokio::time::advance(apart).await;
+        let results = async { std::iter::from_fn(|| count_result().ok()).take(9999).count() };
+        assert_eq!(visit(&callers, "carrier", results).await.unwrap() as u32, at_once);
         assert_eq!(visit(&callers, "carrier", spend()).await.unwrap(), 1);
     }
 }

@@ -140,7 +140,7 @@ impl Attempt {
         if !is_news {
             return Ok(());
         }
-        if is_first && let Err(too_many) = callers::count_change() {
+        if is_first && let Err(too_many) = callers::count_result() {
             // With no ID, nothing is promised that is worth a refusal.
             return self.id.as_ref().map_or(Ok(()), |_| Err(too_many));
         }
@@ -289,4 +289,27 @@ fn under_way() -> Refusal {
 fn overtaken() -> Refusal {
     let reason = "a later change came first, so this one was not made: begin again if you want it";
     Refusal::new(StatusCode::PRECONDITION_FAILED, reason)
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyproof_api::changes::changing;
+
+    use super::*;
+    use crate::callers::{count_change, tests::visit};
+    use crate::tables::tests::lone_ledger;
+
+    #[tokio::test]
+    async fn a_request_that_changes_nothing_uses_up_none_of_its_callers_changes() {
+        let directory = tempfile::tempdir().unwrap();
+        let ledger = lone_ledger(directory.path(), Change::new()).await;
+        let attempt = Attempt::without_id(ledger.clone(), changing("PUT", "/v1/lists/a").unwrap())
+            .with_id(ChangeId::new(&ledger, 1, None).unwrap(), "secret", "PUT /v1/lists/a");
+        let unchanged = async {
+            while count_change().is_ok() {}
+            attempt.finish(Some((200, Vec::new()))).await
+        };
+        visit(&Arc::default(), "feeds", unchanged).await.unwrap().unwrap();
+        assert_eq!(attempt.earlier_reply().await.unwrap(), Some((200, Vec::new())));
+    }
 }
