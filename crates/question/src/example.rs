@@ -13,6 +13,7 @@ use crate::{Host, MAX_EXPRESSION_BYTES, evaluate, json};
 /// The most items that are made up for all of a question's `size` tests, and how large each may be.
 const MAX_ITEMS: usize = 1024;
 const MAX_ITEM_BYTES: usize = 128;
+const MAX_WAYS: usize = 256;
 
 #[derive(Clone)]
 enum Step {
@@ -22,8 +23,12 @@ enum Step {
 
 struct Maker {
     facts: Json,
-    /// Decides between the sides of an `||`, and the items of a list.
+    /// These decide between the sides of an `||`, and the items of a list. `attempt` follows `first`.
+    first: Vec<usize>,
     attempt: usize,
+    /// Each choice so far, and how many there were to choose from.
+    choices: Vec<(usize, usize)>,
+    has_pattern: bool,
     items_left: usize,
     /// The path of each loop's present item.
     variables: [Vec<Step>; MAX_NESTED_LOOPS],
@@ -31,16 +36,49 @@ struct Maker {
 
 /// It has these `labels`, unless the question asks for others.
 pub fn host(plan: &Node, labels: [&str; 3], attempt: usize) -> Host {
-    let (facts, variables) = (Map::new().into(), Default::default());
-    let mut maker = Maker { facts, attempt, items_left: MAX_ITEMS, variables };
-    maker.meet(plan, true);
-    let own = Host::LABELS.map(|name| maker.facts[name].as_str().map(String::from));
-    let label = |at: usize| own[at].as_deref().unwrap_or(labels[at]);
-    finish(&mut maker.facts);
-    Host::new(label(0), label(1), label(2), std::mem::take(as_map(&mut maker.facts)))
+    Maker::new(Vec::new(), attempt).host(plan, labels)
+}
+
+/// One for each way to choose among its alternatives. `None` if they are too many, or some may be
+/// inside a pattern.
+pub fn all_hosts(plan: &Node, labels: [&str; 3]) -> Option<Vec<Host>> {
+    let (mut hosts, mut first) = (Vec::new(), Vec::new());
+    while hosts.len() < MAX_WAYS {
+        let mut maker = Maker::new(first, 0);
+        hosts.push(maker.host(plan, labels));
+        if maker.has_pattern {
+            break;
+        }
+        let Some(last) = maker.choices.iter().rposition(|&(chosen, of)| chosen + 1 < of) else {
+            return Some(hosts);
+        };
+        first = maker.choices[..=last].iter().map(|it| it.0).collect();
+        first[last] += 1;
+    }
+    None
 }
 
 impl Maker {
+    fn new(first: Vec<usize>, attempt: usize) -> Self {
+        let (choices, has_pattern, variables) = Default::default();
+        let (facts, items_left) = (Map::new().into(), MAX_ITEMS);
+        Self { facts, first, attempt, choices, has_pattern, items_left, variables }
+    }
+
+    fn host(&mut self, plan: &Node, labels: [&str; 3]) -> Host {
+        self.meet(plan, true);
+        let own = Host::LABELS.map(|name| self.facts[name].as_str().map(String::from));
+        let label = |at: usize| own[at].as_deref().unwrap_or(labels[at]);
+        finish(&mut self.facts);
+        Host::new(label(0), label(1), label(2), std::mem::take(as_map(&mut self.facts)))
+    }
+
+    fn choose(&mut self, of: usize) -> usize {
+        let chosen = self.first.get(self.choices.len()).unwrap_or(&self.attempt) % of.max(1);
+        self.choices.push((chosen, of));
+        chosen
+    }
+
     fn meet(&mut self, node: &Node, wanted: bool) -> Option<()> {
         match node {
             Node::Not(inner) => self.meet(inner, !wanted),
@@ -48,10 +86,14 @@ impl Maker {
                 self.meet(&both[0], wanted);
                 self.meet(&both[1], wanted)
             }
-            Node::And(both) | Node::Or(both) => self.meet(&both[self.attempt % 2], wanted),
+            Node::And(both) | Node::Or(both) => {
+                let side = self.choose(2);
+                self.meet(&both[side], wanted)
+            }
             Node::Conditional(three) => {
-                self.meet(&three[0], self.attempt.is_multiple_of(2));
-                self.meet(&three[1 + self.attempt % 2], wanted)
+                let side = self.choose(2);
+                self.meet(&three[0], side == 0);
+                self.meet(&three[1 + side], wanted)
             }
             Node::Has(map, key) => {
                 let map = as_map(self.slot(map)?);
@@ -66,6 +108,7 @@ impl Maker {
                 self.meet(&body.condition, wanted)
             }
             Node::Matches(text, pattern) => {
+                self.has_pattern |= wanted;
                 self.set(text, if wanted { pattern.example()? } else { String::new() }.into())
             }
             Node::Call(_, arguments) if arguments.len() == 2 => {
@@ -93,7 +136,7 @@ impl Maker {
 
     fn meet_in(&mut self, [item, all]: &[Node; 2], wanted: bool) -> Option<()> {
         if let Some(Json::Array(all)) = constant(all, 0) {
-            let chosen = all.get(self.attempt % all.len().max(1)).filter(|_| wanted);
+            let chosen = wanted.then(|| all.get(self.choose(all.len()))).flatten();
             return self.set(item, chosen.cloned().unwrap_or("".into()));
         }
         match (constant(item, 0).filter(|_| wanted), self.slot(all)?) {

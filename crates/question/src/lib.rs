@@ -160,6 +160,12 @@ impl Question {
         hosts
     }
 
+    /// Like [`Self::examples`], with one for each of its alternatives. `None` if any may have none.
+    pub fn all_examples(&self, labels: [&str; 3]) -> Option<Vec<Host>> {
+        let all_match = |all: &Vec<Host>| all.iter().all(|it| self.evaluate(it).is_ok_and(|it| it));
+        example::all_hosts(&self.plan, labels).filter(all_match)
+    }
+
     /// The first `limit` bytes of the JSON of the expression's value on the host, whatever its
     /// type. Versions, times and bytes are written as strings.
     pub fn value_as_json(&self, host: &Host, limit: usize) -> Result<String, EvalError> {

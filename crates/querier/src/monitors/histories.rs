@@ -228,6 +228,12 @@ async fn a_quiet_monitor_keeps_its_silent_matches_unless_it_is_given_an_unrelate
         ("'a' in signatures", "'b' in signatures || 'a' in signatures", true),
         ("'ab' in signatures", "signatures.exists(s, s.contains('b'))", true),
         ("'a' in signatures && 1 in ports", "'a' in signatures && bad", true),
+        ("patch in ['a', 'b', 'c']", "patch in ['d', 'e', 'c']", true),
+        ("patch in ['a', 'b', 'c']", "patch in ['d', 'e', 'f']", false),
+        ("1 in ports || 2 in ports || 3 in ports", "4 in ports || 2 in ports || 5 in ports", true),
+        ("1 in ports || 2 in ports || 3 in ports", "4 in ports || 5 in ports || 6 in ports", false),
+        ("role in ['a', 'b'] && n in [1, 2]", "role in ['c', 'a'] && n in [2, 3]", true),
+        ("role.matches('^(aa|xx|bb)$')", "role.matches('^(cc|xx|dd)$')", true),
         ("n < 9", "n < 3", true),
         ("true", "true ", true),
     ] {

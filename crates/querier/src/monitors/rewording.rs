@@ -13,6 +13,6 @@ pub fn are_unrelated(old: &Question, new: &Question) -> bool {
 }
 
 fn denies(question: &Question, other: &Question) -> bool {
-    let matches = other.examples(["host", "store", "region"]);
-    !matches.is_empty() && matches.iter().all(|host| question.evaluate(host).is_ok_and(|it| !it))
+    let matches = other.all_examples(["host", "store", "region"]);
+    matches.is_some_and(|all| all.iter().all(|host| question.evaluate(host).is_ok_and(|it| !it)))
 }
