@@ -155,7 +155,7 @@ impl Provider {
                 client.user_info(tokens.access_token().clone(), Some(id.subject().clone()))
         {
             let info: UserInfoClaims<OtherClaims, CoreGenderClaim> =
-                request.request(&http).map_err(unusable)?;
+                request.request(&http).map_err(no_user_info)?;
             claims.push(json!(info));
         }
         Ok(claims)
@@ -202,6 +202,15 @@ fn unusable(error: impl Into<anyhow::Error>) -> Refusal {
     let why = error.into().root_cause().to_string();
     Refusal::unavailable(format!(
         "the identity provider cannot be used now ({why}): try again, or use a token"
+    ))
+}
+
+/// It may have been about to say that the address is unverified, so nobody gets in without it.
+fn no_user_info(error: impl Into<anyhow::Error>) -> Refusal {
+    let why = error.into().root_cause().to_string();
+    Refusal::unavailable(format!(
+        "the ID token lacks the name, the groups or `email_verified`, and the identity provider's \
+         UserInfo cannot be used now ({why}): try again, or use a token"
     ))
 }
 
