@@ -127,6 +127,49 @@ fn an_extract_beside_the_log_is_not_read_as_more_runs() {
 }
 
 #[test]
+fn a_new_agent_denies_no_row_that_may_have_come_after_a_leftover_log() {
+    for (name, quiet) in [("bak", None), ("old", None), ("9", None), ("2", Some(false))] {
+        let logs = Logs::new();
+        ["quiet", "busy"].into_iter().for_each(|it| logs.row(it, 60 * DAY_S, (0, 0), "a"));
+        logs.run(&format!("touch -d '60 days ago' $l; mv $l $l.{name}"));
+        logs.row("busy", DAY_S, (0, 1), "b");
+        logs.run("mv $l $l.1");
+        logs.row("busy", 60, (0, 2), "c");
+        for _ in 0..2 {
+            let said =
+                ["quiet", "unknown", "busy"].map(|it| logs.says_later(&has_row(it, "miner")));
+            assert_eq!(said, [quiet, quiet, Some(false)], "{name}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "a later row is denied")]
+fn nor_does_one_whose_leftover_has_a_date() {
+    let logs = Logs::new();
+    ["quiet", "busy"].into_iter().for_each(|it| logs.row(it, 60 * DAY_S, (0, 0), "a"));
+    logs.run("touch -d '60 days ago' $l; mv $l $l-20261101");
+    logs.row("busy", 60, (0, 900), "b");
+    assert_ne!(logs.says_later(&has_row("quiet", "miner")), Some(false), "a later row is denied");
+}
+
+#[test]
+fn rows_outlast_the_last_file_of_a_log_that_has_gone_quiet() {
+    for (is_seen_empty, expected) in [(true, Some(true)), (false, None)] {
+        let logs = Logs::new();
+        logs.row("quiet", 60, (0, 0), "a");
+        logs.says_later("true");
+        for is_seen in [is_seen_empty, true, true] {
+            logs.run("mv $l $l.1; : >$l");
+            is_seen.then(|| logs.host());
+        }
+        assert_eq!(logs.says(&has_row("quiet", "a")), expected);
+        logs.row("other", 5, (0, 0), "b");
+        assert_eq!(logs.says_later(&has_row("quiet", "a")), expected);
+    }
+}
+
+#[test]
 fn every_dated_file_that_grows_is_read_whichever_was_written_last() {
     for (quiet, busy) in [
         ("eve-2031-01-02.1.json", "eve-2031-01-02.2.json"),

@@ -35,6 +35,9 @@ pub enum Entry<'a> {
     Line(&'a [u8]),
     /// Lines may be missing here. They were written before this time, or before the next line.
     Lost(Option<SystemTime>),
+    /// In the first reading, nothing shows that the next file followed on from this one, which may
+    /// be a leftover such as `results.log.bak`.
+    Seam,
 }
 
 /// The end of the last line that was read in one file.
@@ -141,11 +144,12 @@ impl Tail {
     /// before `since` are passed over, but for the last rotated one. While a later one cannot be
     /// opened, the reading fails.
     pub fn read(&mut self, since: SystemTime, mut each: impl FnMut(Entry<'_>)) -> io::Result<()> {
+        let emptied = self.was_empty.map(|it| it.written);
         for _ in 0..MAX_TRIES {
             let began = Instant::now();
             self.follow_those_moved()?;
             if let Some(found) = self.find(since, &mut each)?
-                && self.read_on(found, &mut each)?
+                && self.read_on(found, emptied, &mut each)?
             {
                 self.read_at = Some(began);
                 return Ok(());
@@ -287,8 +291,14 @@ impl Tail {
         }
     }
 
-    /// False if a file was truncated meanwhile.
-    fn read_on(&mut self, found: Vec<Found>, each: &mut dyn FnMut(Entry<'_>)) -> io::Result<bool> {
+    /// False if a file was truncated meanwhile. `emptied` is the log's time, if it was empty at the
+    /// last reading.
+    fn read_on(
+        &mut self,
+        found: Vec<Found>,
+        emptied: Option<SystemTime>,
+        each: &mut dyn FnMut(Entry<'_>),
+    ) -> io::Result<bool> {
         let was_watched = self.was_watched();
         let (mut is_kept, mut with_losses) = (Vec::new(), Vec::new());
         for (index, followed) in self.files.iter_mut().enumerate() {
@@ -298,6 +308,7 @@ impl Tail {
             let has_rest = now.is_some_and(|it| it.listed.is_plain())
                 || followed.read_what_is_open(has_next, each)?;
             if now.is_none() {
+                followed.at.is_left |= writer == 0 && Some(followed.at.written) <= emptied;
                 if !(followed.at.is_left || has_rest && was_watched) {
                     match has_next {
                         true => with_losses.push(writer),
@@ -327,6 +338,10 @@ impl Tail {
                 && !(followed.at.is_left || is_first_reading)
             {
                 each(Entry::Lost(Some(until)));
+            }
+            let may_be_left_over = !listed.is_labelled || listed.lacks_next_until.is_some();
+            if is_first_reading && may_be_left_over && listed.path != self.path {
+                each(Entry::Seam);
             }
             (followed.at.writer, followed.at.is_left) = (listed.writer, is_left);
             if listed.is_plain() && !is_left {

@@ -62,6 +62,7 @@ impl Osquery {
         let mut mid_run = None;
         let is_new = !self.tables.last_logged_s.contains_key(&number) && !log.has_other_files();
         loop {
+            let mut before_seam = Vec::new();
             let read = log.read(SystemTime::now(), |entry| {
                 match entry {
                     Entry::Line(line) if line.trim_ascii().is_empty() => return,
@@ -80,9 +81,11 @@ impl Osquery {
                         }
                     },
                     Entry::Lost(_) => self.tables.lose_line(number, &"it went before it was read"),
+                    Entry::Seam => before_seam = self.tables.differential_runs(number),
                 }
                 self.last = None;
             });
+            self.tables.doubt_the_quiet(before_seam);
             let before = std::mem::replace(&mut self.tables.logs[number].1, log.positions());
             self.saved.keep(&self.tables, log.was_rotated_since(&before));
             // osquery creates each log only when it has something to put there.
@@ -241,6 +244,22 @@ impl Tables {
             .values_mut()
             .filter(|it| it.log == log)
             .for_each(|it| it.forget(Gap::LostLine));
+    }
+
+    fn differential_runs(&self, log: usize) -> Vec<(String, Run)> {
+        let tables = self.by_name.iter().filter(|it| it.1.log == log && !it.1.run.is_snapshot);
+        tables.map(|(name, table)| (name.clone(), table.run)).collect()
+    }
+
+    /// Lines may be missing after these `runs`. Only a query that has logged since shows, by its
+    /// counter, whether any were its own.
+    fn doubt_the_quiet(&mut self, runs: Vec<(String, Run)>) {
+        for (name, run) in runs {
+            self.may_lack_queries(Gap::LacksRuns, false);
+            if let Some(table) = self.by_name.get_mut(&name).filter(|it| it.run == run) {
+                table.forget(Gap::LacksRuns);
+            }
+        }
     }
 
     fn may_lack_queries(&mut self, why: Gap, lacks_runs: bool) {

@@ -1,0 +1,18 @@
+# A leftover copy of osquery's log denied later rows
+
+**State:** fixed, but for a leftover with a date
+
+**Found by** a model testing monitors and logs.
+
+**How it showed.** An old `results.log.bak` had a quiet query's run 0. Its next run had been rotated away, and a new agent said a certain no to that run's row. `9816bd34` did not read the copy, and failed. An orphaned `results.log.9` did the same on both.
+
+**Cause.** At the first reading, each file was taken to follow on from the one before.
+
+**Fix.** That is not assumed after a file with no number or date, or one whose next number is missing. A query that has not logged since has a gap, and so has `osquery` itself. One that has logged shows by its counter whether it lacks a run.
+A jump in another query's counter is not used: as we understand osquery, a query with `"removed": false` counts runs that it does not log.
+
+**Test.** `a_new_agent_denies_no_row_that_may_have_come_after_a_leftover_log`, in `crates/facts/tests/log_faults.rs`.
+
+**Cost.** If the log was merely renamed to `.old` before the agent came, its quiet queries fail until the next epoch.
+
+**Still open.** Dates do not show that a file is missing between two, so a dated leftover is believed, as at `9816bd34`: `nor_does_one_whose_leftover_has_a_date` is expected to fail.
