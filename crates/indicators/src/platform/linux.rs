@@ -1,3 +1,4 @@
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::fs::{self, File, Metadata};
 use std::mem::MaybeUninit;
@@ -308,7 +309,7 @@ pub fn mounts() -> io::Result<Vec<Mount>> {
     mounts_of("/proc/self".as_ref())
 }
 
-/// As the process with this directory sees them.
+/// As the process with this directory sees them, so without those that lie under a later one.
 pub fn mounts_of(process: &Path) -> io::Result<Vec<Mount>> {
     // The kernel lists those that need a block device with an empty first column.
     let kinds = fs::read_to_string("/proc/filesystems")?;
@@ -316,7 +317,8 @@ pub fn mounts_of(process: &Path) -> io::Result<Vec<Mount>> {
     let local = Vec::from_iter(local.map(str::as_bytes));
     let mount = |line: &[u8]| {
         let mut fields = line.split(|it| *it == b' ');
-        let (major, minor) = str::from_utf8(fields.nth(2)?).ok()?.split_once(':')?;
+        let (id, parent) = (fields.next()?.to_vec(), fields.next()?.to_vec());
+        let (major, minor) = str::from_utf8(fields.next()?).ok()?.split_once(':')?;
         let device = rustix::fs::makedev(major.parse().ok()?, minor.parse().ok()?);
         let (top, path) = (unescaped(fields.next()?)?, unescaped(fields.next()?)?);
         let mut fields = fields.skip_while(|it| *it != b"-");
@@ -326,9 +328,26 @@ pub fn mounts_of(process: &Path) -> io::Result<Vec<Mount>> {
             name if MADE_UP.split(' ').any(|it| it.as_bytes() == name) => Kind::MadeUp,
             _ => Kind::Share,
         };
-        Some(Mount { path, kind, source: Some((device, top)) })
+        Some((id, parent, Mount { path, kind, source: Some((device, top)) }))
     };
-    Ok(fs::read(process.join("mountinfo"))?.split(|it| *it == b'\n').filter_map(mount).collect())
+    let table = fs::read(process.join("mountinfo"))?;
+    Ok(uncovered(table.split(|it| *it == b'\n').filter_map(mount).collect()))
+}
+
+/// Each comes with its ID and its parent's. A mount is covered, with all on it, if another on the same
+/// parent lies above it. One over the root covers nothing, since a process's root stays where it was.
+fn uncovered(all: Vec<(Vec<u8>, Vec<u8>, Mount)>) -> Vec<Mount> {
+    let places = HashSet::<_>::from_iter(all.iter().map(|it| (&it.1, it.2.path.as_path())));
+    let by_id = HashMap::<_, _>::from_iter(all.iter().map(|it| (&it.0, it)));
+    let is_covered = |mount| {
+        let below = |it: &&(_, _, _)| by_id.get(&it.1).copied().filter(|below| below.0 != it.0);
+        std::iter::successors(Some(mount), below).take(all.len()).any(|(_, parent, mount)| {
+            let mut above = mount.path.ancestors().skip(1).filter(|it| it.parent().is_some());
+            above.any(|it| places.contains(&(parent, it)))
+        })
+    };
+    let covered = Vec::from_iter(all.iter().map(is_covered));
+    all.into_iter().zip(covered).filter(|it| !it.1).map(|it| it.0.2).collect()
 }
 
 fn layers_in(options: &[u8]) -> Vec<PathBuf> {

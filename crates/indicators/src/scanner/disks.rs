@@ -72,10 +72,16 @@ impl Disks {
         let reached = HashSet::<_>::from_iter(platform::mounts()?.iter().filter_map(Mount::device));
         let (mut views, mut ways) = (HashSet::new(), BTreeMap::<_, Vec<_>>::new());
         for process in numbers_in(proc)?.iter().map(|it| proc.join(it)) {
-            let root = process.join("root");
-            let Some(view) = view_of(&process) else {
+            let with_view = |it: PathBuf| view_of(&it).map(|view| (it, view));
+            // Its first thread may have ended alone.
+            let other_thread = || {
+                let threads = numbers_in(&process.join("task")).ok()?;
+                threads.iter().map(|it| proc.join(it)).find_map(with_view)
+            };
+            let Some((process, view)) = with_view(process.clone()).or_else(other_thread) else {
                 continue;
             };
+            let root = process.join("root");
             let mounts = (!views.contains(&view)).then(|| platform::mounts_of(&process).ok());
             let Some(mounts) = mounts.flatten() else { continue };
             let newest = BTreeMap::from_iter(mounts.iter().map(|it| (&it.path, it)));

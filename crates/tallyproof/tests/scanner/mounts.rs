@@ -82,6 +82,45 @@ fn a_file_that_a_sandbox_has_bound_over_another_is_no_gap_and_is_hashed() {
 }
 
 #[test]
+fn a_mount_that_a_later_one_has_covered_hides_nothing_of_that() {
+    let mounts = "mkdir -p srv/a; mount -t proc x srv/a; mount -t tmpfs x srv; \
+        mkdir srv/a; printf abc >srv/a/x";
+    for script in [mounts.into(), format!("apart 5000 1 '{mounts}'")] {
+        let Some(said) = scan_containers("", &script) else { return };
+        assert!(said.ends_with("/srv/a/x"), "{script}: {said}");
+    }
+}
+
+/// Whether a file in a container's `/run/jail` is found. Its only process runs `python`.
+fn is_found_beside(python: &str) -> Option<bool> {
+    let script = format!(
+        r#"echo 'import ctypes, os, threading, time
+def wait(is_ready):
+    while not is_ready(): time.sleep(0.01)
+    os.write(3, b"0" + os.linesep.encode()), time.sleep(600)
+{python}' >app.py
+        (sleep 120; echo 1 >ready) &
+        apart 5000 1 'mount -t tmpfs x run; mkdir run/jail; printf abc >run/jail/x
+            exec python3 app.py'"#
+    );
+    Some(scan_containers("", &script)?.starts_with("found"))
+}
+
+#[test]
+fn a_containers_files_are_hashed_though_its_first_thread_has_ended() {
+    let python = r#"has_ended = lambda: "zombie" in open("/proc/self/status").read()
+threading.Thread(target=wait, args=[has_ended]).start(), ctypes.CDLL(None).pthread_exit(0)"#;
+    assert_ne!(is_found_beside(python), Some(false));
+}
+
+#[test]
+#[should_panic(expected = "the jail is passed over")]
+fn so_are_they_though_its_only_process_has_changed_its_root() {
+    let is_found = is_found_beside(r#"os.chroot("run/jail"), wait(lambda: True)"#);
+    assert_eq!(is_found, Some(true), "the jail is passed over");
+}
+
+#[test]
 fn what_a_containers_service_hides_from_itself_is_no_gap_and_is_hashed() {
     for (limits, in_init, hidden, end) in [
         ("", ":", "home", "clean"),

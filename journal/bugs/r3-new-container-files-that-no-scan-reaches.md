@@ -1,0 +1,17 @@
+# Hashes missed some of a container's own files
+
+**State:** partly fixed
+
+**Found by** a model testing clients and connectors.
+
+**How it showed.** A file in a container's tmpfs was `clean` if an earlier mount lay covered at its directory, if the process's first thread had ended, or if the only process had called `chroot`.
+
+**Cause.** The kernel lists covered mounts too, and the scanner passed over their paths, on the host as well. It looked only at a process's first thread. After a `chroot`, the kernel lists only the mounts below the new root.
+
+**Fix.** Covered mounts are dropped from the list, by their parents' IDs. Another thread stands in for the first.
+
+**Test.** `a_mount_that_a_later_one_has_covered_hides_nothing_of_that` and the next, in `crates/tallyproof/tests/scanner/mounts.rs`.
+
+**Cost.** None.
+
+**Still open.** Nothing says which file system a jail is part of, or where in it. Walking it anyway could read an excluded directory under another name, so that was not built. `so_are_they_though_its_only_process_has_changed_its_root` is expected to fail.
