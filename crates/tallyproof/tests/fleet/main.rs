@@ -34,6 +34,7 @@ mod out_of_touch;
 mod population;
 mod presence;
 mod random_restores;
+mod random_upkeep;
 mod recovery;
 mod regaining;
 mod relay_addresses;

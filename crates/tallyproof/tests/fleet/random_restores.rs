@@ -10,6 +10,7 @@ use rand::{RngExt, SeedableRng};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use crate::random_upkeep::{self, Upkeep};
 use crate::recovery::{await_whole, status};
 use crate::regaining::pass_all_on;
 use crate::restore::{QUERIERS, ledger, restart_from_backup};
@@ -44,14 +45,22 @@ struct Scene {
     rig: Rig,
     rng: StdRng,
     secrets: Vec<String>,
+    /// Makes the kinds of change from [`KINDS`] on.
+    upkeep: Option<Upkeep>,
 }
 
 impl Scene {
     /// A change that is refused, such as deleting what is not there, changes nothing.
     fn change(&mut self, kind: usize) {
-        let Self { rig, rng, secrets } = self;
+        let Self { rig, rng, secrets, upkeep } = self;
+        let count = upkeep.as_mut().map(|it| it.count(kind));
+        if let (Some(upkeep), Some(count), Some(kind)) = (upkeep, count, kind.checked_sub(KINDS)) {
+            return upkeep.change(rig, rng, kind, count);
+        }
         let (name, number) = (format!("n{}", rng.random_range(0..2)), rng.random_range(1..100));
-        let (adds, question) = (rng.random_bool(0.7), format!("patch == '{number}'"));
+        // So that every table is reached, on any seed.
+        let is_first = count == Some(0);
+        let (adds, question) = (rng.random_bool(0.7) || is_first, format!("patch == '{number}'"));
         let try_to = |args: &[&str]| {
             let output = rig.command(args).output().unwrap();
             output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
@@ -71,7 +80,9 @@ impl Scene {
                     .or_else(|| try_to(&["token", "rotate", &name])),
             ),
             0 => _ = try_to(&["token", "revoke", &name]),
-            1 if adds && number < 50 => _ = rig.run(&["sensitive", "mark", &name, "--searchable"]),
+            1 if adds && (number < 50 || is_first) => {
+                _ = rig.run(&["sensitive", "mark", &name, "--searchable"])
+            }
             1 => set("sensitive-facts", json!({})),
             2 => set("questions", json!({ "where": question })),
             3 => set("monitors", json!({ "where": question, "every_s": 3600 })),
@@ -99,7 +110,7 @@ impl Scene {
         }
     }
 
-    fn state(&self) -> BTreeMap<&'static str, Vec<String>> {
+    fn state(&mut self) -> BTreeMap<&'static str, Vec<String>> {
         let rig = &self.rig;
         let mut state = BTreeMap::from(SHOWN.map(|(list, fields)| {
             let mut items = pick(&rig.get(&format!("/v1/{list}")), fields);
@@ -111,6 +122,9 @@ impl Scene {
             .insert("secrets", self.secrets.iter().map(|it| status(rig, it).to_string()).collect());
         state.insert("store-list", vec![stores]);
         state.insert("retention", vec![retention(rig, &[])]);
+        for (table, rows) in self.upkeep.iter().flat_map(|it| it.state(&mut self.rig)) {
+            state.entry(table).or_default().extend(rows);
+        }
         state
     }
 }
@@ -134,9 +148,19 @@ fn pick(value: &Value, fields: &[&str]) -> Vec<String> {
 }
 
 fn play(seed: u64, disaster: Disaster) {
-    let mut scene =
-        Scene { rig: Rig::start(3, 1, 0), rng: StdRng::seed_from_u64(seed), secrets: Vec::new() };
-    let mut kinds = Vec::from_iter((0..3 * KINDS).map(|it| it % KINDS));
+    let kinds = Vec::from_iter((0..3 * KINDS).map(|it| it % KINDS));
+    play_on(Rig::start(3, 1, 0), None, kinds, seed, disaster);
+}
+
+fn play_with_upkeep(seed: u64, disaster: Disaster) {
+    let all = KINDS + random_upkeep::KINDS;
+    let kinds = Vec::from_iter((0..2 * all).map(|it| it % all));
+    play_on(random_upkeep::start(), Some(Upkeep::default()), kinds, seed, disaster);
+}
+
+fn play_on(rig: Rig, upkeep: Option<Upkeep>, mut kinds: Vec<usize>, seed: u64, disaster: Disaster) {
+    let relays = &random_upkeep::RELAYS[..if upkeep.is_some() { 6 } else { 1 }];
+    let mut scene = Scene { rig, rng: StdRng::seed_from_u64(seed), secrets: Vec::new(), upkeep };
     kinds.shuffle(&mut scene.rng);
     let first = scene.rng.random_range(0..kinds.len() / 2);
     let second = scene.rng.random_range(first..kinds.len());
@@ -151,7 +175,10 @@ fn play(seed: u64, disaster: Disaster) {
         }
         scene.change(kind);
     }
-    pass_all_on(&scene.rig, &["r0"]);
+    if scene.upkeep.is_some() {
+        Upkeep::assert_every_table_was_changed(&mut scene.rig);
+    }
+    pass_all_on(&scene.rig, relays);
     let mut before = scene.state();
 
     let (rig, mut lost) = (&mut scene.rig, String::new());
@@ -162,7 +189,7 @@ fn play(seed: u64, disaster: Disaster) {
         restart_from_backup(rig);
         lost = finish(rig);
         fs::rename(rig.path("later"), rig.path("backup")).unwrap();
-        crate::recovery::await_keepsakes(rig, &["r0"]);
+        crate::recovery::await_keepsakes(rig, relays);
     }
     match disaster {
         Disaster::RolledBack => roll_every_disk_back(rig),
@@ -185,7 +212,11 @@ fn play(seed: u64, disaster: Disaster) {
     if lost.contains("retention_ms") {
         [&mut before, &mut after].iter_mut().for_each(|it| _ = it.remove("retention"));
     }
-    assert_eq!(after, before);
+    // A restore bars what came and went since the backup.
+    after.entry("bars").and_modify(|bars| bars.retain(|it| before["bars"].contains(it)));
+    for (table, was) in &before {
+        assert_eq!(after.get(table), Some(was), "{table}");
+    }
 }
 
 /// Returns what the admin had to do without.
@@ -220,4 +251,24 @@ fn every_change_is_back_or_named_after_an_older_backup_and_then_a_newer() {
 #[test]
 fn every_change_is_back_or_named_after_a_rollback() {
     play(4, Disaster::RolledBack);
+}
+
+#[test]
+fn so_is_every_change_to_any_table_after_a_prompt_restore() {
+    play_with_upkeep(5, Disaster::RestoredAtOnce);
+}
+
+#[test]
+fn so_is_every_change_to_any_table_after_a_start_on_empty_disks() {
+    play_with_upkeep(6, Disaster::RestoredLate);
+}
+
+#[test]
+fn so_is_every_change_to_any_table_after_two_backups() {
+    play_with_upkeep(7, Disaster::RestoredTwice);
+}
+
+#[test]
+fn so_is_every_change_to_any_table_after_a_rollback() {
+    play_with_upkeep(8, Disaster::RolledBack);
 }

@@ -26,7 +26,7 @@ pub fn restore_whole(rig: &mut Rig) {
     (0..QUERIERS.len()).for_each(|querier| rig.await_ready(querier));
 }
 
-fn operator(rig: &Rig) -> (Operator, Runtime) {
+pub fn operator(rig: &Rig) -> (Operator, Runtime) {
     let config = QuerierConfig::load(&rig.path("fleet/q1/querier.toml")).unwrap();
     let config = tallyproof_querier::ledger_config(&config).unwrap();
     (Operator::new(config.peers, config.tls), Runtime::new().unwrap())
