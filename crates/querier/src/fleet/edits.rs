@@ -16,6 +16,7 @@ use tallyproof_registry::{AgentEntry, AgentId, Edit, PublicKey, Registry, RelayI
 use super::bars::Barred;
 use super::enrolment_request::{EnrolmentRequest, EnrolmentState, REVOKED};
 use super::registry::{Fleet, LoadedRegistry};
+use super::restore::held_edits;
 use super::token_uses::Spending;
 use super::{hardware, history, keys, quarantine};
 use crate::blocking::{run_blocking, run_queued};
@@ -246,11 +247,16 @@ impl Edits {
     async fn make_version(self: &Arc<Self>, rows: Vec<Row>) -> Result<(), Refusal> {
         self.fleet.current().await;
         let (loaded, shared) = (self.fleet.newest(), self.clone());
+        let ledger = self.ledger.clone();
         let read = move || {
+            let (_, rows) = held_edits::divide(&ledger, rows)?;
             let waiting: Result<Vec<Queued>, _> = rows.iter().map(tables::decode).collect();
             waiting.map(|waiting| (rows, waiting))
         };
         let (rows, waiting) = run_blocking(read).await?;
+        if rows.is_empty() {
+            return Ok(());
+        }
         let down = match lays_paths(&loaded.registry, &waiting) {
             true => self.relays_down(&loaded.registry).await?,
             false => Vec::new(),

@@ -55,5 +55,6 @@ mod signed_requests;
 mod strangers;
 mod streams;
 mod virtual_machines;
+mod waiting_edits;
 mod webhooks;
 mod why;

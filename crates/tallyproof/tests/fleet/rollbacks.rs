@@ -19,7 +19,7 @@ pub fn while_all_are_stopped(rig: &mut Rig, act: impl FnOnce(&Rig)) {
     eventually("the queriers are up", || (0..QUERIERS.len()).all(is_up));
 }
 
-fn copy_every_disk(rig: &Rig) {
+pub fn copy_every_disk(rig: &Rig) {
     let copy = Command::new("cp").arg("-a").args([rig.path("data"), rig.path("snapshot")]).status();
     assert!(copy.unwrap().success());
 }

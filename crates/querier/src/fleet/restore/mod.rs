@@ -7,6 +7,7 @@
 
 mod done_since;
 pub mod handing_out;
+pub mod held_edits;
 pub mod keepsake;
 mod knowledge;
 mod last_touch;

@@ -15,7 +15,7 @@ use super::mark::{self, Mark, unrecorded_restore};
 use super::members::Members;
 use super::rows::Merge;
 use super::vouched::{self, Vouched};
-use super::{last_touch, renewal};
+use super::{held_edits, last_touch, renewal};
 use crate::blocking::{run_blocking, run_queued};
 use crate::deadlines::ledger_deadline;
 use crate::fleet::bars::last_restore;
@@ -382,6 +382,12 @@ impl Recovery {
         registry: &Registry,
         kept: &Contents,
     ) -> Result<Change, Refusal> {
+        // An earlier release's keepsake has no layout.
+        if kept.layout.is_some()
+            && (kept.whole_after..kept.made_at.0).contains(&mark.backup_version)
+        {
+            change = held_edits::discard(&self.ledger, change)?;
+        }
         let earlier = tables::all::<Regained>(&self.ledger, REGAINED)?;
         if kept.moment().is_some() || earlier.iter().all(|it| it.made_at < kept.made_at) {
             let knowledge = Knowledge::of(&self.ledger)?;
