@@ -8,6 +8,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tallyproof_api::client::Reply;
 use tallyproof_ledger::{Change, Scan, Table};
 use tallyproof_registry::{Bytes, RelayId, SecretKey};
 use tallyproof_sketch::{Proof, Report};
@@ -73,8 +74,10 @@ impl Upkeep {
             2 => _ = rig.run(&["store", "lan", "s1", if undoes { "on" } else { "off" }]),
             3 => {
                 let newest = newest_key(rig);
-                self.replaced_keys
-                    .extend(try_to(&["keys", "rotate", "--no-wait"]).then_some(newest));
+                if try_to(&["keys", "rotate", "--no-wait"]) {
+                    eventually("a key is staged", || newest_key(rig) != newest);
+                    self.replaced_keys.push(newest);
+                }
             }
             4 if undoes => _ = rig.run(&["host", "clones", "--dismiss", "h1"]),
             4 => {
@@ -89,7 +92,12 @@ impl Upkeep {
                 let row = json!({ "host": name, "store": "s0", "region": "default", "key": key });
                 plant(rig, "turned-away", &key.0.to_string(), row);
                 match (kind, count) {
-                    (5, _) => _ = rig.run(&["host", "readmit", &name]),
+                    (5, _) => {
+                        rig.run(&["host", "readmit", &name]);
+                        let is_in = |it: Reply| it.status == 200;
+                        let path = format!("/v1/hosts/{name}");
+                        eventually("it is a member", || rig.client.get(&path).is_ok_and(is_in));
+                    }
                     (_, 0) => _ = try_to(&["host", "revoke", &name]),
                     _ => {}
                 }
