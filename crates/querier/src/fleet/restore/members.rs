@@ -260,6 +260,14 @@ impl Members<'_> {
         Ok(edits)
     }
 
+    /// Whether a store was moved to a relay that has no place here. It gets one soon after it calls.
+    pub fn lacks_chosen_relays(&self) -> bool {
+        let placed = self.registry.serving().filter(|it| !it.1.is_waiting());
+        let placed: HashSet<_> = placed.map(|it| &it.1.name).collect();
+        let moved = self.kept.layout.iter().flat_map(|it| &it.moved_stores);
+        moved.flat_map(|it| &it.relays).any(|it| !placed.contains(it))
+    }
+
     /// Even a store that is not on those relays now must stay off them, also in the next restore.
     fn shunning(&self, MovedStore { store, shunned, .. }: &MovedStore) -> Option<Queued> {
         let id = self.registry.store_named(store)?;
@@ -271,7 +279,7 @@ impl Members<'_> {
         (!lacking.is_empty()).then(|| queued(Edit::Shun(id, lacking), "store.move", subject))
     }
 
-    /// A relay that enrolled since the backup has no place until it calls, so another stands in.
+    /// Another relay stands in for one that has no place.
     fn moving(&self, MovedStore { store, relays, shunned }: &MovedStore) -> Option<Queued> {
         let (id, name) = (self.registry.store_named(store)?, |id: &RelayId| {
             &self.registry.relays[id.index()].name

@@ -31,6 +31,8 @@ use crate::tables::{
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// How long the keepers that are silent are waited for. A running one calls every second.
 const LISTEN_FOR: Duration = Duration::from_secs(15);
+/// How far into a restore a store's move waits for the relays that it was to. Then others stand in.
+const PLACED_WITHIN: Duration = Duration::from_secs(45);
 /// The kind of subject of the edits that are made again.
 const AGAIN: &str = "regained";
 /// How many times a keepsake's edits are tried. Each key that a host has had takes a version.
@@ -62,6 +64,7 @@ impl Returns {
 enum Step {
     Commit(Change),
     Rotate,
+    Wait,
 }
 
 impl Recovery {
@@ -318,6 +321,7 @@ impl Recovery {
             match run_blocking(plan).await? {
                 Step::Commit(change) => _ = self.ledger.change(change, ledger_deadline()).await?,
                 Step::Rotate => _ = rotator.stage(OPERATOR.into(), false).await?,
+                Step::Wait => {}
             }
         }
         Ok(())
@@ -337,7 +341,7 @@ impl Recovery {
         let newest = all.first().filter(|it| it.made_at.0 >= mark.backup_version);
         if let Some(kept) = all.iter().find(|it| Some(it.made_at) == mark.at_work_on) {
             let change = self.adding(change, &mut mark, registry, kept)?;
-            return Ok(Step::Commit(mark.write(change)));
+            return Ok(change.map_or(Step::Wait, |it| Step::Commit(mark.write(it))));
         }
         if let Some(newest) = newest.filter(|_| !mark.tokens_known) {
             mark.may_be_stale = newest.may_be_stale
@@ -412,31 +416,39 @@ impl Recovery {
     }
 
     /// Queues the edits that are still needed. Those that several versions have not made are named.
+    /// `None` while it only waits for relays.
     fn adding(
         &self,
         mut change: Change,
         mark: &mut Mark,
         registry: &Registry,
         kept: &Contents,
-    ) -> Result<Change, Refusal> {
+    ) -> Result<Option<Change>, Refusal> {
         let members = self.members(registry, kept);
         // A removed relay may have got back in just before its bar.
         if mark.rounds == 0 {
             change = members.removing(change)?;
         }
         let (mut wanted, mut in_doubt) = (members.wanted()?, Vec::new());
+        // Half of the rounds are left for the choices.
+        let awaits_relays = mark.rounds < MAX_ROUNDS / 2
+            && tables::now() < mark.since + PLACED_WITHIN
+            && members.lacks_chosen_relays();
+        if awaits_relays && wanted.is_empty() && mark.rounds > 0 {
+            return Ok(None);
+        }
         // In a registry that went on by itself, any of the choices may be the later one.
-        if kept.made_at.0 > mark.backup_version {
+        if kept.made_at.0 > mark.backup_version && !awaits_relays {
             let is_later = kept.made_at.0 > mark.found_version;
             if is_later { &mut wanted } else { &mut in_doubt }.extend(members.choices()?);
         }
         (mark.stage, mark.rounds) = (Stage::Adding, mark.rounds + 1);
-        if !wanted.is_empty() && mark.rounds <= MAX_ROUNDS {
+        if (awaits_relays || !wanted.is_empty()) && mark.rounds <= MAX_ROUNDS {
             for (at, row) in wanted.iter().enumerate() {
                 let subject = pending_key(AGAIN, &format!("{at:08}"));
                 change = change.put(PENDING, &subject, tables::encode(row));
             }
-            return Ok(change);
+            return Ok(Some(change));
         }
         for Pending { edit, action, subject, .. } in
             wanted.into_iter().chain(in_doubt).map(|it| it.pending)
@@ -453,7 +465,7 @@ impl Recovery {
             }
         }
         mark.made_again = mark.made_again.max(mark.at_work_on.take());
-        Ok(change)
+        Ok(Some(change))
     }
 
     fn members<'a>(&'a self, registry: &'a Registry, kept: &'a Contents) -> Members<'a> {
