@@ -14,6 +14,7 @@ use tokio::sync::Mutex;
 
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
+use crate::fleet::restore::mark::awaits_row;
 use crate::refusal::Refusal;
 use crate::tables::{LISTS, once};
 use crate::{callers, content, tables};
@@ -64,7 +65,7 @@ pub async fn publish<T: Serialize>(
             let family = family.or(own_family(&prepared.name, &all(ledger)?));
             let list = prepared.after(old.as_ref(), by, family)?;
             let is_new = old.as_ref().is_none_or(|it| it.list.version != list.version);
-            if old.is_none_or(|it| it.list != list) {
+            if old.is_none_or(|it| it.list != list) || awaits_row(ledger, LISTS, &list.name)? {
                 change = Some(with_version(change.unwrap_or_default(), by, &list));
             }
             added.extend(is_new.then_some(&prepared.encoded.bytes[..]));

@@ -255,3 +255,35 @@ fn an_excuse_that_has_not_ended_outlasts_a_restore() {
     rig.set_facts("h0", json!({ "patch": "good" }));
     eventually("it recovers", || events_of(&rig, "m", "monitor.recovered") == 1);
 }
+
+#[test]
+fn a_store_that_was_moved_to_relays_that_enrolled_since_the_backup_is_on_those() {
+    let mut rig = Rig::start(3, 6, 0);
+    rig.enrol_all(&["h0".into()]);
+    ledger(&rig, "backup");
+    let chosen = ["r6", "r7", "r8"];
+    rig.add(&chosen.map(String::from));
+    rig.run(&["store", "move", "s0", "--to", &chosen.join(",")]);
+    restore_whole(&mut rig);
+    let mut relays: Vec<String> =
+        serde_json::from_value(rig.get("/v1/stores")["stores"][0]["relays"].take()).unwrap();
+    relays.sort();
+    assert_eq!(relays, chosen);
+}
+
+#[test]
+fn publishing_a_lost_list_again_finishes_a_restore_though_the_backup_has_the_same_entries() {
+    let mut rig = Rig::start(3, 1, 0);
+    let publish = |rig: &Rig, entry: &str| {
+        let list = json!({ "kind": "text", "entries": [entry] });
+        rig.client.until_done(|it| it.put("/v1/lists/feed", &list)).unwrap();
+    };
+    publish(&rig, "right");
+    ledger(&rig, "backup");
+    ["wrong", "right"].iter().for_each(|entry| publish(&rig, entry));
+    pass_all_on(&rig, &["r0"]);
+    restart_from_backup(&mut rig);
+    eventually("it is named", || await_unconfirmed(&rig) == json!(["a change to the list feed"]));
+    publish(&rig, "right");
+    await_whole(&rig);
+}

@@ -3,7 +3,7 @@
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tallyproof_api::restore::Stage;
-use tallyproof_ledger::{Change, Ledger, Revision, Scan};
+use tallyproof_ledger::{Change, Ledger, Revision, Scan, Table};
 use tallyproof_registry::Registry;
 
 use super::knowledge::MadeAt;
@@ -142,6 +142,14 @@ pub fn accounted_for(ledger: &Ledger, present: u32) -> Result<u32, Refusal> {
     } else {
         0
     }))
+}
+
+/// Whether an unfinished restore waits for this row to be written again.
+pub fn awaits_row(ledger: &Ledger, table: Table, key: &str) -> Result<bool, Refusal> {
+    let is_it =
+        |loss: &Loss| loss.row.as_ref().is_some_and(|it| it.0 == table.name() && it.1 == key);
+    let lost = Mark::saved(ledger)?.map_or(Vec::new(), |it| it.0.lost);
+    Ok(lost.iter().any(|it| is_it(it) && !it.is_made_good(ledger)))
 }
 
 /// The name of this history, if it began with a restore that has no mark yet.
