@@ -17,8 +17,8 @@ use crate::regaining::{pass_all_on, restore_whole};
 use crate::restore::{QUERIERS, ledger};
 use crate::rig::{Rig, eventually};
 use crate::rollbacks::{
-    await_unconfirmed, roll_every_disk_back, snapshot_every_disk, while_all_are_stopped,
-    with_changes_after,
+    await_unconfirmed, copy_every_disk, roll_every_disk_back, snapshot_every_disk,
+    while_all_are_stopped, with_changes_after,
 };
 
 fn await_all_ready(rig: &Rig) {
@@ -168,6 +168,37 @@ fn but_disks_from_before_the_upgrade_do_even_after_a_rolling_restart() {
     await_all_ready(&rig);
     QUERIERS.iter().for_each(|querier| restart_querier(&mut rig, querier, Signal::TERM));
     assert_the_later_host_is_not_ruled_out(&rig);
+}
+
+/// See journal/bugs/r3-new-lagging-querier-vouches.md.
+#[test]
+#[should_panic(expected = "a revoked token works")]
+fn a_querier_that_was_frozen_does_not_vouch_for_the_disks_of_the_others() {
+    let mut rig = Rig::start(3, 1, 0);
+    let fired = rig.run(&["token", "create", "fired", "--role", "admin"]);
+    (0..2).for_each(|_| pass_all_on(&rig, &["r0"]));
+    rig.signal("q3", Signal::STOP);
+    let others = ["q1", "q2"];
+    rig.client.prefer(0);
+    rig.client.until_done(|it| it.put("/v1/questions/q", &json!({ "where": "true" }))).unwrap();
+    others.iter().for_each(|querier| rig.signal(querier, Signal::STOP));
+    copy_every_disk(&rig);
+    others.iter().for_each(|querier| rig.signal(querier, Signal::CONT));
+    rig.client.until_done(|it| it.delete("/v1/tokens/fired")).unwrap();
+    ["r0", "q1", "q2"].iter().for_each(|node| _ = rig.stop(node, Signal::KILL));
+    for querier in others {
+        let [disk, copy] = ["data", "snapshot"].map(|it| rig.path(it).join(querier));
+        fs::remove_dir_all(&disk).and_then(|()| fs::rename(copy, disk)).unwrap();
+        rig.launch(querier);
+    }
+    rig.signal("q3", Signal::CONT);
+    await_all_ready(&rig);
+    let (client, began) = (rig.client_with(&fired), Instant::now());
+    eventually("it has had the time to vouch", || {
+        let works = client.get_at(0, "/v1/whoami").is_ok_and(|it| it.status == 200);
+        assert!(!works, "a revoked token works");
+        began.elapsed() > Duration::from_secs(60)
+    });
 }
 
 /// Returns the secret of the admin who revoked the first. The only relay is down.
