@@ -3,15 +3,21 @@
 //! The lost ledger went on to make them. Made again, they would pass for later than all that followed them
 //! there. So they wait for the keepsakes, and are made only if none has their outcome.
 
+use serde::Deserialize;
 use tallyproof_api::restore::Stage;
 use tallyproof_ledger::{Change, Ledger, Row, Scan};
 use tallyproof_registry::{Edit, RotationStep};
 
 use super::mark::Mark;
 use super::vouched::last_fresh_start;
-use crate::fleet::edits::Pending;
 use crate::refusal::Refusal;
 use crate::tables::{self, PENDING, REPEATED};
+
+/// The part of a pending row that matters here.
+#[derive(Deserialize)]
+struct Waiting {
+    edit: Edit,
+}
 
 /// Divides pending edits into those that must wait, and the rest.
 pub fn divide(ledger: &Ledger, rows: Vec<Row>) -> Result<(Vec<Row>, Vec<Row>), Refusal> {
@@ -22,7 +28,7 @@ pub fn divide(ledger: &Ledger, rows: Vec<Row>) -> Result<(Vec<Row>, Vec<Row>), R
     Ok(rows.into_iter().partition(|row| {
         row.revision < start
             && !row.key.starts_with(REPEATED)
-            && tables::decode(row).is_ok_and(|it: Pending| is_in_keepsakes(&it.edit))
+            && tables::decode(row).is_ok_and(|it: Waiting| is_in_keepsakes(&it.edit))
     }))
 }
 
