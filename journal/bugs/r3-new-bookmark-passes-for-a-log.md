@@ -13,3 +13,5 @@
 **Test.** `a_shippers_bookmark_beside_the_log_is_none_of_its_files` and the next test, in `crates/facts/tests/rotation.rs`.
 
 **Cost.** Its first line is read at each reading.
+
+**Checked.** The same model found that `eve.json.tar.gz` took `signatures` away, and that it or an extract such as `results.log.sample` gave osquery's queries a gap. An archive with no number or date is now passed over, and [an extract gives no rows](r3-new-leftover-log-denies-rows.md): `an_extract_or_an_archive_that_a_new_agent_finds_beside_the_log_changes_nothing`, in `crates/facts/tests/log_faults.rs`.

@@ -8,11 +8,12 @@
 
 **Cause.** At the first reading, each file was taken to follow on from the one before.
 
-**Fix.** That is not assumed after a file with no number or date, or one whose next number is missing. A query that has not logged since has a gap, and so has `osquery` itself. One that has logged shows by its counter whether it lacks a run.
+**Fix.** A new agent takes no rows from a file with no number or date. If that names a query which the log lacks, `osquery` has a gap.
+After a file whose next number is missing, a query that has not logged since has a gap, and so has `osquery` itself. One that has logged shows by its counter whether it lacks a run.
 A jump in another query's counter is not used: as we understand osquery, a query with `"removed": false` counts runs that it does not log.
 
 **Test.** `a_new_agent_denies_no_row_that_may_have_come_after_a_leftover_log`, in `crates/facts/tests/log_faults.rs`.
 
-**Cost.** If the log was merely renamed to `.old` before the agent came, its quiet queries fail until the next epoch.
+**Cost.** If the log was merely renamed to `.old` before the agent came, the queries that began in it have a gap until the next epoch, as at `9816bd34`.
 
 **Still open.** Dates do not show that a file is missing between two, so a dated leftover is believed, as at `9816bd34`: `nor_does_one_whose_leftover_has_a_date` is expected to fail.

@@ -127,8 +127,38 @@ fn an_extract_beside_the_log_is_not_read_as_more_runs() {
 }
 
 #[test]
+fn an_extract_or_an_archive_that_a_new_agent_finds_beside_the_log_changes_nothing() {
+    for script in ["tar czf $l.tar.gz $l", "tail -n1 $l >$l.sample", "cp $l $l.bak"] {
+        let logs = Logs::new();
+        logs.row("quiet", 90, (0, 0), "a");
+        logs.run("mv $l $l.1");
+        for counter in 0..2 {
+            logs.row("busy", 60 - counter as i64, (0, counter), &counter.to_string());
+            logs.append("eve.json", &format!("{}\n", alert(counter)));
+        }
+        logs.run(&format!("touch -d '5 seconds ago' $l; {script}"));
+        for host in [logs.host(), logs.host()] {
+            let asked =
+                "size(osquery.busy) == 2 && size(osquery.quiet) == 1 && !has(osquery.other)";
+            let said = [asked, "!('sid:2' in signatures)"].map(|it| verdict(&host, it));
+            assert_eq!(said, [Some(true); 2], "{script}");
+        }
+    }
+}
+
+#[test]
+fn a_query_that_only_a_renamed_log_has_is_not_denied() {
+    let logs = Logs::new();
+    logs.row("quiet", 90, (0, 0), "a");
+    logs.run("mv $l $l.old");
+    logs.row("other", 60, (0, 0), "b");
+    assert_ne!(logs.says_later(&has_row("quiet", "a")), Some(false));
+}
+
+#[test]
 fn a_new_agent_denies_no_row_that_may_have_come_after_a_leftover_log() {
-    for (name, quiet) in [("bak", None), ("old", None), ("9", None), ("2", Some(false))] {
+    let no = Some(false);
+    for (name, quiet, busy) in [("bak", None, None), ("9", None, no), ("2", no, no)] {
         let logs = Logs::new();
         ["quiet", "busy"].into_iter().for_each(|it| logs.row(it, 60 * DAY_S, (0, 0), "a"));
         logs.run(&format!("touch -d '60 days ago' $l; mv $l $l.{name}"));
@@ -138,7 +168,7 @@ fn a_new_agent_denies_no_row_that_may_have_come_after_a_leftover_log() {
         for _ in 0..2 {
             let said =
                 ["quiet", "unknown", "busy"].map(|it| logs.says_later(&has_row(it, "miner")));
-            assert_eq!(said, [quiet, quiet, Some(false)], "{name}");
+            assert_eq!(said, [quiet, quiet, busy], "{name}");
         }
     }
 }

@@ -35,9 +35,11 @@ pub enum Entry<'a> {
     Line(&'a [u8]),
     /// Lines may be missing here. They were written before this time, or before the next line.
     Lost(Option<SystemTime>),
-    /// In the first reading, nothing shows that the next file followed on from this one, which may
-    /// be a leftover such as `results.log.bak`.
+    /// In the first reading, the file that was just read may be a leftover: its next number is missing.
     Seam,
+    /// A line that has no known place in the log's history. The first reading found it in a file with
+    /// no number or date, such as `results.log.bak` or an extract.
+    Aside(&'a [u8]),
 }
 
 /// The end of the last line that was read in one file.
@@ -323,6 +325,16 @@ impl Tail {
         let is_first_reading = self.files.is_empty();
         for Found { listed, file, known, is_left } in found.into_iter().rev() {
             let Some(file) = file else { continue };
+            let has_no_place = !listed.is_labelled && listed.path != self.path;
+            if has_no_place && is_first_reading && self.reads_old_files {
+                file.read(&mut file.start(), true, &mut |entry| {
+                    if let Entry::Line(line) = entry {
+                        each(Entry::Aside(line));
+                    }
+                })?;
+                self.passed.push(listed.stamp);
+                continue;
+            }
             if known.is_none() {
                 if with_losses.contains(&listed.writer) {
                     each(Entry::Lost(None));
@@ -339,8 +351,7 @@ impl Tail {
             {
                 each(Entry::Lost(Some(until)));
             }
-            let may_be_left_over = !listed.is_labelled || listed.lacks_next_until.is_some();
-            if is_first_reading && may_be_left_over && listed.path != self.path {
+            if is_first_reading && listed.lacks_next_until.is_some() {
                 each(Entry::Seam);
             }
             (followed.at.writer, followed.at.is_left) = (listed.writer, is_left);

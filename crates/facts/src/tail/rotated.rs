@@ -57,6 +57,9 @@ impl Listed {
             Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
             _ => return Ok(None),
         };
+        // What is in an archive is not read, however that is compressed.
+        let is_archive = label.is_empty() && suffix.split('.').any(|it| it == "tar");
+        let suffix = if is_archive { "tar" } else { suffix };
         Ok(Some(Self {
             suffix: suffix.rsplit('.').next().unwrap_or(suffix).into(),
             is_labelled: !label.is_empty(),

@@ -62,7 +62,7 @@ impl Osquery {
         let mut mid_run = None;
         let is_new = !self.tables.last_logged_s.contains_key(&number) && !log.has_other_files();
         loop {
-            let mut before_seam = Vec::new();
+            let (mut before_seam, mut aside) = (Vec::new(), BTreeSet::new());
             let read = log.read(SystemTime::now(), |entry| {
                 match entry {
                     Entry::Line(line) if line.trim_ascii().is_empty() => return,
@@ -82,10 +82,14 @@ impl Osquery {
                     },
                     Entry::Lost(_) => self.tables.lose_line(number, &"it went before it was read"),
                     Entry::Seam => before_seam = self.tables.differential_runs(number),
+                    Entry::Aside(line) => aside.extend(Line::parse(line).map(|it| it.name)),
                 }
                 self.last = None;
             });
             self.tables.doubt_the_quiet(before_seam);
+            if aside.iter().any(|it| !self.tables.by_name.contains_key(it)) {
+                self.tables.may_lack_queries(Gap::LacksRuns, false);
+            }
             let before = std::mem::replace(&mut self.tables.logs[number].1, log.positions());
             self.saved.keep(&self.tables, log.was_rotated_since(&before));
             // osquery creates each log only when it has something to put there.

@@ -168,7 +168,7 @@ impl Alerts {
                 has_grown = true;
                 self.take(&String::from_utf8_lossy(line), now);
             }
-            Entry::Seam => {}
+            Entry::Seam | Entry::Aside(_) => {}
             Entry::Lost(None) => self.is_in_gap = true,
             Entry::Lost(Some(until)) => {
                 self.last_unread = self.last_unread.max(until.try_into().unwrap_or(now));
