@@ -13,3 +13,5 @@
 **Test.** `the_queries_of_an_earlier_schedule_make_room_and_are_not_denied`, in `crates/facts/tests/log_faults.rs`.
 
 **Cost.** The dropped query may still be scheduled, so `has` fails for unknown names until the next epoch. A schedule of over 256 lacks the queries that ran longest ago, where it lacked the newest.
+
+**Checked.** Another model found that a new epoch ended that gap, so a dropped snapshot was denied until it ran again. The gap now outlasts an epoch that comes within `max_age_s` of such a snapshot: `a_snapshot_that_got_no_room_is_not_denied_in_a_new_epoch_until_it_would_be_too_old`. A dropped query that runs less often than `max_age_s` can still be denied until its next run.

@@ -301,6 +301,21 @@ fn the_queries_of_an_earlier_schedule_make_room_and_are_not_denied() {
 }
 
 #[test]
+fn a_snapshot_that_got_no_room_is_not_denied_in_a_new_epoch_until_it_would_be_too_old() {
+    for (age_s, others_age_s, expected) in
+        [(600, 500, None), (600, 600, None), (4000, 500, Some(false))]
+    {
+        let logs = Logs::new();
+        let rows = || json!([{"v": "a"}]);
+        logs.row("logins", 5000, (0, 0), "a");
+        logs.snapshot("s0", age_s, 0, rows());
+        (1..256).for_each(|it| logs.snapshot(&format!("s{it}"), others_age_s, 0, rows()));
+        logs.row("logins", 5, (1, 0), "a");
+        assert_eq!(logs.says_later("has(osquery.s0) && has(osquery.s255)"), expected, "{age_s}");
+    }
+}
+
+#[test]
 fn rows_outlast_a_reset_once_osquery_shows_that_it_kept_its_database() {
     for (query, counter, value, expected) in
         [("other", 0, "x", None), ("other", 2, "z", Some(true)), ("q", 1, "-b", Some(true))]

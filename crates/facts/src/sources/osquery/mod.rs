@@ -70,7 +70,7 @@ impl Osquery {
                         Ok(line) => {
                             mid_run = line.is_one_row.then(|| line.name.clone());
                             self.tables.outlive_loss(number, line.run, self.max_age_s);
-                            self.tables.apply(number, line, is_new);
+                            self.tables.apply(number, line, is_new, self.max_age_s);
                         }
                         Err(error) => {
                             // Its query's next line will be too long as well.
@@ -143,6 +143,9 @@ struct Tables {
     /// Whether `gap` is no sign that a differential query's runs in this epoch are missing.
     #[serde(default)]
     has_every_run: bool,
+    /// The time of the latest snapshot that was dropped for lack of room.
+    #[serde(default)]
+    dropped_s: Option<i64>,
     /// The latest differential run, which has osquery's present epoch.
     latest: Option<Run>,
     /// The time in each log's latest line.
@@ -277,14 +280,22 @@ impl Tables {
             |it: &Run| it.is_snapshot || self.latest.is_some_and(|now| now.epoch != it.epoch);
         let runs = self.by_name.iter().map(|(name, table)| (name, table.run));
         let spare = runs.filter(|it| it.1.time_s < run.time_s && can_go(&it.1));
-        if let Some(name) = spare.min_by_key(|it| it.1.time_s).map(|it| it.0.clone()) {
+        if let Some((name, last)) =
+            spare.min_by_key(|it| it.1.time_s).map(|it| (it.0.clone(), it.1))
+        {
             self.by_name.remove(&name);
-            self.may_lack_queries(Gap::TooMany, false);
+            self.note_dropped(last, false);
         }
     }
 
+    fn note_dropped(&mut self, run: Run, lacks_runs: bool) {
+        self.dropped_s = self.dropped_s.max(run.is_snapshot.then_some(run.time_s));
+        self.may_lack_queries(Gap::TooMany, lacks_runs);
+    }
+
     /// A log `is_new` if it is read for the first time, and shows no sign of rotation.
-    fn apply(&mut self, log: usize, Line { name, run, is_one_row, changes }: Line, is_new: bool) {
+    fn apply(&mut self, log: usize, line: Line, is_new: bool, max_age_s: i64) {
+        let Line { name, run, is_one_row, changes } = line;
         let follows_loss = self.after_loss.remove(&log);
         if follows_loss {
             let lost_s = self.lost_s.entry(log).or_default();
@@ -302,6 +313,10 @@ impl Tables {
             && !follows_loss
         {
             (self.gap, self.lost_s) = Default::default();
+            // An epoch makes no snapshot query run again.
+            if self.dropped_s.is_some_and(|it| run.time_s.saturating_sub(it) <= max_age_s) {
+                self.may_lack_queries(Gap::TooMany, false);
+            }
             // A log that no query uses gets no next line.
             self.after_loss.retain(|it| self.last_logged_s.contains_key(it));
         }
@@ -313,7 +328,7 @@ impl Tables {
                 self.make_room(run);
             }
             if self.by_name.len() >= MAX_QUERIES {
-                return self.may_lack_queries(Gap::TooMany, !run.is_snapshot);
+                return self.note_dropped(run, !run.is_snapshot);
             }
             // Other queries' only lines may have gone with this one's earlier runs. Further into a
             // log, or in a new one, counter 1 more likely follows an empty run.
