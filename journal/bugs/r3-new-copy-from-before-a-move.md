@@ -12,7 +12,7 @@
 
 **Test.** `crates/tallyproof/tests/fleet/moved_clones.rs`.
 
-**Cost.** A moved host sends each former relay a datagram of under 50 bytes about every 22 s, for good. So a relay that a store has left still learns its hosts' addresses. A relay keeps up to 65,536 keys in a new file, `departed.bin`.
+**Cost.** A moved host sends each former relay a datagram of under 50 bytes about every 22 s, until that relay is removed. So a relay that a store has left still learns its hosts' addresses. A relay keeps up to 65,536 keys in a new file, `departed.bin`.
 
 **Checked.** Another model found two faults, which are mended. A relay's old address passed for a former link, and took the replies that were meant for its new one (`a_relays_old_address_does_not_take_the_replies_to_a_copy`). And a machine that had leave before the move was never greeted, since it sends only hellos (`a_run_that_never_heard_of_its_hosts_move_is_greeted_under_its_old_id`).
 

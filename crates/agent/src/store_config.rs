@@ -140,6 +140,11 @@ impl StoreConfigUpdater {
             if missed && notices.leave() == Leave::Held {
                 path += &format!("&missed_run={}", notices.run());
             }
+            let former =
+                Vec::from_iter(self.identity.former_relays().iter().map(|it| it.0.to_string()));
+            if !former.is_empty() {
+                path += &format!("&former_relays={}", former.join("-"));
+            }
             let readmission = self.identity.readmission(&caller.key);
             move |client: &Client| {
                 let readmission = readmission.map(|it| (READMISSION, it));
@@ -225,7 +230,13 @@ impl StoreConfigUpdater {
         // These two change with other hosts' enrolments, and a restart needs neither.
         let (version, seats) = (was.version, was.seats);
         let is_changed = StoreConfig { version, seats, ..store_config.clone() } != *was;
-        if !is_same || is_rekeyed || is_changed || new.certificate != old.certificate {
+        let has_other_former_links = new.former_links() != old.former_links();
+        if !is_same
+            || is_rekeyed
+            || is_changed
+            || has_other_former_links
+            || new.certificate != old.certificate
+        {
             self.save(&new);
             self.is_retirement_saved = false;
         }
@@ -235,6 +246,8 @@ impl StoreConfigUpdater {
         if moved {
             tracing::info!(version = store_config.version, "this store has new relays");
             self.unlinked_since = None;
+        }
+        if moved || has_other_former_links {
             agent.set_former_links(new.former_links());
         }
         if is_rekeyed {

@@ -1,7 +1,11 @@
 //! Who an agent is, as the queriers last told it.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
-use tallyproof_registry::{AgentId, Credentials, Neighbour, PublicKey, Registry, SecretKey};
+use tallyproof_registry::{
+    AgentId, Credentials, Neighbour, PublicKey, Registry, RelayId, SecretKey,
+};
 use utoipa::ToSchema;
 
 use crate::enrolment::{AgentApplication, Certificate, Readmission, Voucher, Warrant};
@@ -33,6 +37,9 @@ pub struct Identity {
     /// Oldest first. The agent adds these itself.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former_places: Vec<Place>,
+    /// Those of their relays that have left the fleet, as the last check-in said.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub removed_relays: Vec<RelayId>,
 }
 
 /// The ID and the relays that a copy of a host's disk has, if it was made at some time.
@@ -79,7 +86,7 @@ impl Identity {
         let newer_keys = accepted.get(1).map(|newer| registry.agent_keys(newer, agent));
         let credentials = Credentials { newer_keys, ..registry.credentials(fleet, agent) };
         let (key, voucher, warrants) = (Some(entry.key), None, Vec::new());
-        let former_places = Vec::new();
+        let (former_places, removed_relays) = Default::default();
         Self {
             host,
             store,
@@ -90,6 +97,7 @@ impl Identity {
             voucher,
             warrants,
             former_places,
+            removed_relays,
         }
     }
 
@@ -114,11 +122,16 @@ impl Identity {
         // A relay is the same at any address.
         let ends = |(agent, it): &(AgentId, Neighbour)| (*agent, it.relay, it.key);
         for place in self.former_places.iter().rev() {
-            if place.links().all(|it| links.iter().all(|known| ends(known) != ends(&it))) {
-                links.extend(place.links());
+            let left = || place.links().filter(|it| !self.removed_relays.contains(&it.1.relay));
+            if left().all(|it| links.iter().all(|known| ends(known) != ends(&it))) {
+                links.extend(left());
             }
         }
         links.split_off(own)
+    }
+
+    pub fn former_relays(&self) -> BTreeSet<RelayId> {
+        self.former_places.iter().flat_map(|it| &it.relays).map(|it| it.relay).collect()
     }
 
     fn place(&self) -> Place {

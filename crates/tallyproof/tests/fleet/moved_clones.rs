@@ -1,6 +1,7 @@
 //! Copies of a disk from before its host got another ID or other relays, which reach no querier.
 
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
+use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::json;
@@ -92,4 +93,29 @@ fn a_relays_old_address_does_not_take_the_replies_to_a_copy() {
     assert_eq!(present.former_links(), []);
     let _silent = launch_the_copy(&mut rig);
     await_at_most(&rig, "true", 1);
+}
+
+#[test]
+fn a_host_stops_greeting_at_a_former_relay_once_that_is_removed() {
+    let mut rig = Rig::start(3, 6, 1);
+    let old = rig.identity("h0/credentials.json").credentials.store_config.relays;
+    let former = |rig: &Rig| {
+        let is_saved = rig.path("h0/data/identity.json").exists();
+        let links = is_saved.then(|| rig.identity("h0/data/identity.json").former_links());
+        Vec::from_iter(links.into_iter().flatten().map(|it| it.1))
+    };
+    rig.run(&["store", "move", "s0"]);
+    eventually("it has left its relays", || former(&rig) == old);
+    let is_first = |name: &String| rig.relay(name)["address"] == old[0].address.to_string();
+    let removed = (0..6).map(|n| format!("r{n}")).find(is_first).unwrap();
+    rig.run(&["relay", "remove", &removed]);
+    rig.stop(&removed, Signal::TERM);
+    // It checks in as it starts.
+    rig.stop("h0", Signal::TERM);
+    rig.launch("h0");
+    eventually("it greets only at the others", || former(&rig) == old[1..]);
+
+    let vacant = UdpSocket::bind(old[0].address).unwrap();
+    vacant.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
+    eventually("nothing comes for two keepalives", || vacant.recv(&mut [0; 2000]).is_err());
 }

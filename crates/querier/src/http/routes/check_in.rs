@@ -12,7 +12,7 @@ use tallyproof_api::signed_request::ENCRYPTED;
 use tallyproof_ledger::Ledger;
 use tallyproof_presence::Kind;
 use tallyproof_protocol::wire;
-use tallyproof_registry::RelayViewDelta;
+use tallyproof_registry::{RelayId, RelayViewDelta};
 use utoipa::IntoParams;
 
 use super::enrol::repeat_move;
@@ -76,6 +76,9 @@ pub struct AgentState {
     /// from another address.
     #[param(maximum = 4294967295u32)]
     missed_run: Option<u32>,
+    /// The IDs of the relays that it had before, with `-` between. The reply says which have been removed.
+    #[serde(default)]
+    former_relays: String,
 }
 
 /// Fetch changes to the caller's relay view
@@ -149,7 +152,16 @@ pub async fn store_config(
     Query(state): Query<AgentState>,
 ) -> Result<Response, Refusal> {
     let Member::Agent(agent) = member else { return Err(not_yours()) };
-    let AgentState { have, unlinked, routine, datagrams, version, platform, missed_run } = state;
+    let AgentState {
+        have,
+        unlinked,
+        routine,
+        datagrams,
+        version,
+        platform,
+        missed_run,
+        former_relays,
+    } = state;
     let is_outdated = have > 0 && datagrams != Some(wire::VERSION);
     presence.outdated.record(agent, is_outdated);
     let kind = match routine {
@@ -183,10 +195,12 @@ pub async fn store_config(
         false => unlinked.then(|| presence.record_unlinked(agent)),
     };
     let latest_notice = leases.latest(agent).map(|entry| entry.notice());
-    Ok(encrypted_json(
-        key,
-        &CheckIn { recorded, again_in_s, latest_notice, ..newest.check_in(agent)? },
-    ))
+    let mut reply = CheckIn { recorded, again_in_s, latest_notice, ..newest.check_in(agent)? };
+    let is_removed =
+        |relay: &RelayId| newest.registry.relays.get(relay.index()).is_some_and(|it| it.removed);
+    let former = former_relays.split('-').filter_map(|it| it.parse().ok()).map(RelayId);
+    reply.identity.removed_relays = former.filter(is_removed).collect();
+    Ok(encrypted_json(key, &reply))
 }
 
 fn not_yours() -> Refusal {
