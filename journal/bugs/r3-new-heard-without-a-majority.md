@@ -16,4 +16,4 @@
 
 **Still open.** They count only from when that querier rejoins with its disk. Until then the others cannot tell it from one that was dead all along.
 
-**Expected failure.** `they_count_while_that_querier_is_still_down`.
+**Expected failure.** `they_count_while_that_querier_is_still_down`. It could race: a write that the lone querier had put in an open connection was carried out when its frozen peers woke. A failed call closes every idle connection to its peer, and a frozen peer completes no handshake. So the test now waits for an answer from the lone querier before it makes the copy, and then three seconds more. Restarting that querier instead did not work, since it then gave no count.

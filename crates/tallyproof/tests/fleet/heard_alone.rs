@@ -16,14 +16,19 @@ const INFECTED: &str = "patch == 'infected'";
 fn after_a_lone_match(mut rig: Rig) -> Rig {
     eventually("every host says no", || rig.ask(INFECTED).1["certain"] == true);
     ["q1", "q2"].iter().for_each(|querier| rig.signal(querier, Signal::STOP));
+    // Until its calls to them have failed, a write could wait in an open connection for them to wake.
+    let await_count = |rig: &Rig, count: u32| {
+        eventually(&format!("the lone querier counts {count}"), || {
+            let answer = rig.client.ask_at(2, INFECTED, None).and_then(|it| it.json::<Value>());
+            answer.is_ok_and(|it| it["count"] == count)
+        })
+    };
+    await_count(&rig, 0);
     copy_of(&rig, "h0", "copy");
     // Sweeps are dated in whole seconds, and a disk may be behind by one.
     thread::sleep(Duration::from_secs(3));
     rig.set_facts("h0", json!({ "patch": "infected" }));
-    eventually("the lone querier hears the match", || {
-        let answer = rig.client.ask_at(2, INFECTED, None).and_then(|it| it.json::<Value>());
-        answer.is_ok_and(|it| it["count"] == 1)
-    });
+    await_count(&rig, 1);
     rig.stop("h0", Signal::KILL);
     rig.stop("q3", Signal::TERM);
     ["q1", "q2"].iter().for_each(|querier| rig.signal(querier, Signal::CONT));
