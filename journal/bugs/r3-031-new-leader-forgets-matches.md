@@ -16,4 +16,6 @@
 
 **Still open.** A restore loses the matches that were first heard since its backup. Those hosts stay inside the interval, but their silence no longer makes an answer `suspect`.
 
+**Why it was not built.** Once every ledger is lost, only the relays' keepsakes outlast the backup. The memory changes with every answer and can take tens of megabytes, while a keepsake is one small piece, in which even 16,384 changed hosts are the limit. Its keepers are also the relays that this memory is meant to catch. Taking every host that is silent after a restore for an earlier match would make honest answers `suspect` for a day.
+
 **Expected failure.** `a_restore_forgets_no_match_that_was_first_heard_since_its_backup`.

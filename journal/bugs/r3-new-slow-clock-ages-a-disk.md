@@ -13,3 +13,5 @@
 **Test.** `a_guest_that_restarts_on_its_own_disk_is_believed_although_the_leaders_clock_is_slow` and `a_copy_that_was_made_while_the_leaders_clock_was_fast_is_older_all_the_same`, in `crates/tallyproof/tests/fleet/virtual_machines.rs`.
 
 **Cost.** One more message to the protocol's thread for each question. If a sweep's dates are lost, those from its saved answer are taken to be 10 s earlier, since its time is still the leader's.
+
+**Still open.** A leader that has read only one other clock since it started takes the later of the two. That happens with three queriers, if one has been down for all that time. Nothing shows which of two clocks is wrong, and the earlier is no safer: while dates are set back, a copy from just before looks newer than its original. `one_fast_clock_moves_nothing_even_if_only_two_have_been_read` is expected to fail.

@@ -44,3 +44,17 @@ impl Clocks {
         self.0.lock().expect("no panic under this lock")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// See journal/bugs/r3-new-slow-clock-ages-a-disk.md.
+    #[test]
+    #[should_panic(expected = "one clock has moved the time")]
+    fn one_fast_clock_moves_nothing_even_if_only_two_have_been_read() {
+        let clocks = Clocks::default();
+        clocks.note(2, 3_600_000, 0);
+        assert_eq!(clocks.median_ms(0), 0, "one clock has moved the time");
+    }
+}

@@ -1,0 +1,13 @@
+# A successor's `verified` can replace the `suspect` of a leader that gave way
+
+**State:** open
+
+**Found by** a model working on [forwarding](../forwarding.md).
+
+**How it shows.** A leader lacks hosts that another querier reaches, and gives way. Its poor answer is dropped, and the analyst gets the successor's.
+
+**Cause.** A leader gives way only when another would hear more. A fault of its own link, and relays that hide hosts from it alone, give it the same bytes.
+
+**Fix.** None was built. Keeping the first answer would make every fault of a leader's link a false `suspect`, and would throw away a count that heard the missing hosts. A warning would change no status. The successor's answer stands on its own evidence, and it is told who testified to the first, so relays that go on hiding those hosts make it `suspect` too.
+
+**Expected failure.** `what_a_leader_found_before_it_gave_way_is_not_replaced_by_a_verified_answer` in `crates/protocol/src/forwarding/tests.rs`.
