@@ -14,4 +14,6 @@
 
 **Cost.** About 14 bytes in a sweep's row for each such run. If a copy answers while its original is off, the original's own disk is then listed.
 
-**Limits.** While over 1,000 runs lack leave, only each one's first answer is dated. A host that has never given any notice is not judged.
+**Limits.** While over 1,000 runs lack leave, only each one's first answer is dated.
+
+**A host that had never given notice** was not judged at all, since its empty disk says nothing about answers with leave. It is now held against those without. `so_is_one_of_a_host_that_has_never_given_notice` shows that, and `such_a_host_is_believed_on_its_own_disk` is its control. A virtual machine's first notice now costs one read of the ledger, as its later ones do. An agent of `9816bd34` does not date such answers, so its own disk is listed if it gave some and was restarted before it ever had leave.

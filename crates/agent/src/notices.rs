@@ -90,7 +90,7 @@ impl Notices {
 
     fn ask(&self, agent: &Agent, progress: Progress) {
         self.notifier.claim(|it| {
-            it.swept_s = agent.swept_s();
+            (it.swept_s, it.is_undated) = (agent.swept_s(), agent.swept_s().is_none());
             (it.unsure_run, it.unsure_s) = agent.swept_without_leave().unzip();
         });
         *self.progress() = progress;

@@ -64,6 +64,9 @@ pub struct Claim {
     /// that sweep's own clock. 0 if there is none, and not given if the disk does not say.
     #[param(maximum = 4294967295u32)]
     pub swept_s: Option<u32>,
+    /// Whether the disk has answered only under release 0.2.0, which kept no dates.
+    #[serde(default)]
+    pub is_undated: bool,
     /// A run that has since answered from that disk, and never heard that it had leave.
     #[param(maximum = 4294967295u32)]
     pub unsure_run: Option<u32>,
@@ -88,7 +91,7 @@ pub struct Claim {
 
 impl Claim {
     fn query(self) -> String {
-        let Self { lacks_leave, had_leave, is_physical, has_other_key, .. } = self;
+        let Self { lacks_leave, had_leave, is_physical, has_other_key, is_undated, .. } = self;
         let numbers = [
             ("swept_s", self.swept_s),
             ("unsure_run", self.unsure_run),
@@ -100,7 +103,7 @@ impl Claim {
         let given = given.filter_map(|(name, it)| Some(format!("&{name}={}", it?)));
         format!(
             "lacks_leave={lacks_leave}&had_leave={had_leave}&is_physical={is_physical}\
-             &has_other_key={has_other_key}{}",
+             &has_other_key={has_other_key}&is_undated={is_undated}{}",
             String::from_iter(given)
         )
     }

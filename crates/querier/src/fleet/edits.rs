@@ -366,7 +366,10 @@ impl Edits {
                 }
                 *uses += 1;
                 if let Some(it) = grant.hardware {
-                    change = hardware::record(change, &it, key);
+                    change = match self.fleet.latest_with_key(registry, &key) {
+                        Some(_) => hardware::record_again(&self.ledger, change, &it, key)?,
+                        None => hardware::record(change, &it, key),
+                    };
                 }
             } else if !batch.add(&self.fleet, loaded, edit, None) {
                 continue;

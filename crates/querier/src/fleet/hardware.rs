@@ -21,17 +21,37 @@ pub fn record(change: Change, hardware: &str, key: PublicKey) -> Change {
     change.put(HARDWARE, &home_row(key), tables::encode(&hardware))
 }
 
+/// For a key that may have run. Anyone with a copy of its disk can enrol, which shows nothing about its
+/// last run. So its first home is kept.
+pub fn record_again(
+    ledger: &Ledger,
+    mut change: Change,
+    hardware: &str,
+    key: PublicKey,
+) -> Result<Change, Refusal> {
+    let home = home_of(ledger, key)?;
+    if home.as_deref() != Some(hardware) && ledger.get(HARDWARE, &first_home_row(key))?.is_none() {
+        change = change.put(HARDWARE, &first_home_row(key), tables::encode(&home));
+    }
+    Ok(record(change, hardware, key))
+}
+
 /// For a host that is enrolled already, and has moved to other hardware or never gave any.
 pub async fn update(ledger: &Ledger, hardware: &str, key: PublicKey) -> Result<(), Refusal> {
     if home_of(ledger, key)?.is_some_and(|home| home == hardware) {
         return Ok(());
     }
-    tables::commit(ledger, record(Change::new(), hardware, key), "try again").await
+    tables::commit(ledger, record_again(ledger, Change::new(), hardware, key)?, "try again").await
 }
 
-/// Where the key last had leave. Most keys never leave their home, and have no row for this.
+/// Where the key last had leave. Most keys never leave their first home, and have no row for this.
 pub fn last_run_on(ledger: &Ledger, key: PublicKey) -> Result<Option<String>, Refusal> {
-    tables::get(ledger, HARDWARE, &run_row(key))?.map_or_else(|| home_of(ledger, key), Ok)
+    for row in [run_row(key), first_home_row(key)] {
+        if let Some(hardware) = tables::get(ledger, HARDWARE, &row)? {
+            return Ok(hardware);
+        }
+    }
+    home_of(ledger, key)
 }
 
 pub async fn note_run(
@@ -46,6 +66,10 @@ pub async fn note_run(
 
 fn run_row(key: PublicKey) -> String {
     format!("last-run-of/{}", key.0)
+}
+
+fn first_home_row(key: PublicKey) -> String {
+    format!("first-home-of/{}", key.0)
 }
 
 pub fn home_of(ledger: &Ledger, key: PublicKey) -> Result<Option<String>, Refusal> {

@@ -22,13 +22,21 @@ fn guest() -> Rig {
 }
 
 fn guest_with(processor_flags: &str) -> Rig {
-    let mut rig = Rig::start(3, 1, 0);
+    started(enrolled_with(processor_flags))
+}
+
+fn enrolled_with(processor_flags: &str) -> Rig {
+    let rig = Rig::start(3, 1, 0);
     ledger(&rig, "backup");
     rig.enrol_all(&["h2".into()]);
     install(&rig, "h2", A_MAKERS_ADDRESS);
     fs::remove_file(rig.path("h2/data/machine.json")).ok();
     fs::create_dir_all(rig.path("h2/root/proc")).unwrap();
     fs::write(rig.path("h2/root/proc/cpuinfo"), format!("flags\t\t: {processor_flags}\n")).unwrap();
+    rig
+}
+
+fn started(mut rig: Rig) -> Rig {
     rig.launch("h2");
     eventually("the host says no", || rig.ask(QUESTION).1["certain"] == true);
     rig
@@ -60,7 +68,11 @@ fn assert_it_may_match(rig: &Rig) -> Value {
 }
 
 fn start_the_copy(rig: &mut Rig) {
-    rig.launch("copy");
+    start_as_an_older_disk(rig, "copy");
+}
+
+fn start_as_an_older_disk(rig: &mut Rig, copy: &str) {
+    rig.launch(copy);
     eventually("the copy is heard and listed", || {
         assert_it_may_match(rig)["failed_count"] == 1 && clones(rig) != json!([])
     });
@@ -196,6 +208,93 @@ fn a_copy_that_lacks_only_answers_without_leave_is_older() {
     match_without_leave(&mut rig);
     rig.stop("h2", Signal::KILL);
     start_the_copy(&mut rig);
+}
+
+#[test]
+fn so_is_one_of_a_host_that_has_never_given_notice() {
+    let mut rig = enrolled_with("fpu hypervisor avx");
+    copy_of(&rig, "h2", "copy");
+    match_without_leave(&mut rig);
+    rig.stop("h2", Signal::KILL);
+    start_the_copy(&mut rig);
+}
+
+#[test]
+fn such_a_host_is_believed_on_its_own_disk() {
+    let mut rig = enrolled_with("fpu hypervisor avx");
+    let (_port, querier) = match_without_leave(&mut rig);
+    rig.stop("h2", Signal::KILL);
+    configure(&rig, "h2", |it| it.queriers = vec![format!("https://{querier}")]);
+    rig.launch("h2");
+    await_its_no(&rig);
+}
+
+#[test]
+fn a_copy_from_before_disks_had_dates_is_older_once_its_host_has_dated_one() {
+    let rig = enrolled_with("fpu hypervisor avx");
+    // As 0.2.0 saved it: a list of one window, with its querier, boot, newest sweep and those seen.
+    fs::create_dir_all(rig.path("h2/data")).unwrap();
+    fs::write(rig.path("h2/data/replay-window"), [1, 0, 9, 9, 9, 9, 5, 1]).unwrap();
+    copy_of(&rig, "h2", "copy");
+    start_the_copy(&mut with_a_later_match(started(rig)));
+}
+
+fn enrol(rig: &Rig, dir: &str, (host, store): (&str, &str), flag: &str) {
+    rig.run(&["enrol", "agent", "--dir", dir, "--host", host, "--store", store, flag]);
+}
+
+#[test]
+fn an_older_copy_on_other_cards_is_doubted_although_it_is_enrolled_there() {
+    // The first leaves the registry as it is.
+    for store in ["s0", "s1"] {
+        let rig = enrolled_with("fpu avx");
+        // A key that has only ever been on this machine.
+        enrol(&rig, "h2", ("till", "s0"), "--new-identity");
+        rig.run(&["host", "revoke", "h2"]);
+        let mut rig = with_an_older_copy(started(rig));
+        install(&rig, "copy", "3c:52:82:4e:10:9c");
+        enrol(&rig, "copy", ("till", store), "--move");
+        start_the_copy(&mut rig);
+    }
+}
+
+/// Starts an older copy of `h2`, and cures it as the manual says.
+fn run_until_it_has_its_own_identity(rig: &mut Rig, copy: &str) {
+    start_as_an_older_disk(rig, copy);
+    enrol(rig, copy, (copy, "s0"), "--new-identity");
+    rig.stop(copy, Signal::TERM);
+    rig.run(&["host", "revoke", copy]);
+}
+
+#[test]
+fn the_next_older_copy_is_doubted_too_and_the_original_is_believed_once_both_have_other_keys() {
+    let rig = guest();
+    copy_of(&rig, "h2", "second");
+    let mut rig = with_an_older_copy(rig);
+    run_until_it_has_its_own_identity(&mut rig, "copy");
+    rig.run(&["host", "clones", "--dismiss", "h2"]);
+    run_until_it_has_its_own_identity(&mut rig, "second");
+    assert_ne!(clones(&rig), json!([]));
+    rig.set_facts("h2", json!({ "patch": "7.3" }));
+    rig.launch("h2");
+    eventually("the original says no", || rig.ask(QUESTION).1["certain"] == true);
+    assert_eq!(clones(&rig), json!([]));
+}
+
+#[test]
+fn a_copy_of_the_older_copy_does_not_pass_for_the_original() {
+    let mut rig = with_an_older_copy(guest());
+    start_the_copy(&mut rig);
+    // Until it has an answer that is plainly later than its start.
+    thread::sleep(Duration::from_secs(3));
+    eventually("it answers", || assert_it_may_match(&rig)["failed_count"] == 1);
+    copy_of(&rig, "copy", "second");
+    enrol(&rig, "copy", ("copy", "s0"), "--new-identity");
+    rig.stop("copy", Signal::TERM);
+    rig.run(&["host", "revoke", "copy"]);
+    rig.launch("second");
+    eventually("it is heard", || assert_it_may_match(&rig)["failed_count"] == 1);
+    assert_ne!(clones(&rig), json!([]));
 }
 
 /// See journal/bugs/r3-k05-copy-that-is-as-new-as-its-original.md.

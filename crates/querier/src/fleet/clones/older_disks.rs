@@ -6,6 +6,7 @@
 //! See journal/runs.md.
 
 use jiff::SignedDuration;
+use serde::{Deserialize, Serialize};
 use tallyproof_api::clones::{CloneReport, Sign};
 use tallyproof_api::notice::Claim;
 use tallyproof_ledger::{Change, Changed};
@@ -31,6 +32,40 @@ const WRITTEN_WITHIN_S: u32 = 60;
 struct Doubt {
     machine: String,
     is_lasting: bool,
+}
+
+/// What the disk of a host's latest machine has.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Answered {
+    last: LastAnswer,
+    /// The last answer of another run that had no leave, if that is later.
+    without_leave_s: Option<u32>,
+    was_shut_down: bool,
+}
+
+/// The machine whose place an older disk last took. If that disk's machine is given a key of its own,
+/// this is the host's latest machine again.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct LeftBehind {
+    answered: Answered,
+    /// A disk with a later date has the older disk's answers, and not this machine's.
+    until_s: u32,
+    /// The run under which it is listed, unless that row stands for other machines too.
+    listed_as: Option<u32>,
+}
+
+impl Answered {
+    fn doubt(self, swept_s: u32, claim: &Claim) -> Option<Doubt> {
+        let is_unjudged = claim.lacks_leave && !claim.had_leave;
+        // A run without leave gives no notice, so it may have had a power cut.
+        let latest_s = swept_s.max(claim.unsure_s.unwrap_or(0));
+        let doubts = [
+            self.without_leave_s
+                .and_then(|it| Doubt::about(latest_s, true, LastAnswer::At(it), false)),
+            Doubt::about(swept_s, is_unjudged, self.last, self.was_shut_down),
+        ];
+        doubts.into_iter().flatten().max_by_key(|it| it.is_lasting)
+    }
 }
 
 impl Doubt {
@@ -77,39 +112,84 @@ impl Clones {
         let run_before = earlier.map(|it| it.run);
         let unsure_s =
             claim.unsure_s.filter(|_| run_before.is_some() && run_before == claim.unsure_run);
-        // Only a run that has given notice dates its disk, so a date with no notice is from a lost one,
-        // or from under another key.
-        if let Some(swept_s) = unsure_s.or(claim.swept_s).filter(|&it| earlier.is_some() || it > 0)
-            && !(has_same_cards && claim.is_physical)
-            // It lacks only the answers that an older copy gave in its place.
-            && !self.was_left_behind(&host.key, run)
-            && tables::get(&self.ledger, HARDWARE, &departed_row(&host.key))?.is_none_or(|it: u32| Some(it) != run_before)
-        {
-            let (last, without_leave_s) = self.dates.of(agents, run).await?;
-            let last = match last {
-                _ if self.has_lost_leave(claim, earlier)? => LastAnswer::Never,
-                LastAnswer::Never if earlier.is_none() && self.dates.may_have_lost(swept_s)? => {
-                    LastAnswer::Unknown { not_before: None }
-                }
-                last => last,
+        let is_same_machine = has_same_cards && claim.is_physical;
+        // One that was left behind lacks only the answers that an older copy gave in its place.
+        let is_judged = !is_same_machine && !self.was_left_behind(&host.key, run);
+        let mut swept_s = unsure_s.or(claim.swept_s).filter(|_| is_judged);
+        if is_judged && swept_s.is_none() && claim.is_undated {
+            let is_older = self.has_dated_a_disk(&host.key, agents.clone()).await?;
+            swept_s = is_older.then_some(0);
+        }
+        if let Some(swept_s) = swept_s {
+            let departed: Option<u32> =
+                tables::get(&self.ledger, HARDWARE, &departed_row(&host.key))?;
+            let has_departed = departed.is_some() && departed == run_before;
+            let left = match has_departed {
+                true => tables::get(&self.ledger, HARDWARE, &left_behind_row(&host.key))?,
+                false => Some(LeftBehind {
+                    answered: self.answered((agents, earlier), run, (swept_s, claim)).await?,
+                    until_s: self.dates.now_s(),
+                    listed_as: None,
+                }),
             };
-            let (is_unjudged, was_shut_down) =
-                (claim.lacks_leave && !claim.had_leave, earlier.is_some_and(|it| it.lease_s > 0));
-            // A run without leave gives no notice, so it may have had a power cut.
-            let latest_s = swept_s.max(claim.unsure_s.unwrap_or(0));
-            let doubts = [
-                without_leave_s
-                    .and_then(|it| Doubt::about(latest_s, true, LastAnswer::At(it), false)),
-                Doubt::about(swept_s, is_unjudged, last, was_shut_down),
-            ];
-            if let Some(doubt) = doubts.into_iter().flatten().max_by_key(|it| it.is_lasting) {
-                self.note_disk(host, (earlier, swept_s), doubt, address).await?;
+            if let Some(left) = left {
+                match (left.answered.doubt(swept_s, claim), left.listed_as) {
+                    (Some(doubt), _) => {
+                        self.note_disk(host, (earlier, swept_s), (doubt, left), address).await?
+                    }
+                    (None, Some(listed)) if swept_s <= left.until_s => {
+                        self.account_for(&host.key, listed).await?
+                    }
+                    (None, _) => {}
+                }
             }
         }
         if !has_same_cards {
             hardware::note_run(&self.ledger, claim.hardware.as_deref(), host.key).await?;
         }
         Ok(())
+    }
+
+    /// Whether a host has answered since its agent began to keep dates. The first undated disk to start
+    /// has all the answers until then, so this notes the last of those.
+    async fn has_dated_a_disk(
+        &self,
+        key: &PublicKey,
+        agents: Vec<AgentId>,
+    ) -> Result<bool, Refusal> {
+        let last = self.dates.of(agents, 0).await?.0.ok_or_else(dates_are_not_read)?;
+        let (last_s, row) = (last.recorded_s().unwrap_or(0), format!("undated-until/{}", key.0));
+        if let Some(undated_until_s) = tables::get(&self.ledger, HARDWARE, &row)? {
+            return Ok(last_s > undated_until_s);
+        }
+        callers::count_change()?;
+        let change = Change::new().put(HARDWARE, &row, tables::encode(&last_s));
+        tables::commit(&self.ledger, change, "try again").await.map(|()| false)
+    }
+
+    /// What a key with these IDs and this `earlier` notice has answered, by other runs than this.
+    async fn answered(
+        &self,
+        (agents, earlier): (Vec<AgentId>, Option<Entry>),
+        run: u32,
+        (swept_s, claim): (u32, &Claim),
+    ) -> Result<Answered, Refusal> {
+        let (last, without_leave_s) = self.dates.of(agents, run).await?;
+        let last = match last {
+            // Only a run that has given notice dates its disk, so a date with no notice is from a lost
+            // one, or from under another key.
+            _ if earlier.is_none() && swept_s == 0 => LastAnswer::Never,
+            None => return Err(dates_are_not_read()),
+            _ if self.has_lost_leave(claim, earlier)? => LastAnswer::Never,
+            Some(LastAnswer::Never)
+                if earlier.is_none() && self.dates.may_have_lost(swept_s)? =>
+            {
+                LastAnswer::Unknown { not_before: None }
+            }
+            Some(last) => last,
+        };
+        let was_shut_down = earlier.is_some_and(|it| it.lease_s > 0);
+        Ok(Answered { last, without_leave_s, was_shut_down })
     }
 
     /// Whether the caller has a leave that a restore has lost, and no run has been given leave since. Its
@@ -119,8 +199,8 @@ impl Clones {
         Ok(!claim.lacks_leave && self.dates.may_have_lost(given_s)?)
     }
 
-    /// Notes that this run's machine is now asked under a key of its own. So the next run leaves no
-    /// machine behind, though its disk lacks this one's answers.
+    /// Notes that this run's machine is now asked under a key of its own. So the next run need not have
+    /// its answers, but only those of any machine that it [left behind](LeftBehind).
     pub async fn note_departure(&self, key: &PublicKey, run: u32) -> Result<(), Refusal> {
         callers::count_change()?;
         let change = Change::new().put(HARDWARE, &departed_row(key), tables::encode(&run));
@@ -133,7 +213,7 @@ impl Clones {
         &self,
         AgentEntry { host, key, .. }: &AgentEntry,
         (earlier, swept_s): (Option<Entry>, u32),
-        Doubt { machine, is_lasting }: Doubt,
+        (Doubt { machine, is_lasting }, mut left): (Doubt, LeftBehind),
         address: String,
     ) -> Result<(), Refusal> {
         let (agent, serial, run) =
@@ -142,20 +222,33 @@ impl Clones {
             (format!("disk-judged/{}", key.0), tables::encode(&(agent, serial, swept_s)));
         let judged = self.ledger.get(HARDWARE, &judged_row)?;
         let (held, now) = (self.rows_of(key)?, tables::now());
-        // One that lasts says all that there is to say, so a host adds at most one such row.
-        if judged.as_ref().is_some_and(|it| it.value == case)
-            || held.iter().any(|(_, it)| it.is_lasting)
-            || (!is_lasting && held.len() >= MAX_PER_HOST)
-        {
+        if judged.as_ref().is_some_and(|it| it.value == case) {
             return Ok(());
         }
-        let subject = format!("{host} on {machine}, at {address}");
-        let report = CloneReport { run, sign: Sign::OlderDisk, machine, running: true };
-        let lease = Lease { key: *key, report, address, since: now, renewed: now, is_lasting };
-        let change = tables::audited(&self.own_name, "host.older-disk", &subject)
+        // One that lasts says all that there is to say, so a host adds at most one such row.
+        let is_listed =
+            held.iter().any(|(_, it)| it.is_lasting) || (!is_lasting && held.len() >= MAX_PER_HOST);
+        left.listed_as = if is_listed { left.listed_as } else { Some(run) };
+        if let LastAnswer::Unknown { not_before } = left.answered.last {
+            // No disk can show that it has answers of which there is no record.
+            left.answered.last = not_before.map_or(LastAnswer::Never, LastAnswer::At);
+            left.listed_as = None;
+        }
+        let mut change = Change::new();
+        if !is_listed {
+            let subject = format!("{host} on {machine}, at {address}");
+            let report = CloneReport { run, sign: Sign::OlderDisk, machine, running: true };
+            let lease = Lease { key: *key, report, address, since: now, renewed: now, is_lasting };
+            change = tables::audited(&self.own_name, "host.older-disk", &subject).put(
+                CLONES,
+                &row_key(key, run),
+                tables::encode(&lease),
+            );
+        }
+        let change = change
             .expect(HARDWARE, &judged_row, judged.map(|it| it.revision))
             .put(HARDWARE, &judged_row, case)
-            .put(CLONES, &row_key(key, run), tables::encode(&lease));
+            .put(HARDWARE, &left_behind_row(key), tables::encode(&left));
         callers::count_change()?;
         match self.ledger.change(change, ledger_deadline()).await? {
             Changed::Done(_) => Ok(()),
@@ -181,8 +274,16 @@ impl Clones {
     }
 }
 
+fn dates_are_not_read() -> Refusal {
+    Refusal::unavailable("the hosts' dates are being read: try again")
+}
+
 fn departed_row(key: &PublicKey) -> String {
     format!("departed-from/{}", key.0)
+}
+
+fn left_behind_row(key: &PublicKey) -> String {
+    format!("left-behind/{}", key.0)
 }
 
 #[cfg(test)]

@@ -70,22 +70,20 @@ impl Dates {
     }
 
     /// For a key that has had these IDs, oldest first: its last answer with leave, and any later one by
-    /// another run than this.
+    /// another run than this. The first is `None` until the leader has begun the log.
     pub async fn of(
         self: &Arc<Self>,
         agents: Vec<AgentId>,
         run: u32,
-    ) -> Result<(LastAnswer, Option<u32>), Refusal> {
+    ) -> Result<(Option<LastAnswer>, Option<u32>), Refusal> {
         self.ledger.sync(ledger_deadline()).await?;
         let shared = self.clone();
-        let look_up = move || match shared.beginning()? {
-            Some(_) => Err(Refusal::unavailable("the hosts' dates are being read: try again")),
-            None => shared.read_new(|Read { table, .. }| {
-                Ok((
-                    table.with_leave.of(&agents, shared.now_s()),
-                    table.without_leave(&agents, run),
-                ))
-            }),
+        let look_up = move || {
+            let has_begun = shared.beginning()?.is_none();
+            shared.read_new(|Read { table, .. }| {
+                let last = has_begun.then(|| table.with_leave.of(&agents, shared.now_s()));
+                Ok((last, table.without_leave(&agents, run)))
+            })
         };
         // In a task of its own, so that reading everybody's dates is not charged to this caller.
         tokio::spawn(run_queued(look_up)).await.map_err(|_| Refusal::not_ready(None))?
@@ -266,7 +264,7 @@ impl Dates {
         Ok(Some(earlier.fold(all, |change, row| change.delete(ANSWER_DATES, &row.key))))
     }
 
-    fn now_s(&self) -> u32 {
+    pub fn now_s(&self) -> u32 {
         (self.ledger.agreed_time_ms() / 1000) as u32
     }
 
