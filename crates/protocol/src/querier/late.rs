@@ -9,7 +9,7 @@ use tallyproof_registry::{AgentId, Registry};
 use tallyproof_sketch::{QueryId, Verdict};
 
 use super::{
-    Event, Querier,
+    Event, Querier, Topology,
     fleet_state::FleetState,
     scope::Scope,
     sweep::{OpenQuery, OpenSweep, Presence, Receipts},
@@ -76,8 +76,14 @@ impl Listener {
 
     /// Whether each host that it still lacks has had a route to this querier all along, and was asked.
     /// Relays ask only a few hosts of a store that is far behind. So if a few of a part come late and
-    /// most do not, the rest may never have had the question.
-    fn could_have_heard_all(&self, receipts: &Receipts, fleet: &FleetState) -> bool {
+    /// most do not, the rest may never have had the question. A relay drops the receipts of a host
+    /// that the `newest` topology has taken from it.
+    fn could_have_heard_all(
+        &self,
+        receipts: &Receipts,
+        fleet: &FleetState,
+        newest: &Topology,
+    ) -> bool {
         let has_held = |route: &Route| {
             fleet.pings.has_stayed_in_reach(route[0], self.first_ping)
                 && route[1..].iter().all(|&it| fleet.pings.has_lasted(it, self.first_ping))
@@ -87,8 +93,18 @@ impl Listener {
                 [Presence::Heard, Presence::Unheard].map(|it| receipts.seats(part, it));
             let was_only_probed = !(seats & heard).is_empty()
                 && (seats & unheard).len() > heard.len().max(TUNING.few_hosts);
-            (seats - heard).is_empty()
-                || (!was_only_probed && receipts.topology.routes(part).iter().any(has_held))
+            let store = newest.registry.stores.get(receipts.topology.parts[part].id.store.index());
+            let still_serves = |route: &&Route| {
+                store.zip(route.last()).is_some_and(|(store, last)| store.relays.contains(last))
+            };
+            let has_a_route = || {
+                receipts.topology.routes(part).iter().filter(still_serves).any(has_held)
+                    && !receipts
+                        .topology
+                        .agents(part, seats - heard)
+                        .any(|it| newest.moved.contains_key(&it))
+            };
+            (seats - heard).is_empty() || (!was_only_probed && has_a_route())
         })
     }
 
@@ -160,7 +176,12 @@ impl OpenSweep {
     }
 
     /// Closes the late records that lack nobody, or all of them once the time is up.
-    pub(super) fn close_records(&mut self, now: Time, fleet: &FleetState) -> Vec<Event> {
+    pub(super) fn close_records(
+        &mut self,
+        now: Time,
+        fleet: &FleetState,
+        newest: &Topology,
+    ) -> Vec<Event> {
         let is_time = self.listens_until() <= now;
         // A querier that wakes so late has been frozen, and its socket may have overflowed.
         let was_awake = !self.is_cut_short && now - self.listens_until() < TUNING.longest_outage;
@@ -168,7 +189,9 @@ impl OpenSweep {
         let done = self.listeners.extract_if(.., |it| is_time || it.has_heard_all(receipts));
         let close = |it: Listener| {
             let is_complete = it.has_heard_all(receipts)
-                || (was_awake && !it.was_frozen && it.could_have_heard_all(receipts, fleet));
+                || (was_awake
+                    && !it.was_frozen
+                    && it.could_have_heard_all(receipts, fleet, newest));
             let late = it.so_far(receipts);
             it.answers.into_iter().map(move |answer| Late { answer, is_complete, ..late.clone() })
         };

@@ -428,7 +428,7 @@ impl Querier {
         if self.fleet.hiding.is_some() && self.queue.len() > 0 {
             self.fleet.pace.lift_limits();
         }
-        self.events.extend(sweep.close_records(now, &self.fleet));
+        self.events.extend(sweep.close_records(now, &self.fleet, &self.topology));
         if !sweep.is_over(now) {
             return true;
         }
@@ -554,7 +554,7 @@ impl Querier {
         sweep.seen.insert((top, frame.mac));
         if is_closed {
             sweep.take_late(now, (top, replies.into_owned()), &mut self.fleet);
-            self.events.extend(sweep.close_records(now, &self.fleet));
+            self.events.extend(sweep.close_records(now, &self.fleet, &self.topology));
             return Some(());
         }
         sweep.take(now, top, replies.into_owned());
@@ -584,7 +584,7 @@ impl Querier {
         sweep.receipts.topology.direct_key(agent).filter(|it| it.verifies(frame))?;
         self.paths.take_reply(agent, from, &sweep.receipts.topology);
         sweep.take_direct(now, agent, &message, &mut self.paths, &mut self.fleet)?;
-        self.events.extend(sweep.close_records(now, &self.fleet));
+        self.events.extend(sweep.close_records(now, &self.fleet, &self.topology));
         Some(())
     }
 }
@@ -620,7 +620,7 @@ impl Node for Querier {
             }
             for mut over in self.closed.extract_if(.., |it| it.listens_until() <= now) {
                 self.fleet.runs.date(&mut over);
-                self.events.extend(over.close_records(now, &self.fleet));
+                self.events.extend(over.close_records(now, &self.fleet, &self.topology));
             }
         }
     }

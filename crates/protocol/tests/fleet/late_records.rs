@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use tallyproof_protocol::{LATE_WITHIN, Late, Outbox};
-use tallyproof_registry::AgentId;
+use tallyproof_protocol::{LATE_WITHIN, Late, Outbox, Topology};
+use tallyproof_registry::{AgentId, Edit, StoreId};
 
-use crate::world::{World, assert_exactly, ms, port};
+use crate::world::{World, assert_exactly, key, ms, port};
 
 /// The record of a question that `h0` matches, `h1` fails and `h2` does not match. They are this late, and
 /// `h3` is dead. Other questions go on meanwhile.
@@ -120,6 +120,33 @@ fn a_record_is_complete_only_if_one_of_the_stores_own_relays_has_lasted() {
         [(2, 0..130), (3, 0..130), (3, 75..130), (3, 10..60)].map(lose),
         [true, false, false, false]
     );
+}
+
+#[test]
+fn nor_is_it_if_the_host_or_its_store_has_been_moved() {
+    let after = |edits: &dyn Fn(&World) -> Vec<Edit>| {
+        is_complete(24, |world, tick| {
+            if tick == 10 {
+                let mut newer = (*world.registry).clone();
+                newer.amend(newer.amendment(&edits(world)));
+                world.querier.set_topology(Topology::new(&key(0), newer.into(), None).into());
+            }
+            true
+        })
+    };
+    let keeping = |kept: usize| {
+        after(&|world| {
+            let (old, all) = (world.store_relays(0), world.registry.lowest_relays());
+            let new = old[..kept].iter().chain(all.iter().filter(|it| !old.contains(it)));
+            vec![Edit::MoveStore(StoreId(0), new.take(3).copied().collect())]
+        })
+    };
+    assert_eq!([1, 0].map(keeping), [true, false]);
+    assert!(!after(&|world| {
+        let [host, store, region] = ["till", "s0", "west"].map(String::from);
+        let key = world.registry.agents[0].key;
+        vec![Edit::RemoveAgent(AgentId(0)), Edit::AddAgent { host, store, region, key }]
+    }));
 }
 
 /// For ten answers while a store of 100 is 5 s late, whether the record is complete and how many it lacks.
