@@ -13,7 +13,7 @@
 9. **[A host that cannot tell never says no.](false-clean-answers.md)** A [stale fact](fresh-facts.md) or an [unfinished scan](indicators.md) fails the question, and the answer shows it.
 10. **[Agents meter every question themselves.](bounded-questions.md)** We wrote our own evaluator for CEL, so that no question can cost a till more than 10 ms.
 
-[bugs/](bugs/README.md) has a file for each bug that was found in 0.2.0, and [cost-of-the-fixes.md](cost-of-the-fixes.md) says what mending them cost.
+[bugs/](bugs/README.md) has a file for each bug that was found in 0.2.0, and [cost-of-the-fixes.md](cost-of-the-fixes.md) says what mending them cost. [full-size-after-the-fixes.md](full-size-after-the-fixes.md) has the targets that 400,000 agents then met and missed.
 
 ## How to read the rest
 

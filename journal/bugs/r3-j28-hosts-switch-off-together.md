@@ -13,6 +13,8 @@
 | 71001 | All at once, with notices for 43 s | 7 of 39 |
 | 71011 | 3,000 hosts at a time, over 70 s, twice | 62 of 62, and 61 of 61 |
 
+At `482f67fe`, on [three more seeds](../full-size-after-the-fixes.md#a-days-events), 169 of 170 were verified while hosts switched off 3,000 at a time, and 124 of 125 while they switched on together. Both misses were `suspect`, for lack of a witness. Closing all at once was not run again.
+
 **Not built.** An agent could go on answering until a querier is ready for its notice. But it has 3 s to stop, in which about a tenth of those notices fit. One notice for a whole store would fit, and needs a host that may speak for the others.
 
 Quicker batches would not do: at 0.8 ms each, 120,000 notices take the queriers 96 CPU-seconds.

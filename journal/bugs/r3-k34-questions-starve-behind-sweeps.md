@@ -28,4 +28,6 @@ The last column includes the 0.1 s that a forwarded question keeps for its reply
 
 **Cost.** A flood of commands can take half of a busy thread.
 
-**What is left.** `23f36eb5` verified over 99% on the uneven fleet, and was not run in turn with this. With loss in bursts, sweeps of a dozen queries count as overloaded while half of the cores are idle. Their oldest questions have queued for 1.3 s, and miss their deadlines.
+**What is left.** [In turn with `23f36eb5`](../full-size-after-the-fixes.md#at-600-a-minute-against-23f36eb5), on a machine whose host was busy, `482f67fe` verified 42, 137 and 167 of 450, against 81, 319 and 375. The rest were refused. With cores to spare, `23f36eb5` had verified over 99%.
+
+K35 is the same with loss in bursts. [At 50 a minute](../full-size-after-the-fixes.md#loss-in-bursts) on that machine, 17, 24 and 40 of 40 were verified. At 600 a minute, sweeps of a dozen queries count as overloaded while half of the cores are idle. Their oldest questions have queued for 1.3 s, and miss their deadlines.

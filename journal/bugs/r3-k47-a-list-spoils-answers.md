@@ -20,6 +20,8 @@
 
 A question that read the list at that moment was `verified` before, and `incomplete` after.
 
+At `482f67fe`, on [three more seeds](../full-size-after-the-fixes.md#a-days-events), 146 of 146 questions in the minute after publishing were verified and saved. None of them read the list.
+
 **Test.** `the_stores_of_a_large_fleet_begin_on_a_new_list_in_turn_unless_it_is_small` in `crates/protocol/tests/fleet/content.rs`.
 
 **Cost.** The last store of 400,000 hosts begins 40 s later, and questions that read the new version are `incomplete` until nearly all have it. A withheld item is downloaded as much later.
