@@ -2,6 +2,7 @@
 
 use rustix::process::Signal;
 use serde_json::json;
+use tallyproof_api::notice::{Notifier, Power};
 
 use crate::recovery::await_whole;
 use crate::regaining::{pass_all_on, restore_whole};
@@ -198,6 +199,18 @@ fn back_up_an_excuse() -> Rig {
     rig
 }
 
+/// A restore ends every notice, and no alarm ends while answers are suspect. So `h1`'s is given again.
+fn restore_with_h1_off(rig: &mut Rig) {
+    restore_whole(rig);
+    let agent = rig.identity("h1/credentials.json").credentials.agent;
+    let notifier = Notifier::new(agent, rig.key("h1/agent.key"));
+    notifier.set(Power::Off);
+    eventually("it is switched off", || {
+        notifier.send(&rig.client, 0).ok();
+        rig.get("/v1/hosts/h1")["state"] == "switched_off"
+    });
+}
+
 #[test]
 fn an_excuse_that_has_ended_since_the_backup_ends_no_alarm() {
     for is_a_later_alarm in [true, false] {
@@ -216,7 +229,7 @@ fn an_excuse_that_has_ended_since_the_backup_ends_no_alarm() {
         rig.stop("h1", Signal::TERM);
         rig.set_facts("h0", json!({ "patch": "good" }));
 
-        restore_whole(&mut rig);
+        restore_with_h1_off(&mut rig);
         let recoveries = || events_of(&rig, "m", "monitor.recovered");
         eventually("h1 is awaited", || {
             assert_eq!(recoveries(), 0, "a later alarm: {is_a_later_alarm}");
@@ -251,7 +264,7 @@ fn an_alarm_that_fires_before_the_keepsakes_are_back_is_still_the_one_that_was_o
 #[test]
 fn an_excuse_that_has_not_ended_outlasts_a_restore() {
     let mut rig = back_up_an_excuse();
-    restore_whole(&mut rig);
+    restore_with_h1_off(&mut rig);
     rig.set_facts("h0", json!({ "patch": "good" }));
     eventually("it recovers", || events_of(&rig, "m", "monitor.recovered") == 1);
 }
