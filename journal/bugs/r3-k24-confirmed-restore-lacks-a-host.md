@@ -13,6 +13,15 @@ A keepsake with every host would have 12.8 MB of keys alone at 400,000 hosts, fo
 
 Two designs for the overflow were worked out on paper. Keepers could hold the older changes in sealed pieces that never change. That needs new calls and files at the relays, and a recovery in batches, since one change of the ledger is limited to 48 MiB. Or a keepsake could count the hosts that it leaves out, and answers allow for that many. But a host that never calls would then widen every interval for good, and revocations would stay lost.
 
-**Test.** `a_confirmed_restore_allows_for_hosts_that_nothing_records` in `crates/tallyproof/tests/fleet/rollbacks.rs`, which is expected to fail.
+The count was later worked through against the recovery's code, and was not built either:
+
+- One number is not enough. The keepsake does not know which backup will be restored, and a difference of totals is hidden by each revocation in the gap. It needs a count for each version.
+- Queriers that start on empty disks before the restore would owe the whole fleet, and pass that on in their own keepsakes. So the counts would have to be merged by version, across histories.
+- A host that was reimaged or scrapped never calls, so the count never reaches 0. An admin needs a new command to end it. A second `restore confirm` will not do, since clients repeat the first.
+- Short fingerprints of the keys would avoid the first two, at 1.6 MB or more in every keepsake of 400,000 hosts.
+
+A backup after every 16,384 changes of hosts avoids the overflow.
+
+**Test.** `a_confirmed_restore_allows_for_hosts_that_nothing_records` in `crates/tallyproof/tests/fleet/rollbacks.rs`, and `a_keepsake_records_every_host_however_many_have_enrolled` in `crates/querier/src/fleet/restore/keepsake.rs`. Both are expected to fail.
 
 **Cost.** None.

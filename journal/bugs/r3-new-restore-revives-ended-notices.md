@@ -14,4 +14,6 @@ Keepsakes could carry the set of hosts that are off. But that changes with every
 
 **Test.** `a_host_that_was_off_at_the_backup_and_has_since_gone_dark_is_not_taken_to_be_off` in `crates/tallyproof/tests/fleet/restored_runs.rs`. The tests of earlier releases' backups required the old notice to be in force, and now require its host to be unheard.
 
-**Cost.** Hosts that really have stayed off are unheard until they start. So a restore at night leaves answers `suspect` until morning, or until an admin confirms an outage of the closed stores. That was already so for hosts that had switched off since the backup. A row of `restores` now has a value, which earlier releases ignore.
+**Cost.** Hosts that really have stayed off are unheard until they start. So a restore at night leaves answers `suspect`, and alarms open, until morning, or until an admin confirms an outage of the closed stores. That was already so for hosts that had switched off since the backup. A row of `restores` now has a value, which earlier releases ignore.
+
+**Expected failure.** `a_host_that_has_switched_off_since_the_backup_is_still_taken_to_be_off`, in the same file, shows that cost.

@@ -110,3 +110,15 @@ fn a_host_that_was_off_at_the_backup_and_has_since_gone_dark_is_not_taken_to_be_
     rig.stop("h1", Signal::TERM);
     eventually("a later notice counts", || answer(&rig)["switched_off"] == 1);
 }
+
+/// See journal/bugs/r3-new-restore-revives-ended-notices.md.
+#[test]
+#[should_panic(expected = "its notice is lost")]
+fn a_host_that_has_switched_off_since_the_backup_is_still_taken_to_be_off() {
+    let mut rig = Rig::start(3, 1, 1);
+    await_its_no(&rig);
+    ledger(&rig, "backup");
+    rig.stop("h0", Signal::TERM);
+    restore_whole(&mut rig);
+    assert_eq!(rig.get("/v1/hosts/h0")["state"], "switched_off", "its notice is lost");
+}

@@ -313,6 +313,16 @@ mod tests {
         assert_eq!(kept(2), ("h2 a Some(5)".into(), 4));
     }
 
+    /// See journal/bugs/r3-k24-confirmed-restore-lacks-a-host.md.
+    #[test]
+    #[should_panic(expected = "nothing records it")]
+    fn a_keepsake_records_every_host_however_many_have_enrolled() {
+        let mut registry = Registry::new(key(0), Settings::default());
+        (1..=3).for_each(|number| registry.amend(registry.amendment(&[add(number, "a")])));
+        let (hosts, _) = latest_changes(&registry, &Placed::default(), 2);
+        assert!(hosts.iter().any(|it| it.key == key(1)), "nothing records it");
+    }
+
     #[tokio::test(flavor = "multi_thread")]
     async fn a_keepsake_has_all_of_a_change_or_none_of_it() {
         let rotation = |number: u32| {
