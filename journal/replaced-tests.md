@@ -459,6 +459,15 @@ Somebody who had not written the change read it, and replayed its seed.
 | `must_be_verified` in the simulator's `seeds/promises.rs` | The old rule was wrong. It demanded `verified` of an answer that lacked one witness of eight, from a host that had given notice, said that it matched, and then gone. `suspect` is right there. Such a host now counts as any other that is down without notice, and only if it is both withheld and really away. No limit, seed or fault changed, and every other check of the answer still applies. In 1,000 fresh seeds, with 2,875 answers that had to be verified, it excused no host. |
 | `no_witness_is_promised_of_a_host_that_has_gone` | It was `the_last_of_eight_witnesses_arrives_over_an_honest_path`, and has the same seed and body. It and five other seeds' tests are no longer expected to fail. |
 
+## A slow cure, and what a lone querier heard
+
+| Test | Change |
+|---|---|
+| `so_does_one_that_is_cured_two_hosts_at_a_time` | It was expected to fail. It now passes, also cures one host at a time, and demands that every step is verified. |
+| Both tests in `heard_alone.rs` | They ask the lone querier one more question before the copy is made, so its peers are frozen for longer. That [lets its connections fail first](bugs/r3-new-heard-without-a-majority.md). The checks are the same. |
+
+A model that had not written the changes read them, and found the first stricter and the second as strict.
+
 ## A lone querier's "no" (`5edca2ea`)
 
 | Test | Change |

@@ -10,7 +10,7 @@
 
 **Fix.** The log of dates also has each host's last two runs without leave, until the host answers with leave. A disk is older if it lacks the last such answer of any run but its own. One date would not do, since an older copy could then make its disk new by answering before it asks for leave.
 
-**Test.** `a_copy_that_lacks_only_answers_without_leave_is_older` in `crates/tallyproof/tests/fleet/virtual_machines.rs`.
+**Test.** `a_copy_that_lacks_only_answers_without_leave_is_older` in `crates/tallyproof/tests/fleet/virtual_machines.rs`. It fails when those dates are left out of a disk's judgement. It passed on the code from just before the fix, probably because [another bug](r3-new-power-cut-ages-every-disk.md) then dated the host's match.
 
 **Cost.** About 14 bytes in a sweep's row for each such run. If a copy answers while its original is off, the original's own disk is then listed.
 

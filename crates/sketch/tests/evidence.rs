@@ -307,7 +307,8 @@ fn the_interval_allows_for_dormant_hosts_and_for_those_that_the_registry_lacks()
 #[test]
 fn the_digest_of_switched_off_hosts_follows_those_hosts_and_no_others() {
     let digest = answer_after(|_| ()).switched_off_digest;
-    assert!(digest.is_some() && digest == answer_after(make_one_dormant).switched_off_digest);
+    assert_eq!(digest, Some(set(195..198).digest()));
+    assert_eq!(digest, answer_after(make_one_dormant).switched_off_digest);
     assert_ne!(set([1]).digest(), set([2]).digest());
 }
 

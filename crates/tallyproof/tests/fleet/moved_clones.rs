@@ -1,5 +1,6 @@
 //! Copies of a disk from before its host got another ID or other relays, which reach no querier.
 
+use std::io::ErrorKind;
 use std::net::{TcpListener, UdpSocket};
 use std::time::Duration;
 
@@ -117,5 +118,7 @@ fn a_host_stops_greeting_at_a_former_relay_once_that_is_removed() {
 
     let vacant = UdpSocket::bind(old[0].address).unwrap();
     vacant.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
-    eventually("nothing comes for two keepalives", || vacant.recv(&mut [0; 2000]).is_err());
+    eventually("nothing comes for two keepalives", || {
+        vacant.recv(&mut [0; 2000]).is_err_and(|it| it.kind() == ErrorKind::WouldBlock)
+    });
 }
