@@ -370,3 +370,20 @@ fn a_run_that_never_heard_of_its_hosts_move_is_greeted_under_its_old_id() {
     world.wait(200);
     assert_eq!(world.agents[1].twin(world.now), Some(0));
 }
+
+/// See journal/bugs/r3-new-resumed-machine-dates-its-own-disk.md.
+#[test]
+#[should_panic(expected = "its disk passes for new")]
+fn a_run_that_was_displaced_while_it_was_paused_claims_the_date_from_before_its_pause() {
+    let mut world = World::new(24, 3, 3, 9);
+    world.loss = 0.0;
+    let ask_at = |world: &mut World, unix_s: u64| {
+        world.querier.set_agreed_time(world.now, 1000 * unix_s);
+        world.ask("n < 0");
+        world.agents[0].swept_s()
+    };
+    let before = ask_at(&mut world, 1_800_000_000);
+    assert_eq!(before, Some(1_800_000_000));
+    world.querier.set_runs(vec![7].into());
+    assert_eq!(ask_at(&mut world, 1_800_000_030), before, "its disk passes for new");
+}
