@@ -12,6 +12,6 @@
 
 **Test.** `a_line_that_is_rotated_out_of_the_kept_files_while_nobody_watches_is_reported_as_lost`, in `crates/facts/src/tail/tests.rs`. `a_quiet_log_loses_nothing_while_its_rotated_files_reach_back_to_the_last_reading` has the healthy cases.
 
-**Cost.** A log that stayed empty leaves the very same files, so it is a gap too once it has been rotated out. So is one that is copied, or gets a line and is compressed, if no older file is kept. logrotate's `notifempty` avoids the first.
+**Cost.** A log that stayed empty leaves the very same files, so it is a gap too once it has been rotated out. So is one that is copied, or gets a line and is compressed, if its older files are not kept. logrotate's `notifempty` avoids the first.
 
-**Still open.** If a log had never been rotated, one copy beside it is believed, although `copytruncate` with `rotate 1` may have made it twice. Doubting it would give a lasting gap to each healthy host whose first rotation comes at boot, before the agent starts. `so_is_one_that_goes_with_the_first_copy_that_was_ever_made` is expected to fail.
+**Still open.** If a log had never been rotated, one copy beside it is believed, although `copytruncate` with `rotate 1` may have made it twice. So is one compressed file with a line in it. Doubting it would give a lasting gap to each healthy host whose first rotation comes at boot, before the agent starts. `so_is_one_that_goes_with_the_first_copy_that_was_ever_made` is expected to fail.

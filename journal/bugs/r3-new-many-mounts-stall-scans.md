@@ -13,3 +13,5 @@
 **Test.** `a_mounts_other_names_are_found_among_very_many`, in `crates/indicators/src/scanner/mounts.rs`, has no clock. The old way would make billions of comparisons in it.
 
 **Cost.** None. The work still grows with the square of the copies of one and the same directory.
+
+**Checked.** Another model found that excluding the directory of 2,000 mounts made a hash scan ten times slower, since each mount got patterns of its own. One that is covered anyway now gets none. That has no test of its own.

@@ -15,3 +15,5 @@
 **Cost.** K17 now takes in a log that starts at counter 1, as well as at 0, if no rotated file lies beside it.
 
 **Still open.** Where osquery ran long before the agent, a new query still fails until the next epoch. Before osquery 5.19, an old, quiet query's next change logs the very same line, and believing it denies that query's older rows. No line gives osquery's version. `so_does_one_on_a_host_whose_osquery_ran_long_before_the_agent` is expected to fail.
+
+**Checked.** Another model found counter 1 believed even where that line removes a row, which no empty run precedes. It no longer is: `a_log_whose_first_line_removes_a_row_lacks_its_start`.

@@ -301,6 +301,23 @@ fn the_queries_of_an_earlier_schedule_make_room_and_are_not_denied() {
 }
 
 #[test]
+fn differential_queries_take_no_snapshot_querys_room() {
+    let logs = Logs::new();
+    logs.snapshot("crontab", 600, 0, json!([{"v": "a"}]));
+    (0..260).for_each(|it| logs.row(&format!("q{it}"), 500, (0, 0), "a"));
+    logs.snapshot("users", 5, 0, json!([{"v": "a"}]));
+    assert_eq!(["crontab", "users"].map(|it| logs.says_later(&has_row(it, "a"))), [Some(true); 2]);
+}
+
+#[test]
+fn a_log_whose_first_line_removes_a_row_lacks_its_start() {
+    let logs = Logs::new();
+    logs.row("logins", 600, (0, 1), "-clerk");
+    logs.row("crontab", 20, (0, 0), "backup");
+    assert_eq!(logs.says_later(&has_row("crontab", "miner")), None);
+}
+
+#[test]
 fn a_snapshot_that_got_no_room_is_not_denied_in_a_new_epoch_until_it_would_be_too_old() {
     for (age_s, others_age_s, expected) in
         [(600, 500, None), (600, 600, None), (4000, 500, Some(false))]
@@ -309,9 +326,9 @@ fn a_snapshot_that_got_no_room_is_not_denied_in_a_new_epoch_until_it_would_be_to
         let rows = || json!([{"v": "a"}]);
         logs.row("logins", 5000, (0, 0), "a");
         logs.snapshot("s0", age_s, 0, rows());
-        (1..256).for_each(|it| logs.snapshot(&format!("s{it}"), others_age_s, 0, rows()));
+        (1..257).for_each(|it| logs.snapshot(&format!("s{it}"), others_age_s, 0, rows()));
         logs.row("logins", 5, (1, 0), "a");
-        assert_eq!(logs.says_later("has(osquery.s0) && has(osquery.s255)"), expected, "{age_s}");
+        assert_eq!(logs.says_later("has(osquery.s0) && has(osquery.s256)"), expected, "{age_s}");
     }
 }
 

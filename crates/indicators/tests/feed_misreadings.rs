@@ -201,6 +201,11 @@ fn the_network_that_a_listed_host_is_in_is_left_out_and_named() {
         "ip,network\n203.0.113.7,203.0.0.0/12",
         r#"[{"source": {"ip": "203.0.113.7", "range": "203.0.0.0/12", "scope": "Ip"}}]"#,
         r#"{"ip": "203.0.113.7", "asn": {"route": "203.0.0.0/12"}}"#,
+        r#"{"ip": "203.0.113.7", "abuse": {"network": "203.0.0.0-203.15.255.255"}}"#,
+        &format!(
+            r#"{{"ip": "203.0.113.7", "cidr": "203.0.0.0/12", "files": {{{}}}}}"#,
+            Vec::from_iter((0..100).map(|it| format!(r#""f{it}": "text/html""#))).join(",")
+        ),
         r#"{"ip": "203.0.113.7", "a": {"b": {"cidr": "203.0.0.0/12"}}, "net": "203.0.0.0/12"}"#,
         r#"{"ip": "203.0.113.7", "inetnum": "203.0.0.0 - 203.15.255.255"}"#,
     ] {
@@ -215,8 +220,18 @@ fn the_network_that_a_listed_host_is_in_is_left_out_and_named() {
         r#"{"ip": "203.0.113.7", "blocked": [{"cidr": "203.0.0.0/12"}]}"#,
         r#"{"day": "1", "a": {"ip": "203.0.113.7"}, "b": {"cidr": "203.0.0.0/12"}}"#,
         r#"{"ip": "192.0.2.1", "network": "203.0.0.0/12"}"#,
+        r#"{"indicator": "203.0.0.0/12", "type": "CIDR", "ip": "203.0.113.7"}"#,
+        r#"{"value": "203.0.0.0/12", "type": "CIDR", "last_seen_ip": "203.0.113.7"}"#,
+        r#"{"value": "x.com", "type": "domain", "cidr": "203.0.0.0/12", "our_ip": "203.0.113.7"}"#,
         "203.0.113.7 203.0.0.0/12",
     ] {
         assert!(entries(&read(feed, None, None)).contains("203.0.0.0/12"), "{feed}");
     }
+}
+
+#[test]
+#[should_panic(expected = "the network is listed")]
+fn so_is_one_whose_host_is_in_another_inner_object() {
+    let feed = r#"{"source": {"ip": "203.0.113.7"}, "asn": {"route": "203.0.0.0/12"}}"#;
+    assert_eq!(entries(&read(feed, None, None)), "203.0.113.7", "the network is listed");
 }

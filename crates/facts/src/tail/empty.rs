@@ -25,6 +25,7 @@ pub fn may_have_lost_lines(
     log: Option<&Listed>,
     others: &[Listed],
     is_held: bool,
+    has_lines: impl Fn(&Listed) -> bool,
 ) -> bool {
     let same = log.filter(|it| it.identity == was.file);
     if same.map_or(is_held, |it| it.bytes > 0 || it.written == was.written) {
@@ -37,7 +38,8 @@ pub fn may_have_lost_lines(
             || [Some(was.written), was.follows].into_iter().flatten().any(|time| is_from(it, time))
     });
     // A copy bears no mark of its original, and the first has no older file to show its place.
-    let is_first_copy = same.is_some() && was.follows.is_none() && others.len() == 1;
+    let is_a_copy = |it: &Listed| same.is_some() || !it.is_plain() && has_lines(it);
+    let is_first_copy = was.follows.is_none() && matches!(others, [only] if is_a_copy(only));
     !(has_turned_up && (is_held || reaches_back || is_first_copy))
 }
 

@@ -244,9 +244,10 @@ impl Tail {
         again.retain(|it| !foreign.contains(&it.path));
         let [before, log] = [&list, &again].map(|it| it.first().filter(|it| it.path == self.path));
         let others = &again[usize::from(log.is_some())..];
+        let has_lines = |file: &Listed| found.iter().any(|it| it.listed.path == file.path);
         let now = before.and_then(|it| empty::position(it, others));
         if let Some(was) = std::mem::replace(&mut self.was_empty, now)
-            && empty::may_have_lost_lines(&was, log, others, self.was_watched())
+            && empty::may_have_lost_lines(&was, log, others, self.was_watched(), has_lines)
         {
             lost = Some(SystemTime::now());
         }

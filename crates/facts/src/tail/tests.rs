@@ -231,6 +231,7 @@ fn a_quiet_log_loses_nothing_while_its_rotated_files_reach_back_to_the_last_read
         (":", RENAME.into(), ""),
         (":", COMPRESS.into(), ""),
         (":", COPY.into(), ""),
+        (":", format!("echo one >>log; {COMPRESS}"), "one\n"),
         (yesterdays, RENAME.into(), ""),
         (yesterdays, format!("{shift}; {COPY}"), ""),
         (yesterdays, format!("echo one >>log; {RENAME}"), "one\n"),

@@ -7,8 +7,9 @@ use std::sync::LazyLock;
 use anyhow::{Context, Result};
 use regex::Regex;
 use serde_json::{Deserializer, Map, Value};
+use tallyproof_question::spelling::Addresses;
 
-use super::labels::{Place, is_of_sources, words_of};
+use super::labels::{Place, is_of_sources, may_hold_anything};
 use super::network::{Habit, found_in};
 use super::signs::{signs_in, tidy};
 use super::text::{digests_in, is_comment, other_label};
@@ -115,7 +116,7 @@ fn collect(value: &Value, key: &str, entries: &mut Vec<Entry>) {
                 && found.iter().all(|it| it.kind != Kind::PerhapsRange)
             {
                 let fields = object.iter().filter_map(|(key, it)| Some((&**key, scalar(it)?)));
-                ranges::join(&mut found, fields.chain(inner_prefixes(object)));
+                ranges::join(&mut found, fields.chain(inner_networks(object)));
             }
             entries.append(&mut found);
             if is_withdrawn(object) {
@@ -126,13 +127,14 @@ fn collect(value: &Value, key: &str, entries: &mut Vec<Entry>) {
     }
 }
 
-/// What may be prefixes in the objects within a record, where it tells of its host's network.
-fn inner_prefixes(record: &Map<String, Value>) -> impl Iterator<Item = (&str, Cow<'_, str>)> {
+/// The networks in the objects within a record, where it tells of its host's network.
+fn inner_networks(record: &Map<String, Value>) -> impl Iterator<Item = (&str, Cow<'_, str>)> {
     let mut left = Vec::from_iter(record.values().filter(|it| it.is_object()));
     let values = std::iter::from_fn(move || {
         left.pop().inspect(|it| left.extend(it.as_object().into_iter().flat_map(Map::values)))
     });
-    values.filter_map(Value::as_str).filter(|it| it.contains('/')).map(|it| ("", it.into()))
+    let is_one = |it: &&str| it.contains(['/', '-']) && Addresses::parse(it).is_some();
+    values.filter_map(Value::as_str).filter(is_one).map(|it| ("", it.into()))
 }
 
 fn withdraw(entries: &mut [Entry]) {
@@ -234,13 +236,6 @@ fn collect_member((key, value): (&String, &Value), above: &str, entries: &mut Ve
         entries.extend(in_passing(links.collect()));
     }
     entries.append(&mut found);
-}
-
-/// Whether a key says no more of its value than that it is to be looked for.
-fn may_hold_anything(key: &str) -> bool {
-    let words = words_of(key);
-    let last = words.trim_end_matches('s').rsplit(' ').next().unwrap_or_default();
-    ["", "ioc", "indicator", "value", "blocklist", "blacklist", "denylist"].contains(&last)
 }
 
 fn holds_hashes(key: &str) -> bool {

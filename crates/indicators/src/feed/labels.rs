@@ -108,6 +108,13 @@ pub fn could_be_label(cell: &str) -> bool {
         && !cell.starts_with(|it: char| it.is_ascii_digit())
 }
 
+/// Whether a key says no more of its value than that it is to be looked for.
+pub fn may_hold_anything(key: &str) -> bool {
+    let words = words_of(key);
+    let last = words.trim_end_matches('s').rsplit(' ').next().unwrap_or_default();
+    ["", "ioc", "indicator", "value", "blocklist", "blacklist", "denylist"].contains(&last)
+}
+
 /// Whether a report lists its sources under this heading or key.
 pub fn is_of_sources(label: &str) -> bool {
     label.len() < 2 * LABEL_BYTES && OF_SOURCES.is_match(&words_of(label))

@@ -8,7 +8,7 @@ use regex::{Captures, Regex};
 use tallyproof_question::list::ListKind;
 use tallyproof_question::spelling::{Addresses, refang};
 
-use super::labels::{Place, words_of};
+use super::labels::{Place, may_hold_anything, words_of};
 use super::signs::{DOT, Sign};
 use super::{Entry, Kind, regex};
 
@@ -158,11 +158,16 @@ fn leave_out_hosters(found: &mut [Entry], fields: &[(&str, Cow<'_, str>)]) {
         return;
     }
     let hosts = fields.iter().filter(is_labelled).filter_map(|it| Addresses::parse(it.1.trim()));
-    let hosts = Vec::from_iter(hosts.filter(|it| span(it) == 0));
+    let is_taken = |host: &Addresses| {
+        found.iter().any(|it| it.kind == Kind::Address && it.value.parse() == Ok(host.first))
+    };
+    let hosts = Vec::from_iter(hosts.filter(|it| span(it) == 0 && is_taken(it)));
     let holds_a_host = |network: Addresses| {
         hosts.iter().any(|it| network.first < it.first && it.last < network.last)
     };
-    let values = fields.iter().map(|it| as_words(it.1.trim()));
+    // Under a key such as `indicator`, the network is what the record is about.
+    let others = fields.iter().filter(|it| it.0.is_empty() || !may_hold_anything(it.0));
+    let values = others.map(|it| as_words(it.1.trim()));
     let networks = values.filter(|it| Addresses::parse(it).is_some_and(holds_a_host));
     for network in networks.filter_map(|it| ListKind::Addresses.usual(&it).ok()) {
         let own = found.iter_mut().find(|it| it.kind == Kind::Address && it.value == network);

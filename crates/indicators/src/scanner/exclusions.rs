@@ -57,7 +57,9 @@ impl Exclusions {
         }
         let named = Self::of(&tracer.patterns)?;
         let is_named = |it: &PathBuf| named.cover(&platform::on_host(root, it));
-        for mount in mounts.all().filter(|it| !named.is_empty() && it.path != root) {
+        for mount in
+            mounts.all().filter(|it| !named.is_empty() && it.path != root && !is_named(&it.path))
+        {
             // A later mount may be excluded just so that it is not read twice.
             let is_real = |it: &Mount| !is_named(&it.path) || mounts.is_part_of(mount, it);
             let is_secret = |it: &PathBuf| is_named(it) && mounts.holding(it).is_some_and(is_real);

@@ -21,7 +21,7 @@ impl Gap {
             Self::WasReset => "osquery's counter was reset; make it a snapshot query",
             Self::TooLong => "the osquery query has over 5,000 rows; narrow it",
             Self::LostLine => "a line of osquery's log is lost, malformed or over 1 MiB",
-            Self::TooMany => "osquery's logs have over 256 queries",
+            Self::TooMany => "osquery's logs have over 256 queries of one kind",
             Self::Stale => {
                 "the query's last snapshot is too old; is it still scheduled, or denylisted?"
             }

@@ -30,6 +30,7 @@ use super::{CLOCK_SLACK_S, Reader, cannot_read, facts, gaps};
 use crate::tail::{Entry, MAX_LINE_BYTES, Position, Tail};
 use crate::{Facts, OsqueryConfig};
 
+/// Of each kind, since a differential query can keep its place long after it has left the schedule.
 const MAX_QUERIES: usize = 256;
 /// Nothing marks the end of a run that has a line for each row, but that the log stays still.
 const STILL: Duration = Duration::from_secs(1);
@@ -274,11 +275,13 @@ impl Tables {
         self.gap.get_or_insert(why);
     }
 
-    /// Drops the query that logged longest before `run`, of those whose next run has all their rows.
+    /// Drops the query of its kind that logged longest before `run`, of those whose next run has all
+    /// their rows.
     fn make_room(&mut self, run: Run) {
         let can_go =
             |it: &Run| it.is_snapshot || self.latest.is_some_and(|now| now.epoch != it.epoch);
         let runs = self.by_name.iter().map(|(name, table)| (name, table.run));
+        let runs = runs.filter(|it| it.1.is_snapshot == run.is_snapshot);
         let spare = runs.filter(|it| it.1.time_s < run.time_s && can_go(&it.1));
         if let Some((name, last)) =
             spare.min_by_key(|it| it.1.time_s).map(|it| (it.0.clone(), it.1))
@@ -286,6 +289,11 @@ impl Tables {
             self.by_name.remove(&name);
             self.note_dropped(last, false);
         }
+    }
+
+    fn has_no_room_for(&self, run: Run) -> bool {
+        self.by_name.values().filter(|it| it.run.is_snapshot == run.is_snapshot).count()
+            >= MAX_QUERIES
     }
 
     fn note_dropped(&mut self, run: Run, lacks_runs: bool) {
@@ -324,16 +332,17 @@ impl Tables {
             self.by_name.values_mut().for_each(|it| it.trust(&kept));
         }
         if !self.by_name.contains_key(&name) {
-            if self.by_name.len() >= MAX_QUERIES {
+            if self.has_no_room_for(run) {
                 self.make_room(run);
             }
-            if self.by_name.len() >= MAX_QUERIES {
+            if self.has_no_room_for(run) {
                 return self.note_dropped(run, !run.is_snapshot);
             }
             // Other queries' only lines may have gone with this one's earlier runs. Further into a
             // log, or in a new one, counter 1 more likely follows an empty run.
             if !run.is_snapshot && run.counter > u64::from(!is_first_line) {
-                self.may_lack_queries(Gap::LacksRuns, run.counter > 1 || !is_new);
+                let follows_an_empty_run = run.counter == 1 && is_new && changes.removed.is_empty();
+                self.may_lack_queries(Gap::LacksRuns, !follows_an_empty_run);
             }
         }
         let lacks_runs =
