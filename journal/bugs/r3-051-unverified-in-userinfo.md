@@ -12,4 +12,4 @@
 
 **Test.** `an address that only UserInfo marks as unverified gives no session` in `crates/tallyproof/tests/console/sign-on.test.js`.
 
-**Cost.** One more call at such providers, and no sign-on while it fails.
+**Cost.** One more call at such providers, and no sign-on while it fails. A model testing monitors and access took that for a regression. It stays, since a failed call hides the very mark that it was for. The refusal now names UserInfo: `nor does one that UserInfo cannot be asked about`.

@@ -16,7 +16,7 @@ use self::Says::*;
 use super::draft::Draft;
 use super::memory::{Memory, Sighting};
 use super::state::{self, LONGEST_BLIND, State};
-use super::stored::{EVENTS, numbered, read};
+use super::stored::{EVENTS, STATES, numbered, read};
 use super::verdicts::Verdicts;
 use super::webhook::Webhooks;
 use crate::access::tokens::TokenStore;
@@ -244,6 +244,22 @@ async fn a_quiet_monitor_keeps_its_silent_matches_unless_it_is_given_an_unrelate
         let events = world.check(1, fleet_where(&[Off, Yes], No)).await;
         assert_eq!(events == [EventType::Firing], fires, "{old} became {new}");
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the webhook's last word is `suspect`")]
+async fn trouble_that_began_since_the_backup_is_said_to_be_over_after_a_restore() {
+    let mut world = World::new().await;
+    world.check(1, fleet_where(&[], No)).await;
+    let backup = Change::new().put(STATES, "m", tables::encode(&world.state()));
+    world.check(1, fleet_where(&[Nothing; 50], No)).await;
+    assert_eq!(world.check(1, fleet_where(&[Nothing; 50], No)).await, [EventType::Suspect]);
+    for change in [backup, Change::new().put(tables::RESTORES, "first", Vec::new())] {
+        tables::commit(&world.names.ledger, change, "").await.unwrap();
+    }
+    world.check(1, fleet_where(&[], No)).await;
+    let events = world.check(1, fleet_where(&[], No)).await;
+    assert_eq!(events, [EventType::Resumed], "the webhook's last word is `suspect`");
 }
 
 #[tokio::test]

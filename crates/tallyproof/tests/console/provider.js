@@ -42,7 +42,7 @@ export async function startProvider(tls, consoles, groups) {
     issuer,
     /** While set, ID tokens get these `claims` and `header` fields, and are signed with `key`. */
     tampering: null,
-    /** Claims that UserInfo has besides its usual ones. */
+    /** Claims that UserInfo has besides its usual ones. While this is null, UserInfo is down. */
     userInfo: {},
     /** While set, requests get no reply. */
     frozen: false,
@@ -62,6 +62,7 @@ export async function startProvider(tls, consoles, groups) {
   server.on("request", (request, response) => {
     if (provider.frozen) return;
     if (request.url.startsWith("/interaction/")) logIn(oidc, request, response);
+    else if (request.url === "/me" && !provider.userInfo) response.writeHead(503).end();
     else serve(request, response);
   });
   return provider;

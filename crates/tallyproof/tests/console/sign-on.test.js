@@ -149,6 +149,13 @@ test("an address that only UserInfo marks as unverified gives no session", async
   await refused(t, "eve", "not verified");
 });
 
+test("nor does one that UserInfo cannot be asked about", async (t) => {
+  t.after(() => Object.assign(provider, { tampering: null, userInfo: {} }));
+  provider.tampering = { claims: { email: "ann@example.com", groups: ["soc"] } };
+  provider.userInfo = null;
+  await refused(t, "eve", "UserInfo cannot be used now");
+});
+
 test("a person in no mapped group is told so, and so is one who cancels", async (t) => {
   const page = await refused(t, "dee", "dee@example.com, who is in no group that has a role");
   await photograph(page, "sign-on-refused");
