@@ -10,6 +10,6 @@
 
 **Fix.** The words are now "matched this or another question". Naming that question needs a field in the evidence, and the signed reason still says "probably match".
 
-**Test.** The cases in `crates/api/src/explain/cases.json`.
+**Test.** The cases in `crates/api/src/explain/cases.json`. `silent_matches_of_another_question_are_not_said_to_probably_match` in `crates/protocol/tests/fleet/rewording.rs` is expected to fail.
 
 **Cost.** None.

@@ -180,3 +180,11 @@ fn matches_that_are_learned_before_the_saved_ones_are_taken_in_are_kept() {
             .all(|it| kept.iter().any(|asked| asked.question().0 == *it))
     );
 }
+
+#[test]
+#[should_panic(expected = "they matched another question")]
+fn silent_matches_of_another_question_are_not_said_to_probably_match() {
+    let answer = hiding(6, 6, 0).ask("n == -7");
+    let reason = answer.reason.unwrap_or_default();
+    assert!(!reason.contains("probably match"), "they matched another question: {reason}");
+}
