@@ -1,5 +1,6 @@
 // From a monitor's alert to the infected file, on a real agent in a simulated fleet.
 
+import assert from "node:assert/strict";
 import { mkdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { test } from "node:test";
@@ -93,7 +94,6 @@ test("an alert leads to the host, its file and its rule, and to a scan that find
 test("a real agent gives all the entries that its answer had to cut short", async (t) => {
   const clean = OTHERS.slice(0, 40).map((it) => ({ ...it, facts: { ran: [] } }));
   const [lab, browser] = await Promise.all([startLab(clean), startBrowser()]);
-  t.after(() => Promise.all([browser.close(), lab.stop()]));
   const tallyproof = (line) => lab.tallyproof(...line.split(" "));
   const ran = ["a", "b"].map((digit) => digit.repeat(64));
   await tallyproof(`enrol agent --host ${HOST} --store s7 --region west --dir till`);
@@ -102,7 +102,7 @@ test("a real agent gives all the entries that its answer had to cut short", asyn
   mkdirSync(facts);
   writeFileSync(join(facts, "own.json"), JSON.stringify({ ran }));
   const agent = lab.agent("till");
-  t.after(() => agent.kill("SIGKILL"));
+  t.after(() => Promise.all([agent.kill("SIGKILL"), browser.close(), lab.stop()]));
   const page = await signedIn(t, browser, lab, "ask");
   writeFileSync(join(lab.dir, "feed.txt"), ran.join("\n"));
   await tallyproof("list publish ran --from feed.txt");
@@ -113,6 +113,7 @@ test("a real agent gives all the entries that its answer had to cut short", asyn
     answer = JSON.parse((await lab.tallyproof(...words).catch((it) => it)).stdout || "{}");
     if (answer.saved && answer.hosts.includes(HOST)) break;
   }
+  assert.ok(answer.saved && answer.hosts.includes(HOST), JSON.stringify(answer));
   await page.goto(`${lab.queriers[0].url}/#/ask?answer=${answer.id}`);
   await page.getByRole("button", { name: "Ask it for all its entries" }).click();
   await page.locator("td", { hasText: RegExp(ran.join(".*")) }).waitFor();

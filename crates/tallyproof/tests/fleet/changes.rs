@@ -384,7 +384,8 @@ fn a_change_that_is_held_up_yields_only_to_one_of_the_same_list_or_store() {
         let id = new_id(&rig);
         caller.until_done(0, &later.0, Some(&new_id(&rig)), &later.1);
         let reply = caller.until_done(1, &held_up.0, Some(&id), &held_up.1);
-        assert_eq!(reply.0 == 412, yields, "{held_up:?} after {later:?}: {reply:?}");
+        let expected = if yields { 412..413 } else { 200..300 };
+        assert!(expected.contains(&reply.0), "{held_up:?} after {later:?}: {reply:?}");
     }
 
     let confirm = |store, id: &str| {
@@ -395,5 +396,7 @@ fn a_change_that_is_held_up_yields_only_to_one_of_the_same_list_or_store() {
         rig.client.ask_at(0, "true", None).ok();
         confirm("s1", &new_id(&rig)) == 200
     });
-    assert_eq!(held_up.map(|(store, id)| confirm(store, &id) == 412), [false, true]);
+    // The other store has nothing to confirm, unless an answer has just missed its host.
+    let statuses = held_up.map(|(store, id)| confirm(store, &id));
+    assert!(matches!(statuses, [200 | 409, 412]), "{statuses:?}");
 }
