@@ -17,6 +17,10 @@
 
 Each of the first two passed 100 times of 100 on three cores that 12 fleets kept busy. The first fails if calls keep their allowance for a busy leader, and the second if the copy does not greet. Another model judged both, and they were then made stricter. Those two faults were planted before that. A second model found the first as strict as ever, and the second a little weaker: a real agent that took 1 to 3 s to greet would pass.
 
+## The tests of opening hours
+
+`a_store_that_is_over_a_fifth_of_the_fleet_may_not_open_as_late` failed once, in a run that crossed 20:30:00. Its helper counted quarters of an hour from the present one at each step. So when that ended, the queriers skipped a quarter of the morning that they were learning. It now counts from the quarter in which the test began. The quarters and the assertions are the same.
+
 ## Not mended
 
 - Eight tests of keys, monitors and one host failed once each at a load of 150 to 260, when starved queriers lost their lease. The product is right to refuse then, and the tests assume a leader. They are unchanged.

@@ -10,14 +10,19 @@ use crate::restore::{QUERIERS, fake_clocks, set_clock};
 use crate::rig::{QUESTION, Rig, eventually};
 
 /// A fleet whose queriers' clocks are moved on a quarter of an hour at a time.
-struct Days(Rig);
+struct Days(Rig, Timestamp);
 
 impl Days {
-    /// Goes to a minute into this quarter of an hour, counted from now, and lets the leader take note.
+    /// Quarters are counted from the present one, even if it ends during the test.
+    fn from_now(rig: Rig) -> Self {
+        Self(rig, Timestamp::now())
+    }
+
+    /// Goes to a minute into this quarter of an hour, and lets the leader take note.
     fn go_to(&self, quarter: i64) {
-        let offset_s = quarter * 900 + 60 - Timestamp::now().as_second() % 900;
+        let slot = (self.1.as_second() / 900 + quarter) * 900;
+        let offset_s = slot + 60 - Timestamp::now().as_second();
         QUERIERS.iter().for_each(|querier| set_clock(&self.0, querier, &format!("{offset_s:+}")));
-        let slot = (Timestamp::now().as_second() + offset_s) / 900 * 900;
         eventually("the leader has looked at the stores", || {
             let at = self.0.get("/v1/holidays")["looked_at"].take();
             serde_json::from_value(at).is_ok_and(|at: Timestamp| at.as_second() >= slot)
@@ -44,7 +49,7 @@ const WEEK: i64 = 7 * 96;
 /// Both stores are seen open from quarter 10, and `s0` has closed for the night a week later.
 fn closed_a_week_later(mut rig: Rig) -> Days {
     fake_clocks(&mut rig);
-    let mut days = Days(rig);
+    let mut days = Days::from_now(rig);
     (10..=20).for_each(|quarter| days.go_to(quarter));
     days.go_to(WEEK - 20);
     days.0.stop("h0", Signal::TERM);
@@ -103,7 +108,7 @@ fn hours_in_the_list_of_stores_hold_from_the_first_day() {
     assert_eq!(rig.run(&["store", "export"]), list.trim());
     rig.stop("h0", Signal::TERM);
     fake_clocks(&mut rig);
-    let days = Days(rig);
+    let days = Days::from_now(rig);
     days.go_to(2 * 96);
     days.await_answer("suspect", 0);
     assert_eq!(days.0.get("/v1/holidays")["overdue"], json!(["s0"]));
@@ -125,7 +130,7 @@ fn on_the_last_of_eleven_days_off() -> Days {
     let mut rig = Rig::start(3, 1, 2);
     rig.stop("h0", Signal::TERM);
     fake_clocks(&mut rig);
-    let days = Days(rig);
+    let days = Days::from_now(rig);
     for day in [0, 5] {
         let from = (Timestamp::now() + SignedDuration::from_hours(day * 24)).to_string();
         days.0.run(&["store", "holiday", "set", "refit", "--all", "--from", &from, "--for", "6d"]);
