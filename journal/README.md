@@ -135,7 +135,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [census-and-groups](census-and-groups.md) † | Keeping a sweep's receipts, and a group value in each witness's seal | A census of 387,000 matches takes 0.6 s. 99.7% of the groups' intervals hold the truth. |
 | [indicators](indicators.md) | Agents fetch a signed list, and scan in a child process | All 400,000 were served in 40 s. |
 | [content](content.md) | Signed pieces through relays and LANs | 10,000 addresses reached 90% of 400,000 hosts in 11 to 20 s. It missed its targets at that size. |
-| [feeds-and-an-idle-agent](feeds-and-an-idle-agent.md) | Nine publishers' advisories against a separate search, and what the fixes to facts cost | No indicator was lost unsaid in 2,126 files. An idle agent takes 0.06% of a core more. |
+| [feeds-and-an-idle-agent](feeds-and-an-idle-agent.md) | Nine publishers' advisories against a separate search, and what the fixes to facts cost | At `482f67fe`, no indicator was lost unsaid in 2,126 files, and a few sources were taken unsaid. An idle agent takes 0.06% of a core more than at `9816bd34`. |
 | [lists](lists.md) | One table for four kinds of list, searched in place, with each answer tied to a version | 200,000 entries, where a question held 44 addresses. |
 | [hash-index](hash-index.md) | One index of every local disk, for all hash indicators | On 209,000 files, 40 s of CPU at first and 3 s a scan. |
 | [yara-x](yara-x.md) | `boreal` with mended headers, over `yara-x` | Of 2,451 damaged files, a match was missed in none, against 905. |
@@ -188,5 +188,4 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [promises-up-to-9816bd34](promises-up-to-9816bd34.md) | Past runs against the promises | Three of the five were known to fail against an attacker. |
 | [contradictions-about-answers](contradictions-about-answers.md), [about hosts](contradictions-about-hosts.md) | Settling 28 places where documents disagreed | The weaker side stands in most, each with its reason. |
 | [a-hidden-fifth](a-hidden-fifth.md) | Hiding a fifth of 8,000 agents, on real sockets | Nearly every answer is `suspect`, but not for flooded stores at opening time, nor always beyond the machine's capacity. |
-| [feeds-and-an-idle-agent](feeds-and-an-idle-agent.md) | Reading published advisories again, and measuring an idle agent | See its counts. |
 | [strict-checks](strict-checks.md) | Bringing back the tests and audit rows that had been loosened | Two scenes now pass on every seed, and six have an expected failure. |

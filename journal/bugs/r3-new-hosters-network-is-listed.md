@@ -1,6 +1,6 @@
 # A feed put a hoster's whole network on the list
 
-**State:** fixed
+**State:** fixed, but for two inner objects
 
 **Found by** a model testing feeds.
 

@@ -10,7 +10,7 @@
 
 **Fix.** Mounts are indexed by the directory that they show.
 
-**Test.** `a_mounts_other_names_are_found_among_very_many`, in `crates/indicators/src/scanner/mounts.rs`, has no clock. The old way would make billions of comparisons in it.
+**Test.** `a_mounts_other_names_are_found_among_very_many`, in `crates/indicators/src/scanner/mounts.rs`, has no clock. The old way would make billions of comparisons in it, so it would stall, and not fail.
 
 **Cost.** None. The work still grows with the square of the copies of one and the same directory.
 

@@ -12,4 +12,4 @@
 
 **Test.** `.ci/features` fails for any further difference, until it is shipped or listed as harmless.
 
-**Cost.** The tables make the programs larger.
+**Cost.** The release build of the agent grew by 300 kB, to 14.4 MB.

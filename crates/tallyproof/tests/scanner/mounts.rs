@@ -103,7 +103,8 @@ def wait(is_ready):
         apart 5000 1 'mount -t tmpfs x run; mkdir run/jail; printf abc >run/jail/x
             exec python3 app.py'"#
     );
-    Some(scan_containers("", &script)?.starts_with("found"))
+    scan_containers("", ":")?;
+    Some(scan_containers("", &script).expect("the container is set up").starts_with("found"))
 }
 
 #[test]
