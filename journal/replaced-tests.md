@@ -674,3 +674,7 @@ So few seeds catch only a large fall in a rate. A demand nearer the rate would f
 The six unit tests of a lost leader in `asking/sweeper.rs` moved to `protocol/src/forwarding/tests.rs`, with the same cases. A question whose partial answer was not `verified`, and whose next leader is overloaded, is now refused as overload.
 
 `a_relay_is_named_for_passing_on_an_unknown_host_unless_a_restore_may_have_forgotten_it` let a forger go unnamed after a restore. Two stricter tests in `crates/tallyproof/tests/fleet/forgers.rs` replace it, for a plain fleet and a restored one: the relay is named in both, and only once it turns hostile.
+
+`queriers_that_start_on_empty_disks_wait_for_a_restore_and_leave_the_keepsakes_alone` demanded a 401 for a revoked token at the first try. A querier may first reply that it cannot check the token yet, so that one 503 is now retried. A 200 still fails.
+
+The three tests of an earlier release's backup demanded that its notice of switching off be in force. [A restore now ends it](bugs/r3-new-restore-revives-ended-notices.md), so they demand that the notice has been read, and that its host is unheard. For the same reason, two tests of a monitor's excuses give their host's notice again after the restore.

@@ -212,8 +212,9 @@ fn play_on(rig: Rig, upkeep: Option<Upkeep>, mut kinds: Vec<usize>, seed: u64, d
     if lost.contains("retention_ms") {
         [&mut before, &mut after].iter_mut().for_each(|it| _ = it.remove("retention"));
     }
-    // A restore bars what came and went since the backup.
-    after.entry("bars").and_modify(|bars| bars.retain(|it| before["bars"].contains(it)));
+    // A restore bars the keys that came and went since the backup.
+    let is_due = |bar: &String| before["bars"].contains(bar) || !bar.contains("key/");
+    after.entry("bars").and_modify(|bars| bars.retain(is_due));
     for (table, was) in &before {
         assert_eq!(after.get(table), Some(was), "{table}");
     }

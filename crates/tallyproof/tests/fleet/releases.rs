@@ -132,6 +132,13 @@ fn assert_opens_whole(release: &str, source: Source) {
     // A backup cannot show that the host has stayed off.
     let expected = if let Source::Backup = source { "unheard" } else { "switched_off" };
     eventually("the notice is in force until a restore", || state("off") == expected);
+    // Serial 1 is refused, with the number that follows the stored notice's.
+    let notice = json!({ "power": "on", "serial": 1, "run": 1 });
+    eventually("the notice has been read", || {
+        let reply = rig.client_as("off").post("/v1/notices", &notice).unwrap();
+        assert_ne!(reply.status, 200, "the notice is lost");
+        reply.json::<Value>().is_ok_and(|it| it["next_serial"].as_u64() > Some(1))
+    });
 
     ["r0", "h0", "h1"].iter().for_each(|node| rig.launch(node));
     let matches = |expression| rig.ask(expression).1["hosts"].take();

@@ -105,13 +105,17 @@ fn nor_does_its_voucher_enrol_a_host() {
     application.voucher = Some(Voucher::new(&stolen, &application.terms()));
     let client = rig.client_with(&Certificate::new(&key, 1, &application.terms()).token());
     let client = client.signing(&key);
-    let ask_in = || client.post("/v1/readmissions/hosts", &application).map_or(503, |it| it.status);
-    assert_eq!(ask_in(), 503);
+    let ask_in = || client.post("/v1/readmissions/hosts", &application).unwrap();
+    eventually("it must wait for a keeper", || {
+        let reply = ask_in();
+        assert_eq!(reply.status, 503);
+        String::from_utf8_lossy(&reply.body).contains("Every querier has restarted")
+    });
     rig.launch("r0");
     await_unconfirmed(&rig);
     rig.run(&["restore", "confirm"]);
     await_whole(&rig);
-    eventually("the voucher is refused for good", || ask_in() == 401);
+    eventually("the voucher is refused for good", || ask_in().status == 401);
 }
 
 /// Stops every querier, and runs bare ledgers in their place, which are as an earlier release's: they
@@ -129,7 +133,7 @@ fn with_an_earlier_release(then: impl FnOnce(&mut Rig, &mut dyn FnMut(&str))) ->
     for (ledger, runtime) in running.values() {
         runtime.block_on(ledger.ready());
         eventually("the rows are gone", || {
-            let rows = ledger.scan(table, Scan::default()).unwrap_or_default();
+            let Ok(rows) = ledger.scan(table, Scan::default()) else { return false };
             let change = rows.iter().fold(Change::new(), |all, it| all.delete(table, &it.key));
             runtime.block_on(ledger.change(change, soon())).is_ok()
         });

@@ -270,15 +270,17 @@ fn rolled_back_past_an_answer(is_passed_on: bool) -> Rig {
     QUERIERS.iter().for_each(|querier| rig.signal(querier, Signal::STOP));
     copy_every_disk(&rig);
     QUERIERS.iter().for_each(|querier| rig.signal(querier, Signal::CONT));
-    let kept = || fs::read(rig.path("r0/data/keepsake.json")).unwrap();
+    // A keepsake may have been on its way since before the snapshots.
+    let (operator, runtime) = crate::regaining::operator(&rig);
+    let statuses = runtime.block_on(operator.statuses()).into_values().flatten();
+    let in_snapshots = statuses.map(|it| it.applied).max();
     saved(&rig, json!({ "where": "true" }));
     if is_passed_on {
-        // The first new keepsake may have been on its way since before the snapshots.
-        for _ in 0..2 {
-            let before = kept();
-            saved(&rig, json!({ "where": "true" }));
-            eventually("the relay has a later stamp", || kept() != before);
-        }
+        eventually("the relay has a later stamp", || {
+            let kept = fs::read(rig.path("r0/data/keepsake.json")).unwrap();
+            serde_json::from_slice::<Value>(&kept).unwrap()["label"]["revision"].as_u64()
+                > in_snapshots
+        });
         // Stopping the queriers begins a term.
         rig.signal("r0", Signal::STOP);
     }
