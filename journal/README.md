@@ -156,6 +156,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [attack-on-shards](attack-on-shards.md) | Another, on batched checks, wide sweeps and shared queries | Six holes, all fixed, and five limits. One let an analyst's short timeout hide matches from another. |
 | [attack-on-values](attack-on-values.md) | Another, on versions, spellings, logs and feeds | Of 59 questions aimed at weak spots, 39 were wrong and 12 still are. Of 27 feeds, 15 were misread and none still is. |
 | [audit](audit.md) | A separate recorder and checker, under faults | With flows, at 20,000 agents, no answer was wrong or lost. On an uneven fleet and a busy machine, some due answers were not `verified`. |
+| [audit-of-0.2.1](audit-of-0.2.1.md) | The same audit, with more scenes, on this release's fixes | Nothing was lost or miscounted. Every run had some due answers that were refused or `incomplete`. |
 | [audit-after-the-fixes](audit-after-the-fixes.md) | The listed promises again, with every node as its own process | Nothing was lost. One saved answer missed a new clone, and in most early runs some answers that were due as `verified` were not. |
 | [audit-of-every-no](audit-of-every-no.md) | Again, with the path with no relay, runs and dormant hosts | 77 of 79 rows were kept, and no host said no wrongly. Earlier runs found two holes in that path. |
 | [audit-of-the-timing-core](audit-of-the-timing-core.md) | Again, with late records and lists | Refusals after a leader was killed, a clone that was reported 12 s late, and a monitor's count that its answer lacks. |

@@ -402,7 +402,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 |  | [A copy that lacks only answers without leave is believed](r3-new-answers-without-leave-age-no-disk.md) | fixed | `a_copy_that_lacks_only_answers_without_leave_is_older` |
 |  | [A host that ran all through a restore is taken for an older disk](r3-new-running-host-is-older-after-a-restore.md) | fixed | `a_run_that_is_displaced_says_that_it_had_leave` |
 |  | [A host whose dock is swapped takes itself for a clone](r3-new-swapped-dock-makes-a-clone.md) | fixed | `a_physical_host_whose_dock_is_swapped_while_it_runs_is_no_clone_then_or_after_a_restart` |
-|  | [An outbreak that is cured step by step ends as a false `suspect`](r3-new-slow-cure-ends-suspect.md) | partly fixed | `an_outbreak_that_is_cured_step_by_step_ends_verified` |
+|  | [An outbreak that is cured step by step ends as a false `suspect`](r3-new-slow-cure-ends-suspect.md) | fixed | `so_does_one_that_is_cured_one_or_two_hosts_at_a_time` |
 |  | [Relays hide part of a large store that is back from an outage](r3-new-large-store-is-partly-asked.md) | fixed | `every_part_of_a_large_store_that_is_back_from_an_outage_is_asked` |
 |  | [A new store is taken for a misspelt one](r3-new-new-store-seems-misspelt.md) | fixed | `a_new_store_is_not_taken_for_a_misspelt_one` |
 | K15 | [One token's flood of questions pushes out another's outbreak](r3-k15-flood-pushes-out-an-outbreak.md) | partly fixed | `an_outbreak_outlasts_the_flood_of_another_token` |
@@ -428,8 +428,46 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 |  | [A watch says "up" when matches have only switched on](r3-new-watch-says-up-for-hosts-that-switch-on.md) | fixed | `matches_that_switch_on_as_others_switch_off_are_no_sure_rise` |
 |  | [The console refuses a list's next file](r3-new-console-refuses-a-lists-next-file.md) | fixed | unsaid.test.js |
 |  | [Choosing a period spoils a watch](r3-new-period-spoils-a-watch.md) | fixed | unsaid.test.js |
-|  | [A feed put a hoster's whole network on the list](r3-new-hosters-network-is-listed.md) | fixed | `the_network_that_a_listed_host_is_in_is_left_out_and_named` |
+|  | [A feed put a hoster's whole network on the list](r3-new-hosters-network-is-listed.md) | fixed, but for two inner objects | `the_network_that_a_listed_host_is_in_is_left_out_and_named` |
 | K16 | [A locked or backdated file on Windows is `clean`](r3-k16-locked-or-backdated-file-on-windows.md) | open | none |
+|  | [After a restore, an excuse that had ended gave a false `recovered`](r3-new-old-excuse-ends-an-alarm.md) | fixed | `an_excuse_that_has_ended_since_the_backup_ends_no_alarm` |
+|  | [A monitor that fires during a restore excuses a match](r3-new-restored-monitor-excuses-a-match.md) | fixed | `an_alarm_that_fires_before_the_keepsakes_are_back_is_still_the_one_that_was_open` |
+|  | [An edited monitor forgets a match that it still asks for](r3-new-edited-monitor-forgets-a-match.md) | fixed | `a_quiet_monitor_keeps_its_silent_matches_unless_it_is_given_an_unrelated_question` |
+|  | [Two feeds with like names refuse each other](r3-new-two-feeds-refuse-each-other.md) | fixed | `a_change_that_is_held_up_yields_only_to_one_of_the_same_list_or_store` |
+|  | [Publishing unchanged feeds uses up a token's changes](r3-new-unchanged-feeds-use-up-changes.md) | fixed | `a_request_that_changes_nothing_uses_up_none_of_its_callers_changes` |
+|  | [In the console, a server's message replaces a list](r3-new-console-takes-a-servers-message.md) | fixed | `a server's message in any words replaces no list` |
+|  | [A search by time finds nothing after the clocks have changed](r3-new-search-across-a-change-of-clocks.md) | fixed | `history finds an answer by its time after the clocks have changed` |
+|  | [A slow save takes the console away from another page](r3-new-slow-save-moves-the-console.md) | fixed | `a slow save or deletion leaves its user on the page that they have gone to` |
+|  | [After a restore, a webhook's last word stays `suspect`](r3-new-restore-owes-no-resumed.md) | open | `trouble_that_began_since_the_backup_is_said_to_be_over_after_a_restore` |
+|  | [A renaming mixes up which questions a host's no has cured](r3-new-renaming-mixes-up-cures.md) | fixed | `a_renamed_hosts_no_cures_no_list_but_one_that_it_matched` |
+|  | [Enrolling an older copy makes its cards pass for the last run's](r3-new-enrolling-hides-an-older-disk.md) | fixed | `an_older_copy_on_other_cards_is_doubted_although_it_is_enrolled_there` |
+|  | [Giving an older copy a new identity forgets its original](r3-new-new-identity-forgets-the-original.md) | fixed | `the_next_older_copy_is_doubted_too_and_the_original_is_believed_once_both_have_other_keys` |
+|  | [A disk that was last used by `23f36eb5` is never taken for older](r3-new-undated-disk-is-never-older.md) | fixed | `a_copy_from_before_disks_had_dates_is_older_once_its_host_has_dated_one` |
+|  | [Hosts send to a removed relay's address for good](r3-new-removed-relay-is-greeted-for-good.md) | fixed | `a_host_stops_greeting_at_a_former_relay_once_that_is_removed` |
+|  | [A late record is `complete` although a move took every route to its late match](r3-new-record-is-complete-after-a-move.md) | fixed | `nor_is_it_if_the_host_or_its_store_has_been_moved` |
+| J15 | [A successor's `verified` can replace the `suspect` of a leader that gave way](r3-j15-successor-replaces-a-suspect.md) | open | `what_a_leader_found_before_it_gave_way_is_not_replaced_by_a_verified_answer` |
+|  | [A machine that is resumed dates its own disk before it is judged](r3-new-resumed-machine-dates-its-own-disk.md) | open | `a_run_that_was_displaced_while_it_was_paused_claims_the_date_from_before_its_pause` |
+|  | [A quiet log's only line was rotated out, and denied](r3-new-line-is-rotated-out.md) | fixed, but for a log's first copy | `a_line_that_is_rotated_out_of_the_kept_files_while_nobody_watches_is_reported_as_lost` |
+|  | [A flow's two hosts became a range](r3-new-flow-becomes-a-range.md) | partly fixed | `the_two_hosts_of_a_flow_make_no_range` |
+|  | [Tests had features of a library that the shipped programs lacked](r3-new-tests-have-other-features.md) | fixed | `.ci/features` |
+|  | [Excluding `/proc` hid every container's own files](r3-new-excluding-proc-hides-containers.md) | fixed | `a_file_system_that_only_a_container_has_is_hashed` |
+|  | [One sandbox cost its host every hash verdict](r3-new-sandbox-fails-hash-scans.md) | fixed, from Linux 5.8 | `a_file_that_a_sandbox_has_bound_over_another_is_no_gap_and_is_hashed` |
+|  | [One exclusion and many mounts stalled every scan](r3-new-many-mounts-stall-scans.md) | fixed | `a_mounts_other_names_are_found_among_very_many` |
+|  | [Hashes missed some of a container's own files](r3-new-container-files-that-no-scan-reaches.md) | partly fixed | `a_mount_that_a_later_one_has_covered_hides_nothing_of_that` |
+|  | [A newly scheduled osquery query never said no](r3-new-new-osquery-query-never-says-no.md) | partly fixed | `a_newly_scheduled_query_says_no_unless_its_own_log_has_lost_lines` |
+|  | [Old osquery queries kept their places for good](r3-new-osquery-names-fill-up.md) | fixed | `the_queries_of_an_earlier_schedule_make_room_and_are_not_denied` |
+|  | [A shipper's bookmark passed for one of the log's files](r3-new-bookmark-passes-for-a-log.md) | fixed | `a_shippers_bookmark_beside_the_log_is_none_of_its_files` |
+|  | [A date's day passed for a thread's number](r3-new-day-passes-for-a-thread.md) | fixed | `a_day_or_an_hour_after_a_dot_is_not_taken_for_a_threads_number` |
+|  | [A leftover copy of osquery's log denied later rows](r3-new-leftover-log-denies-rows.md) | fixed, but for a leftover with a date | `a_new_agent_denies_no_row_that_may_have_come_after_a_leftover_log` |
+|  | [A quiet osquery log lost its rows at a pause](r3-new-quiet-log-loses-its-rows.md) | fixed | `rows_outlast_the_last_file_of_a_log_that_has_gone_quiet` |
+|  | [After a restore, a running host's own answers make its disk look older](r3-new-own-answers-age-a-disk-after-a-restore.md) | fixed | `a_running_host_is_not_made_older_by_its_own_answers_but_a_copy_is` |
+|  | [A revoked token's voucher enrols a host after a rollback](r3-new-voucher-skips-the-roll-call.md) | fixed | `nor_does_its_voucher_enrol_a_host` |
+|  | [A rolling upgrade with the keepers down verifies nothing](r3-new-upgrade-awaits-a-keeper.md) | fixed | `a_rolling_upgrade_needs_no_keeper` |
+|  | [A nightly backup passes dark hosts off as switched off](r3-new-restore-revives-ended-notices.md) | fixed | `a_host_that_was_off_at_the_backup_and_has_since_gone_dark_is_not_taken_to_be_off` |
+|  | [An edit that was waiting in the backup undoes a later one](r3-new-waiting-edit-undoes-a-later-one.md) | fixed for a restore, open for a rollback | `an_edit_that_waited_in_the_backup_undoes_no_later_one_but_is_made_if_no_keepsake_has_it` |
+|  | [A restore moves a store to other relays than the chosen ones](r3-new-restore-drops-chosen-relays.md) | fixed for running relays | `a_store_that_was_moved_to_relays_that_enrolled_since_the_backup_is_on_those` |
+|  | [A list that was changed and put back keeps a restore unfinished](r3-new-unchanged-list-holds-up-a-restore.md) | fixed | `publishing_a_lost_list_again_finishes_a_restore_though_the_backup_has_the_same_entries` |
+|  | [A querier that was out of touch vouches for the others' rolled-back disks](r3-new-lagging-querier-vouches.md) | open | `a_querier_that_was_frozen_does_not_vouch_for_the_disks_of_the_others` |
 
 ### Still open
 
@@ -443,7 +481,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | K17 | Before osquery 5.19, a new agent takes the weekly reset for a first run if nothing in the log shows that its start is gone. | `a_new_agent_whose_log_starts_at_the_weekly_reset_denies_no_older_row` | Tables are saved, and a log that lacks its start gives a gap. |
 | new | With one row a line, an osquery that stalls for over 1 s within a run passes for finished until the next reading. | `a_run_that_stalls_denies_none_of_its_rows` | Nothing marks a run's end; readings wait for 1 s of stillness. |
 | 78 | On a host with any `exclude`, an overlay with relative layers is not hashed, as before. | `an_exclusion_elsewhere_hides_no_overlay_with_relative_layers` | Undone, since a layer may be excluded. |
-| 87, 96 | Before Linux 6.8, a partition that is rewritten with an image of fixed times, and mounted again within one boot, may keep its old hashes. | none (needs an older kernel) | The boot's ID, the mount's ID and the disk's sequence number are used, but the mount's ID is not unique there. |
+| 87, 96 | Before Linux 6.8, a partition that is rewritten with an image of fixed times, and mounted again within one boot, may keep its old hashes. | `a_rewritten_image_gets_new_stamps_on_a_kernel_that_reuses_mounts_ids` | The boot's ID, the mount's ID and the disk's sequence number are used, but the mount's ID is not unique there. |
 | 83 | On Windows, a program that is changed with its size and time kept keeps its old `sha256`. From reading the code. | none | Not tried: it needs real Windows. |
 | 82 | In a fact whose name does not speak of domains or hosts, `Bad.zip` still differs from `bad.zip`. | `a_domain_that_ends_like_a_file_has_no_case_in_any_fact` | It may be a file's name. |
 | 62 | On Windows, `exclude` is not followed through junctions: name the real directory. | none | The scanner cannot tell a junction's owner, and following a user's would let it blind the scan. |
@@ -451,13 +489,13 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | 49 | After a day of clearing, a monitor may recover on no's to an earlier version of a list, and its event says so. | `even_after_a_day_no_alarm_ends_on_a_no_to_an_earlier_version` | Chosen, so that a busy feed can recover. |
 | 58, 59 | Queriers that were down for over five minutes call no webhook until they have a leader. `resumed` is lost if every querier that sent `stopped` loses its disk. | `a_querier_that_was_down_for_long_reports_an_outage_too`, `a_webhook_hears_that_an_outage_is_over_although_its_querier_has_lost_its_notes` | The first follows from M13. |
 | K26 | Tokens and webhooks that a revoked admin made still work. | `revoking_a_stolen_admin_token_ends_the_tokens_that_it_made` | Nothing built. A theft and a retirement are the same requests, and 9816bd34 promises that the tokens work on: r3-k26. |
-| console 7 | An answer does not say which question its earlier matches matched, and its signed reason says "probably match". | none | Reworded only (r3-console-07). |
+| console 7 | An answer does not say which question its earlier matches matched, and its signed reason says "probably match". | `silent_matches_of_another_question_are_not_said_to_probably_match` | Reworded only (r3-console-07). |
 | K2 | If every keeper is cut off and no other relay shows that, a restore finishes without that time's revocations, unless a host or relay that enrolled then calls. | `a_revocation_that_no_node_outside_the_ledger_heard_of_outlasts_a_restore` | A later certificate now reopens the restore; r3-k02-every-keeper-is-cut-off.md says why the rest cannot be found. |
 | K5 | A copy of a virtual machine that has every answer, and its cards' addresses, says no for an original that is off. | a_copy_that_has_every_answer_does_not_say_no_for_its_original | Same bytes as a restart: r3-k05. |
 | K6 | A copy under a minute older than a host that gave no notice is believed after ten minutes. | `a_copy_that_is_under_a_minute_older_than_a_crashed_host_stays_doubted` | Same bytes as a power cut: r3-k06. |
 | K7 | On Windows, or under a hidden hypervisor, a guest with a maker's address passes for physical. | `an_older_copy_of_a_guest_is_doubted_although_its_hypervisor_is_hidden` | r3-k07 |
 | K8 | A copy of an agent's memory that keeps its cards' addresses is never found. | `a_copy_of_an_agents_memory_keeps_its_host_from_saying_no` | r3-k08 |
-| K24 | With no keepsakes, or over 16,384 changed hosts, a later host is outside every answer after `restore confirm` until it calls. | a_confirmed_restore_allows_for_hosts_that_nothing_records | The first is impossible (r3-k24). Keepsakes in pieces: not built. |
+| K24 | With no keepsakes, or over 16,384 changed hosts, a later host is outside every answer after `restore confirm` until it calls. | a_confirmed_restore_allows_for_hosts_that_nothing_records, `a_keepsake_records_every_host_however_many_have_enrolled` | The first is impossible (r3-k24). Keepsakes in pieces: not built. |
 | 25 | After a restore, a copy of a disk that is newer than the backup is doubted for ten minutes only. One from before a later host's first answer is not doubted. | `a_copy_that_is_newer_than_the_backup_stays_doubted_after_a_restore` | Same bytes as a host that was off: r3-025. |
 | new | What a lone querier heard counts only once it has rejoined with its disk. | `they_count_while_that_querier_is_still_down` | r3-new-heard-without-a-majority.md |
 | 62 | A pattern for any depth does not follow a link below the fourth level. | `so_does_one_that_lies_deep` | Built and undone: a link in a container's image then blinded the host. |
@@ -465,7 +503,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | J9 | A bare fact of your own, with no `name` beside it, has no product's numbering. | `a_bare_fact_is_numbered_as_its_products_advisories_are` | Records are fixed. Azul's and IBM's numbers fail against an update. |
 | J11 | `seen` has no gap for early boot, a boot with neither program on a system with no wtmp, or a clock that is never set right. | `so_is_one_that_nothing_noted` |  |
 | new | After a new osquery database, an emptied query can keep its rows if no query repeats a row, or if it first logged within the hour before. | `a_row_does_not_outlive_its_database_though_the_new_one_repeats_no_row` | The logs are the same as healthy ones'. |
-| new | A program other than Firefox that gives itself a name of 15 bytes or more still fails `name.contains(...)`. | none | Nothing shows the rest. |
+| new | A program other than Firefox that gives itself a name of 15 bytes or more still fails `name.contains(...)`. | `a_name_of_just_15_bytes_that_a_program_gives_itself_is_whole` | Nothing shows the rest. |
 | K30 | A flood can keep a fifth of the fleet switched off for the first 15 to 30 minutes of the day, and on holidays. Unless hours are listed, also on a fleet's first day and weekend, and for 90 minutes in a week after clocks go back or after two flagged weeks of short floods. The interval holds them. | `it_is_flagged_on_a_fleets_first_saturday` | A closed store sends the same: r3-k30. |
 | J21 | Relays that keep late receipts coming until the deadline, or hide only from shared sweeps, or hide under a fifth of a late fleet, still get refusals and not `suspect`. Never `verified`. | `nor_does_keeping_late_receipts_coming_until_the_deadline` | r3-k36 |
 | K31 | A relay is not named for forgeries beyond its quota, which reach no querier. | `a_relay_that_forges_only_after_using_up_its_quota_is_named` | Sampling weighed on paper, not built: r3-k32. |
@@ -476,11 +514,11 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | K48 | While a store is down, a question gets 503 if lost or frozen leaders leave it under about 1.7 s. | `a_question_is_answered_even_if_its_leader_is_lost_for_good_late_in_an_outage` | A complete answer now stands however late it began. With less time, down and late hosts look alike. With a quarter hidden and leaders frozen in turn, one run refused 33 of 173, and 9816bd34 (a release build) 20 of 172. |
 | K52 | Relays that hide a little from each leader in turn can move the lead after each sweep that they let through. | `they_do_so_even_if_they_let_a_sweep_through_between_the_moves` | Not attempted: it looks just like links that fail in turn. |
 | K53, K54 | Hosts that come back, or go dark again, during a trial can cost a 503 or move the lead for nothing. | `nor_is_it_if_the_leaders_sweep_takes_a_second`, `nor_do_they_just_after_another_outage` | Not built. Starting both sweeps together would double each trial's load, and make a lone question count as shared. |
-| J15 | A leader that gives way disowns its `suspect`, and its successor's `verified` can replace it. | `what_a_leader_found_before_it_gave_way_is_not_replaced_by_a_verified_answer` | Unchanged: saving it would blame hosts for that leader's link. The successor is told who testified. |
+| J15 | A leader that gives way disowns its `suspect`, and its successor's `verified` can replace it. | `what_a_leader_found_before_it_gave_way_is_not_replaced_by_a_verified_answer` | Weighed on paper, not built: r3-j15-successor-replaces-a-suspect.md |
 | J31 | The lead moved twice after a leader was killed, and three questions got 503. | none | Not reproduced or traced. |
 | J46 | A host that starts in an outage of the queriers fails questions for up to 75 s after it. | `a_host_of_a_large_fleet_asks_for_leave_soon_after_an_outage` | Not built: a retry at the first sweep would have every such host call at once. |
-| K34 | At 400,000 uneven agents and 600 a minute, one run verified 96%, where 23f36eb5 had over 99%. | none | r3-k34 |
-| K35 | With loss in bursts of 200 ms at that size and rate, 39% were verified and the rest refused. | none | r3-k34: sweeps count as overloaded with half the cores idle |
+| K34 | At 400,000 uneven agents and 600 a minute, fewer are verified than at 23f36eb5: 96% against over 99%, and half as many on a starved machine. | none | r3-k34, and [the latest runs](../full-size-after-the-fixes.md) |
+| K35 | With loss in bursts of 200 ms at that size and rate, 39% were verified and the rest refused. On a starved machine, some are refused at 50 a minute too. | none | r3-k34: sweeps count as overloaded with half the cores idle |
 | K47 | Items much larger than 10,000 addresses probably still spoil answers at 400,000 hosts on one machine. | none | not measured again |
 | J28 | If 30% of 400,000 hosts stop in one instant, answers are `suspect` for 40 s, until their notices are saved. Over 70 s, all are verified. | `answers_are_verified_while_the_notices_of_hosts_that_stopped_together_come_in` | traced, no fix: r3-j28-hosts-switch-off-together.md |
 | new | If 400,000 hosts start within seconds, queriers drop millions of knocks, which are repeated. | none | traced, no fix: r3-new-knocks-overflow-at-the-start.md |
@@ -493,21 +531,33 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | K10 | Where the path with no relay is blocked or flooded, relays can hide some matches from a `verified` count. | `matches_cannot_be_hidden_while_the_path_is_flooded` | Built and undone: honest fleets lost a fifth of their small `verified` counts under bursts of loss. r3-k09 |
 | K12 | There, one relay can hide a host that is 0.2 s late from a large count. | `one_relay_cannot_hide_a_slightly_late_host_where_the_path_is_blocked` | Built and undone: it moved the limit to 0.7 s, and doubled the wait after each crash. r3-k09 |
 | K15 | A flood of questions pushes out an outbreak that only its own token has asked about. | `an_outbreak_outlasts_the_flood_of_its_own_token` | Other tokens' outbreaks are now kept. |
-| new | Answers without leave age no disk of a host that has never given notice. While over 1,000 runs lack leave, only each one's first answer does. | none | r3-new-answers-without-leave-age-no-disk.md |
 | new | An empty log that gets a line, is cut, and gets another before the next reading loses the first. | `so_is_one_that_is_cut_off_and_followed_by_another_before_the_next_reading` | Same inode and times. |
 | J14 | A .NET program with damage only to `typelib`, `assembly_refs` or `resources` is `clean`. | `a_dotnet_program_that_claims_too_many_resources_is_not_clean_of_its_first` | 8 of 76 are left. |
 | K16 | On Windows, outside `paths`, a locked or backdated file is `clean`. | none | Not tried: needs real Windows. |
-| new | A source's bare link at a line's start is taken with no remark. A flow's `from_ip,to_ip` is taken as a range, and named. | none | They look like a plain list and a table of ranges. |
-| new | Questions about a list that changes faster than it spreads (40 s at 400,000) stay `incomplete`. | none | The cost of K47. |
+| new | Questions about a list that changes faster than it spreads (40 s at 400,000) stay `incomplete`. | `a_list_that_changes_faster_than_it_spreads_is_whole_on_every_host_now_and_then` | The cost of K47. |
 | J41, J42 | Six scenes of timing fail on some seeds. None gives a wrong count. | one for each, in [strict-checks](../strict-checks.md) | The strict checks are back. No fix was tried. |
-| new | An outbreak that is cured a few hosts at a time can end as a false `suspect`, if some of its matches had crashed. | `so_does_one_that_is_cured_two_hosts_at_a_time` | Not tried: carry the excused share's remainder. |
-| new | An empty log's only line is denied if it is rotated out of the kept files while the agent is stopped. | none | Not tried. |
-| console 6 | The console's button that asks a host for all its entries has not been shown to work with a real agent. | none | A test of that failed, and was taken out untraced. |
-| new | If an earlier alarm was open at the backup, hosts excused from it are excused from a later one after a restore, which can give a false `recovered`. | none | Not tried: r3-new-restored-alarm-swallows-a-firing.md (b3-ledger 5) |
-| new | A restore lists running hosts as older disks if they restarted since the backup. The interval holds them. | none | Not tried, no journal entry (b3-ledger 4); check against counts' rule for dating |
 | new | An `x_domains` that an earlier release published apart is still replaced or ended with `x`. | `an_old_list_that_was_published_apart_stays_apart` | Settling it at its next publication broke old feeds, and was undone: r3-new-list-published-apart.md. (Also for the README.) |
 | K25 | Monitors with no idle time saved, as at a new leader, still rest through a silence. | `they_do_so_even_if_nothing_shows_a_silence_that_begins_in_their_rest` | r3-k25 |
-| new | A held-up `host readmit` or `store confirm-outage` is refused if another ran meanwhile, for any host or store. | none: the test of every route demands it | r3-new-sessions-end-in-turn.md |
+| new | After a restore, a webhook that heard `suspect` or `stopped` since the backup may get no `resumed`. | `trouble_that_began_since_the_backup_is_said_to_be_over_after_a_restore` | Not built: r3-new-restore-owes-no-resumed.md |
+| new | While over 1,000 runs lack leave, only each one's first answer ages its host's other disks. | none | r3-new-answers-without-leave-age-no-disk.md |
+| new | A leader that has read only one other querier's clock dates sweeps by the later of the two. | `one_fast_clock_moves_nothing_even_if_only_two_have_been_read` | Nothing shows which is wrong: r3-new-slow-clock-ages-a-disk.md |
+| new | A template from `23f36eb5` is believed if it is its host's first undated disk to start under this release. After a copy that had every answer takes a new identity, the next disk is not judged (K5). | none | r3-new-undated-disk-is-never-older.md, r3-new-new-identity-forgets-the-original.md |
+| new | A move in a late record's last few seconds can leave it `complete` without its late host. | none | r3-new-record-is-complete-after-a-move.md |
+| new | A paused virtual machine whose copy matched and was switched off meanwhile gives a certain 0, if it answers a sweep before it checks in. | `a_run_that_was_displaced_while_it_was_paused_claims_the_date_from_before_its_pause` | Not built: the small fix would list running hosts after a restore (by reading). |
+| new | If an empty log had never been rotated, and `rotate 1` copies or compresses it twice while the agent is stopped, its first line can be denied. | `so_is_one_that_goes_with_the_first_copy_that_was_ever_made` | The same files as a healthy first rotation: r3-new-line-is-rotated-out.md |
+| new | A source's bare link at a line's start is taken with no remark. | `a_sources_bare_link_at_the_start_of_a_line_is_left_out_or_named` | It looks like a plain list. |
+| new | A flow between near hosts, with no port or protocol beside it, is taken as a range, and named. | `nor_do_two_that_are_near_each_other_in_a_table_with_no_ports` | It looks like a table of ranges. |
+| new | Where osquery ran long before the agent, a newly scheduled differential query cannot say no until the next epoch. 9816bd34 said no. | `so_does_one_on_a_host_whose_osquery_ran_long_before_the_agent` | The same line as K17's weekly reset, where a no is wrong. |
+| new | A new agent believes a leftover osquery log that has a date in its name, and can deny a row that came after it. | `nor_does_one_whose_leftover_has_a_date` | Dates do not show a missing file. |
+| new | A container's own files are not hashed if its only process has called `chroot`. | `so_are_they_though_its_only_process_has_changed_its_root` | Not built: it could read an excluded directory under another name. |
+| new | A feed's record that has a host and its network in two inner objects lists the network, and names it. | `so_is_one_whose_host_is_in_another_inner_object` | They look like two records. |
+| new | Beyond 256 differential queries in one epoch, dead ones keep new ones out. A dropped snapshot query that runs less often than `max_age_s` can be denied after a new epoch. Before Linux 5.8, a sandbox's bound file leaves hash scans `unreadable`. | none | r3-new-osquery-names-fill-up.md, r3-new-sandbox-fails-hash-scans.md |
+| new | On rolled-back disks, an edit that was waiting for a version at the snapshot can undo a later move, setting or rotation. | `nor_does_one_on_disks_that_are_rolled_back` | Fixed for backups. A rollback looks like a restart until a keeper calls: r3-new-waiting-edit-undoes-a-later-one.md |
+| new | If a querier is frozen or cut off, the others' disks are rolled back, and the keepers are down, a revoked token works until a keeper calls. | `a_querier_that_was_frozen_does_not_vouch_for_the_disks_of_the_others` | It sees the same as when they crash on their own disks: r3-new-lagging-querier-vouches.md |
+| new | After a restore, hosts that are switched off are unheard until they start, so answers can be `suspect`, and no alarm ends, until then. | `a_host_that_has_switched_off_since_the_backup_is_still_taken_to_be_off` | Keepsakes would change with every notice: r3-new-restore-revives-ended-notices.md |
+| new | For 75 s after a querier starts without the hosts' addresses, a small count is `incomplete` while a host is unheard, and its reason says that time ran out. | none | The cost of K9's fix. It breaks the audit's D1: [its runs](../audit-of-0.2.1.md). |
+| new | A late record can say that it is not complete when no querier failed, as at a rotation of the keys. | none | Seen by the audit's A21, and not traced: [its runs](../audit-of-0.2.1.md). |
+| new | At 400,000 honest agents, 3 of about 800 answers were `suspect`, after a restart and while hosts switched off and on. | none | Not traced: [the runs](../full-size-after-the-fixes.md#a-days-events). |
 
 | | Older bug | Expected failure | What was tried |
 |--:|---|---|---|
