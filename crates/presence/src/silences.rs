@@ -166,6 +166,12 @@ impl Silences {
         self.suspects = accused;
     }
 
+    /// Leaves it to an operator to say that these hosts are away.
+    pub fn keep_unheard(&mut self, may_be_off: impl Fn(AgentId) -> bool) {
+        let away = self.hosts.iter_mut().filter(|(_, it)| it.state == State::Away);
+        away.filter(|(agent, _)| may_be_off(**agent)).for_each(|(_, it)| it.state = State::Unheard);
+    }
+
     /// Takes an operator's word that these hosts are down, and returns how many that made away.
     /// Hosts that check in are running whatever the operator says, and stay cut off.
     pub fn confirm_down(&mut self, is_down: impl Fn(AgentId) -> bool) -> usize {

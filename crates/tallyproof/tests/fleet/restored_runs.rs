@@ -122,3 +122,22 @@ fn a_host_that_has_switched_off_since_the_backup_is_still_taken_to_be_off() {
     restore_whole(&mut rig);
     assert_eq!(rig.get("/v1/hosts/h0")["state"], "switched_off", "its notice is lost");
 }
+
+/// Or a new alarm would excuse it.
+#[test]
+fn a_host_whose_notice_a_restore_has_ended_does_not_become_away() {
+    let mut rig = Rig::start(3, 1, 0);
+    rig.run(&["settings", "--check-in-s", "14"]);
+    rig.add(&Vec::from_iter((0..6).map(|n| format!("h{}", 2 * n))));
+    rig.await_hosts(0, 6);
+    rig.stop("h0", Signal::TERM);
+    ledger(&rig, "backup");
+    restore_whole(&mut rig);
+    rig.stop("h2", Signal::KILL);
+    let state = |host| rig.get(&format!("/v1/hosts/{host}"))["state"].take();
+    eventually("a neighbour that died later is away", || {
+        rig.ask("false");
+        state("h2") == "away"
+    });
+    assert_ne!(state("h0"), "away");
+}

@@ -175,6 +175,12 @@ impl Leases {
         Some(self.as_it_stands(entry, &self.fleet.registry()))
     }
 
+    /// Whether the host's lease would be in force if the ledger had not been restored.
+    pub fn is_ended_only_by_a_restore(&self, agent: AgentId) -> bool {
+        let restored_s = self.restored_s.load(SeqCst);
+        self.table().get(agent).is_some_and(|it| it.at_s < restored_s && it.is_off_at(now_s()))
+    }
+
     /// When the oldest lease in force began.
     pub fn oldest_s(&self) -> i64 {
         let in_force = self.in_force(now_s(), &self.fleet.registry());

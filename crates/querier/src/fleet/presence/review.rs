@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use tallyproof_ledger::{Change, Changed, Revision};
 use tallyproof_presence::Silences;
+use tallyproof_presence::State;
 use tallyproof_protocol::{LastHeard, Querier};
 use tallyproof_registry::{AgentId, StoreId};
 
@@ -173,6 +174,9 @@ impl Presence {
         off.sort_unstable();
         let check_ins = &lock(&self.log).check_ins;
         new.review(now_s(), &self.fleet.registry(), (sweep, &off), check_ins);
+        // An alarm excuses a host that is away, and awaits one that is switched off.
+        let was_away = |it| old.get(it).is_some_and(|it| it.state == State::Away);
+        new.keep_unheard(|it| !was_away(it) && self.leases.is_ended_only_by_a_restore(it));
         let outdated = self.outdated.agents();
         new.keep_cut_off(now_s(), self.period(), |it| outdated.contains(it));
         new
