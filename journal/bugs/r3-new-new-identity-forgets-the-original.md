@@ -15,3 +15,5 @@
 **Cost.** One row for each host that has been listed, and one write at each start of an older disk while it stays listed.
 
 **Limits.** If the first copy had every answer, it was never doubted, and the next disk after its departure is not judged. That is [K5](r3-k05-copy-that-is-as-new-as-its-original.md): the same bytes come from a host that restarts and then takes a new key, and leaves no machine behind. A listing from an earlier release has no saved dates, and still needs its dismissal.
+
+**A regression that is still open.** A model that tried to break this stopped one copy before it gave it `--new-identity`, so no departure was noted. After a second copy and a dismissal, the original was listed again, and needed a second dismissal. The fix stays, since the old bug gave a false no.
