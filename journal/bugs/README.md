@@ -559,6 +559,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | new | A late record can say that it is not complete when no querier failed, as at a rotation of the keys. | none | Seen by the audit's A21, and not traced: [its runs](../audit-of-0.2.1.md). |
 | new | At 400,000 honest agents, 3 of about 800 answers were `suspect`, after a restart and while hosts switched off and on. | none | Not traced: [the runs](../full-size-after-the-fixes.md#a-days-events). |
 | new | An honest host is listed as an older disk, until it is dismissed, if one of two copies was stopped before its `--new-identity`. So is an agent of `9816bd34` that answered before its first leave, and then restarted. | none | Both came with fixes of false no's: r3-new-new-identity-forgets-the-original.md, r3-new-answers-without-leave-age-no-disk.md |
+| new | After a restore, a host that switched off since the backup can become away. A new alarm then excuses it, and can recover without its no. | `a_host_that_has_switched_off_since_the_backup_is_still_taken_to_be_off` shows the lost notice | Nothing records its notice: r3-new-restore-revives-ended-notices.md |
 
 | | Older bug | Expected failure | What was tried |
 |--:|---|---|---|
