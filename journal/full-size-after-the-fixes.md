@@ -1,9 +1,9 @@
 # The main job at full size, after the fixes
 
-A model ran these on `482f67fe`, in release builds, on one virtual machine with 32 cores. Unless a section says otherwise, there were 400,000 agents, 3,000 relays, 5 queriers, 20% loss and churn, and every node was honest. Every seed was fresh, and every run is shown.
+A model ran these in release builds, on one virtual machine with 32 cores. Unless a section says otherwise, the commit was `482f67fe`, there were 400,000 agents, 3,000 relays, 5 queriers, 20% loss and churn, and every node was honest. Every seed was fresh, and every run is shown.
 The machine's host had other tenants. *Waited* is how long, in all, its cores waited for the host's during a run.
 
-No answer was wrong in any run.
+No count or interval was found wrong in any run.
 
 | Target | Result | |
 |---|---|---|
@@ -14,7 +14,11 @@ No answer was wrong in any run.
 | The same, while they switch on | 124 of 125, and 44 of 45 in the worst run | **Met** in all, **missed** on one seed |
 | The same, with loss in bursts of 200 ms | 81 of 120, on a busy host | **Missed** |
 | At 600 a minute, as many are verified as at `23f36eb5` | 346 of 1,350 against 775, on a busy host | **Missed** |
-| A rolling restart loses no question | 60 of 60 were verified. One of the next 60 was `suspect`. | **Met** |
+| A rolling restart loses no question | 60 of 60 were verified. In one run of the later `b7fb582e`, 2 of 20 were refused. | **Met** at `482f67fe`, **missed** in that run |
+| As many are verified as at `9816bd34`, by day and through a rolling restart | 120 of 120 on both by day. Through a restart, 78 of 80 over both commits, against 38 of 40. | **Met**, on few questions |
+| As many are `certain` as at `9816bd34` | Too few are `certain` on either to compare them | Not shown |
+| 95% are `suspect` while relays hide a fifth of 20,000: wide, narrow, under load, and as stores open | 1,260 of 1,260, at `b7fb582e` | **Met** |
+| The same in the first quarter of an hour after opening, with the path with no relay flooded too | 0 of 120. All were `verified`. | **Missed** |
 
 ## By day, against `9816bd34`
 
@@ -78,3 +82,38 @@ The links are uniform, since the uneven profile has outages of its own and does 
 | 183615527 | 40 of 40 | 0 | 24.4 | 0 |
 
 The run that waited least for its cores met the target, with a median wait of 3.29 s and a p99 of 4.05 s. It needed about 20 of the 32 cores, so there is little to spare.
+
+## A rolling restart, against `9816bd34`
+
+    scripts/a-day target/release restart --agents 400000 --profile uneven --churn 1
+
+`b7fb582e` has some later fixes than `482f67fe`. The script was that commit's in every run.
+
+| Commit | Seed | Verified before | During | After | `certain`, of 60 | Waited |
+|---|---|--:|--:|--:|--:|--:|
+| `9816bd34` | 2325151341 | 20 of 20 | 20 of 20 | 20 of 20 | 0 | 106 s |
+| `9816bd34` | 345564353 | 20 of 20 | **18 of 20** | 20 of 20 | 1 | 15 s |
+| `b7fb582e` | 387020259 | 20 of 20 | **18 of 20** | 20 of 20 | 0 | 67 s |
+
+One miss at `9816bd34` was `incomplete`. The other three were refused as overloaded. A third run of `9816bd34` was stopped by our own time limit, and its figures were lost.
+At `482f67fe`, 1 of the 180 answers around a restart was `certain`. Hardly any can be on this fleet, where one host in twenty is down.
+
+## A hidden fifth
+
+    scripts/a-day target/release "hiding opening" --agents 20000 --profile uneven --churn 1
+
+This was `b7fb582e`, with the three fleets running at once. Between 30 and 41 relays hid 20.0 to 20.6% of the hosts. The run waited 73 s.
+
+| | Seed 233498915 | 2676173106 | 2637143275 |
+|---|--:|--:|--:|
+| *Verified with nothing hidden, at 300 a minute* | **39 of 50** | 50 of 50 | 50 of 50 |
+| `suspect` at 300 a minute | 100 of 100 | 100 of 100 | 100 of 100 |
+| Wide questions, at 50 a minute | 40 of 40 | 40 of 40 | 40 of 40 |
+| Narrow ones | 40 of 40 | 40 of 40 | 40 of 40 |
+| At 600 a minute | 200 of 200 | 200 of 200 | 200 of 200 |
+| While the other stores open | 40 of 40 | 40 of 40 | 40 of 40 |
+| Flooded, in the first quarter of an hour | **0 of 40** | **0 of 40** | **0 of 40** |
+| Flooded, after half an hour | 40 of 40 | 40 of 40 | 40 of 40 |
+
+The flooded scenes imitate a flood by leaving the hidden stores switched off, so that nothing of theirs arrives. In the first quarter of an hour every answer was `verified`, with an interval that held the truth. Some warned that the path with no relay was down.
+The misses with nothing hidden came in that fleet's first questions. Ten were `suspect` because too many hosts were not heard, and one was `incomplete`. They have not been traced.
