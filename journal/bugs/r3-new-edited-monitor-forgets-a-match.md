@@ -8,7 +8,7 @@
 
 **Cause.** Two questions were unrelated if each said no to the hosts that were made up to match the other. Only two were made for each, so other alternatives went unseen.
 
-**Fix.** One host is made for every way to choose among the alternatives. If there are over 256, or one's host does not match, or the question has a pattern, the matches stay.
+**Fix.** One host is made for every way to choose among the alternatives. If there are over 256, or one's host does not match, or a pattern has alternatives, the matches stay. At first any pattern kept them, and another tester got a false `firing` from that.
 
 **Test.** `a_quiet_monitor_keeps_its_silent_matches_unless_it_is_given_an_unrelated_question` in `crates/querier/src/monitors/histories.rs`.
 

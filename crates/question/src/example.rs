@@ -28,7 +28,8 @@ struct Maker {
     attempt: usize,
     /// Each choice so far, and how many there were to choose from.
     choices: Vec<(usize, usize)>,
-    has_pattern: bool,
+    /// Whether a pattern has alternatives of its own.
+    has_more: bool,
     items_left: usize,
     /// The path of each loop's present item.
     variables: [Vec<Step>; MAX_NESTED_LOOPS],
@@ -46,7 +47,7 @@ pub fn all_hosts(plan: &Node, labels: [&str; 3]) -> Option<Vec<Host>> {
     while hosts.len() < MAX_WAYS {
         let mut maker = Maker::new(first, 0);
         hosts.push(maker.host(plan, labels));
-        if maker.has_pattern {
+        if maker.has_more {
             break;
         }
         let Some(last) = maker.choices.iter().rposition(|&(chosen, of)| chosen + 1 < of) else {
@@ -60,9 +61,9 @@ pub fn all_hosts(plan: &Node, labels: [&str; 3]) -> Option<Vec<Host>> {
 
 impl Maker {
     fn new(first: Vec<usize>, attempt: usize) -> Self {
-        let (choices, has_pattern, variables) = Default::default();
+        let (choices, has_more, variables) = Default::default();
         let (facts, items_left) = (Map::new().into(), MAX_ITEMS);
-        Self { facts, first, attempt, choices, has_pattern, items_left, variables }
+        Self { facts, first, attempt, choices, has_more, items_left, variables }
     }
 
     fn host(&mut self, plan: &Node, labels: [&str; 3]) -> Host {
@@ -108,7 +109,7 @@ impl Maker {
                 self.meet(&body.condition, wanted)
             }
             Node::Matches(text, pattern) => {
-                self.has_pattern |= wanted;
+                self.has_more |= wanted && pattern.samples(|it| it.first().copied()).len() != 1;
                 self.set(text, if wanted { pattern.example()? } else { String::new() }.into())
             }
             Node::Call(_, arguments) if arguments.len() == 2 => {

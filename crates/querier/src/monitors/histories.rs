@@ -234,6 +234,8 @@ async fn a_quiet_monitor_keeps_its_silent_matches_unless_it_is_given_an_unrelate
         ("1 in ports || 2 in ports || 3 in ports", "4 in ports || 5 in ports || 6 in ports", false),
         ("role in ['a', 'b'] && n in [1, 2]", "role in ['c', 'a'] && n in [2, 3]", true),
         ("role.matches('^(aa|xx|bb)$')", "role.matches('^(cc|xx|dd)$')", true),
+        ("role.matches('^Skimmer')", "role.matches('^Miner')", false),
+        ("host.matches('^h') && 1 in ports", "host.matches('^h') && 2 in ports", false),
         ("n < 9", "n < 3", true),
         ("true", "true ", true),
     ] {
