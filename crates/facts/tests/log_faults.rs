@@ -156,6 +156,15 @@ fn a_query_that_only_a_renamed_log_has_is_not_denied() {
 }
 
 #[test]
+fn nor_are_its_rows_once_its_counter_has_been_reset_in_the_new_log() {
+    let logs = Logs::new();
+    logs.row("quiet", 8 * DAY_S, (0, 0), "a");
+    logs.run("mv $l $l.old");
+    logs.row("quiet", 60, (0, 0), "b");
+    assert_eq!(logs.says_later(&has_row("quiet", "a")), None);
+}
+
+#[test]
 fn a_new_agent_denies_no_row_that_may_have_come_after_a_leftover_log() {
     let no = Some(false);
     for (name, quiet, busy) in [("bak", None, None), ("9", None, no), ("2", no, no)] {

@@ -78,6 +78,7 @@ pub struct Tail {
     /// When the last good reading began.
     read_at: Option<Instant>,
     reads_old_files: bool,
+    is_opened_for_each_write: bool,
 }
 
 struct Followed {
@@ -109,12 +110,18 @@ impl Tail {
             was_empty: empty.first().copied(),
             read_at: None,
             reads_old_files: false,
+            is_opened_for_each_write: false,
         }
     }
 
     /// Reads the files from before `since` too, but none that turns up after a later one was read.
     pub fn with_all_history(self) -> Self {
         Self { reads_old_files: true, ..self }
+    }
+
+    /// For a writer that keeps no file open. Once a new log has been seen, no line goes to the old one.
+    pub fn opened_for_each_write(self) -> Self {
+        Self { is_opened_for_each_write: true, ..self }
     }
 
     pub fn path(&self) -> &Path {
@@ -146,7 +153,7 @@ impl Tail {
     /// before `since` are passed over, but for the last rotated one. While a later one cannot be
     /// opened, the reading fails.
     pub fn read(&mut self, since: SystemTime, mut each: impl FnMut(Entry<'_>)) -> io::Result<()> {
-        let emptied = self.was_empty.map(|it| it.written);
+        let emptied = self.was_empty.filter(|_| self.is_opened_for_each_write).map(|it| it.written);
         for _ in 0..MAX_TRIES {
             let began = Instant::now();
             self.follow_those_moved()?;
@@ -295,7 +302,7 @@ impl Tail {
     }
 
     /// False if a file was truncated meanwhile. `emptied` is the log's time, if it was empty at the
-    /// last reading.
+    /// last reading, and its writer cannot have stayed with an older file.
     fn read_on(
         &mut self,
         found: Vec<Found>,

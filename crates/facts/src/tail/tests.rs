@@ -194,6 +194,25 @@ fn so_is_one_that_is_cut_off_and_followed_by_another_before_the_next_reading() {
     assert_ne!(read, "two\n", "the first line was passed over");
 }
 
+#[test]
+fn a_late_line_in_the_rotated_file_of_an_empty_log_is_reported_as_lost_with_that_file() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = |name| dir.path().join(name);
+    std::fs::write(path("log"), "one\n").unwrap();
+    let mut tail = Tail::new(&path("log"), None);
+    assert_eq!(lines(&mut tail), "one\n");
+    let rotate = |line: &str| {
+        std::fs::rename(path("log"), path("log.1")).unwrap();
+        std::fs::write(path("log"), line).unwrap();
+    };
+    rotate("");
+    assert_eq!(lines(&mut tail), "");
+    std::fs::write(path("log.1"), "one\ntwo\n").unwrap();
+    rotate("three\n");
+    let read = lines(&mut Tail::new(tail.path(), tail.positions()));
+    assert!(read.contains("LOST"), "{read}");
+}
+
 const RENAME: &str = "mv log log.1; : >log";
 const COMPRESS: &str = "mv log log.1; gzip -f log.1; : >log";
 const COPY: &str = "cp log log.1; : >log";

@@ -347,7 +347,13 @@ fn uncovered(all: Vec<(Vec<u8>, Vec<u8>, Mount)>) -> Vec<Mount> {
         })
     };
     let covered = Vec::from_iter(all.iter().map(is_covered));
-    all.into_iter().zip(covered).filter(|it| !it.1).map(|it| it.0.2).collect()
+    let ranks = all.iter().enumerate().rev().map(|(at, it)| (it.2.path.clone(), at));
+    let ranks = HashMap::<_, _>::from_iter(ranks);
+    let mut shown =
+        Vec::from_iter(all.into_iter().zip(covered).filter(|it| !it.1).map(|it| it.0.2));
+    // Binding a directory over itself makes its mounts anew. They are still older than their copies.
+    shown.sort_by_key(|it| ranks[&it.path]);
+    shown
 }
 
 fn layers_in(options: &[u8]) -> Vec<PathBuf> {
@@ -434,4 +440,25 @@ pub fn device_at(path: &Path) -> Option<u64> {
 pub fn touch(path: &Path) {
     statfs(path).ok();
     statx(CWD, path, AtFlags::STATX_FORCE_SYNC, StatxFlags::BASIC_STATS).ok();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mount_stays_ahead_of_its_copy_when_its_parent_is_bound_over_itself() {
+        let table = [
+            ("1", "0", "/"),
+            ("2", "1", "/data/vol"),
+            ("3", "1", "/srv/copy"),
+            ("4", "1", "/data"),
+            ("5", "4", "/data/vol"),
+        ];
+        let table = table.map(|(id, parent, path)| {
+            (id.into(), parent.into(), Mount { path: path.into(), kind: Kind::Local, source: None })
+        });
+        let paths = Vec::from_iter(uncovered(table.into()).into_iter().map(|it| it.path));
+        assert_eq!(paths, ["/", "/data/vol", "/srv/copy", "/data"].map(PathBuf::from));
+    }
 }

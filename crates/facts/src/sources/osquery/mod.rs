@@ -52,7 +52,9 @@ impl Osquery {
         let saved = Saved::new(data_dir, "osquery.json");
         let mut tables: Tables = saved.load().unwrap_or_default();
         tables.keep_only(&config.logs);
-        let tail = |(log, at): &(PathBuf, Vec<_>)| Tail::new(log, at.clone()).with_all_history();
+        let tail = |(log, at): &(PathBuf, Vec<_>)| {
+            Tail::new(log, at.clone()).with_all_history().opened_for_each_write()
+        };
         let logs = tables.logs.iter().map(tail).collect();
         Self { logs, max_age_s: config.max_age_s.into(), tables, saved, last: None }
     }
@@ -63,7 +65,7 @@ impl Osquery {
         let mut mid_run = None;
         let is_new = !self.tables.last_logged_s.contains_key(&number) && !log.has_other_files();
         loop {
-            let (mut before_seam, mut aside) = (Vec::new(), BTreeSet::new());
+            let (mut before_seam, mut aside) = (Vec::new(), BTreeMap::new());
             let read = log.read(SystemTime::now(), |entry| {
                 match entry {
                     Entry::Line(line) if line.trim_ascii().is_empty() => return,
@@ -83,13 +85,21 @@ impl Osquery {
                     },
                     Entry::Lost(_) => self.tables.lose_line(number, &"it went before it was read"),
                     Entry::Seam => before_seam = self.tables.differential_runs(number),
-                    Entry::Aside(line) => aside.extend(Line::parse(line).map(|it| it.name)),
+                    Entry::Aside(line) => {
+                        if let Ok(Line { name, run, .. }) = Line::parse(line) {
+                            let first: &mut Run = aside.entry(name).or_insert(run);
+                            *first = std::cmp::min_by_key(*first, run, |it| it.time_s);
+                        }
+                    }
                 }
                 self.last = None;
             });
             self.tables.doubt_the_quiet(before_seam);
-            if aside.iter().any(|it| !self.tables.by_name.contains_key(it)) {
-                self.tables.may_lack_queries(Gap::LacksRuns, false);
+            for (name, run) in aside {
+                match self.tables.by_name.get_mut(&name) {
+                    Some(table) => table.note_unread(run),
+                    None => self.tables.may_lack_queries(Gap::LacksRuns, false),
+                }
             }
             let before = std::mem::replace(&mut self.tables.logs[number].1, log.positions());
             self.saved.keep(&self.tables, log.was_rotated_since(&before));

@@ -127,6 +127,14 @@ impl Table {
         (self.restart, self.in_doubt) = (None, None);
     }
 
+    /// A `run` that was not read may have rows that still stand, if it is older than all that were.
+    pub fn note_unread(&mut self, run: Run) {
+        let is_older = run.epoch == self.run.epoch && run.time_s < self.database.first_logged_s;
+        if is_older && !self.run.is_snapshot {
+            self.forget(Gap::LacksRuns);
+        }
+    }
+
     /// The times between which osquery got a new database, if the latest run is the first to show
     /// that. Only then does it log a row again: after an edit or a reset it logs changes.
     pub fn take_news(&mut self) -> Option<Range<i64>> {
