@@ -520,7 +520,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | K34 | At 400,000 uneven agents and 600 a minute, fewer are verified than at 23f36eb5: 96% against over 99%, and half as many on a starved machine. | none | r3-k34, and [the latest runs](../full-size-after-the-fixes.md) |
 | K35 | With loss in bursts of 200 ms at that size and rate, 39% were verified and the rest refused. On a starved machine, some are refused at 50 a minute too. | none | r3-k34: sweeps count as overloaded with half the cores idle |
 | K47 | Items much larger than 10,000 addresses probably still spoil answers at 400,000 hosts on one machine. | none | not measured again |
-| J28 | If 30% of 400,000 hosts stop in one instant, answers are `suspect` for 40 s, until their notices are saved. Over 70 s, all are verified. | `answers_are_verified_while_the_notices_of_hosts_that_stopped_together_come_in` | traced, no fix: r3-j28-hosts-switch-off-together.md |
+| J28 | If 30% of 400,000 hosts stop in one instant, answers are `suspect` for 40 s, until their notices are saved. Over 70 s, 169 of 170 were verified. | `answers_are_verified_while_the_notices_of_hosts_that_stopped_together_come_in` | traced, no fix: r3-j28-hosts-switch-off-together.md |
 | new | If 400,000 hosts start within seconds, queriers drop millions of knocks, which are repeated. | none | traced, no fix: r3-new-knocks-overflow-at-the-start.md |
 | J32 | Answers warn that the path with no relay was down while any unheard host has not knocked since the querier started. | `a_host_that_died_before_the_querier_started_is_no_sign_that_the_path_is_down` | Left: such a host looks like one that is hidden behind a firewall, and tests require that warning. |
 | K57 | On a slow link the direct path can leave a host in reach unheard. | `so_does_the_one_with_such_a_store_in_two_sweeps` | Not traced. It fails 1 to 2 s after many hosts return. Seed 9,704,651 now passes, perhaps only since its losses moved. |
@@ -557,9 +557,10 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | new | After a restore, hosts that are switched off are unheard until they start, so answers can be `suspect`, and no alarm ends, until then. | `a_host_that_has_switched_off_since_the_backup_is_still_taken_to_be_off` | Keepsakes would change with every notice: r3-new-restore-revives-ended-notices.md |
 | new | For 75 s after a querier starts without the hosts' addresses, a small count is `incomplete` while a host is unheard, and its reason says that time ran out. | none | The cost of K9's fix. It breaks the audit's D1: [its runs](../audit-of-0.2.1.md). |
 | new | A late record can say that it is not complete when no querier failed, as at a rotation of the keys. | none | Seen by the audit's A21, and not traced: [its runs](../audit-of-0.2.1.md). |
-| new | At 400,000 honest agents, 3 of about 800 answers were `suspect`, after a restart and while hosts switched off and on. | none | Not traced: [the runs](../full-size-after-the-fixes.md#a-days-events). |
+| new | At 400,000 honest agents, 3 of 921 answers were `suspect`, after a restart and while hosts switched off and on. One rolling restart refused 2 of 20, and one fleet of 20,000 gave 10 `suspect` in its first 50. | none | Not traced: [the runs](../full-size-after-the-fixes.md#a-days-events). |
 | new | An honest host is listed as an older disk, until it is dismissed, if one of two copies was stopped before its `--new-identity`. So is an agent of `9816bd34` that answered before its first leave, and then restarted. | none | Both came with fixes of false no's: r3-new-new-identity-forgets-the-original.md, r3-new-answers-without-leave-age-no-disk.md |
 | new | After a restore, a host that switched off since the backup can become away. A new alarm then excuses it, and can recover without its no. | `a_host_that_has_switched_off_since_the_backup_is_still_taken_to_be_off` shows the lost notice | Nothing records its notice: r3-new-restore-revives-ended-notices.md |
+| new | An empty leftover of osquery's log hides a gap in the files' numbers, so a new agent can deny a row. An old copy with a retired snapshot query makes `has(osquery.NAME)` fail. | none | Not tried: r3-new-leftover-log-denies-rows.md |
 
 | | Older bug | Expected failure | What was tried |
 |--:|---|---|---|

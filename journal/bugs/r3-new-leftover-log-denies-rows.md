@@ -17,3 +17,6 @@ A jump in another query's counter is not used: as we understand osquery, a query
 **Cost.** If the log was merely renamed to `.old` before the agent came, the queries that began in it have a gap until the next epoch, as at `9816bd34`.
 
 **Still open.** Dates do not show that a file is missing between two, so a dated leftover is believed, as at `9816bd34`: `nor_does_one_whose_leftover_has_a_date` is expected to fail.
+An empty leftover also hides a gap in the files' numbers. And an old copy that names a retired snapshot query makes `has(osquery.NAME)` fail for a query that never ran. Neither has a test.
+
+**Checked.** Another model found those two, and that a query's rows in `results.log.old` were denied if the log began with its weekly reset. A query now has a gap if such a file has an older run of its epoch: `nor_are_its_rows_once_its_counter_has_been_reset_in_the_new_log`.

@@ -13,3 +13,5 @@
 **Test.** `rows_outlast_the_last_file_of_a_log_that_has_gone_quiet`, in `crates/facts/tests/log_faults.rs`.
 
 **Cost.** A writer that is silent until then, and goes on in the old file while the agent is stopped, loses those lines unnoticed if that file is deleted too. That was already so once a newer file had a line.
+
+**Checked.** Another model got a false no in just that way from Suricata's log, which stays open. The rule now holds only for osquery, which as we understand it opens its log for each write: `a_late_line_in_the_rotated_file_of_an_empty_log_is_reported_as_lost_with_that_file`.

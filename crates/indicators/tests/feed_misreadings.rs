@@ -222,11 +222,20 @@ fn the_network_that_a_listed_host_is_in_is_left_out_and_named() {
         r#"{"ip": "192.0.2.1", "network": "203.0.0.0/12"}"#,
         r#"{"indicator": "203.0.0.0/12", "type": "CIDR", "ip": "203.0.113.7"}"#,
         r#"{"value": "203.0.0.0/12", "type": "CIDR", "last_seen_ip": "203.0.113.7"}"#,
-        r#"{"value": "x.com", "type": "domain", "cidr": "203.0.0.0/12", "our_ip": "203.0.113.7"}"#,
+        r#"{"ip": "203.0.113.7", "indicator": {"value": "203.0.0.0/12"}}"#,
         "203.0.113.7 203.0.0.0/12",
     ] {
         assert!(entries(&read(feed, None, None)).contains("203.0.0.0/12"), "{feed}");
     }
+}
+
+#[test]
+fn so_is_the_network_in_which_a_listed_domain_resolves() {
+    let feed = r#"{"type": "domain", "indicator": "evil-shop.com", "resolved_ip": "203.0.113.7",
+        "cidr": "203.0.0.0/12"}"#;
+    let read = read(feed, None, None);
+    assert!(!entries(&read).contains("203.0.0.0/12") && entries(&read).contains("evil-shop.com"));
+    assert!(read.remarks.concat().contains("203.0.0.0/12"));
 }
 
 #[test]

@@ -129,7 +129,8 @@ fn collect(value: &Value, key: &str, entries: &mut Vec<Entry>) {
 
 /// The networks in the objects within a record, where it tells of its host's network.
 fn inner_networks(record: &Map<String, Value>) -> impl Iterator<Item = (&str, Cow<'_, str>)> {
-    let mut left = Vec::from_iter(record.values().filter(|it| it.is_object()));
+    let inner = record.iter().filter(|(key, it)| it.is_object() && !may_hold_anything(key));
+    let mut left = Vec::from_iter(inner.map(|it| it.1));
     let values = std::iter::from_fn(move || {
         left.pop().inspect(|it| left.extend(it.as_object().into_iter().flat_map(Map::values)))
     });

@@ -158,10 +158,7 @@ fn leave_out_hosters(found: &mut [Entry], fields: &[(&str, Cow<'_, str>)]) {
         return;
     }
     let hosts = fields.iter().filter(is_labelled).filter_map(|it| Addresses::parse(it.1.trim()));
-    let is_taken = |host: &Addresses| {
-        found.iter().any(|it| it.kind == Kind::Address && it.value.parse() == Ok(host.first))
-    };
-    let hosts = Vec::from_iter(hosts.filter(|it| span(it) == 0 && is_taken(it)));
+    let hosts = Vec::from_iter(hosts.filter(|it| span(it) == 0));
     let holds_a_host = |network: Addresses| {
         hosts.iter().any(|it| network.first < it.first && it.last < network.last)
     };
