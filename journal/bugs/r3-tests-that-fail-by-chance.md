@@ -21,6 +21,10 @@ Each of the first two passed 100 times of 100 on three cores that 12 fleets kept
 
 `a_store_that_is_over_a_fifth_of_the_fleet_may_not_open_as_late` failed once, in a run that crossed 20:30:00. Its helper counted quarters of an hour from the present one at each step. So when that ended, the queriers skipped a quarter of the morning that they were learning. It now counts from the quarter in which the test began. The quarters and the assertions are the same.
 
+## The test of a lossy data centre
+
+`the_lead_leaves_a_data_centre_that_loses_packets` failed 5 times in 200. It hands the lead to the lossy querier, and waits for a clean one to lead in a later term. A clean querier that had not yet heard of the handover could win that same term, and then rightly kept the lead. The test now begins once all five follow the lossy one. What it then demands is the same.
+
 ## Not mended
 
 - Eight tests of keys, monitors and one host failed once each at a load of 150 to 260, when starved queriers lost their lease. The product is right to refuse then, and the tests assume a leader. They are unchanged.

@@ -49,11 +49,19 @@ async fn the_lead_leaves_a_data_centre_that_loses_packets() {
     let lossy = |it: Config| Config { link_filter: Some(Arc::new(LossySite(it.id))), ..it };
     cluster.start_with(&cluster.ids(), lossy).await;
     cluster.ready().await;
-    while !cluster.at(1).is_leader() {
-        cluster.at(cluster.leader().await).hand_over(1).await;
+    // Until every querier has heard of a term's leader, another may still be elected in that term.
+    let term = loop {
+        let term = cluster.at(1).status().term;
+        let mut statuses = (1..=5).map(|id| cluster.at(id).status());
+        if statuses.all(|it| (it.term, it.leader) == (term, Some(1))) {
+            break term;
+        }
+        let leader = cluster.leader().await;
+        if leader != 1 {
+            cluster.at(leader).hand_over(1).await;
+        }
         tokio::time::sleep(Duration::from_millis(20)).await;
-    }
-    let term = cluster.at(1).status().term;
+    };
     let leads_anew =
         |&id: &NodeId| cluster.at(id).is_leader() && cluster.at(id).status().term > term;
     eventually("the clean majority leads", || (3..=5).find(leads_anew)).await;
