@@ -556,7 +556,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | new | If a querier is frozen or cut off, the others' disks are rolled back, and the keepers are down, a revoked token works until a keeper calls. | `a_querier_that_was_frozen_does_not_vouch_for_the_disks_of_the_others` | It sees the same as when they crash on their own disks: r3-new-lagging-querier-vouches.md |
 | new | After a restore, hosts that are switched off are unheard until they start, so answers can be `suspect`, and no alarm ends, until then. | `a_host_that_has_switched_off_since_the_backup_is_still_taken_to_be_off` | Keepsakes would change with every notice: r3-new-restore-revives-ended-notices.md |
 | new | For 75 s after a querier starts without the hosts' addresses, a small count is `incomplete` while a host is unheard, and its reason says that time ran out. | none | The cost of K9's fix. It breaks the audit's D1: [its runs](../audit-of-0.2.1.md). |
-| new | A late record can say that it is not complete when no querier failed, as at a rotation of the keys. | none | Seen by the audit's A21, and not traced: [its runs](../audit-of-0.2.1.md). |
+| new | A late record can say that it is not complete when no querier failed, as at a rotation of the keys. | none | Seen twice by the audit's A21, and not traced: [its runs](../audit-of-0.2.1.md). |
 | new | At 400,000 honest agents, 3 of 921 answers were `suspect`, after a restart and while hosts switched off and on. One rolling restart refused 2 of 20, and one fleet of 20,000 gave 10 `suspect` in its first 50. | none | Not traced: [the runs](../full-size-after-the-fixes.md#a-days-events). |
 | new | An honest host is listed as an older disk, until it is dismissed, if one of two copies was stopped before its `--new-identity`. So is an agent of `9816bd34` that answered before its first leave, and then restarted. | none | Both came with fixes of false no's: r3-new-new-identity-forgets-the-original.md, r3-new-answers-without-leave-age-no-disk.md |
 | new | After a restore, a host that switched off since the backup can become away. A new alarm then excuses it, and can recover without its no. | `a_host_that_has_switched_off_since_the_backup_is_still_taken_to_be_off` shows the lost notice | Nothing records its notice: r3-new-restore-revives-ended-notices.md |
