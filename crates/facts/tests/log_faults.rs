@@ -161,7 +161,7 @@ fn nor_are_its_rows_once_its_counter_has_been_reset_in_the_new_log() {
     logs.row("quiet", 8 * DAY_S, (0, 0), "a");
     logs.run("mv $l $l.old");
     logs.row("quiet", 60, (0, 0), "b");
-    assert_eq!(logs.says_later(&has_row("quiet", "a")), None);
+    assert_eq!(["a", "b"].map(|it| logs.says_later(&has_row("quiet", it))), [None, Some(true)]);
 }
 
 #[test]

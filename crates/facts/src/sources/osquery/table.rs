@@ -131,7 +131,7 @@ impl Table {
     pub fn note_unread(&mut self, run: Run) {
         let is_older = run.epoch == self.run.epoch && run.time_s < self.database.first_logged_s;
         if is_older && !self.run.is_snapshot {
-            self.forget(Gap::LacksRuns);
+            self.known.gap.get_or_insert(Gap::LacksRuns);
         }
     }
 
