@@ -21,6 +21,7 @@ pub mod monitor;
 pub mod notice;
 pub mod outages;
 pub mod period;
+pub mod refusal;
 pub mod restore;
 pub mod rollout;
 pub mod signed_request;

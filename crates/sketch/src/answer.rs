@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 use tallyproof_registry::Bytes;
 use utoipa::ToSchema;
 
-use crate::{AskOptions, Group, HostCounts, ListVersion, OtherGroups, QueryId, Version, WaitedFor};
+use crate::{
+    AskOptions, Doubt, Group, HostCounts, ListVersion, OtherGroups, QueryId, Version, WaitedFor,
+};
 
 /// The warning on an answer whose querier could not confirm what it knows of the fleet. Queriers
 /// of different releases know such an answer by these very words, so they must not change.
@@ -21,16 +23,6 @@ pub const OUT_OF_TOUCH: &str = "This querier was out of touch with the others. H
 /// Why such an answer is `incomplete`, if it would otherwise be a `verified` 0. Clients compare it.
 pub const CANNOT_RULE_OUT: &str =
     "the querier was out of touch with the others, so it cannot rule a match out";
-
-/// Why an answer is `incomplete` if no host in its scope was heard, and too few of them are silent to
-/// make it `suspect`.
-pub const ALL_SWITCHED_OFF: &str = "the hosts that could match, by their labels, are switched off \
-    or dormant, so none gave a verdict; ask again when they are on";
-
-/// Why an answer is `incomplete` while the ledger may have forgotten enrolments. Earlier releases' reason
-/// ends with the same words.
-pub const REGISTRY_INCOMPLETE: &str =
-    "the registry may lack hosts; see `tallyproof restore status`";
 
 /// The upper end of an interval that nothing bounds. No registry can number more hosts.
 pub const ANY_NUMBER: u64 = u32::MAX as u64;
@@ -80,6 +72,10 @@ pub struct Answer {
     pub status: Status,
     /// Why the status is not `verified`.
     pub reason: Option<String>,
+    /// All that limits the answer. Unless it is `verified`, the first is the cause of its status.
+    /// Answers saved by release 0.2.1 or before lack it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub doubts: Option<Vec<Doubt>>,
     /// How many hosts' receipts say that they match. It has no sampling error. `None` if no host
     /// was heard.
     pub count: Option<u64>,
@@ -212,7 +208,7 @@ pub struct Answer {
 impl Answer {
     /// Whether the question's labels ruled out every host, so that none was asked.
     pub fn has_empty_scope(&self) -> bool {
-        self.registered == 0 || self.warnings.iter().any(|it| it == crate::NO_HOST_IN_SCOPE)
+        self.registered == 0 || self.has(Doubt::EmptyScope)
     }
 
     /// Whether the answer is from before evidence version 4. If so, `complement` and its estimate
@@ -253,14 +249,6 @@ impl Answer {
     /// Whether some hosts match, and `group_by` failed on all of them.
     pub fn has_no_group_value(&self) -> bool {
         matches!(self.groups.as_deref(), Some([only]) if only.failed)
-    }
-
-    pub fn may_lack_hosts(&self) -> bool {
-        self.reason.as_ref().is_some_and(|it| it.ends_with(REGISTRY_INCOMPLETE))
-    }
-
-    pub fn is_out_of_touch(&self) -> bool {
-        self.warnings.iter().any(|it| it == OUT_OF_TOUCH)
     }
 
     /// What the analyst chose, so without the versions of lists.

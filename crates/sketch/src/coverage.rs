@@ -5,6 +5,8 @@ use statrs::distribution::{Binomial, DiscreteCDF};
 use tallyproof_registry::Settings;
 use utoipa::ToSchema;
 
+use crate::Doubt;
+
 /// The accepted probability of an alarm when hosts fail at exactly the tolerated rate.
 const FALSE_ALARMS: f64 = 0.001;
 
@@ -127,6 +129,19 @@ impl Coverage {
     /// Whether some members could match, going by their labels, and none of them was heard.
     pub fn hears_none_in_scope(&self) -> bool {
         self.scope.heard == 0 && (self.scope.absent() > 0 || self.dormant_in_scope > 0)
+    }
+
+    /// Each kind of host that could match, and gave no verdict.
+    pub(crate) fn left_out(&self) -> impl Iterator<Item = Doubt> {
+        let kinds = [
+            (self.scope.unheard, Doubt::HostsUnheard),
+            (self.scope.away, Doubt::HostsAway),
+            (self.scope.switched_off, Doubt::HostsSwitchedOff),
+            (self.dormant_in_scope, Doubt::HostsDormant),
+            (self.failed_in_scope, Doubt::HostsFailed),
+            (self.unregistered, Doubt::HostsUnregistered),
+        ];
+        kinds.into_iter().filter(|(hosts, _)| *hosts > 0).map(|(_, doubt)| doubt)
     }
 
     /// Whether the figures fit each other, and a fleet of this many members.

@@ -5,6 +5,7 @@ mod agent_set;
 mod answer;
 mod ask_options;
 mod coverage;
+mod doubt;
 mod evidence;
 mod groups;
 mod late;
@@ -20,12 +21,10 @@ mod waited_for;
 mod witness;
 
 pub use agent_set::AgentSet;
-pub use answer::{
-    ALL_SWITCHED_OFF, ANY_NUMBER, Answer, CANNOT_RULE_OUT, NamedRelay, OUT_OF_TOUCH, Offence,
-    REGISTRY_INCOMPLETE, Status,
-};
+pub use answer::{ANY_NUMBER, Answer, CANNOT_RULE_OUT, NamedRelay, OUT_OF_TOUCH, Offence, Status};
 pub use ask_options::{AskOptions, ListVersion, Wording};
 pub use coverage::{Coverage, DirectPath, HostCounts, Tolerance, chance_of_at_least};
+pub use doubt::{Doubt, Warning};
 pub use evidence::{
     Absence, AgentList, Evidence, HostList, HostLists, HostOutcome, HostSets, HostState,
     MAX_LISTED_HOSTS, OpenedWitness, Rejection, Shortfall, Statement, Version, verify,

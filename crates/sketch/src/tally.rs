@@ -1,6 +1,6 @@
 //! From the account of who was heard and what they said, to a count and its status.
 
-use crate::{Coverage, Sketch, Tolerance};
+use crate::{Coverage, Doubt, Sketch, Tolerance, Warning};
 
 /// A little over the usual 1.96 for a 95% interval, because the counts involved are small.
 pub const STANDARD_ERRORS: f64 = 2.1;
@@ -111,11 +111,15 @@ impl Sample {
             count,
             interval: [count, count + self.most_missed(count)],
             likely_interval: [count, count + Self { coverage, ..*self }.most_missed(count)],
-            alarm: self.silence_alarm().or_else(|| self.loss_alarm()),
+            alarm: self.alarms().next(),
             failure: (self.lacking())
                 .or((f64::from(failed) / f64::from(heard.max(1)) >= limit).then_some(failure))
                 .or_else(|| self.unproven()),
         }
+    }
+
+    pub(crate) fn alarms(&self) -> impl Iterator<Item = Alarm> {
+        self.silence_alarm().into_iter().chain(self.loss_alarm())
     }
 
     fn lacking(&self) -> Option<Failure> {
@@ -148,25 +152,27 @@ impl Sample {
         scope.total() == 0 && dormant_in_scope == 0 && self.coverage.registered() > 0
     }
 
-    pub(crate) fn warnings(&self) -> Vec<String> {
+    pub(crate) fn warnings(&self) -> Vec<Warning> {
         let Coverage { fleet, scope, .. } = self.coverage;
         let failures = self.often_failed().map(|(failed, heard)| {
-            format!(
+            Doubt::HostsFailed.saying(format!(
                 "The question failed on {failed} of {heard} hosts. They are not counted, and that \
                  does not mean that they are clean."
-            )
+            ))
         });
         let nobody = match self.has_empty_scope() {
-            true => Some(NO_HOST_IN_SCOPE),
-            false => (scope.heard == 0 && fleet.heard > 0).then_some(
-                "None of the hosts that could match was heard, so nothing is known of them.",
-            ),
+            true => Some(Doubt::EmptyScope.saying(NO_HOST_IN_SCOPE)),
+            false => (scope.heard == 0 && fleet.heard > 0).then(|| {
+                Doubt::NoneHeardInScope.saying(
+                    "None of the hosts that could match was heard, so nothing is known of them.",
+                )
+            }),
         };
         let is_exposed = self.coverage.direct_path.was_down && scope.unheard > 0;
-        let direct = is_exposed.then_some(
+        let direct = is_exposed.then(|| Doubt::DirectPathDown.saying(
             "The path with no relay was down, so relays could have hidden any host that was not heard.",
-        );
-        failures.into_iter().chain(nobody.into_iter().chain(direct).map(String::from)).collect()
+        ));
+        [failures, nobody, direct].into_iter().flatten().collect()
     }
 
     /// On how many hosts the question failed, and of how many that were heard. Those are the hosts
@@ -318,7 +324,7 @@ mod tests {
         let warning = |switched_off| {
             let mut sample = sample(0, 0, 500);
             sample.coverage.scope = HostCounts { switched_off, ..HostCounts::default() };
-            sample.warnings().remove(0)
+            sample.warnings().remove(0).sentence
         };
         assert!(warning(0).contains("Check the spelling"));
         assert!(warning(200).contains("nothing is known"));
@@ -328,7 +334,7 @@ mod tests {
     fn failures_on_other_hosts_do_not_hide_that_nobody_could_match() {
         let mut sample = sample(0, 0, 0);
         (sample.coverage.scope, sample.coverage.failed) = (HostCounts::default(), 15_000);
-        assert!(sample.warnings().contains(&NO_HOST_IN_SCOPE.into()));
+        assert!(sample.warnings().contains(&Doubt::EmptyScope.saying(NO_HOST_IN_SCOPE)));
     }
 
     #[test]

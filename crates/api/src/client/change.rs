@@ -136,6 +136,9 @@ fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
 fn with_doubt(reply: Reply) -> Reply {
     let refusal: Value = reply.json().unwrap_or_default();
     let reason = format!("{UNKNOWN}: {}", refusal["reason"].as_str().unwrap_or("no reply"));
-    let body = serde_json::json!({ "status": "refused", "reason": reason }).to_string().into();
+    let body =
+        serde_json::json!({ "status": "refused", "code": refusal["code"], "reason": reason })
+            .to_string()
+            .into();
     Reply { body, ..reply }
 }

@@ -2,7 +2,7 @@
 
 use tallyproof_indicators::Finding;
 use tallyproof_indicators::scanner::MAX_MATCHES;
-use tallyproof_sketch::{Answer, NO_HOST_IN_SCOPE, Status};
+use tallyproof_sketch::{Answer, Doubt, Status};
 
 use crate::findings::Progress;
 use crate::hosts::HostState;
@@ -49,9 +49,7 @@ pub fn verdict(answer: &Answer) -> Option<&'static str> {
                 (false, false) => "Yes, it matches",
             }
         }
-        _ if answer.warnings.iter().any(|it| it == NO_HOST_IN_SCOPE)
-            && !answer.is_out_of_touch() =>
-        {
+        _ if answer.has(Doubt::EmptyScope) && !answer.has(Doubt::NoMajority) => {
             "No enrolled host of this name could match"
         }
         _ if answer.failed_count > 0 => "The question failed on it, so it may match",

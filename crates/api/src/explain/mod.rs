@@ -156,7 +156,7 @@ pub fn options_in(answer: &[u8]) -> String {
 
 #[cfg(test)]
 mod tests {
-    use tallyproof_sketch::{NO_HOST_IN_SCOPE, OUT_OF_TOUCH, Status};
+    use tallyproof_sketch::{Doubt, NO_HOST_IN_SCOPE, OUT_OF_TOUCH, Status};
 
     use super::*;
 
@@ -250,7 +250,9 @@ mod tests {
     fn an_earlier_queriers_warning_that_it_was_out_of_touch_is_recognised() {
         let warning = "This querier was out of touch with the others. Hosts may have enrolled or \
             switched on without its knowing, so the answer is not saved. Ask another querier.";
-        assert!(Answer { warnings: vec![warning.into()], ..Answer::default() }.is_out_of_touch());
+        assert!(
+            Answer { warnings: vec![warning.into()], ..Answer::default() }.has(Doubt::NoMajority)
+        );
     }
 
     /// The console's tests show this explanation, since no querier now makes such an answer.

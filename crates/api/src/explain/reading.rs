@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Serialize, Serializer};
-use tallyproof_sketch::{ANY_NUMBER, Answer, MAX_LISTED_HOSTS, Status};
+use tallyproof_sketch::{ANY_NUMBER, Answer, Doubt, MAX_LISTED_HOSTS, Status};
 use utoipa::ToSchema;
 
 use crate::figures::number;
@@ -159,14 +159,13 @@ pub fn ranges(answer: &Answer) -> Vec<String> {
 
 /// Whether the question failed on so many hosts that it has not been answered.
 pub fn fails_too_often(answer: &Answer) -> bool {
-    let reason = answer.reason.as_deref().unwrap_or_default();
-    answer.error_share >= NEARLY_ALL || reason.starts_with("the question failed")
+    answer.error_share >= NEARLY_ALL || answer.cause() == Some(Doubt::TooManyFailed)
 }
 
 /// Whether the count can be given as it is, with no "about" or "at least".
 pub fn is_whole(answer: &Answer) -> bool {
     let is_counted = answer.exact || has_full_lists(answer) && answer.status == Status::Verified;
-    is_counted && leaves_out_no_host(answer) && !answer.is_out_of_touch()
+    is_counted && leaves_out_no_host(answer) && !answer.has(Doubt::NoMajority)
 }
 
 pub fn tone(answer: &Answer) -> Tone {

@@ -1,6 +1,6 @@
 //! The sentences about an answer.
 
-use tallyproof_sketch::{ALL_SWITCHED_OFF, Answer, CANNOT_RULE_OUT, NamedRelay, Offence, Status};
+use tallyproof_sketch::{Answer, Doubt, NamedRelay, Offence, Status};
 
 use super::reading::{
     NEARLY_ALL, Split, Total, fails_too_often, has_full_lists, has_receipts, is_sample, is_whole,
@@ -88,13 +88,11 @@ pub fn headline(answer: &Answer) -> String {
         _ if fails_too_often(answer) => {
             format!("The question failed on {}; {matches}", plural(split(answer).failed, "host"))
         }
-        Status::Incomplete if answer.reason.as_deref() == Some(CANNOT_RULE_OUT) => {
+        Status::Incomplete if answer.has(Doubt::NoMajority) => {
             "This querier was out of touch, so it cannot rule a match out".into()
         }
-        Status::Incomplete if answer.reason.as_deref() == Some(ALL_SWITCHED_OFF) => {
-            NONE_IS_ON.into()
-        }
-        Status::Incomplete if answer.may_lack_hosts() => {
+        Status::Incomplete if answer.cause() == Some(Doubt::NoneHeardInScope) => NONE_IS_ON.into(),
+        Status::Incomplete if answer.cause() == Some(Doubt::RegistryIncomplete) => {
             format!("The registry may lack hosts; {matches}")
         }
         Status::Incomplete if count == 0 => "Time ran out before any match was proven".into(),
@@ -149,7 +147,7 @@ fn lacking_stores(answer: &Answer) -> String {
 pub fn account(answer: &Answer) -> String {
     match gaps(answer).join(", ") {
         gaps if !gaps.is_empty() => format!("Not in the count: {gaps}."),
-        _ if answer.is_out_of_touch() || answer.may_lack_hosts() => {
+        _ if answer.has(Doubt::NoMajority) || answer.has(Doubt::RegistryIncomplete) => {
             "There may be hosts that this querier does not know of.".into()
         }
         _ if answer.not_asked > 0 || !all_gaps(answer).is_empty() => {

@@ -391,7 +391,7 @@ impl World {
                     let impostors = collected.warn_of_impostors();
                     let (mut answer, evidence) = collected.conclude();
                     assert_eq!(evidence.verify(&self.registry).as_ref(), Ok(&answer));
-                    answer.warnings.extend(impostors);
+                    answer.warn(impostors);
                     assert!(self.replies.insert(ticket, Some(answer)).is_none());
                     self.evidence = Some(evidence);
                 }

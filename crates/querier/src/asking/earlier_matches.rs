@@ -22,6 +22,7 @@ use crate::overlay::Overlay;
 use crate::refusal::Refusal;
 use crate::tables::{self, EARLIER_MATCHES, HANDED_IN_MATCHES, PUSHED_OUT};
 use crate::write_behind::WriteBehind;
+use tallyproof_sketch::{Doubt, Warning};
 
 /// The leader also saves with each answer. The others read what it has saved this often.
 const SAVE_EVERY: Duration = Duration::from_secs(10);
@@ -48,9 +49,10 @@ impl Recalled {
         pushed_out_ms.is_some_and(|it| self.now_ms.saturating_sub(it) < DAY_MS)
     }
 
-    pub fn warning(self, collected: &Collected) -> Option<String> {
+    pub fn warning(self, collected: &Collected) -> Option<Warning> {
         let has_forgotten = self.is_recent(self.pushed_out_ms.max(collected.pushed_out_ms()));
-        (has_forgotten && collected.has_absent_in_scope()).then(|| MEMORY_IS_FULL.into())
+        (has_forgotten && collected.has_absent_in_scope())
+            .then(|| Doubt::MatchesForgotten.saying(MEMORY_IS_FULL))
     }
 }
 

@@ -10,11 +10,12 @@ use std::time::{Duration, Instant};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use tallyproof_api::period;
+use tallyproof_api::refusal::RefusalCode;
 use tallyproof_ledger::{Keyed, Ledger, Record, Saved, Summary, Unavailable};
 use tallyproof_protocol::Prompt;
 use tallyproof_protocol::wire::Sweep;
 use tallyproof_question::{MAX_EXPRESSION_BYTES, Question, lint};
-use tallyproof_sketch::{Answer, Status};
+use tallyproof_sketch::{Answer, Doubt, Status};
 use tokio::sync::Mutex;
 use tokio::time::timeout_at;
 
@@ -90,7 +91,9 @@ impl Pipeline {
         let mut checking = pin!(async {
             match self.look_up(&request, request.halfway()).await {
                 Key::Used(earlier) => Some(replay(&request, earlier)),
-                Key::Unchecked => Some(Err(Refusal::unavailable(KEY_UNCHECKED))),
+                Key::Unchecked => {
+                    Some(Err(Refusal::unavailable(KEY_UNCHECKED).coded(RefusalCode::NoMajority)))
+                }
                 Key::Free => None,
             }
         });
@@ -118,7 +121,7 @@ impl Pipeline {
             // A querier that is cut off replies 503, because 429 would tell the client to wait when
             // another querier could answer now.
             Err(refusal) if refusal.is_overload() && self.is_cut_off(&request).await => {
-                Err(Refusal::unavailable(CUT_OFF))
+                Err(Refusal::unavailable(CUT_OFF).coded(RefusalCode::NoMajority))
             }
             reply => reply,
         }
@@ -152,7 +155,7 @@ impl Pipeline {
 
     pub async fn collect(&self, request: &Request) -> Result<Counted, Refusal> {
         if request.only_if_saved {
-            return Err(Refusal::unavailable(NOT_FOUND));
+            return Err(Refusal::unavailable(NOT_FOUND).coded(RefusalCode::NotSaved));
         }
         let place = self.admission.admit(&request.asker).ok_or_else(Refusal::overloaded)?;
         let (held, name) = (place.others_held, request.asker.clone());
@@ -183,12 +186,12 @@ impl Pipeline {
         answer.facts_age_s = Some(facts_age_s);
         let texts =
             [&request.prompt.expression].into_iter().chain(&request.prompt.options.group_by);
-        answer.warnings.extend(texts.flat_map(|text| lint(text).warnings));
-        answer.warnings.extend(no_period.map(Into::into));
-        answer.warnings.extend(indicators::warning(answer));
+        let slips = texts.flat_map(|text| lint(text).warnings).chain(no_period.map(Into::into));
+        answer.warn(slips.map(|it| Doubt::Wording.saying(it)));
+        answer.warn(indicators::warning(answer).map(|it| Doubt::HostsFailed.saying(it)));
         answer.scanned = indicators::scanned(&self.ledger, &questions);
         answer.scanned.extend(lists.sentences());
-        answer.warnings.extend(lists.warnings);
+        answer.warn(lists.warnings);
         Ok(counted)
     }
 
@@ -271,7 +274,9 @@ impl Pipeline {
             "answered"
         );
         match request.idempotency_key {
-            Some(_) if !answer.saved => Err(Refusal::unavailable(NOT_SAVED)),
+            Some(_) if !answer.saved => {
+                Err(Refusal::unavailable(NOT_SAVED).coded(RefusalCode::NotSaved))
+            }
             _ => Ok(reply),
         }
     }
@@ -321,7 +326,7 @@ fn if_same_options(request: &Request, saved: Bytes) -> Result<Bytes, Refusal> {
 
 fn key_taken() -> Refusal {
     let reason = "this Idempotency-Key was used for another question: give each its own key";
-    Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, reason)
+    Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, reason).coded(RefusalCode::KeyTaken)
 }
 
 impl Request {
@@ -335,7 +340,10 @@ impl Request {
             )));
         }
         // Leave out the line and column, since clients would apply them to `where`.
-        let in_group_by = |error| Refusal::bad_request(format!("in `group_by`: {error}"));
+        let in_group_by = |error| {
+            Refusal::bad_request(format!("in `group_by`: {error}"))
+                .coded(RefusalCode::InvalidQuestion)
+        };
         Ok(vec![expression, Question::compile(group_by).map_err(in_group_by)?])
     }
 

@@ -14,7 +14,7 @@ use tallyproof_ledger::{Change, Ledger};
 use tallyproof_presence::State;
 use tallyproof_protocol::{Collected, Prompt};
 use tallyproof_registry::AgentId;
-use tallyproof_sketch::{Answer, CANNOT_RULE_OUT, OUT_OF_TOUCH, Status};
+use tallyproof_sketch::{Answer, CANNOT_RULE_OUT, Doubt, OUT_OF_TOUCH, Status, Warning};
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
 use super::earlier_matches::SavedMatches;
@@ -93,15 +93,17 @@ impl Known {
     }
 
     /// Counts a host as unheard unless it is known to be absent, and returns any warning.
-    pub fn apply(self, collected: &mut Collected) -> Option<String> {
+    pub fn apply(self, collected: &mut Collected) -> Option<Warning> {
         let is_outdated = self.outdates(collected);
         let has_doubted = self.absent.is_some_and(|[off, away]| collected.keep_absent(&off, &away));
         if is_outdated {
             collected.cut_short();
         }
         match self.is_out_of_touch || is_outdated {
-            true => Some(OUT_OF_TOUCH.into()),
-            false => (has_doubted && self.is_settling).then(|| JUST_BACK.into()),
+            true => Some(Doubt::NoMajority.saying(OUT_OF_TOUCH)),
+            false => {
+                (has_doubted && self.is_settling).then(|| Doubt::AfterOutage.saying(JUST_BACK))
+            }
         }
     }
 }

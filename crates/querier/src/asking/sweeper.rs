@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tallyproof_api::refusal::RefusalCode;
 use tallyproof_ledger::{Ledger, NodeId, wire};
 use tallyproof_protocol::forwarding::{
     self, Circumstances, Forwarding, Lead, REPLY_TRAVEL, Refused, Step, TIME_TO_ASK_AGAIN, Times,
@@ -21,7 +22,7 @@ use tallyproof_protocol::{
     Collected, Gaps, Health, LastHeard, PathState, Progress, Prompt, Querier, ReachDoubt, Time,
 };
 use tallyproof_registry::{AgentId, Registry};
-use tallyproof_sketch::{Answer, Evidence, OUT_OF_TOUCH, QueryId, Status};
+use tallyproof_sketch::{Answer, Doubt, Evidence, OUT_OF_TOUCH, QueryId, Status};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::sleep_until;
 
@@ -69,7 +70,7 @@ pub struct Counted {
 impl Counted {
     /// Whether it went by what the ledger knew of the fleet. No other answer is saved.
     pub fn is_current(&self) -> bool {
-        !self.answer.is_out_of_touch()
+        !self.answer.has(Doubt::NoMajority)
     }
 }
 
@@ -237,16 +238,20 @@ impl Sweeper {
             Refused::BySweeper(refusal) => refusal,
             Refused::LeaderLost => {
                 Refusal::unavailable("the leader was lost during this question: ask again")
+                    .coded(RefusalCode::LeaderLost)
             }
             Refused::LeaderLate => {
                 Refusal::unavailable("the leader did not reply in time: ask again")
+                    .coded(RefusalCode::LeaderLate)
             }
             Refused::LeaderOutdone => Refusal::unavailable(
                 "the leader missed hosts that another querier reaches: ask again",
-            ),
+            )
+            .coded(RefusalCode::LeaderOutdone),
             Refused::OutOfTime => Refusal::unavailable(
                 "too little time was left to hear the fleet: ask again, with no `timeout_ms`",
-            ),
+            )
+            .coded(RefusalCode::OutOfTime),
         })?;
         if !counted.is_current() {
             rule_nothing_out(&mut counted.answer);
@@ -605,23 +610,22 @@ impl Sweeper {
         let outdated = self.standing.presence.outdated.clone();
         let conclude = move || {
             let doubted = doubts.hosts().collect();
-            let warnings = [
-                known.apply(&mut collected),
-                doubts.apply(&mut collected),
-                collected.warn_of_returns(),
-                collected.warn_of_impostors(),
-                outsiders.apply(&mut collected, &prompt, &fleet),
-                recalled.warning(&collected),
-            ];
+            let mut warnings = Vec::from_iter(known.apply(&mut collected));
+            warnings.extend(doubts.apply(&mut collected));
+            warnings.extend(collected.warn_of_returns());
+            warnings.extend(collected.warn_of_impostors());
+            warnings.extend(outsiders.apply(&mut collected, &prompt, &fleet));
+            warnings.extend(recalled.warning(&collected));
             let (mut answer, evidence) = collected.conclude();
-            answer.warnings.extend(warnings.into_iter().flatten());
-            if was_cut_off && answer.status == Status::Suspect && !answer.is_out_of_touch() {
-                answer.warnings.push(OUT_OF_TOUCH.into());
+            answer.warn(warnings);
+            if was_cut_off && answer.status == Status::Suspect && !answer.has(Doubt::NoMajority) {
+                answer.warn([Doubt::NoMajority.saying(OUT_OF_TOUCH)]);
             }
             outsiders.correct(&mut answer);
             outdated.explain(&mut answer, &evidence.statement.hosts);
             if !answer.has_empty_scope() {
-                answer.warnings.extend(spelling::warnings(&fleet.registry(), &prompt.expression));
+                let misspelt = spelling::warnings(&fleet.registry(), &prompt.expression);
+                answer.warn(misspelt.into_iter().map(|it| Doubt::Wording.saying(it)));
             }
             let followed = Followed::new(&evidence.statement, asked, doubted);
             let is_complete = evidence.statement.complete;

@@ -11,7 +11,7 @@ use tallyproof_ledger::{Change, Ledger, Revision};
 use tallyproof_protocol::{Collected, Prompt};
 use tallyproof_question::{Host, Prospect, Question};
 use tallyproof_registry::{AgentEntry, AgentId, Edit, PublicKey, Registry};
-use tallyproof_sketch::{Answer, NO_HOST_IN_SCOPE};
+use tallyproof_sketch::{Answer, Doubt, NO_HOST_IN_SCOPE, Warning};
 use tokio::sync::watch;
 
 use super::bars::last_restore;
@@ -221,23 +221,23 @@ impl Known {
         collected: &mut Collected,
         prompt: &Prompt,
         fleet: &Fleet,
-    ) -> Option<String> {
+    ) -> Option<Warning> {
         collected.allow_for(self.could_match(collected, prompt, fleet).len() as u32);
         // Empty disks look just like a fleet's first start.
         let is_blank = self.registry.agents.is_empty() && !self.was_restored;
         if self.may_lack_more || is_blank {
             collected.allow_for_any_number();
         }
-        (self.sources.awaits_a_keeper.then(|| AWAITS_A_KEEPER.into()))
-            .or_else(|| self.warning())
-            .or_else(|| is_blank.then(|| NEVER_HAD_A_HOST.into()))
+        (self.sources.awaits_a_keeper.then(|| Doubt::RegistryIncomplete.saying(AWAITS_A_KEEPER)))
+            .or_else(|| Some(Doubt::HostsUnregistered.saying(self.warning()?)))
+            .or_else(|| is_blank.then(|| Doubt::RegistryIncomplete.saying(NEVER_HAD_A_HOST)))
     }
 
     /// Takes back the warning that no enrolled host could match, if one that the sweep lacked could.
     pub fn correct(&self, answer: &mut Answer) {
         let forgotten = self.turned_away.iter().filter(|it| it.is_forgotten).count();
         if answer.unregistered > forgotten as u64 {
-            answer.warnings.retain(|it| it != NO_HOST_IN_SCOPE);
+            answer.retract(Doubt::EmptyScope.saying(NO_HOST_IN_SCOPE));
         }
     }
 

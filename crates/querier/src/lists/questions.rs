@@ -8,7 +8,7 @@ use tallyproof_api::lists::{PublishedList, contents};
 use tallyproof_ledger::Ledger;
 use tallyproof_question::Question;
 use tallyproof_question::list::{ListKind, ListUse, written_name};
-use tallyproof_sketch::ListVersion;
+use tallyproof_sketch::{Doubt, ListVersion, Warning};
 
 use crate::deadlines::ledger_deadline;
 use crate::refusal::Refusal;
@@ -19,7 +19,7 @@ const MAY_BE_OLD: &str = "This querier could not confirm that it knows the newes
 pub struct Pinned {
     /// In order of name.
     lists: Vec<PublishedList>,
-    pub warnings: Vec<String>,
+    pub warnings: Vec<Warning>,
 }
 
 fn names_in(questions: &[Question]) -> BTreeSet<&String> {
@@ -41,7 +41,7 @@ impl Pinned {
     ) -> Result<Self, Refusal> {
         let names = names_in(questions);
         let is_current = names.is_empty() || catch_up.await;
-        let refuse = |refusal: Refusal| match refusal.code {
+        let refuse = |refusal: Refusal| match refusal.http {
             StatusCode::NOT_FOUND if is_current => Refusal::bad_request(refusal.reason),
             StatusCode::NOT_FOUND => Refusal::not_ready(Some(
                 "it is out of touch with the others, and knows no such list".into(),
@@ -54,7 +54,9 @@ impl Pinned {
             |it: ListUse<'_>| misfit(it.member?, lists.iter().find(|list| list.name == it.list)?);
         let doubts =
             BTreeSet::from_iter(questions.iter().flat_map(Question::list_uses).filter_map(doubt));
-        let warnings = doubts.into_iter().chain((!is_current).then(|| MAY_BE_OLD.into())).collect();
+        let warnings = (doubts.into_iter().map(|it| Doubt::Wording.saying(it)))
+            .chain((!is_current).then(|| Doubt::ListOutOfDate.saying(MAY_BE_OLD)))
+            .collect();
         Ok(Self { lists, warnings })
     }
 

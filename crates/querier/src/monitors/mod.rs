@@ -39,6 +39,7 @@ use tallyproof_api::monitor::{
     DeliveryState, EventType, Excuse, Monitor, MonitorHistory, NewMonitor,
 };
 use tallyproof_api::period;
+use tallyproof_api::refusal::RefusalCode;
 use tallyproof_api::token::{Role, Token};
 use tallyproof_ledger::{Change, Ledger, Scan, Table};
 use tallyproof_question::Question;
@@ -219,7 +220,8 @@ async fn change(
         };
         let conflict = format!("the monitor {name} was changed meanwhile: try again");
         match tables::commit(ledger, change, &conflict).await {
-            Err(refusal) if refusal.reason == conflict && Instant::now() < last_try => {}
+            Err(refusal)
+                if refusal.code == RefusalCode::ChangedMeanwhile && Instant::now() < last_try => {}
             outcome => return outcome,
         }
     }

@@ -360,11 +360,11 @@ impl Schedule {
             return Err(Refusal::unavailable("the querier that asked was out of touch"));
         }
         let turned_away = self.standing.outsiders.known().await?.turned_away();
-        let (fleet, doubted) = (self.fleet.clone(), self.standing.clones.doubted());
+        let (fleet, doubted) = (self.fleet.clone(), self.standing.clones.doubts(Instant::now()));
         let (monitor, ledger) = (monitor.clone(), self.standing.ledger.clone());
         run_blocking(move || {
             let verdicts = Verdicts::read(&ledger, &counted.evidence, fleet.registry())?;
-            let (answer, doubted) = (&counted.answer, doubted.into_iter().collect());
+            let (answer, doubted) = (&counted.answer, doubted.hosts().collect());
             let sighting =
                 Sighting { at, monitor: &monitor, answer, verdicts, turned_away, doubted };
             let found = before.take_in(sighting, &fleet);

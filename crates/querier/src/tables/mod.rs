@@ -9,6 +9,7 @@ use miniz_oxide::deflate::compress_to_vec_zlib;
 use miniz_oxide::inflate::decompress_to_vec_zlib;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tallyproof_api::refusal::RefusalCode;
 use tallyproof_ledger::{Change, Changed, Ledger, Row, Scan, Table};
 use utoipa::ToSchema;
 
@@ -51,7 +52,7 @@ pub async fn commit(ledger: &Ledger, change: Change, conflict: &str) -> Result<(
     callers::count_change()?;
     match once::commit(ledger, change).await? {
         Changed::Done(_) => Ok(()),
-        Changed::Conflict => Err(Refusal::conflict(conflict)),
+        Changed::Conflict => Err(Refusal::conflict(conflict).coded(RefusalCode::ChangedMeanwhile)),
     }
 }
 

@@ -4,13 +4,16 @@ use tallyproof_registry::{AgentId, Registry};
 
 use super::{MAX_LISTED_HOSTS, Shortfall, Statement, Version, sorted};
 use crate::{
-    ALL_SWITCHED_OFF, AgentSet, Answer, Coverage, NamedRelay, REGISTRY_INCOMPLETE, Rank, Sample,
-    Status, Tally, Verdict,
+    AgentSet, Answer, Coverage, Doubt, NamedRelay, Rank, Sample, Status, Tally, Verdict,
     groups::{Breakdown, Draw},
 };
 
 const NO_GROUP_VALUE: &str =
     "What the matches are grouped by failed on all of them. Check its facts' names and types.";
+
+const ALL_SWITCHED_OFF: &str = "the hosts that could match, by their labels, are switched off or \
+    dormant, so none gave a verdict; ask again when they are on";
+const REGISTRY_INCOMPLETE: &str = "the registry may lack hosts; see `tallyproof restore status`";
 
 impl Statement {
     pub(super) fn answer(&self, registry: &Registry, members: &[AgentId]) -> Answer {
@@ -47,6 +50,7 @@ impl Statement {
             answered_at: self.answered_at.clone(),
             status,
             reason,
+            doubts: Some(Vec::new()),
             count: counted(tally.count),
             matching_receipts: counted(tally.count),
             estimate: counted(estimate),
@@ -90,11 +94,13 @@ impl Statement {
                 &self.suspected_forgers,
                 &self.suspected_relays,
             ),
-            warnings: sample.warnings(),
             ..Answer::default()
         };
+        answer.note(self.shortfalls(&sample).map(Shortfall::doubt));
+        answer.note(self.coverage.left_out());
+        answer.warn(sample.warnings());
         if self.version >= Version::V4 && answer.has_no_group_value() {
-            answer.warnings.push(NO_GROUP_VALUE.into());
+            answer.warn([Doubt::NoGroupValue.saying(NO_GROUP_VALUE)]);
         }
         answer.allow_for_unregistered(unregistered.into());
         if registry_incomplete {

@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 use tallyproof_api::client::{Client, Progress, Reply};
 use tallyproof_api::explain;
 use tallyproof_api::figures::number;
+use tallyproof_api::refusal::RefusalCode;
 use tallyproof_daemon::cli::Connection;
 use tallyproof_question::{Question, QuestionError};
 use tallyproof_sketch::{Answer, AskOptions, Status};
@@ -239,13 +240,17 @@ pub fn refuse(error: &Error, as_json: bool) -> Result<ExitCode> {
 }
 
 fn refusal(error: &Error) -> Reply {
-    let refusal = json!({ "status": "refused", "reason": format!("{error:#}") });
+    let (code, reason) = (RefusalCode::Unavailable, format!("{error:#}"));
+    let refusal = json!({ "status": "refused", "code": code, "reason": reason });
     Reply { status: 503, body: refusal.to_string().into(), is_out_of_date: false }
 }
 
 fn refusal_of_mistake(mistake: &QuestionError) -> Reply {
     let (reason, QuestionError { line, column, .. }) = (mistake.to_string(), mistake);
-    let refusal = json!({ "status": "refused", "reason": reason, "line": line, "column": column });
+    let refusal = json!({
+        "status": "refused", "code": RefusalCode::InvalidQuestion, "reason": reason,
+        "line": line, "column": column,
+    });
     Reply { status: 400, body: refusal.to_string().into(), is_out_of_date: false }
 }
 

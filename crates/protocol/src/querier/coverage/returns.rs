@@ -1,6 +1,8 @@
 //! Matches that have just come back from being away. Others may be on their way, and a sweep does
 //! not wait for a host until it has been heard or has checked in.
 
+use tallyproof_sketch::{Doubt, Warning};
+
 use super::{Collected, Presence, Verdict};
 
 /// In a large fleet, a few matches of any common question have always just come back.
@@ -8,16 +10,16 @@ const USUAL_SHARE: f64 = 0.1;
 
 impl Collected {
     /// A warning, if more of the away hosts are likely to be running and to match.
-    pub fn warn_of_returns(&self) -> Option<String> {
+    pub fn warn_of_returns(&self) -> Option<Warning> {
         let returned = self.many_returned()?;
         let scope = self.asked.scope.seats.iter().copied().enumerate();
         let away: usize =
             scope.map(|(part, it)| (self.receipts.seats(part, Presence::Away) & it).len()).sum();
         (away > 0).then(|| {
-            format!(
+            Doubt::HostsReturning.saying(format!(
                 "The count may be low. Hosts are coming back from being away ({returned} of the \
                  matches), and the rest of those ({away}) were not waited for. Ask again in a minute."
-            )
+            ))
         })
     }
 

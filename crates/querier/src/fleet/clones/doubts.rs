@@ -1,44 +1,57 @@
-//! What doubts about hosts do to an answer.
+//! Whether a host's no may be believed. Every reader of verdicts asks [`Doubts::about`].
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tallyproof_protocol::Collected;
 use tallyproof_registry::{AgentId, Registry};
+use tallyproof_sketch::{Doubt, Warning};
 
 const NAMED_IN_A_WARNING: usize = 5;
 
 /// The hosts that have clones, or may have, just now.
 pub struct Doubts {
-    pub(super) reported: Vec<AgentId>,
+    pub(super) reported: BTreeSet<AgentId>,
     /// Those with a newcomer that was waiting all through the question.
-    pub(super) newcomers: Vec<AgentId>,
-    pub(super) older_disks: Vec<AgentId>,
+    pub(super) newcomers: BTreeSet<AgentId>,
+    pub(super) older_disks: BTreeSet<AgentId>,
     pub(super) registry: Arc<Registry>,
 }
 
 impl Doubts {
+    /// Why this host's no cannot be believed. Its yes always can.
+    pub fn about(&self, agent: AgentId) -> Option<Doubt> {
+        let is_cloned = self.reported.contains(&agent) || self.newcomers.contains(&agent);
+        (is_cloned.then_some(Doubt::Clones))
+            .or(self.older_disks.contains(&agent).then_some(Doubt::OlderDisk))
+    }
+
+    /// Every host for which [`Self::about`] has a doubt.
     pub fn hosts(&self) -> impl Iterator<Item = AgentId> {
         self.reported.iter().chain(&self.newcomers).chain(&self.older_disks).copied()
     }
 
-    /// Keeps these hosts from passing for clean in an answer, and returns a warning if the question is
-    /// about any. That includes a host that this very query heard while its newcomer was waiting.
-    pub fn apply(self, collected: &mut Collected) -> Option<String> {
-        let Self { reported, mut newcomers, older_disks, registry } = self;
-        newcomers.retain(|&agent| collected.has_heard_with_leave(agent));
-        let cloned = collected.distrust(newcomers.into_iter().chain(reported).collect());
-        let cloned = names(&cloned, &registry).map(|names| {
-            format!("There are clones of {names}. A clone is not asked, and may match.")
+    /// Keeps these hosts from passing for clean in an answer, and warns of those that the question is
+    /// about. That includes a host that this very query heard while its newcomer was waiting.
+    pub fn apply(mut self, collected: &mut Collected) -> Vec<Warning> {
+        const ADVICE: &str = "`tallyproof host clones` says where they are, and what to do.";
+        self.newcomers.retain(|&agent| collected.has_heard_with_leave(agent));
+        let with =
+            |doubt| self.hosts().filter(|&it| self.about(it) == Some(doubt)).collect::<Vec<_>>();
+        let cloned = collected.distrust(with(Doubt::Clones).into_iter().collect());
+        let cloned = names(&cloned, &self.registry).map(|names| {
+            Doubt::Clones.saying(format!(
+                "There are clones of {names}. A clone is not asked, and may match. {ADVICE}"
+            ))
         });
-        let older = names(&collected.take_no_denial_from(&older_disks), &registry).map(|names| {
-            format!(
+        let older = collected.take_no_denial_from(&with(Doubt::OlderDisk));
+        let older = names(&older, &self.registry).map(|names| {
+            Doubt::OlderDisk.saying(format!(
                 "A disk that is older than its host's last answer is running as {names}. It may be \
-                 a copy, so its no counts as a failure."
-            )
+                 a copy, so its no counts as a failure. {ADVICE}"
+            ))
         });
-        let said = Vec::from_iter(cloned.into_iter().chain(older)).join(" ");
-        (!said.is_empty())
-            .then(|| said + " `tallyproof host clones` says where they are, and what to do.")
+        cloned.into_iter().chain(older).collect()
     }
 }
 

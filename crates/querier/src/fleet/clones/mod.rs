@@ -10,6 +10,7 @@ mod listening;
 mod older_disks;
 mod unjudged;
 
+use std::collections::BTreeSet;
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -320,7 +321,7 @@ impl Clones {
     pub fn doubts(&self, asked: Instant) -> Doubts {
         let Doubts { reported, newcomers, older_disks, registry } =
             self.doubts_by_present_id(asked);
-        let every_id = |agents: Vec<AgentId>| {
+        let every_id = |agents: BTreeSet<AgentId>| {
             let entries = agents.iter().filter_map(|it| registry.agents.get(it.index()));
             entries.flat_map(|it| self.fleet.agents_with_key(&registry, &it.key)).collect()
         };
@@ -336,7 +337,7 @@ impl Clones {
         // The last leader's may have been let in since.
         let waiting = listening.waiting_since(asked, Instant::now());
         let waiting = waiting.filter(|it| !self.has_started(it));
-        let mut newcomers: Vec<_> = waiting.chain(listed).map(|it| it.agent).collect();
+        let mut newcomers: BTreeSet<_> = waiting.chain(listed).map(|it| it.agent).collect();
         drop(listening);
         let unjudged = Vec::from_iter(self.unjudged().before(asked).map(|(it, _)| it));
         newcomers.extend(unjudged.iter().filter(|it| self.has_a_rival(it)).map(|it| it.agent));
@@ -345,13 +346,6 @@ impl Clones {
         let [older_disks, reported] =
             [older, reported].map(|all| all.iter().map(|it| it.0).collect());
         Doubts { reported, newcomers, older_disks, registry: self.fleet.registry() }
-    }
-
-    /// Every host for which a machine may be running that no sweep hears.
-    pub fn doubted(&self) -> Vec<AgentId> {
-        let Doubts { reported, newcomers, older_disks, .. } =
-            self.doubts_by_present_id(Instant::now());
-        [reported, newcomers, older_disks].concat()
     }
 
     fn has_started(&self, newcomer: &Newcomer) -> bool {

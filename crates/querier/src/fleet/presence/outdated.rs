@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use tallyproof_ledger::{Change, Ledger, Scan};
 use tallyproof_registry::AgentId;
-use tallyproof_sketch::{AgentSet, Answer, HostSets, Status};
+use tallyproof_sketch::{AgentSet, Answer, Doubt, HostSets, Status};
 
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
@@ -52,10 +52,10 @@ impl Outdated {
             return;
         }
         let old = hosts.silent().filter(|&it| agents.contains(it)).count();
-        answer.warnings.extend((old > 0).then(|| {
-            format!(
+        answer.warn((old > 0).then(|| {
+            Doubt::AgentsOutdated.saying(format!(
                 "At least {old} of the unheard hosts have an agent of another release: {ADVICE}."
-            )
+            ))
         }));
         if answer.status == Status::Suspect
             && 2 * old > hosts.silent().count()

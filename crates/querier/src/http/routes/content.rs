@@ -66,5 +66,5 @@ pub async fn pieces(
     let reason = "other downloads go first: come again after `again_in_ms`";
     let refusal = Refusal::new(StatusCode::TOO_MANY_REQUESTS, reason);
     let wait = ComeAgain { again_in_ms: wait.as_millis() as u32 + 1 };
-    Ok((refusal.code, Json(Postponed { refusal, wait })).into_response())
+    Ok((refusal.http, Json(Postponed { refusal, wait })).into_response())
 }

@@ -247,7 +247,7 @@ mod tests {
             })
         });
         let send = async |name, bytes| {
-            visit(&callers, name, read(bytes)).await.unwrap().err().map(|it| it.code)
+            visit(&callers, name, read(bytes)).await.unwrap().err().map(|it| it.http)
         };
         let others = async {
             tokio::time::sleep(Duration::from_secs(60)).await;

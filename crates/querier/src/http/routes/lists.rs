@@ -203,7 +203,7 @@ fn check_change(
             )));
         }
         sensitive::check_question(ledger, by, &question).map_err(|it| {
-            Refusal::new(it.code, format!("{reader} reads the list {name}, and {}", it.reason))
+            Refusal::new(it.http, format!("{reader} reads the list {name}, and {}", it.reason))
         })?;
     }
     Ok(())

@@ -111,5 +111,5 @@ pub async fn notice(
 
 fn wrong_serial(next_serial: u32) -> Response {
     let refusal = Refusal::conflict("a notice is used only once: send one with `next_serial`");
-    (refusal.code, Json(WrongSerial { refusal, next_serial })).into_response()
+    (refusal.http, Json(WrongSerial { refusal, next_serial })).into_response()
 }

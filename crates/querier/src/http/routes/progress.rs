@@ -60,7 +60,7 @@ pub fn events(
             biased;
             reply = reply => match reply {
                 Ok(answer) => (StatusCode::OK, answer),
-                Err(refusal) => (refusal.code, encode(&refusal).into()),
+                Err(refusal) => (refusal.http, encode(&refusal).into()),
             },
             () = send => return,
             never = look => never,

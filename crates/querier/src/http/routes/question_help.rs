@@ -78,6 +78,8 @@ pub async fn check(
     indicators::check(&names.ledger, &question).await?;
     let unknown = names.unknown_among(question.names()).await;
     let Lint { mut warnings, fixed } = lint(&draft.expression);
-    warnings.extend(lists::check(&names.ledger, &question).await?.warnings);
+    warnings.extend(
+        lists::check(&names.ledger, &question).await?.warnings.into_iter().map(|it| it.sentence),
+    );
     Ok(Json(Checked { unknown, warnings, fixed }))
 }

@@ -129,7 +129,7 @@ pub async fn end_sessions(
 /// Logs a failed sign-on. It stays out of the audit log, which anonymous clients must not be able
 /// to fill.
 fn log(refusal: &Refusal) {
-    if matches!(refusal.code.as_u16(), 401 | 403 | 503) {
+    if matches!(refusal.http.as_u16(), 401 | 403 | 503) {
         tracing::warn!(reason = refusal.reason, "a sign-on failed");
     }
 }

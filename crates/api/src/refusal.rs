@@ -1,0 +1,57 @@
+//! Why a request was refused, for programs. Its `reason` is for people, and may be reworded.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// A code keeps its meaning in every release, and more may be added.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RefusalCode {
+    // One of these stands for its HTTP status, where no code below says more.
+    BadRequest,
+    Unauthorized,
+    Forbidden,
+    NotFound,
+    Conflict,
+    TooManyRequests,
+    Unavailable,
+
+    /// The expression does not compile.
+    InvalidQuestion,
+    /// The `Idempotency-Key` was used for another question.
+    KeyTaken,
+    /// Something that the change relied on has changed.
+    ChangedMeanwhile,
+    /// Too many questions are in flight.
+    Overloaded,
+    /// This querier is starting or catching up.
+    NotReady,
+    /// This querier cannot confirm its copy of the ledger with a majority.
+    NoMajority,
+    LeaderLost,
+    LeaderLate,
+    /// The leader missed hosts that another querier reaches.
+    LeaderOutdone,
+    /// The fleet had too little time.
+    OutOfTime,
+    /// No answer is known to be saved under the `Idempotency-Key`.
+    NotSaved,
+
+    /// A code of a later release.
+    #[serde(other)]
+    Unknown,
+}
+
+impl RefusalCode {
+    pub fn of_http_status(status: u16) -> Self {
+        match status {
+            401 => Self::Unauthorized,
+            403 => Self::Forbidden,
+            404 | 410 => Self::NotFound,
+            409 | 412 | 423 => Self::Conflict,
+            429 => Self::TooManyRequests,
+            424 | 500.. => Self::Unavailable,
+            _ => Self::BadRequest,
+        }
+    }
+}
