@@ -117,10 +117,10 @@ export async function earlierSeries(where, sinceS) {
  * @returns {Promise<Series>}
  */
 async function seriesOf({ where, sinceS }, points) {
-  const counted = points.filter((point) => point.explanation?.level).slice(-POINTS_IN_A_TREND);
-  const levels = counted.map((point) => point.explanation.level);
+  const recent = points.slice(-POINTS_IN_A_TREND);
+  const levels = recent.map((point) => point.explanation?.level ?? null);
   const { trend } = await post("/v1/trend", { levels }).catch(() => ({ trend: null }));
-  const [first, last] = [counted[trend?.from], counted[trend?.to]];
+  const [first, last] = [recent[trend?.from], recent[trend?.to]];
   return { where, sinceS, points, trend: trend && { direction: trend.direction, first, last } };
 }
 

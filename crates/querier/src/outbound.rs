@@ -5,6 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use rustls::AlertDescription::{HandshakeFailure, ProtocolVersion};
+use rustls::CertificateError::UnknownIssuer;
+use rustls::Error::{AlertReceived, InvalidCertificate};
 use tallyproof_api::client::root_certs;
 use ureq::http::{Request, Response};
 use ureq::tls::TlsConfig;
@@ -15,6 +18,9 @@ use crate::config::QuerierConfig;
 /// Where `ureq` looks for a proxy, in its order. It passes over one that it cannot use.
 const PROXY_VARIABLES: [&str; 6] =
     ["ALL_PROXY", "all_proxy", "HTTPS_PROXY", "https_proxy", "HTTP_PROXY", "http_proxy"];
+
+const TLS_NEEDS: &str = "it must accept TLS 1.2 or 1.3, with AES-GCM or ChaCha20, and with X25519, \
+    P-256 or P-384";
 
 /// It uses the proxy in `HTTPS_PROXY`, if any, and follows no redirect.
 #[derive(Clone)]
@@ -52,11 +58,24 @@ impl Outbound {
                 "refused the connection".into()
             }
             Error::BadUri(_) => "has a URL that cannot be used".into(),
-            error if error.to_string().contains("UnknownIssuer") => {
-                "has a certificate from an unknown authority: set `outbound_ca_cert`".into()
-            }
-            error => format!("cannot be reached ({error})"),
+            error => match tls_error(&error) {
+                Some(InvalidCertificate(UnknownIssuer)) => {
+                    "has a certificate from an unknown authority: set `outbound_ca_cert`".into()
+                }
+                Some(AlertReceived(HandshakeFailure | ProtocolVersion)) => {
+                    format!("refused the TLS handshake: {TLS_NEEDS}")
+                }
+                _ => format!("cannot be reached ({error})"),
+            },
         })
+    }
+}
+
+fn tls_error(error: &Error) -> Option<&rustls::Error> {
+    match error {
+        Error::Rustls(error) => Some(error),
+        Error::Io(error) => error.get_ref()?.downcast_ref(),
+        _ => None,
     }
 }
 
@@ -72,4 +91,74 @@ fn check_proxy() -> Result<()> {
          percent-encoded"
     );
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::TcpListener;
+
+    use rcgen::{CertificateParams, KeyPair, PKCS_ECDSA_P384_SHA384};
+    use rustls::crypto::ring::ALL_KX_GROUPS;
+    use rustls::crypto::{CryptoProvider, SupportedKxGroup};
+    use rustls::pki_types::PrivateKeyDer;
+    use rustls::{
+        ALL_VERSIONS, ServerConfig, ServerConnection, StreamOwned, SupportedProtocolVersion,
+    };
+
+    use super::*;
+
+    /// Calls a server that has a P-384 certificate, and takes only this version and this group.
+    fn call(
+        version: &'static SupportedProtocolVersion,
+        group: &'static dyn SupportedKxGroup,
+        is_trusted: bool,
+    ) -> Result<u16, String> {
+        let key = KeyPair::generate_for(&PKCS_ECDSA_P384_SHA384).unwrap();
+        let cert = CertificateParams::new(["127.0.0.1".into()]).unwrap().self_signed(&key).unwrap();
+        let all = Arc::unwrap_or_clone(tallyproof_api::tls::provider());
+        let provider = CryptoProvider { kx_groups: vec![group], ..all };
+        let server = ServerConfig::builder_with_provider(provider.into())
+            .with_protocol_versions(&[version])
+            .unwrap()
+            .with_no_client_auth()
+            .with_single_cert(
+                vec![cert.der().clone()],
+                PrivateKeyDer::Pkcs8(key.serialize_der().into()),
+            )
+            .unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("https://{}/", listener.local_addr().unwrap());
+        std::thread::spawn(move || {
+            let connection = ServerConnection::new(server.into()).unwrap();
+            let mut stream = StreamOwned::new(connection, listener.accept()?.0);
+            stream.read_exact(&mut [0; 4])?;
+            stream.write_all(b"HTTP/1.1 204 No Content\r\n\r\n")?;
+            stream.read_to_end(&mut Vec::new())
+        });
+
+        let authority = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&authority, cert.pem()).unwrap();
+        let sample =
+            toml::from_str(include_str!("../../../packaging/config/querier.toml")).unwrap();
+        let outbound_ca_cert = is_trusted.then(|| authority.path().into());
+        let outbound = Outbound::new(&QuerierConfig { outbound_ca_cert, ..sample }).unwrap();
+        let request = Request::post(url).body(Vec::new()).unwrap();
+        outbound.send(request, Duration::from_secs(60)).map(|reply| reply.status().as_u16())
+    }
+
+    #[test]
+    fn a_server_is_reached_whichever_version_and_group_it_insists_on() {
+        for version in ALL_VERSIONS {
+            for &group in ALL_KX_GROUPS {
+                assert_eq!(call(version, group, true), Ok(204), "{version:?}, {group:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn an_unknown_authority_is_reported_with_the_setting_that_mends_it() {
+        let error = call(ALL_VERSIONS[0], ALL_KX_GROUPS[0], false).unwrap_err();
+        assert!(error.contains("`outbound_ca_cert`"), "{error}");
+    }
 }

@@ -163,7 +163,7 @@ fn tls(config: &QuerierConfig) -> Result<TlsAcceptor> {
         .with_context(|| format!("{cert} is not a PEM certificate"))?;
     let private = PrivateKeyDer::from_pem_slice(&files::read(&config.tls_key)?)
         .with_context(|| format!("{key} is not a PEM private key"))?;
-    let provider = tallyproof_api::tls::provider();
+    let provider = tallyproof_api::tls::server_provider();
     let mut server = rustls::ServerConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()

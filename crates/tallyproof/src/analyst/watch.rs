@@ -18,7 +18,8 @@ use crate::arguments::seconds;
 /// Ask again and again, to see whether a count is growing
 ///
 /// Prints a line for each answer, and says "up" or "down" when the count has moved since the last
-/// change by more than the hosts that came and went can explain. A + marks a count that may be low.
+/// change by more than the hosts that came and went can explain. If they could, it says "up, or newly
+/// heard" or "fewer heard". A + marks a count that may be low.
 /// The likely range assumes that hosts go unheard by chance, and AT MOST does not. A suspect or incomplete count may be low, so it can show a rise but never a fall. Prints
 /// what the count leaves out whenever a kind of missing host appears or disappears, and each warning
 /// that is new. Carries on through outages. With --times, exits as `ask` would for the last answer.

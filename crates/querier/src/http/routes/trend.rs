@@ -9,13 +9,13 @@ use super::extract::{Body, Reader};
 
 #[derive(Deserialize, ToSchema)]
 pub struct Series {
-    /// The `explanation.level` of each answer that has one, oldest first.
-    levels: Vec<Level>,
+    /// The `explanation.level` of each answer, oldest first. It is null for one that has no count.
+    levels: Vec<Option<Level>>,
 }
 
 #[derive(Serialize, ToSchema)]
 pub struct SeriesTrend {
-    /// Null unless two of the answers can be compared.
+    /// Null unless two of the answers can be compared, and one of those is among the last five.
     trend: Option<Course>,
 }
 
