@@ -1,8 +1,9 @@
 use std::{
-    fs,
+    fs::{self, File},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     process::{Child, Command, Output},
-    sync::{LazyLock, Mutex, MutexGuard, PoisonError},
+    sync::LazyLock,
     thread,
     time::{Duration, Instant},
 };
@@ -24,9 +25,6 @@ pub static TALLYPROOF: LazyLock<PathBuf> = LazyLock::new(|| {
     }
     path
 });
-
-/// A fleet that is stopped gives up its ports, and a new one must not take them meanwhile.
-static PORTS: Mutex<()> = Mutex::new(());
 
 /// `tallyproof-lab up` in a temporary directory.
 pub struct Rig {
@@ -154,8 +152,13 @@ impl Drop for Rig {
     }
 }
 
-pub fn lock_ports() -> MutexGuard<'static, ()> {
-    PORTS.lock().unwrap_or_else(PoisonError::into_inner)
+/// A fleet that is stopped gives up its ports, and a new one must not take them meanwhile. Tests
+/// may be threads or processes, and wait only for those in the same network namespace.
+pub fn lock_ports() -> File {
+    let network = fs::metadata("/proc/self/ns/net").unwrap().ino();
+    let file = File::create(format!("{}/ports-{network}", env!("CARGO_TARGET_TMPDIR"))).unwrap();
+    file.lock().unwrap();
+    file
 }
 
 /// A line of an inventory.
