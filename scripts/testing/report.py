@@ -30,14 +30,18 @@ class Test:
 def tests_of(stage: Stage) -> Iterator[Test]:
     if not (stage.results and stage.results.exists() and stage.results.stat().st_size):
         return
-    for case in ElementTree.parse(stage.results).iter("testcase"):
+    # Node.js passes on a terminal's escape codes, which XML forbids.
+    results = re.sub(r"[\x00-\x08\x0b-\x1f]", "", stage.results.read_text(errors="replace"))
+    for case in ElementTree.fromstring(results).iter("testcase"):
         # Node.js gives every test the same class.
         suite = stage.name if case.get("classname") == "test" else case.get("classname")
         output = "\n".join(filter(None, (part.text for part in case if part.tag != "failure")))
         failures = [part for part in case if part.tag in ("failure", "error")]
         output = output or "\n".join(part.text or "" for part in failures)
         output += "".join(f"\nskipped: {part.get('message')}" for part in case.iter("skipped"))
-        yield Test(f"{suite} {case.get('name')}", float(case.get("time", 0)), bool(failures), output)
+        # One that is marked `todo` fails too, and counts as skipped.
+        failed = bool(failures) and case.find("skipped") is None
+        yield Test(f"{suite} {case.get('name')}", float(case.get("time", 0)), failed, output)
 
 
 def listed_tests(logs: Path) -> dict[str, bool]:
