@@ -30,9 +30,9 @@ class Test:
 def tests_of(stage: Stage) -> Iterator[Test]:
     if not (stage.results and stage.results.exists() and stage.results.stat().st_size):
         return
-    # Node.js passes on a terminal's escape codes, which XML forbids.
+    # Node.js passes on a terminal's escape codes, and `]]>`, which XML forbids.
     results = re.sub(r"[\x00-\x08\x0b-\x1f]", "", stage.results.read_text(errors="replace"))
-    for case in ElementTree.fromstring(results).iter("testcase"):
+    for case in ElementTree.fromstring(results.replace("]]>", "]]&gt;")).iter("testcase"):
         # Node.js gives every test the same class.
         suite = stage.name if case.get("classname") == "test" else case.get("classname")
         output = "\n".join(filter(None, (part.text for part in case if part.tag != "failure")))

@@ -69,8 +69,39 @@ fn a_backup_of_9816bd34_opens_whole() {
 }
 
 #[test]
+fn the_disks_of_fd6e1ac4_open_whole() {
+    assert_opens_whole("fd6e1ac4", Source::Disks);
+}
+
+#[test]
+fn a_backup_of_fd6e1ac4_opens_whole() {
+    assert_opens_whole("fd6e1ac4", Source::Backup);
+}
+
+#[test]
 fn a_keepsake_of_9816bd34_gives_back_what_an_earlier_backup_lacks() {
-    let (_turn, mut rig) = open("9816bd34", Some("early-backup"));
+    let (_turn, _rig, status) = restore_with_keepsake("9816bd34");
+    assert!(status.contains("any changes to lists"), "{status}");
+}
+
+#[test]
+fn a_keepsake_of_fd6e1ac4_gives_back_what_an_earlier_backup_lacks() {
+    let (_turn, rig, status) = restore_with_keepsake("fd6e1ac4");
+    for list in ["questions", "settings"] {
+        let was = serde_json::from_str(&read(&rig, &format!("replies/{list}"))).unwrap();
+        assert!(holds(&rig.get(&format!("/v1/{list}")), &was), "{list}");
+    }
+    let monitor = rig.get("/v1/monitors/unpatched");
+    assert!(monitor["where"] == r#"patch == "7.2""# && monitor["state"] == "firing", "{monitor}");
+    // It has only their names.
+    for lost in ["the list patches", "the indicator skimmer"] {
+        assert!(status.contains(lost), "{status}");
+    }
+}
+
+/// Also returns the restore's status from before it was confirmed.
+fn restore_with_keepsake(release: &str) -> (UdpSocket, Rig, String) {
+    let (turn, mut rig) = open(release, Some("early-backup"));
     rig.launch("r0");
     let state = |host| {
         let reply =
@@ -80,11 +111,11 @@ fn a_keepsake_of_9816bd34_gives_back_what_an_earlier_backup_lacks() {
     eventually("the hosts are back", || ["h0", "h1", "off", "expired"].map(state) == [true; 4]);
     crate::rollbacks::await_unconfirmed(&rig);
     let status = rig.get("/v1/restore").to_string();
-    assert!(status.contains("any changes to lists"), "{status}");
     rig.run(&["restore", "confirm"]);
     assert_eq!(restore::ask_back_in(&rig, "revoked", |_| {}).status, 409);
     let marks: Value = serde_json::from_str(&read(&rig, "replies/sensitive-facts")).unwrap();
     assert!(holds(&rig.get("/v1/sensitive-facts"), &marks));
+    (turn, rig, status)
 }
 
 /// Starts the queriers on their disks, or from this backup.
@@ -125,6 +156,13 @@ fn assert_opens_whole(release: &str, source: Source) {
         let monitor = rig.get(&format!("/v1/hosts/{host}/matches"))["monitors"][0].take();
         assert!(monitor["name"] == "unpatched" && monitor["firing_since"].is_string(), "{host}");
     }
+    let mut stopped = vec!["r0", "h0", "h1"];
+    // Queriers that know of a keepsake take no other token until its keeper shows that their disks
+    // were not rolled back.
+    if release == "fd6e1ac4" && matches!(source, Source::Disks) {
+        rig.launch(stopped.remove(0));
+        eventually("the keeper has called", || rig.get("/v1/restore")["awaits_a_keeper"] == false);
+    }
     assert_tokens_have_the_same_rights(&rig);
     let state = |host| rig.get(&format!("/v1/hosts/{host}"))["state"].take();
     assert_eq!(state("revoked"), "revoked");
@@ -140,7 +178,7 @@ fn assert_opens_whole(release: &str, source: Source) {
         reply.json::<Value>().is_ok_and(|it| it["next_serial"].as_u64() > Some(1))
     });
 
-    ["r0", "h0", "h1"].iter().for_each(|node| rig.launch(node));
+    stopped.iter().for_each(|node| rig.launch(node));
     let matches = |expression| rig.ask(expression).1["hosts"].take();
     eventually("the old agents are heard", || matches(r#"patch == "7.2""#) == json!(["h0", "h1"]));
     eventually("the indicator is found", || matches(r#"indicators["skimmer"]"#) == json!(["h0"]));
