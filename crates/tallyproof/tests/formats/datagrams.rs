@@ -1,0 +1,137 @@
+use std::fmt::Debug;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tallyproof_protocol::content::{Catalogue, Cover};
+use tallyproof_protocol::wire::{
+    Aggregate, Announcement, Call, Contents, Definitions, Down, Errand, Frame, FromAgent, Kind,
+    LinkKey, Missing, MovedStore, Order, Poll, Pong, Prompt, QueriersHash, Seats, Sweep, ToAgent,
+    ToCollector, Up, VERSION,
+};
+use tallyproof_registry::{AgentId, Bytes, RelayId, StoreId};
+use tallyproof_sketch::{AskOptions, Receipt, ReceiptKey, Verdict};
+
+use crate::examples::Examples;
+use crate::samples::Samples;
+use crate::{DIGEST, key};
+
+#[test]
+fn datagrams_change_only_with_their_version() {
+    let mut aggregate = Aggregate::single(3, receipt(2));
+    assert!(aggregate.insert(70, Receipt { run: Some(0x0102_0304), ..receipt(64) }));
+    let examples = Examples::default().given(aggregate);
+    let mut samples = Samples::default();
+    add_messages(&mut samples, &examples);
+    add_packed_fields(&mut samples);
+    add_authenticators(&mut samples, &examples);
+    add_sweeps(&mut samples, &examples);
+    add_content(&mut samples, &examples);
+    samples.assert_are_those_in(&format!("datagrams-{VERSION}.txt"));
+}
+
+fn link() -> LinkKey {
+    LinkKey::between(&key(1), &key(2).public()).unwrap()
+}
+
+fn receipt_key() -> ReceiptKey {
+    ReceiptKey::new(&key(1).number_secret(AgentId(7))).of_run(9)
+}
+
+fn receipt(queries: usize) -> Receipt {
+    let verdicts = [Verdict::Match, Verdict::NoMatch, Verdict::Error, Verdict::Lacking];
+    let verdicts = verdicts.into_iter().cycle().take(queries).collect();
+    receipt_key().seal(&DIGEST, AgentId(7), queries, verdicts)
+}
+
+fn add_messages(samples: &mut Samples, examples: &Examples) {
+    for (_, kind) in examples.of::<Kind>().into_iter().skip(1) {
+        let add = match kind {
+            Kind::ToAgent => add_kind::<ToAgent>,
+            Kind::FromAgent => add_kind::<FromAgent>,
+            Kind::FromParent | Kind::FromQuerier => add_kind::<Down>,
+            Kind::FromChild => add_kind::<Up>,
+            Kind::Poll => add_kind::<Poll>,
+            Kind::ToCollector => add_kind::<ToCollector>,
+            Kind::Pong => add_kind::<Pong>,
+            Kind::Call => add_kind::<Call>,
+            Kind::ToSource => add_kind::<Missing>,
+        };
+        add(samples, examples, kind);
+    }
+    let queriers = ["192.0.2.1:6441", "[2001:db8::1]:6441"].map(|it| it.parse().unwrap());
+    samples.postcard("what follows a knock", &QueriersHash::of(&queriers));
+}
+
+fn add_kind<T>(samples: &mut Samples, examples: &Examples, kind: Kind)
+where
+    T: Serialize + DeserializeOwned + Debug + PartialEq,
+{
+    for (name, message) in examples.of::<T>() {
+        let mut datagram = Vec::new();
+        link().write(&mut datagram, kind, 0x0a0b_0c0d, &message, b"sweep");
+        let frame = Frame::parse(&datagram).unwrap();
+        assert_eq!(link().open::<T>(frame).as_ref(), Some(&message));
+        samples.encoded(format!("{kind:?}: {name}"), &datagram, &message);
+    }
+}
+
+/// These choose their encoding by their contents, which `Examples` cannot see.
+fn add_packed_fields(samples: &mut Samples) {
+    samples.postcard("seats as a bitmap", &Seats::from_iter((0..=255).step_by(3)));
+    for queries in [1, 64] {
+        for run in [None, Some(0x0102_0304)] {
+            let name = format!("a receipt for {queries} queries, run {run:?}");
+            samples.postcard(name, &Receipt { run, ..receipt(queries) });
+        }
+    }
+}
+
+fn add_authenticators(samples: &mut Samples, examples: &Examples) {
+    let Order { route, task, .. } = examples.one();
+    let order = Order::new(&link(), &DIGEST, route, task);
+    samples.bytes("an order's MAC", &order.mac);
+    samples.bytes("an order's pass", &order.pass_under(&link(), &DIGEST));
+    samples.bytes("a witness request's token", &receipt_key().token(&DIGEST, AgentId(7), 5).0);
+    samples.postcard("an announcement", &Announcement::new(&key(1), 300));
+    let on_lan = LinkKey::of_store(&key(1).question_secret(), StoreId(4));
+    let direct = LinkKey::direct(&key(1).number_secret(AgentId(7)));
+    for (name, key) in [("a LAN's key", on_lan), ("a direct path's key", direct)] {
+        let mut datagram = Vec::new();
+        key.write(&mut datagram, Kind::Pong, 1, &Pong { number: 2 }, &[]);
+        samples.bytes(name, &datagram);
+    }
+}
+
+fn add_sweeps(samples: &mut Samples, examples: &Examples) {
+    let (fleet, secret) = (key(1), key(1).question_secret());
+    for (name, sweep) in examples.of::<Sweep>() {
+        samples.encoded(format!("a sweep: {name}"), &sweep.clone().sign(&fleet).bytes, &sweep);
+    }
+    for (name, errand) in examples.of::<Errand>() {
+        samples.postcard(format!("an errand: {name}"), &errand);
+    }
+    samples
+        .postcard("a moved store", &MovedStore::new(StoreId(4), [5, 6].map(RelayId).into_iter()));
+
+    let prompts = [
+        &Prompt::from("indicators['skimmer']"),
+        &Prompt::new("true", AskOptions { patience: None, ..examples.one() }),
+        &Prompt::trial(),
+    ];
+    let definitions = Definitions([("skimmer".into(), "its digest".into())].into());
+    let contents = Contents { prompts: &prompts, hint: examples.one(), definitions: &definitions };
+    let nonce = Sweep::nonce(1_800_000_000, [0x4e; 16]);
+    let sweep = Sweep::new(examples.one(), 300, nonce, contents, &secret);
+    let signed = sweep.sign_with(Some(examples.one()), &fleet);
+    samples.bytes("a sweep with questions and an extent", &signed.bytes);
+    samples.bytes("that sweep's ID", &signed.id().0);
+    samples.bytes("the digest of that sweep's second query", &signed.query(1).unwrap().digest().0);
+}
+
+fn add_content(samples: &mut Samples, examples: &Examples) {
+    for (name, catalogue) in examples.of::<Catalogue>() {
+        let fields = (&catalogue, catalogue.edition());
+        samples.encoded(format!("a catalogue: {name}"), &catalogue.to_bytes(), &fields);
+    }
+    samples.bytes("a piece", &Cover::under(&key(1), Bytes([0x1d; 16])).seal(&key(1), b"an item"));
+}
