@@ -149,9 +149,10 @@ groups:
         annotations:
           summary: "More hosts match than {{ $labels.monitor }} allows. Run `tallyproof monitor show {{ $labels.monitor }}`."
 
+      # A dark store alone would raise this for every monitor, so it is left to the stores' own alert.
       - alert: TallyproofMonitorBlind
         expr: |
-          max by (monitor) (tallyproof_monitor_healthy
+          max by (monitor) ((tallyproof_monitor_unheard_stores or tallyproof_monitor_healthy)
             and on (instance) tallyproof_ready == scalar(max(tallyproof_ready))) == 0
             or time() - max by (monitor) (tallyproof_monitor_last_check_timestamp_seconds)
               > 2 * max by (monitor) (tallyproof_monitor_period_seconds) + 60

@@ -14,4 +14,4 @@
 
 **Cost.** In any stretch of time, monitors may be busy for 15 s more than they rest.
 
-**What is left.** With nothing saved, as at a new leader, after many outages in a row, or when monitors need their whole half, the rest is as long as before. Shortening that would break the promise to analysts. `they_do_so_even_if_nothing_shows_a_silence_that_begins_in_their_rest` is expected to fail.
+**What is left.** With nothing saved, as at a new leader, after many outages in a row, or when monitors need their whole half, the rest is as long as before. Shortening that would break the promise to analysts. `healthy_monitors_ask_again_in_time_although_nothing_shows_a_silence_that_begins_in_their_rest` is expected to fail.

@@ -1,6 +1,6 @@
 # After a restore, a webhook's last word stays `suspect`
 
-**State:** open
+**State:** fixed later, by [sending health again after every restore](../monitor-proof.md)
 
 **Found by** a model testing the operator's tools.
 

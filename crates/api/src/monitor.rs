@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use tallyproof_sketch::Status;
 use utoipa::ToSchema;
 
+use crate::explain::Tone;
+
 /// A field that is left out takes its default, except for `secret` and `headers`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -31,6 +33,11 @@ pub struct NewMonitor {
     pub webhook: Option<String>,
     #[serde(default)]
     pub format: Format,
+    /// Also call the webhook with `monitor.heartbeat` this often, in seconds, so that its receiver can
+    /// tell from silence that no querier is left to call it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(minimum = 1, maximum = 604800)]
+    pub heartbeat_s: Option<u32>,
     /// The secret that signs webhook calls: `whsec_`, then 24 to 64 bytes in base64. If it is left
     /// out, the monitor keeps its current secret, or is given a new one.
     pub secret: Option<String>,
@@ -80,6 +87,9 @@ pub struct Monitor {
     /// A URL's path is often its password, so only admins see more than the scheme and host.
     pub webhook: Option<String>,
     pub format: Format,
+    /// How often the webhook gets `monitor.heartbeat`, if it does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub heartbeat_s: Option<u32>,
     /// The names of the webhook's extra headers. Only admins see them.
     #[serde(default)]
     pub header_names: Vec<String>,
@@ -104,6 +114,12 @@ pub struct Monitor {
     #[schema(value_type = Option<String>, format = DateTime)]
     pub clearing_since: Option<Timestamp>,
     pub health: Health,
+    /// Why it could miss an outbreak just now. All is well only if this is null and `state` is `ok`.
+    #[serde(default)]
+    pub blind_spot: Option<BlindSpot>,
+    /// `state` and `blind_spot` in a few words each, for a person to read.
+    #[serde(default)]
+    pub badges: Vec<Badge>,
     /// It is not being checked, so `last_check` is older than it should be. `health` is then `stopped`.
     #[serde(default)]
     pub overdue: bool,
@@ -140,7 +156,7 @@ pub struct Monitor {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum AlarmState {
-    /// It has none. `health` says whether it would notice an outbreak.
+    /// It has none. `health` and `blind_spot` say whether it would notice an outbreak.
     #[default]
     Ok,
     Firing,
@@ -148,16 +164,47 @@ pub enum AlarmState {
     Clearing,
 }
 
-/// Whether a monitor's answers can be relied on.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+/// Whether a monitor's answers can be relied on, from best to worst.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Health {
     #[default]
     Verified,
-    /// Its answers are suspect, or no host could match, or its question fails on over a tenth of them.
+    /// Its answers are suspect, or a whole store is unheard, or its question cannot be trusted to match:
+    /// no host could, or it has a mistake, or it fails on over a tenth of them.
     Suspect,
-    /// Its question is refused, or the answers are incomplete, or it is not being checked.
+    /// Its question is refused, or the answers are incomplete, or it has not been checked, or is overdue.
     Stopped,
+}
+
+/// Why a monitor could miss an outbreak. Of several, the first is given. More may be added.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum BlindSpot {
+    Overdue,
+    /// An earlier release stored a question that is now refused, since part of it can only say no.
+    FaultyQuestion,
+    /// No check has been made with its present settings, or since a restore.
+    NotChecked,
+    /// The hosts that could match are switched off. That alone does not change `health`.
+    HostsOff,
+    /// A list is on its way to the hosts. That alone does not change `health`.
+    AwaitingList,
+    NoAnswers,
+    SuspectAnswers,
+    /// Its answers are verified, and lack a whole store in which hosts could match.
+    StoresUnheard,
+    /// It has `warnings`. That alone does not change `health`.
+    Warning,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Badge {
+    pub tone: Tone,
+    #[schema(example = "Not being checked")]
+    pub words: String,
 }
 
 /// The result of asking a monitor's question once.
@@ -167,7 +214,7 @@ pub struct Check {
     pub at: Timestamp,
     pub status: Status,
     /// Why the check is not healthy: its status is not `verified`, or no host could match, or its
-    /// question failed on over a tenth of the hosts.
+    /// question has a mistake, or failed on over a tenth of the hosts.
     pub reason: Option<String>,
     /// How many hosts' receipts say that they match. This has no sampling error.
     pub count: Option<u64>,
@@ -199,6 +246,9 @@ pub struct Check {
     /// Whether the question failed on over a tenth of the hosts.
     #[serde(default)]
     pub fails_often: bool,
+    /// How many whole stores were not heard, unless no host of theirs could match.
+    #[serde(default)]
+    pub unheard_stores: u64,
     /// The saved answer. Only a check that causes an event is saved with its evidence.
     pub answer_id: Option<String>,
 }
@@ -225,6 +275,9 @@ pub enum EventType {
     /// An admin asked for a test call.
     #[serde(rename = "monitor.test")]
     Test,
+    /// Nothing has changed. It is sent only to a webhook that has `heartbeat_s`, and is not saved.
+    #[serde(rename = "monitor.heartbeat")]
+    Heartbeat,
 }
 
 /// The body of a call in the `json` format.
@@ -262,6 +315,12 @@ pub struct EventData {
     #[serde(default)]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub clearing_since: Option<Timestamp>,
+    /// The monitor's alarm after this event. Left out of calls that may rest on an old copy of it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub state: Option<AlarmState>,
+    /// The same for its health.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub health: Option<Health>,
     /// The event in a sentence.
     pub text: String,
     /// The monitor's page in the console.
@@ -319,6 +378,11 @@ impl Check {
     /// Whether `count` is the whole truth, and not only a floor.
     pub fn is_whole(&self) -> bool {
         self.health() == Health::Verified && self.at_most <= self.count
+    }
+
+    /// Whether it is `incomplete` for a reason that passes by itself.
+    pub fn is_routine(&self) -> bool {
+        self.all_switched_off || self.awaits_list
     }
 
     pub fn health(&self) -> Health {

@@ -1,10 +1,45 @@
-//! The words about a monitor's checks.
+//! The words about a monitor and its checks.
 
 use tallyproof_sketch::Status;
 
+use super::reading::Tone;
 use super::sentences::{NO_ANSWER, NO_MATCH_HEARD, NONE_IS_ON, hosts_match};
-use crate::figures::{floor_or_count, upper_first};
-use crate::monitor::Check;
+use crate::figures::{floor_or_count, plural, upper_first};
+use crate::monitor::{AlarmState, Badge, BlindSpot, Check};
+
+const STORES_NAMED: usize = 5;
+
+/// Only a monitor with neither an alarm nor a blind spot is "OK".
+pub fn monitor_badges(state: AlarmState, blind_spot: Option<BlindSpot>) -> Vec<Badge> {
+    let alarm = match state {
+        AlarmState::Firing => Some((Tone::Bad, "Firing")),
+        AlarmState::Clearing => Some((Tone::Warn, "Clearing")),
+        AlarmState::Ok => blind_spot.is_none().then_some((Tone::Good, "OK")),
+    };
+    let blind_spot = blind_spot.map(|it| match it {
+        BlindSpot::Overdue => "Not being checked",
+        BlindSpot::FaultyQuestion => "Faulty question",
+        BlindSpot::NotChecked => "Not checked yet",
+        BlindSpot::HostsOff => "Hosts are off",
+        BlindSpot::AwaitingList => "Awaiting a list",
+        BlindSpot::NoAnswers => "No answers",
+        BlindSpot::SuspectAnswers => "Suspect answers",
+        BlindSpot::StoresUnheard => "Stores unheard",
+        BlindSpot::Warning => "Has a warning",
+    });
+    let all = alarm.into_iter().chain(blind_spot.map(|words| (Tone::Warn, words)));
+    all.map(|(tone, words)| Badge { tone, words: words.into() }).collect()
+}
+
+/// A monitor's warning about whole stores.
+pub fn stores_unheard(stores: &[String]) -> String {
+    let mut names = stores[..stores.len().min(STORES_NAMED)].join(", ");
+    if stores.len() > STORES_NAMED {
+        names += " and others";
+    }
+    let stores = plural(stores.len() as u64, "whole store");
+    format!("An outbreak could pass unseen in {stores} that the last check did not hear: {names}.")
+}
 
 pub fn check_headline(check: &Check) -> String {
     match check.count {

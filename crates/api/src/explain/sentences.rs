@@ -145,12 +145,13 @@ fn lacking_stores(answer: &Answer) -> String {
 
 /// The line beside the count, which says what the count leaves out.
 pub fn account(answer: &Answer) -> String {
+    let ruled_out = answer.not_asked + answer.unheard_count + answer.switched_off + answer.dormant;
     match gaps(answer).join(", ") {
         gaps if !gaps.is_empty() => format!("Not in the count: {gaps}."),
         _ if answer.has(Doubt::NoMajority) || answer.has(Doubt::RegistryIncomplete) => {
             "There may be hosts that this querier does not know of.".into()
         }
-        _ if answer.not_asked > 0 || !all_gaps(answer).is_empty() => {
+        _ if ruled_out > 0 || !all_gaps(answer).is_empty() => {
             "Every host that could match was heard.".into()
         }
         _ if has_receipts(answer) => "Every registered host was heard.".into(),

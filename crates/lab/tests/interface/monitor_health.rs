@@ -95,8 +95,7 @@ fn a_new_webhook_hears_that_a_monitor_is_firing_although_a_spread_was_pending() 
 }
 
 #[test]
-#[should_panic(expected = "its last word is `stopped`")]
-fn a_webhook_hears_that_an_outage_is_over_although_its_querier_has_lost_its_notes() {
+fn a_webhook_hears_that_an_outage_is_over_although_the_querier_that_told_it_has_lost_its_disk() {
     let (rig, receiver) = (Rig::with_inventory(&["--loss", "0"]), Receiver::start(Some(200)));
     put(
         &rig,
@@ -108,9 +107,32 @@ fn a_webhook_hears_that_an_outage_is_over_although_its_querier_has_lost_its_note
     let has_heard = |word| receiver.calls(SECRET).iter().any(|(id, _)| id.ends_with(word));
     eventually("it hears of the outage", || has_heard("_stopped"));
     rig.fault(&["kill", "q1"]);
-    std::fs::remove_file(rig.dir.path().join("data/q1/outage.json")).unwrap();
+    std::fs::remove_dir_all(rig.dir.path().join("data/q1")).unwrap();
     rig.fault(&["start", "q1", "q2", "q3", "q4", "q5"]);
     eventually("they are back", || rig.client().get("/readyz").is_ok_and(|it| it.status == 200));
     await_checks(&rig, "m", 15);
     assert!(has_heard("_resumed"), "its last word is `stopped`");
+}
+
+#[test]
+fn heartbeats_carry_the_state_under_any_leader_and_fire_nothing_again() {
+    let (rig, receiver) = (Rig::with_inventory(&["--loss", "0"]), Receiver::start(Some(200)));
+    let mut body = json!({ "where": "n < 5", "every_s": 1, "heartbeat_s": 1, "secret": SECRET });
+    assert_eq!(rig.client().put("/v1/monitors/m", &body).unwrap().status, 400, "it has no webhook");
+    body["webhook"] = json!(receiver.url);
+    put(&rig, "m", body);
+    let beats = || {
+        let is_beat = |call: &serde_json::Value| {
+            json!([call["type"], call["data"]["state"], call["data"]["health"]])
+                == json!(["monitor.heartbeat", "firing", "verified"])
+        };
+        receiver.calls(SECRET).iter().filter(|it| is_beat(&it.1)).count()
+    };
+    eventually("the state is repeated", || beats() >= 2);
+    eventually("no call waits", || get(&rig, "/v1/monitors/m")["pending_calls"] == 0);
+    rig.fault(&["kill", &leader(&rig)]);
+    let before = beats();
+    eventually("the next leader repeats it", || beats() >= before + 3);
+    assert_eq!(receiver.events(SECRET).iter().filter(|it| *it == "firing").count(), 1);
+    assert!(!get(&rig, "/v1/monitors/m/history").to_string().contains("monitor.heartbeat"));
 }

@@ -690,7 +690,8 @@ fn a_frequent_monitor_confirms_that_stores_are_silent_without_waiting_for_its_fi
         await_checks(&rig, &name, 2);
         rig.fault(&["offline", "s1", "s2"]);
         eventually("it says so", || {
-            get(&rig, &format!("/v1/monitors/{name}"))["health"] == "suspect"
+            let history = get(&rig, &format!("/v1/monitors/{name}/history"));
+            history["events"][0]["type"] == "monitor.suspect"
         });
         let history = get(&rig, &format!("/v1/monitors/{name}/history"));
         let suspect = list(&history["checks"]).iter().filter(|it| it["status"] == "suspect");
@@ -726,7 +727,10 @@ fn no_answer_confirms_itself_when_both_questions_of_a_monitor_wait_for_one_sweep
             thread::sleep(Duration::from_millis(50));
         }
     });
-    eventually("it says so", || get(&rig, "/v1/monitors/m")["health"] != "verified");
+    eventually("it says so", || {
+        let events = get(&rig, "/v1/monitors/m/history")["events"].take();
+        types(list(&events)).iter().any(|it| ["suspect", "stopped"].contains(it))
+    });
     let history = get(&rig, "/v1/monitors/m/history");
     let saved = list(&history["checks"]).iter().filter_map(|it| it["answer_id"].as_str());
     // Answers from one query differ only in the first byte of their IDs.

@@ -3,7 +3,6 @@
 import { get, mayAsk, remove, session, submit, trigger } from "../api.js";
 import { button, complaint, fill, h, link, sleep, table, withCode } from "../dom.js";
 import { clock, moment, number, plural, sentence } from "../format.js";
-import { statusBadge } from "../parts/answer.js";
 import { chart } from "../parts/chart.js";
 import { hostLink, nameList } from "../parts/hosts.js";
 import { monitorForm, monitorPath } from "../parts/monitor-form.js";
@@ -11,7 +10,7 @@ import { period, periodBadge } from "../parts/period.js";
 
 const REFRESH_MS = 2000;
 const CHECKS_DRAWN = 240;
-const HEALTH = { suspect: "Suspect answers", stopped: "No answers" };
+const NOT_KNOWN = { tone: "warn", words: "Not known now" };
 const EVENTS = {
   "monitor.firing": ["bad", "Fired"],
   "monitor.spread": ["bad", "Spread"],
@@ -30,17 +29,17 @@ export function monitorsPage({ name, edit, create, where, since_s, every_s }, le
 
   /** Draws again only when something has changed, so that focus and tooltips stay. */
   async function follow(load, view) {
-    let drawn;
+    let [data, drawn] = [null, null];
     while (!left.aborted) {
       try {
-        const data = await load();
-        if (JSON.stringify(data) !== drawn) fill(body, view(data));
-        drawn = JSON.stringify(data);
+        data = await load();
         fill(failure);
       } catch (error) {
-        if (error.code === 404) fill(body, (drawn = null));
+        data = error.code === 404 ? null : asLastKnown(data);
         complain(error);
       }
+      if (JSON.stringify(data) !== drawn) fill(body, data && view(data));
+      drawn = JSON.stringify(data);
       await sleep(REFRESH_MS, left);
     }
   }
@@ -56,6 +55,17 @@ export function monitorsPage({ name, edit, create, where, since_s, every_s }, le
     );
   } else follow(() => get("/v1/monitors"), listView);
   return [h("h1.unseen", "Monitors"), failure, body];
+}
+
+/**
+ * What was last read, with no monitor in it shown as OK any longer.
+ * @param {unknown} data
+ */
+function asLastKnown(data) {
+  /** @type {(key: string, value: any) => unknown} */
+  const doubt = (key, value) =>
+    key === "badges" ? [...value.filter(({ tone }) => tone === "bad"), NOT_KNOWN] : value;
+  return JSON.parse(JSON.stringify(data, doubt));
 }
 
 function listView({ monitors }) {
@@ -147,7 +157,7 @@ function detailView(monitor, { checks, events }, actions) {
   const waiting = `${plural(monitor.pending_calls, "call")} will be tried again.`;
   return [
     h(
-      `article.card.answer.${tone(monitor)}`,
+      `article.card.answer.${monitor.badges[0].tone}`,
       h(
         "div.row",
         stateBadges(monitor),
@@ -177,7 +187,9 @@ function detailView(monitor, { checks, events }, actions) {
         monitor.awaited_hosts,
         monitor.awaited_count,
       ),
-      last_check?.reason && h("p.notable", withCode(sentence(last_check.reason))),
+      last_check?.reason &&
+        monitor.blind_spot !== "faulty_question" &&
+        h("p.notable", withCode(sentence(last_check.reason))),
       webhook_error && h("p.problem", `${sentence(webhook_error)} ${waiting}`),
       points.length > 0 && [
         chart(points, {
@@ -264,25 +276,7 @@ function deliveryView(delivery) {
   return delivery.error ? h("span.problem", `${plural(delivery.attempts, "failure")}`) : "Waiting";
 }
 
-function stateBadges({ state, health, overdue, last_check, warnings }) {
-  const badges = [
-    state === "firing" && h("span.badge.bad", "Firing"),
-    state === "clearing" && h("span.badge.warn", "Clearing"),
-    HEALTH[health] && h("span.badge.warn", overdue ? "Not being checked" : HEALTH[health]),
-  ].filter(Boolean);
-  if (badges.length > 0) return badges;
-  if (!last_check) return h("span.badge", "Not checked yet");
-  if (last_check.status !== "verified") return statusBadge(last_check);
-  if (last_check.reason) return h("span.badge.warn", HEALTH.suspect);
-  return warnings.length > 0 ? h("span.badge.warn", "Has a warning") : h("span.badge.good", "OK");
-}
-
-function tone({ state, health, last_check, warnings }) {
-  if (state !== "ok") return state === "firing" ? "bad" : "warn";
-  const isWell = health === "verified" && last_check && !last_check.reason;
-  return isWell && warnings.length === 0 ? "good" : "warn";
-}
-
+const stateBadges = ({ badges }) => badges.map(({ tone, words }) => h(`span.badge.${tone}`, words));
 const isToday = (time) => new Date(time).toDateString() === new Date().toDateString();
 const when = (time) => (isToday(time) ? clock(time) : moment(time));
 const host = (webhook) => (webhook ? new URL(webhook).host : "None");

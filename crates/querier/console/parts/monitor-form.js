@@ -23,13 +23,14 @@ export function monitorForm(monitor) {
   // A textarea rewrites line endings, and a question that differs by a byte loses its counts.
   const untouched = question.value;
 
-  async function save({ name, every_s, above, webhook: url, format, headers, owner }) {
+  async function save({ name, every_s, above, webhook: url, format, heartbeat, headers, owner }) {
     try {
       const { monitors } = await get("/v1/monitors");
       const taken = isNew && monitors.find((other) => other.name === name);
       const mayReplace = taken && (isAdmin || taken.owner === session.user.name);
       if (mayReplace && !confirm(`Replace ${name}, which belongs to ${taken.owner}?`)) return;
       const hook = url ? { webhook: url, format } : {};
+      if (url && heartbeat) hook.heartbeat_s = Number(heartbeat);
       if (url && headers !== keptHeaders) hook.headers = parseHeaders(headers);
       const body = { where, every_s: Number(every_s), above: Number(above), owner, ...hook };
       body.since_s = since.get();
@@ -107,6 +108,13 @@ export function monitorForm(monitor) {
               Object.entries(FORMATS).map((it) => option(...it, format)),
             ),
           ),
+          input("label", "Heartbeat, in seconds", {
+            name: "heartbeat",
+            type: "number",
+            min: 1,
+            value: monitor.heartbeat_s,
+            placeholder: "None",
+          }),
         )
       : h("p.quiet.small", "An admin can give it a webhook."),
     isAdmin &&

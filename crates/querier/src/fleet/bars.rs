@@ -28,7 +28,7 @@ pub fn last_restore(ledger: &Ledger) -> Result<Option<Revision>, Refusal> {
 }
 
 /// Not so if the change only brought back older ones from a keepsake.
-fn was_made_since_restore(ledger: &Ledger, revision: Revision) -> Result<bool, Refusal> {
+pub fn was_made_since_restore(ledger: &Ledger, revision: Revision) -> Result<bool, Refusal> {
     let regained = ledger.scan(REGAINED, Scan::default())?;
     Ok(Some(revision) > last_restore(ledger)? && regained.iter().all(|it| it.revision != revision))
 }

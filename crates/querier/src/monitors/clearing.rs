@@ -48,8 +48,9 @@ impl Clearing {
 }
 
 /// The hosts that are excused from an alarm that begins with this answer.
-pub fn excused_from(hosts: &HostSets) -> AgentSet {
-    hosts.away.iter().chain(hosts.dormant.iter()).collect()
+pub fn excused_from(hosts: &HostSets, heard_since_restore: Option<&AgentSet>) -> AgentSet {
+    let gone = hosts.away.iter().chain(hosts.dormant.iter());
+    gone.filter(|&host| heard_since_restore.is_none_or(|it| it.contains(host))).collect()
 }
 
 /// Those of `excused` that have still shown no sign of life. Being listed as unheard is none, or one

@@ -1,13 +1,13 @@
 //! A check, and all that follows from it, on its way into the ledger as one change.
 
-use tallyproof_api::monitor::{Check, Delivery, DeliveryState, Event, EventType, Health};
+use tallyproof_api::monitor::{Check, Delivery, DeliveryState, Event, EventType};
 use tallyproof_ledger::{Change, Changed, Ledger};
 use tallyproof_sketch::Answer;
 
 use super::event_log::{self, LoggedEvent};
 use super::memory::{Findings, Memory};
 use super::sight;
-use super::state::State;
+use super::state::{State, Told};
 use super::stored::{CHECKS, EVENTS, KEPT_CHECKS, OUTBOX, STATES, Stored, numbered, prune_events};
 use super::webhook::{self, Particulars, Webhooks};
 use crate::asking::fact_names::FactNames;
@@ -36,8 +36,17 @@ pub struct Outcome<'a> {
 }
 
 impl<'a> Draft<'a> {
-    pub fn new(monitor: &'a Stored, check: Check, memory: Memory) -> Self {
-        let state = monitor.state.clone();
+    /// `memory` is as the ledger has it.
+    pub fn refused(monitor: &'a Stored, check: Check, mut memory: Memory) -> Self {
+        memory.distrust_a_backup(&monitor.state);
+        Self::new(monitor, check, memory)
+    }
+
+    fn new(monitor: &'a Stored, check: Check, memory: Memory) -> Self {
+        let mut state = monitor.state.clone();
+        if std::mem::take(&mut state.is_from_backup) {
+            state.last_check = None;
+        }
         let (clearing_since, has_waivers) = (state.clearing_since, memory.waived.is_some());
         let about = Particulars { clearing_since, has_waivers, ..<_>::default() };
         Self { monitor, state, check, memory, about }
@@ -50,33 +59,28 @@ impl<'a> Draft<'a> {
         names: &FactNames,
     ) -> Self {
         let mut draft = Self::new(monitor, found.check, found.memory);
-        let Self { state, check, about, memory, .. } = &mut draft;
-        state.has_stale_excuses = false;
+        let Self { state, check, about, .. } = &mut draft;
         state.unconfirmed_count = check.unconfirmed;
         state.unconfirmed_hosts = found.unconfirmed_hosts;
         state.awaited_count = check.awaited.unwrap_or(0);
         state.awaited_hosts = found.awaited_hosts;
         state.has_hosts_off = answer.in_scope.is_some_and(|it| it.switched_off > 0);
-        state.has_older_noes = (state.has_older_noes || state.lists != answer.lists)
-            && !state.lists.is_empty()
-            && state.keeps_noes(&answer.lists, check.at)
-            && memory.cleared.is_some();
-        state.lists = answer.lists.clone();
+        (state.lists, state.has_older_noes) = (answer.lists.clone(), false);
         let above = monitor.definition.above;
         state.warnings =
             sight::doubts(names, &mut state.facts_shown, (&*check, answer), above).await;
         state.warnings.splice(..0, answer.warnings.clone());
         (about.hosts, about.new_hosts) = (answer.hosts.clone(), found.new_hosts);
-        about.has_older_noes = state.has_older_noes;
         draft
     }
 
     /// Takes it as the monitor's next check.
     pub fn update(self, ledger: &Ledger) -> Result<Outcome<'a>, Refusal> {
         let Self { monitor, mut state, check, memory, about } = self;
-        if monitor.definition.webhook.is_some() && state.health != Health::Verified {
-            let call = monitor.health_call(ledger)?;
-            state.owes_health |= matches!(call, None | Some(DeliveryState::Failed));
+        if monitor.definition.webhook.is_some()
+            && monitor.health_call(ledger)? == Some(DeliveryState::Failed)
+        {
+            state.told = Told(None);
         }
         let has_told = monitor.has_told(ledger, &check)?;
         let events = state.update(check, monitor.definition.above, has_told);
@@ -106,7 +110,7 @@ impl Outcome<'_> {
         webhooks: &Webhooks,
     ) -> Result<Changed, Refusal> {
         let check = self.check().clone();
-        let Self { monitor, mut state, mut memory, about, events } = self;
+        let Self { monitor, mut state, mut memory, mut about, events } = self;
         let (definition, name) = (&monitor.definition, &monitor.definition.name);
         if state.firing_since.is_none() {
             memory.end_alarm();
@@ -118,6 +122,7 @@ impl Outcome<'_> {
         if let Some(oldest) = number.checked_sub(KEPT_CHECKS) {
             change = change.delete(CHECKS, &numbered(name, oldest));
         }
+        about.standing = Some((state.alarm(), sight::standing(definition, &state, false).0));
         for &kind in &events {
             // The ID is random and not the event's number, which would be reused after a restore.
             let id = webhook::new_id();
@@ -139,8 +144,7 @@ impl Outcome<'_> {
         change = change.put(STATES, name, tables::encode(&state));
         // While a restore is under way, writing the row would keep a keepsake's from coming back.
         if may_hand_out(ledger) {
-            let has_ended = memory.has_ended_an_excuse(saved);
-            change = monitor.open_alarm.follow(change, (name, &definition.id), &state, has_ended);
+            change = monitor.open_alarm.follow(change, (name, &definition.id), &state);
         }
         let changed = ledger.change(change, ledger_deadline()).await?;
         for event in events.iter().filter(|_| changed != Changed::Conflict) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use jiff::{SignedDuration, Timestamp};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde_json::json;
-use tallyproof_api::monitor::{AlarmState, DeliveryState, Event, EventType, Health};
+use tallyproof_api::monitor::{AlarmState, BlindSpot, DeliveryState, Event, EventType, Health};
 use tallyproof_api::token::{Role, Token};
 use tallyproof_ledger::Change;
 use tallyproof_registry::{AgentId, Bytes, Registry, SecretKey, Settings};
@@ -14,9 +14,10 @@ use tallyproof_sketch::{AgentSet, Coverage, Cutoff, HostCounts, HostSets, ListVe
 
 use self::Says::*;
 use super::draft::Draft;
+use super::heard::Heard;
 use super::memory::{Memory, Sighting};
 use super::state::{self, LONGEST_BLIND, State};
-use super::stored::{EVENTS, STATES, numbered, read};
+use super::stored::{DEFINITIONS, Definition, EVENTS, STATES, numbered, read};
 use super::verdicts::Verdicts;
 use super::webhook::Webhooks;
 use crate::access::tokens::TokenStore;
@@ -35,6 +36,7 @@ enum Says {
     Lacks,
     Off,
     Nothing,
+    Away,
 }
 
 struct World {
@@ -44,6 +46,9 @@ struct World {
     webhooks: Webhooks,
     now: Timestamp,
     list_version: u32,
+    /// The hosts whose no cannot be believed.
+    doubted: Vec<u32>,
+    unheard_stores: Vec<String>,
 }
 
 fn key() -> SecretKey {
@@ -71,7 +76,10 @@ impl World {
         let outbound = Outbound::new(&config).unwrap();
         let webhooks = Webhooks::new(outbound, Metrics::new().into(), String::new());
         let (names, now) = (FactNames { ledger, config }, Timestamp::UNIX_EPOCH);
-        let world = Self { _directory: directory, names, fleet, webhooks, now, list_version: 1 };
+        let (list_version, doubted, unheard_stores) = (1, Vec::new(), Vec::new());
+        let _directory = directory;
+        let world =
+            Self { _directory, names, fleet, webhooks, now, list_version, doubted, unheard_stores };
         world.reword(0).await;
         world
     }
@@ -90,6 +98,30 @@ impl World {
         read(&self.names.ledger, "m").unwrap().unwrap().state
     }
 
+    /// What every reader of the monitor is given.
+    fn shown(&self) -> (Health, Option<BlindSpot>) {
+        let ledger = &self.names.ledger;
+        let monitor = read(ledger, "m").unwrap().unwrap().view(ledger, Role::Reader).unwrap();
+        assert_eq!(monitor.badges[0].words == "OK", monitor.blind_spot.is_none());
+        (monitor.health, monitor.blind_spot)
+    }
+
+    async fn commit(&self, change: Change) {
+        tables::commit(&self.names.ledger, change, "").await.unwrap();
+    }
+
+    async fn note_a_restore(&self, name: &str) {
+        self.commit(Change::new().put(tables::RESTORES, name, Vec::new())).await;
+    }
+
+    /// Whether the alarm is over after three checks like this.
+    async fn recovers_on(&mut self, first: &[Says]) -> bool {
+        for _ in 0..3 {
+            self.check(1, fleet_where(first, No)).await;
+        }
+        self.state().alarm() == AlarmState::Ok
+    }
+
     /// Checks the monitor this much later. With no `fleet`, its question is refused.
     async fn check(&mut self, after_s: i64, fleet: Option<[Says; HOSTS]>) -> Vec<EventType> {
         self.now += SignedDuration::from_secs(after_s);
@@ -97,15 +129,19 @@ impl World {
         let monitor = &read(ledger, "m").unwrap().unwrap();
         let saved = Memory::read(ledger, "m").unwrap();
         let draft = match fleet {
-            None => Draft::new(monitor, state::refused(at, "overloaded".into()), saved.clone()),
+            None => Draft::refused(monitor, state::refused(at, "overloaded".into()), saved.clone()),
             Some(fleet) => {
                 let statement = self.statement(&monitor.definition.expression, &fleet);
                 let (registry, members) = (self.fleet.registry(), (0..HOSTS as u32).map(AgentId));
                 let members = Vec::from_iter(members);
                 let answer = &statement.clone().conclude(&registry, &members, &key()).0;
-                let verdicts = Verdicts { statement, registry, lists: Vec::new() };
-                let (turned_away, doubted) = Default::default();
-                let sighting = Sighting { at, monitor, answer, verdicts, turned_away, doubted };
+                let doubted = self.doubted.iter().copied().map(AgentId).collect();
+                let verdicts = Verdicts { statement, registry, lists: Vec::new(), doubted };
+                let (verdicts, heard_since_restore) =
+                    Heard::default().note(ledger, verdicts).await.unwrap();
+                let turned_away = Vec::new();
+                let sighting =
+                    Sighting { at, monitor, answer, verdicts, turned_away, heard_since_restore };
                 let found = saved.clone().take_in(sighting, &self.fleet);
                 Draft::answered(monitor, found, answer, &self.names).await
             }
@@ -122,8 +158,11 @@ impl World {
         };
         let count = |kinds: &[Says]| set(kinds).len() as u32;
         let (heard, failed) = (count(&[Yes, No, Fails, Lacks]), count(&[Fails, Lacks]));
-        let scope =
-            HostCounts { heard, unheard: count(&[Nothing]), away: 0, switched_off: count(&[Off]) };
+        let [unheard, away, switched_off] = [Nothing, Away, Off].map(|it| count(&[it]));
+        let scope = HostCounts { heard, unheard, away, switched_off };
+        // A fleet that is all switched off would be suspect, so others are on outside the scope.
+        let others = if switched_off as usize == HOSTS { 1000 } else { 0 };
+        let whole = HostCounts { heard: heard + others, ..scope };
         let (registry, version) = (self.fleet.registry(), self.list_version);
         let mut statement: Statement = serde_json::from_value(json!({
             "version": 4, "id": Bytes([2; 16]), "where": expression, "query": "",
@@ -132,16 +171,17 @@ impl World {
             "reads_indicators": false, "complete": true, "rank_key": Bytes([3; 16]),
             "hosts": HostSets {
                 matched: set(&[Yes]), failed: set(&[Fails, Lacks]), lacking: set(&[Lacks]),
-                unheard: set(&[Nothing]), switched_off: set(&[Off]), ..HostSets::default()
+                unheard: set(&[Nothing]), switched_off: set(&[Off]), away: set(&[Away]),
+                ..HostSets::default()
             },
             "coverage": Coverage {
-                fleet: scope, scope, matched: count(&[Yes]), failed, failed_in_scope: failed,
+                fleet: whole, scope, matched: count(&[Yes]), failed, failed_in_scope: failed,
                 lacking_in_scope: count(&[Lacks]), ..Coverage::default()
             },
             "cutoff": Cutoff::ALL, "complement_cutoff": Cutoff::ALL, "witnesses": [], "withheld": [],
             "not_awaited": set(&[]), "unheard_examples": [], "silent_matches": set(&[]),
-            "hidden_matches": set(&[]), "switched_off_matches": set(&[]), "unheard_stores": [],
-            "proofs": [], "suspected_relays": [],
+            "hidden_matches": set(&[]), "switched_off_matches": set(&[]),
+            "unheard_stores": self.unheard_stores, "proofs": [], "suspected_relays": [],
         }))
         .unwrap();
         statement.lists =
@@ -183,20 +223,143 @@ async fn a_daily_monitor_asks_again_within_the_hour_while_stores_are_closed() {
 }
 
 #[tokio::test]
-async fn an_alarm_ends_although_its_list_changes_before_all_hosts_have_been_heard() {
+async fn an_alarm_whose_list_keeps_changing_ends_only_once_all_have_said_no_to_one_version() {
     let mut world = World::new().await;
     world.check(0, fleet_where(&[Yes], No)).await;
     for hour in 1..30 {
         world.list_version += 1;
         world.check(3600, fleet_where(&[[Off, No], [No, Off]][hour % 2], No)).await;
-        assert!(world.state().firing_since.is_some() || hour > 24, "{hour}");
+        assert!(world.state().firing_since.is_some(), "{hour}");
     }
-    assert_eq!(world.state().alarm(), AlarmState::Ok);
+    assert!(world.recovers_on(&[Off, No]).await);
 }
 
 #[tokio::test]
-#[should_panic(expected = "recovered on a no to an earlier version")]
-async fn even_after_a_day_no_alarm_ends_on_a_no_to_an_earlier_version() {
+async fn noes_that_an_earlier_release_kept_across_versions_of_a_list_end_no_alarm() {
+    let mut world = World::new().await;
+    for first in [[Yes, No], [No, Off], [No, Off]] {
+        world.check(1, fleet_where(&first, No)).await;
+    }
+    let mut state = json!(world.state());
+    (state["has_older_noes"], state["owes_health"]) = (json!(true), json!(false));
+    world.commit(Change::new().put(STATES, "m", tables::encode(&state))).await;
+    assert!(!world.recovers_on(&[Off, No]).await);
+}
+
+#[tokio::test]
+async fn a_monitor_is_ok_only_while_its_last_check_shows_that() {
+    use BlindSpot::*;
+    use Health::*;
+    let mut world = World::new().await;
+    world.now = Timestamp::now();
+    assert_eq!(world.shown(), (Stopped, Some(NotChecked)));
+    for (fleet, shown) in [
+        (fleet_where(&[], Off), (Stopped, Some(HostsOff))),
+        (fleet_where(&[], Off), (Stopped, Some(HostsOff))),
+        (fleet_where(&[], No), (Verified, None)),
+        (fleet_where(&[], Off), (Verified, Some(HostsOff))),
+        (fleet_where(&[], Lacks), (Verified, Some(AwaitingList))),
+        (fleet_where(&[], No), (Verified, None)),
+        (fleet_where(&[Nothing; 50], No), (Suspect, Some(SuspectAnswers))),
+        (fleet_where(&[], No), (Verified, None)),
+        (None, (Stopped, Some(NoAnswers))),
+        (fleet_where(&[Fails], No), (Verified, Some(Warning))),
+    ] {
+        assert_eq!(world.check(0, fleet).await, []);
+        assert_eq!(world.shown(), shown);
+    }
+    world.reword(1).await;
+    assert_eq!(world.shown(), (Stopped, Some(NotChecked)));
+
+    world.set(json!({ "where": "1 in ports", "every_s": 86_400, "above": 1 })).await;
+    world.check(0, fleet_where(&[Yes], No)).await;
+    assert_eq!(world.shown(), (Verified, None));
+    world.reword(1).await;
+    assert_eq!(world.shown(), (Stopped, Some(NotChecked)), "its threshold is now under its count");
+}
+
+#[tokio::test]
+async fn a_question_that_fails_from_the_start_is_never_shown_as_healthy() {
+    let mut world = World::new().await;
+    world.now = Timestamp::now();
+    for _ in 0..3 {
+        world.check(0, fleet_where(&[], Fails)).await;
+        assert_eq!(world.shown(), (Health::Stopped, Some(BlindSpot::NoAnswers)));
+    }
+}
+
+/// A large fleet always has one, so an event for it would mask those for suspect answers.
+#[tokio::test]
+async fn a_monitor_that_lacks_a_whole_store_is_not_ok_and_names_it_and_calls_nobody() {
+    let mut world = World::new().await;
+    (world.now, world.unheard_stores) = (Timestamp::now(), vec!["s7".into()]);
+    for _ in 0..3 {
+        assert_eq!(world.check(0, fleet_where(&[Nothing], No)).await, []);
+        assert_eq!(world.shown(), (Health::Suspect, Some(BlindSpot::StoresUnheard)));
+    }
+    assert!(world.state().warnings.concat().contains("s7"));
+}
+
+#[tokio::test]
+async fn a_stored_question_that_would_now_be_refused_can_fire_and_is_never_ok_and_never_recovers() {
+    let mut world = World::new().await;
+    world.now = Timestamp::now();
+    world.check(0, fleet_where(&[], No)).await;
+    let old = read(&world.names.ledger, "m").unwrap().unwrap().definition;
+    let old = Definition { expression: "'sleep' in processes || 0 in ports".into(), ..old };
+    world.commit(Change::new().put(DEFINITIONS, "m", tables::encode(&old))).await;
+    assert_eq!(world.shown(), (Health::Suspect, Some(BlindSpot::FaultyQuestion)));
+    assert_eq!(world.check(0, fleet_where(&[Yes], No)).await, [EventType::Firing]);
+    assert_eq!(world.check(0, fleet_where(&[], No)).await, [EventType::Suspect]);
+    assert!(!world.recovers_on(&[]).await);
+}
+
+#[tokio::test]
+async fn the_no_of_a_host_that_is_in_doubt_neither_retracts_a_match_nor_ends_an_alarm() {
+    for (doubted, state) in [(0, AlarmState::Firing), (1, AlarmState::Clearing)] {
+        let mut world = World::new().await;
+        world.check(1, fleet_where(&[Yes], No)).await;
+        world.doubted = vec![doubted];
+        world.recovers_on(&[]).await;
+        assert_eq!(world.state().alarm(), state);
+        world.doubted.clear();
+        assert!(world.recovers_on(&[]).await);
+    }
+}
+
+#[tokio::test]
+async fn a_host_that_is_away_is_excused_from_a_new_alarm_only_if_it_was_heard_since_the_restore() {
+    let mut world = World::new().await;
+    for (restore, meanwhile, is_excused) in
+        [(None, Away, true), (Some("a"), Away, false), (None, No, true), (Some("b"), Away, false)]
+    {
+        if let Some(name) = restore {
+            world.note_a_restore(name).await;
+        }
+        assert!(world.recovers_on(&[No, meanwhile]).await || meanwhile == Away);
+        world.check(1, fleet_where(&[Yes, Away], No)).await;
+        assert_eq!(world.recovers_on(&[No, Away]).await, is_excused, "{restore:?}");
+    }
+}
+
+#[tokio::test]
+async fn no_excuse_and_no_no_from_before_a_restore_ends_an_alarm() {
+    for (history, later) in [([Away, No], Away), ([No, Off], Off)] {
+        for is_restored in [false, true] {
+            let mut world = World::new().await;
+            world.check(1, fleet_where(&[Yes, history[0]], No)).await;
+            world.check(1, fleet_where(&[No, history[0], history[1]], No)).await;
+            if is_restored {
+                world.note_a_restore("a").await;
+                world.check(1, None).await;
+            }
+            assert_eq!(world.recovers_on(&[No, later]).await, !is_restored);
+        }
+    }
+}
+
+#[tokio::test]
+async fn no_alarm_ends_on_a_no_to_an_earlier_version_however_long_it_has_been_clearing() {
     let mut world = World::new().await;
     for first in [[Yes, No], [No, Off], [No, Off]] {
         world.check(1, fleet_where(&first, No)).await;
@@ -249,7 +412,6 @@ async fn a_quiet_monitor_keeps_its_silent_matches_unless_it_is_given_an_unrelate
 }
 
 #[tokio::test]
-#[should_panic(expected = "the webhook's last word is `suspect`")]
 async fn trouble_that_began_since_the_backup_is_said_to_be_over_after_a_restore() {
     let mut world = World::new().await;
     world.check(1, fleet_where(&[], No)).await;
@@ -262,6 +424,21 @@ async fn trouble_that_began_since_the_backup_is_said_to_be_over_after_a_restore(
     world.check(1, fleet_where(&[], No)).await;
     let events = world.check(1, fleet_where(&[], No)).await;
     assert_eq!(events, [EventType::Resumed], "the webhook's last word is `suspect`");
+}
+
+#[tokio::test]
+async fn a_resumed_that_was_given_up_is_sent_again() {
+    let mut world = World::new().await;
+    world.set(json!({ "where": "0 in ports", "webhook": "http://127.0.0.1:9" })).await;
+    for fleet in [None, None, fleet_where(&[], No), fleet_where(&[], No)] {
+        world.check(1, fleet).await;
+    }
+    let key = numbered("m", 1);
+    let mut resumed: Event = tables::get(&world.names.ledger, EVENTS, &key).unwrap().unwrap();
+    resumed.delivery.as_mut().unwrap().state = DeliveryState::Failed;
+    world.commit(Change::new().put(EVENTS, &key, tables::encode(&resumed))).await;
+    assert_eq!(world.check(1, fleet_where(&[], No)).await, [EventType::Resumed]);
+    assert_eq!(world.check(1, fleet_where(&[], No)).await, []);
 }
 
 #[tokio::test]
@@ -319,7 +496,11 @@ async fn no_history_leaves_a_blind_monitor_healthy_or_ends_an_alarm_without_the_
             blind_since = is_blind.then(|| blind_since.unwrap_or(world.now));
             if blind_since.is_some_and(|it| world.now.duration_since(it) >= LONGEST_BLIND) {
                 blind_checks += 1;
-                assert_ne!(world.state().health, Health::Verified, "seed {seed}, step {step}");
+                assert_ne!(
+                    world.state().told.0,
+                    Some(Health::Verified),
+                    "seed {seed}, step {step}"
+                );
             }
         }
     }

@@ -91,12 +91,13 @@ impl RecentChecks {
 }
 
 impl News {
-    /// Returns the hosts that were not taken to match before.
-    pub fn add_to(&self, memory: &mut Memory) -> Vec<AgentId> {
+    /// Returns the hosts that were not taken to match before. A no of the `doubted` is ignored.
+    pub fn add_to(&self, memory: &mut Memory, doubted: &AgentSet) -> Vec<AgentId> {
         let Self { matched, failed, not_matched, .. } = self;
         let without = |set: &AgentSet, others: &[&AgentSet]| -> AgentSet {
             set.iter().filter(|&it| others.iter().all(|other| !other.contains(it))).collect()
         };
+        let not_matched = &without(not_matched, &[doubted]);
         let known = memory.matches.take().unwrap_or_default();
         memory.matches =
             Some(without(&known, &[not_matched]).iter().chain(matched.iter()).collect());
@@ -155,9 +156,9 @@ mod tests {
         for order in [[0, 1], [1, 0]] {
             let mut recent = recent(&[(1, &[1, 2, 3], false), (2, &[2, 3], false)]);
             let mut memory = Memory { matches: Some(set(&[1, 3])), ..Memory::default() };
-            order
-                .iter()
-                .for_each(|&it| _ = recent.take(records[it].clone()).unwrap().add_to(&mut memory));
+            order.iter().for_each(|&it| {
+                _ = recent.take(records[it].clone()).unwrap().add_to(&mut memory, &set(&[]))
+            });
             assert_eq!(memory.matches, Some(set(&[1, 2])), "{order:?}");
         }
     }
@@ -167,10 +168,18 @@ mod tests {
         let cleared = |first, second| {
             let mut recent = recent(&[(1, &[7], first), (2, &[7], second), (3, &[7], true)]);
             let mut memory = Memory { cleared: Some(set(&[])), ..Memory::default() };
-            recent.take(late(1, &[], &[7])).unwrap().add_to(&mut memory);
+            recent.take(late(1, &[], &[7])).unwrap().add_to(&mut memory, &set(&[]));
             memory.cleared.unwrap().len()
         };
         assert_eq!([cleared(true, true), cleared(false, true), cleared(true, false)], [1, 0, 0]);
+    }
+
+    #[test]
+    fn a_late_no_of_a_host_that_is_in_doubt_neither_retracts_its_match_nor_clears_it() {
+        let before = Memory { matches: Some(set(&[7])), cleared: Some(set(&[])), ..<_>::default() };
+        let (mut memory, mut recent) = (before.clone(), recent(&[(1, &[7, 8], true)]));
+        recent.take(late(1, &[], &[7, 8])).unwrap().add_to(&mut memory, &set(&[7, 8]));
+        assert!(memory == before);
     }
 
     #[test]

@@ -41,8 +41,8 @@ pub struct Sighting<'a> {
     pub verdicts: Verdicts,
     /// The names of running machines that the registry lacks, and that no sweep can ask.
     pub turned_away: Vec<String>,
-    /// The hosts that may have clones. Neither an earlier no nor a long silence speaks for those.
-    pub doubted: AgentSet,
+    /// See [`super::heard`]. `None` if the ledger has never been restored.
+    pub heard_since_restore: Option<AgentSet>,
 }
 
 /// A check, and the first names of the hosts that it counts.
@@ -80,27 +80,22 @@ impl Memory {
         (self.excused, self.cleared, self.waived) = (None, None, None);
     }
 
-    /// See [`State::has_stale_excuses`], which the caller clears when it saves this.
-    pub fn drop_stale_excuses(&mut self, state: &State) {
-        if state.has_stale_excuses {
-            (self.excused, self.waived) = (Some(AgentSet::default()), None);
+    /// A host may have come back and matched since a backup, whatever that says of it. The caller
+    /// clears [`State::is_from_backup`] when it saves this.
+    pub fn distrust_a_backup(&mut self, state: &State) {
+        if state.is_from_backup && state.firing_since.is_some() {
+            (self.excused, self.cleared, self.waived) = (Some(AgentSet::default()), None, None);
         }
     }
 
-    /// Whether a host that `earlier` excuses is excused no longer.
-    pub fn has_ended_an_excuse(&self, earlier: &Self) -> bool {
-        [(&earlier.excused, &self.excused), (&earlier.waived, &self.waived)].into_iter().any(
-            |(before, now)| {
-                let is_kept = |host| now.as_ref().is_some_and(|it| it.contains(host));
-                !before.iter().flat_map(AgentSet::iter).all(is_kept)
-            },
-        )
-    }
-
     pub fn take_in(mut self, sighting: Sighting, fleet: &Fleet) -> Findings {
-        let Sighting { at, monitor, answer, verdicts, mut turned_away, doubted } = sighting;
-        self.drop_stale_excuses(&monitor.state);
-        let undoubted = |set: AgentSet| set.iter().filter(|&it| !doubted.contains(it)).collect();
+        let Sighting { at, monitor, answer, verdicts, mut turned_away, heard_since_restore } =
+            sighting;
+        self.distrust_a_backup(&monitor.state);
+        // Neither an earlier no nor a long silence speaks for a host that is in doubt.
+        let undoubted = |set: AgentSet| -> AgentSet {
+            set.iter().filter(|&it| !verdicts.doubted.contains(it)).collect()
+        };
         let hosts = &verdicts.statement.hosts;
         let is_open = |&it: &_| !matches!(verdicts.of(it), Some(Verdict::Match | Verdict::NoMatch));
         let waived: AgentSet = self.waived.unwrap_or_default().iter().filter(is_open).collect();
@@ -109,13 +104,13 @@ impl Memory {
         let matches = Matches::after(known, &verdicts, fleet);
         let mut check = state::answered(at, answer, matches.unconfirmed.len() as u64);
         check.new_matches = matches.new.len() as u64;
-        sight::judge(&mut check, &verdicts.statement);
+        sight::judge(&mut check, &verdicts.statement, answer);
 
         let is_above = matches.all.len() > monitor.definition.above.into();
         let (mut cleared, mut awaited_hosts) = (None, Vec::new());
         let excused = self.excused.map(|it| undoubted(still_excused(&it, hosts)));
         if let Some(excused) = excused.as_ref().filter(|_| !is_above) {
-            let before = self.cleared.filter(|_| monitor.state.keeps_noes(&answer.lists, at));
+            let before = self.cleared.filter(|_| monitor.state.keeps_noes(&answer.lists));
             let before = undoubted(before.unwrap_or_default());
             let clearing = Clearing::after(&before, [excused, &waived], &matches.all, &verdicts);
             turned_away.truncate(answer.unregistered as usize);
@@ -124,7 +119,8 @@ impl Memory {
             let names = turned_away.into_iter().chain(verdicts.names(&clearing.awaited));
             (cleared, awaited_hosts) = (Some(clearing.cleared), names.take(MAX_NAMED).collect());
         }
-        let excused = excused.or_else(|| is_above.then(|| excused_from(hosts)));
+        let excused =
+            excused.or_else(|| is_above.then(|| excused_from(hosts, heard_since_restore.as_ref())));
         let waived = Some(waived).filter(|it| !it.is_empty());
         let ruled_out = Some(AgentSet::from_iter(matches.ruled_out)).filter(|it| !it.is_empty());
         Findings {

@@ -10,6 +10,8 @@ pub mod delivery;
 mod destination;
 mod draft;
 pub mod event_log;
+mod heard;
+pub mod heartbeat;
 #[cfg(test)]
 mod histories;
 mod late;
@@ -17,7 +19,6 @@ mod matches;
 mod memory;
 mod open_alarm;
 pub mod outage;
-mod outage_notes;
 mod overlap;
 pub mod owners;
 mod rest;
@@ -44,6 +45,7 @@ use tallyproof_api::token::{Role, Token};
 use tallyproof_ledger::{Change, Ledger, Scan, Table};
 use tallyproof_question::Question;
 
+use self::state::Told;
 use self::stored::{
     CHECKS, CLEARED, DEFINITIONS, Definition, EVENTS, EXCUSED, MATCHES, OUTBOX, RULED_OUT, STATES,
     Stored, WAIVED, find, missing, read, read_all, rows_of,
@@ -86,6 +88,11 @@ pub async fn set(
     if origin.is_none() && headers.is_some_and(|it| !it.is_empty()) {
         return Err(Refusal::bad_request("`headers` needs a `webhook` to send them to"));
     }
+    if new.heartbeat_s.is_some_and(|it| origin.is_none() || !(1..=MAX_EVERY_S).contains(&it)) {
+        return Err(Refusal::bad_request(format!(
+            "`heartbeat_s` needs a `webhook`, and must be from 1 to {MAX_EVERY_S}"
+        )));
+    }
     let subject = format!(
         "{name} (owner {}, every {} s, above {}, webhook {}): {}{}",
         new.owner.as_ref().unwrap_or(&by.name),
@@ -120,7 +127,9 @@ pub async fn set(
         let delivery = firing.and_then(|it| it.delivery);
         state.has_new_webhook |=
             is_moved && delivery.is_none_or(|it| it.state != DeliveryState::Pending);
-        state.owes_health |= is_moved && old.health_call(ledger)? == Some(DeliveryState::Delivered);
+        if is_moved && old.health_call(ledger)? != Some(DeliveryState::Pending) {
+            (state.told, state.last_health_event) = (Told::default(), None);
+        }
         if old.definition.expression != new.expression || old.definition.since_s != new.since_s {
             // The old question's counts would mislead, and a no to it is none to the new one. Its
             // matches stay until they say no, or rewording would end or put off an alarm.
@@ -133,7 +142,7 @@ pub async fn set(
                 (state.unconfirmed_count, state.unconfirmed_hosts) = (0, Vec::new());
             }
             (state.last_check, change) = (None, clear(ledger, change, CHECKS, name)?);
-            state.warnings.clear();
+            (state.last_health, state.warnings) = (None, Vec::new());
         } else if !is_moved {
             return Ok(change);
         }

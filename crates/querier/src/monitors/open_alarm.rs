@@ -1,6 +1,5 @@
 //! The row that says that an alarm is open. Unlike the monitor's state it seldom changes, so keepsakes
-//! have it, and an alarm that began since a backup still gets its `recovered`. It is written again
-//! whenever an excuse ends, which shows a restore that the backup's excuses are out of date.
+//! have it, and an alarm that began since a backup still gets its `recovered`.
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -34,10 +33,9 @@ impl OpenAlarm {
     pub fn reopen(&self, monitor_id: &str, state: &mut State, state_revision: Option<Revision>) {
         let began = self.began.as_ref().filter(|it| it.monitor_id == monitor_id);
         let Some(began) = began.filter(|_| self.revision > state_revision) else { return };
-        state.has_stale_excuses = true;
         if state.firing_since != Some(began.at) {
             (state.firing_since, state.clearing_since) = (Some(began.at), None);
-            (state.was_restored, state.has_new_webhook) = (true, false);
+            (state.was_restored, state.is_from_backup, state.has_new_webhook) = (true, true, false);
         }
     }
 
@@ -47,10 +45,9 @@ impl OpenAlarm {
         change: Change,
         (name, monitor_id): (&str, &str),
         state: &State,
-        has_ended_an_excuse: bool,
     ) -> Change {
         match state.firing_since.map(|at| Began { monitor_id: monitor_id.into(), at }) {
-            Some(began) if has_ended_an_excuse || self.began.as_ref() != Some(&began) => {
+            Some(began) if self.began.as_ref() != Some(&began) => {
                 change.put(OPEN_ALARMS, name, tables::encode(&began))
             }
             None if self.began.is_some() => change.delete(OPEN_ALARMS, name),

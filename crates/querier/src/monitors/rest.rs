@@ -163,7 +163,8 @@ mod tests {
     /// asks it anything, so the leader misses no hosts. The monitors have had no time to spare.
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "still resting when the event is due")]
-    async fn they_do_so_even_if_nothing_shows_a_silence_that_begins_in_their_rest() {
+    async fn healthy_monitors_ask_again_in_time_although_nothing_shows_a_silence_that_begins_in_their_rest()
+     {
         let (ran, rested_at) = play([((3000, false), 60_000, (5000, false))]).await;
         assert!(rested_at + 5000 - ran[0].end <= 7000, "still resting when the event is due");
     }

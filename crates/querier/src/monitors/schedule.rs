@@ -10,11 +10,12 @@ use jiff::Timestamp;
 use tallyproof_api::monitor::{Check, Health};
 use tallyproof_ledger::{Changed, Ledger, Revision};
 use tallyproof_protocol::Prompt;
-use tallyproof_sketch::{Answer, AskOptions, Evidence, Query, Serial};
+use tallyproof_sketch::{AgentSet, Answer, AskOptions, Evidence, Query, Serial};
 use tokio::sync::broadcast::Receiver;
 use tokio::task::JoinSet;
 
 use super::draft::Draft;
+use super::heard::Heard;
 use super::late::{News, RecentChecks, Recorded};
 use super::memory::{Findings, Memory, Sighting};
 use super::overlap::ask_beside;
@@ -58,6 +59,7 @@ pub struct Schedule {
     webhooks: Arc<Webhooks>,
     names: FactNames,
     progress: Mutex<Progress>,
+    heard: Heard,
 }
 
 #[derive(Default)]
@@ -116,7 +118,8 @@ impl Schedule {
         let config = webhooks.config();
         let (ledger, fleet) = (standing.ledger.clone(), standing.fleet.clone());
         let (names, progress) = (FactNames { ledger: ledger.clone(), config }, Mutex::default());
-        Self { ledger, fleet, standing, handover, pipeline, webhooks, names, progress }
+        let heard = Heard::default();
+        Self { ledger, fleet, standing, handover, pipeline, webhooks, names, progress, heard }
     }
 
     pub async fn run(self: Arc<Self>, mut late: Receiver<Arc<LateVerdicts>>) {
@@ -270,7 +273,7 @@ impl Schedule {
                 let draft = Draft::answered(&monitor, found, &counted.answer, &self.names).await;
                 (draft, Some((counted, hosts)))
             }
-            Err(it) => (Draft::new(&monitor, state::refused(at, it.reason), before), None),
+            Err(it) => (Draft::refused(&monitor, state::refused(at, it.reason), before), None),
         };
         let mut outcome = draft.update(&self.ledger)?;
         if let Some((counted, _)) = answered.as_ref().filter(|_| !outcome.events.is_empty()) {
@@ -321,7 +324,7 @@ impl Schedule {
         };
         let saved = Memory::read(&self.ledger, &news.monitor)?;
         let mut memory = saved.clone();
-        let new = news.add_to(&mut memory);
+        let new = news.add_to(&mut memory, &self.doubted());
         if memory == saved {
             return Ok(());
         }
@@ -360,17 +363,24 @@ impl Schedule {
             return Err(Refusal::unavailable("the querier that asked was out of touch"));
         }
         let turned_away = self.standing.outsiders.known().await?.turned_away();
-        let (fleet, doubted) = (self.fleet.clone(), self.standing.clones.doubts(Instant::now()));
-        let (monitor, ledger) = (monitor.clone(), self.standing.ledger.clone());
+        let (fleet, ledger, doubted) = (self.fleet.clone(), self.ledger.clone(), self.doubted());
+        let (evidence, registry) = (counted.evidence.clone(), fleet.registry());
+        let verdicts = run_blocking(move || Verdicts::read(&ledger, &evidence, registry, doubted));
+        let (verdicts, heard_since_restore) =
+            self.heard.note(&self.ledger, verdicts.await?).await?;
+        let monitor = monitor.clone();
         run_blocking(move || {
-            let verdicts = Verdicts::read(&ledger, &counted.evidence, fleet.registry())?;
-            let (answer, doubted) = (&counted.answer, doubted.hosts().collect());
+            let (monitor, answer) = (&monitor, &counted.answer);
             let sighting =
-                Sighting { at, monitor: &monitor, answer, verdicts, turned_away, doubted };
+                Sighting { at, monitor, answer, verdicts, turned_away, heard_since_restore };
             let found = before.take_in(sighting, &fleet);
             Ok((counted, found))
         })
         .await
+    }
+
+    fn doubted(&self) -> AgentSet {
+        self.standing.clones.doubts(Instant::now()).hosts().collect()
     }
 
     /// Monitors go ahead of analysts, who could otherwise crowd them out. That takes little from the
@@ -401,7 +411,7 @@ impl Schedule {
 
 /// Whether a monitor is healthy, and so frequent that one slow answer can outlast its period.
 fn is_watchful(Stored { definition, state, .. }: &Stored) -> bool {
-    state.health == Health::Verified
+    state.told.0 == Some(Health::Verified)
         && state.last_check.as_ref().is_some_and(|it| it.health() == Health::Verified)
         && Duration::from_secs(definition.every_s.into()) < REPLY_WITHIN
 }

@@ -28,12 +28,20 @@ const CLOSED_EVERY_S: u32 = 3600;
 /// being withheld, or changes too often to be of use.
 pub const LONGEST_BLIND: SignedDuration = SignedDuration::from_mins(5);
 
-/// For this much of an alarm's clearing, a list's new version starts the no's afresh. With no limit, a
-/// feed that changes more often than every store is heard would keep the alarm open for good.
-const VERSIONS_COUNT_FOR: SignedDuration = SignedDuration::from_hours(24);
-
 /// An outbreak has spread when it is this many times its `least_size`.
 const SPREAD: u64 = 2;
+
+/// The health that the monitor's events have left its webhook believing in, or `None` if that is not
+/// known. Any other is sent as soon as two checks in a row have it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Told(pub Option<Health>);
+
+impl Default for Told {
+    /// A webhook that has heard nothing expects no trouble.
+    fn default() -> Self {
+        Self(Some(Health::Verified))
+    }
+}
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -50,10 +58,11 @@ pub struct State {
     pub unconfirmed_count: u64,
     pub unconfirmed_hosts: Vec<String>,
     pub warnings: Vec<String>,
-    /// Whether `last_check` is the only one of this question.
-    pub is_first_check: bool,
-    pub health: Health,
+    #[serde(rename = "health")]
+    pub told: Told,
     pub last_check: Option<Check>,
+    /// The health of this question's last check that was not routine.
+    pub last_health: Option<Health>,
     /// Since when no check has been healthy, or has found its hosts switched off.
     #[serde(alias = "lacking_since")]
     pub blind_since: Option<Timestamp>,
@@ -61,7 +70,8 @@ pub struct State {
     pub has_hosts_off: bool,
     /// The versions that the last answer was to.
     pub lists: Vec<ListVersion>,
-    /// Whether some of the no's that count towards recovery were to earlier versions.
+    /// Only in a state of 0.2.1, whose saved no's may then be to earlier versions.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub has_older_noes: bool,
     /// Those of the question's facts that are known to exist.
     pub facts_shown: BTreeSet<String>,
@@ -76,12 +86,12 @@ pub struct State {
     pub has_new_webhook: bool,
     /// Whether the ledger has been restored since that event.
     pub was_restored: bool,
-    /// Whether the saved excuses are a backup's, and some may have ended since. Then none counts.
-    pub has_stale_excuses: bool,
-    /// Whether the webhook has yet to hear of `health`.
-    pub owes_health: bool,
-    /// The number of the last `suspect` or `stopped` event.
-    pub last_trouble: Option<u64>,
+    /// Whether it has had no check since a restore. Its last check, no's and excuses then count for nothing.
+    #[serde(rename = "has_stale_excuses")]
+    pub is_from_backup: bool,
+    /// The number of the last `suspect`, `stopped` or `resumed` event.
+    #[serde(rename = "last_trouble")]
+    pub last_health_event: Option<u64>,
     /// Whether it is due at once, as when a person has excused hosts, or an outage has ended.
     #[serde(rename = "has_new_waivers")]
     pub is_check_wanted: bool,
@@ -121,14 +131,7 @@ impl State {
 
     /// Whether another check like this one would change the monitor's health.
     pub fn is_doubted_by(&self, check: &Check) -> bool {
-        check.health() != self.health && !is_routine(check)
-    }
-
-    /// A question is not shown as healthy before it has once been verified, although the event
-    /// still waits for a second check.
-    pub fn shown_health(&self) -> Health {
-        let first = self.last_check.as_ref().filter(|_| self.is_first_check);
-        first.filter(|_| self.health == Health::Verified).map_or(self.health, Check::health)
+        self.told.0 != Some(check.health()) && !check.is_routine()
     }
 
     /// Takes in a check, and returns the events that it causes. A monitor that is firing fires again
@@ -136,28 +139,27 @@ impl State {
     pub fn update(&mut self, mut check: Check, above: u32, has_told: bool) -> Vec<EventType> {
         let is_too_long = self.note_blindness(&mut check);
         let mut events = self.update_alarm(&check, above, has_told);
-        let before = self.last_check.as_ref().filter(|it| !is_routine(it));
+        let before = self.last_check.as_ref().filter(|it| !it.is_routine());
 
         // Alternating suspect and refused answers also confirm that the monitor is no longer
         // verified.
-        let is_confirmed = before.is_some_and(|before| match self.health {
-            Health::Verified => before.health() != Health::Verified,
-            _ => before.health() == check.health(),
+        let may_seem_well = self.told.0.is_none_or(|it| it == Health::Verified);
+        let is_first_trouble = may_seem_well && check.health() != Health::Verified;
+        let is_confirmed = before.is_some_and(|before| {
+            before.health() == check.health()
+                || is_first_trouble && before.health() != Health::Verified
         });
-        let is_confirmed = is_confirmed || is_too_long && self.health == Health::Verified;
-        let is_owed = self.owes_health && self.health != Health::Verified;
-        if is_confirmed && !is_routine(&check) && (check.health() != self.health || is_owed) {
-            (self.health, self.owes_health) = (check.health(), false);
-            if self.health != Health::Verified {
-                self.last_trouble = Some(self.events + events.len() as u64);
-            }
-            events.push(match self.health {
+        if (is_confirmed || is_first_trouble && is_too_long) && self.is_doubted_by(&check) {
+            self.told = Told(Some(check.health()));
+            self.last_health_event = Some(self.events + events.len() as u64);
+            events.push(match check.health() {
                 Health::Verified => EventType::Resumed,
                 Health::Suspect => EventType::Suspect,
                 Health::Stopped => EventType::Stopped,
             });
         }
-        self.is_first_check = self.last_check.replace(check).is_none();
+        self.last_health = (!check.is_routine()).then(|| check.health()).or(self.last_health);
+        self.last_check = Some(check);
         events
     }
 
@@ -173,11 +175,8 @@ impl State {
     }
 
     /// Whether the no's so far count beside those to these versions of the question's lists.
-    pub fn keeps_noes(&self, lists: &[ListVersion], at: Timestamp) -> bool {
-        // Earlier releases saved no versions.
-        self.lists.is_empty()
-            || self.lists == lists
-            || self.clearing_since.is_some_and(|it| at.duration_since(it) >= VERSIONS_COUNT_FOR)
+    pub fn keeps_noes(&self, lists: &[ListVersion]) -> bool {
+        self.lists == lists && !self.has_older_noes
     }
 
     /// Takes the last check again, with what late verdicts add. That can raise an alarm, but it is
@@ -253,11 +252,6 @@ pub fn answered(at: Timestamp, answer: &Answer, unconfirmed: u64) -> Check {
 
 pub fn refused(at: Timestamp, reason: String) -> Check {
     Check { at, status: Status::Refused, reason: Some(reason), ..Check::default() }
-}
-
-/// Whether it is `incomplete` for a reason that passes by itself.
-fn is_routine(check: &Check) -> bool {
-    check.all_switched_off || check.awaits_list
 }
 
 /// Whether an alarm was open, and its known matches were too few to fire.
@@ -364,15 +358,6 @@ mod tests {
         let night = || awaiting(120_000, 2100);
         assert_eq!(update(verified(3000), false), [Firing]);
         assert_eq!([update(night(), true), update(night(), false)], [vec![Firing], vec![]]);
-    }
-
-    #[test]
-    fn a_question_that_fails_from_the_start_is_never_shown_as_healthy() {
-        let mut state = State::default();
-        for _ in 0..3 {
-            state.update(check(Status::Incomplete, 0, 0), 0, true);
-            assert_eq!(state.shown_health(), Health::Stopped);
-        }
     }
 
     #[test]

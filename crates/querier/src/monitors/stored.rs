@@ -3,17 +3,16 @@
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tallyproof_api::explain;
-use tallyproof_api::monitor::{
-    Check, DeliveryState, Event, EventType, Health, Monitor, NewMonitor,
-};
+use tallyproof_api::monitor::{Check, DeliveryState, Event, Monitor, NewMonitor};
 use tallyproof_api::token::{Role, Token};
 use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan};
 
 use super::destination::{self, Webhook};
 use super::open_alarm::OpenAlarm;
-use super::state::State;
+use super::sight;
+use super::state::{State, Told};
 use crate::deadlines::ledger_deadline;
-use crate::fleet::bars::last_restore;
+use crate::fleet::bars::was_made_since_restore;
 use crate::refusal::Refusal;
 use crate::tables;
 pub use crate::tables::{
@@ -45,6 +44,8 @@ pub struct Definition {
     pub every_s: u32,
     pub above: u32,
     pub webhook: Option<Webhook>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub heartbeat_s: Option<u32>,
     /// The owner, unless that is whoever set it.
     pub given_to: Option<String>,
     pub set_by: String,
@@ -101,7 +102,7 @@ pub fn prune_events(
 }
 
 fn is_spent(key: &str, name: &str, state: &State, kept: u64) -> bool {
-    let mut in_force = [Some(state.last_alarm), state.last_trouble].into_iter().flatten();
+    let mut in_force = [Some(state.last_alarm), state.last_health_event].into_iter().flatten();
     *key < *numbered(name, state.events.saturating_sub(kept))
         && in_force.all(|it| numbered(name, it) != key)
 }
@@ -133,6 +134,7 @@ impl Definition {
             every_s: new.every_s,
             above: new.above,
             webhook,
+            heartbeat_s: new.heartbeat_s,
             given_to: new.owner.clone(),
             set_by: by.name.clone(),
             set_at: tables::now(),
@@ -156,8 +158,8 @@ impl Stored {
         let mut state: State = row.as_ref().map(tables::decode).transpose()?.unwrap_or_default();
         let state_revision = row.map(|it| it.revision);
         // The webhook may have heard anything between the backup and the restore.
-        if state_revision.is_some() && state_revision < last_restore(ledger)? {
-            (state.was_restored, state.owes_health) = (true, true);
+        if !was_made_since_restore(ledger, state_revision.unwrap_or(definition.revision))? {
+            (state.was_restored, state.is_from_backup, state.told) = (true, true, Told(None));
         }
         let (revision, definition): (_, Definition) =
             (definition.revision, tables::decode(definition)?);
@@ -178,15 +180,11 @@ impl Stored {
         tables::get(ledger, EVENTS, &numbered(&self.definition.name, self.state.last_alarm))
     }
 
-    /// What became of the call about the last `suspect` or `stopped` event, if there was one.
+    /// What became of the call about the last event on its health, if there was one.
     pub fn health_call(&self, ledger: &Ledger) -> Result<Option<DeliveryState>, Refusal> {
-        for row in ledger.scan(EVENTS, Scan { reverse: true, ..rows_of(&self.definition.name) })? {
-            let Event { payload, delivery, .. } = tables::decode(&row)?;
-            if matches!(payload.kind, EventType::Suspect | EventType::Stopped) {
-                return Ok(delivery.map(|it| it.state));
-            }
-        }
-        Ok(None)
+        let Some(number) = self.state.last_health_event else { return Ok(None) };
+        let event = tables::get::<Event>(ledger, EVENTS, &numbered(&self.definition.name, number))?;
+        Ok(event.and_then(|it| Some(it.delivery?.state)))
     }
 
     /// Whether the last alarm has reached the webhook or still may, and covers this check. A new
@@ -208,6 +206,7 @@ impl Stored {
         let Self { definition, state, revision, .. } = self;
         state.checked_revision != *revision
             || state.is_check_wanted
+            || state.is_from_backup
             || state.is_due(definition.every_s, definition.above, now)
     }
 
@@ -235,7 +234,14 @@ impl Stored {
         };
         let shown = definition.webhook.iter().filter(|_| role == Role::Admin);
         let overdue = self.is_overdue(Timestamp::now());
+        let (health, blind_spot) = sight::standing(&definition, &state, overdue);
+        let own_warnings =
+            [overdue.then(|| OVERDUE.into()), sight::mistake_in(&definition.expression)];
         Ok(Monitor {
+            health,
+            blind_spot,
+            badges: explain::monitor_badges(state.alarm(), blind_spot),
+            heartbeat_s: definition.heartbeat_s,
             header_names: shown.flat_map(|it| it.headers.keys().cloned()).collect(),
             owner: definition.owner().into(),
             name: definition.name,
@@ -252,9 +258,8 @@ impl Stored {
             state: state.alarm(),
             firing_since: state.firing_since,
             clearing_since: state.clearing_since,
-            health: if overdue { Health::Stopped } else { state.shown_health() },
             overdue,
-            warnings: overdue.then(|| OVERDUE.into()).into_iter().chain(state.warnings).collect(),
+            warnings: own_warnings.into_iter().flatten().chain(state.warnings).collect(),
             unconfirmed_count: state.unconfirmed_count.max(state.unconfirmed_hosts.len() as u64),
             unconfirmed_hosts: state.unconfirmed_hosts,
             awaited_count: state.awaited_count,
@@ -273,8 +278,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn later_events_do_not_push_out_the_last_alarm_or_the_last_trouble() {
-        let state = State { events: 105, last_alarm: 1, last_trouble: Some(3), ..State::default() };
+    fn later_events_do_not_push_out_the_last_alarm_or_the_last_word_on_health() {
+        let state =
+            State { events: 105, last_alarm: 1, last_health_event: Some(3), ..State::default() };
         let spent = (0..105).filter(|&it| is_spent(&numbered("m", it), "m", &state, KEPT_EVENTS));
         assert_eq!(Vec::from_iter(spent), [0, 2, 4]);
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tallyproof_ledger::Ledger;
 use tallyproof_question::{KnownLists, Prospect, Question};
 use tallyproof_registry::{AgentEntry, AgentId, Registry};
-use tallyproof_sketch::{Evidence, Statement, Verdict};
+use tallyproof_sketch::{AgentSet, Evidence, Statement, Verdict};
 
 use crate::lists;
 use crate::refusal::Refusal;
@@ -21,6 +21,8 @@ pub struct Verdicts {
     pub statement: Statement,
     pub registry: Arc<Registry>,
     pub lists: KnownLists,
+    /// The hosts whose no cannot be believed, since another run of their agent may match.
+    pub doubted: AgentSet,
 }
 
 impl Verdicts {
@@ -28,6 +30,7 @@ impl Verdicts {
         ledger: &Ledger,
         evidence: &[u8],
         registry: Arc<Registry>,
+        doubted: AgentSet,
     ) -> Result<Self, Refusal> {
         let unreadable = |_| Refusal::unavailable("cannot read the evidence: upgrade this querier");
         let statement = Evidence::from_json(evidence).map_err(unreadable)?.statement;
@@ -36,14 +39,18 @@ impl Verdicts {
         }
         let lists = lists::for_scope(ledger, &statement.expression, &statement.lists)
             .ok_or_else(|| Refusal::unavailable("a list was replaced during the check"))?;
-        Ok(Self { statement, registry, lists })
+        Ok(Self { statement, registry, lists, doubted })
     }
 
-    /// `None` if the host was not heard. One that had left the registry counts as a no.
+    /// `None` if the host was not heard. One that had left the registry counts as a no. A no that
+    /// cannot be believed counts as a failure.
     pub fn of(&self, agent: AgentId) -> Option<Verdict> {
         // A new leader may still sweep with a registry from before the host was enrolled.
         self.entry(agent).filter(|it| it.since <= self.statement.registry_version)?;
-        self.statement.hosts.verdict(agent)
+        Some(match self.statement.hosts.verdict(agent)? {
+            Verdict::NoMatch if self.doubted.contains(agent) => Verdict::Error,
+            verdict => verdict,
+        })
     }
 
     /// Whether the host had left the registry by the time of the answer.

@@ -57,11 +57,12 @@ pub fn grant(
     }
     let saved = Memory::read(ledger, name)?;
     let mut memory = saved.clone();
-    memory.drop_stale_excuses(state);
+    memory.distrust_a_backup(state);
     memory.waived = Some(memory.waived.unwrap_or_default().iter().chain(hosts.iter()).collect());
     let stores = excuse.stores.iter().map(|it| format!("store {it}"));
     let named = Vec::from_iter(excuse.hosts.iter().cloned().chain(stores)).join(", ");
-    let state = State { is_check_wanted: true, has_stale_excuses: false, ..state.clone() };
+    let last_check = state.last_check.clone().filter(|_| !state.is_from_backup);
+    let state = State { is_check_wanted: true, is_from_backup: false, last_check, ..state.clone() };
     let change = tables::audited(&by.name, "monitor.excuse", &format!("{name}: {named}"));
     Ok(memory.write(&saved, name, change).put(STATES, name, tables::encode(&state)))
 }

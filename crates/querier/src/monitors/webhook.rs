@@ -7,7 +7,7 @@ use anyhow::anyhow;
 use axum::http::StatusCode;
 use jiff::Timestamp;
 use standardwebhooks::{HEADER_WEBHOOK_ID, HEADER_WEBHOOK_SIGNATURE, HEADER_WEBHOOK_TIMESTAMP};
-use tallyproof_api::monitor::{Check, EventData, EventType, Format, Payload};
+use tallyproof_api::monitor::{AlarmState, Check, EventData, EventType, Format, Health, Payload};
 use tallyproof_ledger::Ledger;
 use ureq::http::Request;
 
@@ -35,8 +35,8 @@ pub struct Particulars {
     pub clearing_since: Option<Timestamp>,
     /// Whether a person has excused any of the hosts that are not waited for.
     pub has_waivers: bool,
-    /// Whether some hosts' no was to an earlier version of a list.
-    pub has_older_noes: bool,
+    /// The monitor after the event, if this querier knows it to be current.
+    pub standing: Option<(AlarmState, Health)>,
     /// The check whose late record caused the event, which may be older than the last.
     pub late_for: Option<Check>,
 }
@@ -128,10 +128,6 @@ impl Webhooks {
             0 => String::new(),
             hosts => format!(". It did not wait for {hosts} {waived}away since before the alarm"),
         };
-        let older = match about.has_older_noes {
-            true => ". Some hosts last said no to an earlier version of its lists",
-            false => "",
-        };
         let hosts = if kind == EventType::Changed { &about.new_hosts } else { &about.hosts };
         let text = match kind {
             EventType::Firing if size <= (*above).into() => {
@@ -150,13 +146,19 @@ impl Webhooks {
                 format!("{name} has {new_matches} new matches: {matching}{more}")
             }
             EventType::Recovered => {
-                format!("{name} has recovered: {matching}{more}{left}{excused}{older}")
+                format!("{name} has recovered: {matching}{more}{left}{excused}")
             }
             EventType::Suspect => {
                 format!("{name} gets answers that may be low: {reason}")
             }
             EventType::Stopped => format!("{name} gets no answers: {reason}"),
             EventType::Resumed => format!("{name} gets verified answers again: {matching}"),
+            EventType::Heartbeat => match about.standing {
+                Some((AlarmState::Firing, _)) => format!("{name} is still firing"),
+                Some((AlarmState::Clearing, _)) => format!("{name} is still clearing"),
+                Some((AlarmState::Ok, Health::Verified)) => format!("{name} is not firing"),
+                _ => format!("{name} is not firing, and could miss an outbreak"),
+            },
             EventType::Test => format!("{name} can reach this webhook. This is only a test"),
         };
         let cause = about.late_for.as_ref().or(check);
@@ -172,6 +174,8 @@ impl Webhooks {
             new_matches,
             new_hosts: about.new_hosts.clone(),
             clearing_since: about.clearing_since,
+            state: about.standing.map(|it| it.0),
+            health: about.standing.map(|it| it.1),
             text,
             url: format!("{}/#/monitors?name={name}", self.console_url),
         };

@@ -9,11 +9,11 @@ use clap::{Args, Subcommand};
 use jiff::Timestamp;
 use serde_json::{Value, json};
 use tallyproof_api::client::Client;
-use tallyproof_api::explain;
+use tallyproof_api::explain::{self, Tone};
 use tallyproof_api::figures::number;
 use tallyproof_api::monitor::{
-    self, AlarmState, Check, Delivery, DeliveryState, Excuse, Format, Health, MonitorHistory,
-    Monitors, NewMonitor,
+    self, AlarmState, Delivery, DeliveryState, Excuse, Format, Health, MonitorHistory, Monitors,
+    NewMonitor,
 };
 use tallyproof_daemon::cli::Connection;
 
@@ -63,6 +63,9 @@ enum Action {
         /// The format of the webhook's request body
         #[arg(long, requires = "webhook", default_value = "json")]
         format: Format,
+        /// Also send the webhook the monitor's state this often, so that silence shows an outage
+        #[arg(long, requires = "webhook", value_name = "TIME", value_parser = seconds)]
+        heartbeat: Option<u32>,
         /// Sign the calls with this whsec_ secret [default: the current secret, or a new one]
         #[arg(long, env = "TALLYPROOF_WEBHOOK_SECRET", hide_env_values = true)]
         secret: Option<String>,
@@ -113,6 +116,7 @@ impl Monitor {
                 above,
                 webhook,
                 format,
+                heartbeat,
                 secret,
                 header,
                 owner,
@@ -124,6 +128,7 @@ impl Monitor {
                     above,
                     webhook,
                     format,
+                    heartbeat_s: heartbeat,
                     secret,
                     headers: (!header.is_empty()).then(|| headers(&header)).transpose()?,
                     owner,
@@ -241,6 +246,8 @@ fn show(client: &Client, name: &str, limit: usize, json: bool) -> Result<()> {
         format!("It is {}. It belongs to {}.", rule(&monitor), harmless(&monitor.owner)),
     ];
     lines.extend(monitor.webhook.as_ref().map(|url| format!("It calls {}", harmless(url))));
+    lines
+        .extend(monitor.heartbeat_s.map(|it| format!("It sends a heartbeat every {}", period(it))));
     lines.extend(extra_headers(&monitor));
     lines.extend(display::warnings(&monitor.warnings));
     lines.extend(named(
@@ -265,7 +272,8 @@ fn show(client: &Client, name: &str, limit: usize, json: bool) -> Result<()> {
     }));
     let mut checks = vec![heading(["CHECKED AT", "STATUS", "MATCHED", "SAVED ANSWER"])];
     checks.extend(history.checks.iter().map(|check| {
-        let style = if check.health() == Health::Verified { GREEN } else { YELLOW };
+        let is_well = check.health() == Health::Verified && check.unheard_stores == 0;
+        let style = if is_well { GREEN } else { YELLOW };
         [
             (DIM, time(check.at)),
             (style, format!("{:?}", check.status).to_lowercase()),
@@ -294,24 +302,13 @@ fn named(title: &str, first: &[String], count: u64) -> Vec<String> {
 }
 
 fn state(monitor: &monitor::Monitor) -> (Style, String) {
-    // `health` waits for a second check, but the count beside it is from the last.
-    let last = monitor.last_check.as_ref().filter(|_| monitor.health == Health::Verified);
-    let health = last.map_or(monitor.health, Check::health);
-    let trouble = match health {
-        _ if monitor.overdue => Some("not being checked"),
-        Health::Suspect => Some("suspect"),
-        Health::Stopped => Some("no answers"),
-        Health::Verified => None,
+    let style = match monitor.badges.first().map(|it| it.tone) {
+        Some(Tone::Good) => GREEN,
+        Some(Tone::Bad) => RED,
+        Some(Tone::Warn) | None => YELLOW,
     };
-    let (style, words) = match (monitor.state, trouble) {
-        (AlarmState::Clearing, _) => (YELLOW, "clearing"),
-        _ if monitor.firing_since.is_some() => (RED, "firing"),
-        (_, Some(trouble)) => return (YELLOW, trouble.into()),
-        _ if monitor.last_check.is_none() => (DIM, "not checked yet"),
-        _ if !monitor.warnings.is_empty() => (YELLOW, "has a warning"),
-        _ => (GREEN, "ok"),
-    };
-    (style, trouble.map_or(words.into(), |trouble| format!("{words}, {trouble}")))
+    let words = Vec::from_iter(monitor.badges.iter().map(|it| harmless(&it.words).to_lowercase()));
+    (style, words.join(", "))
 }
 
 fn delivery(delivery: Option<Delivery>) -> (Style, String) {
@@ -341,24 +338,4 @@ fn time(at: Timestamp) -> String {
 
 fn path(name: &str) -> String {
     format!("/v1/monitors/{}", escaped(name))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_monitor_is_not_ok_while_its_last_count_may_be_low() {
-        let at = Timestamp::UNIX_EPOCH;
-        let words = ["verified", "suspect", "refused"].map(|status| {
-            let monitor = json!({
-                "name": "m", "where": "true", "every_s": 60, "above": 0, "format": "json",
-                "owner": "ann", "set_by": "ann", "set_at": at, "health": "verified",
-                "last_check": { "at": at, "status": status, "count": 0 },
-                "unconfirmed_hosts": [], "warnings": [], "pending_calls": 0,
-            });
-            state(&serde_json::from_value(monitor).unwrap()).1
-        });
-        assert_eq!(words, ["ok", "suspect", "no answers"]);
-    }
 }

@@ -155,6 +155,20 @@ test("a host that died in an alarm can be excused, and the monitor then recovers
   await lab.fault("heal");
 });
 
+test("a monitor is not OK while a store is unheard, or while no querier can say", async (t) => {
+  const page = await signedIn(t, lab.token, "monitors?name=worm");
+  const see = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+  await lab.tallyproof("settings", "--tolerated-offline", "0.2");
+  await see("article.good .badge", "OK");
+  await lab.fault("offline", "s3");
+  await see("article.warn .badge", "Stores unheard");
+  await see(".notable", /1 whole store.*: s3/);
+  await lab.fault("heal");
+  await see("article.good .badge", "OK");
+  await page.route("**/v1/monitors/**", (route) => route.abort());
+  await see("article.warn .badge", "Not known now");
+});
+
 async function signedIn(t, token, path) {
   const page = await openPage(t, browser);
   await page.goto(`${lab.queriers[0].url}/#/${path}`);

@@ -36,6 +36,21 @@ test("an outbreak that returns after a cure is growing, and shrinking once it fa
   await see(page, ".advice", /^Shrinking: from 300 at .* to 20 at/);
 });
 
+test("a store that closes during a watch hides no later fall", async (t) => {
+  const where = "infected && store == 's0' || n < 0";
+  const trendAt = async (count) => {
+    await lab.setFacts(hosts(count));
+    await lab.tallyproof("ask", where);
+  };
+  await trendAt(300);
+  const closed = hosts(0).filter(({ store }) => store === "s1");
+  await lab.stopHosts("switch-off", closed);
+  for (const count of [300, 150, 0]) await trendAt(count);
+  const page = await signedIn(t, browser, lab, `watch?where=${encodeURIComponent(where)}`);
+  await see(page, ".advice", /^Shrinking: from 30\+ at .* to 0\+ at/);
+  await lab.fault("heal");
+});
+
 test("a watch runs on while an answer is read, and after a reload, until it is stopped", async (t) => {
   const page = await signedIn(t, browser, lab, `watch?where=${encodeURIComponent("n < 3")}`);
   await page.getByLabel("How often").selectOption("2");

@@ -107,6 +107,11 @@ fn a_querier_that_is_cut_off_warns_even_a_daily_monitors_webhook_and_then_calls_
     let last = calls.try_iter().last().expect("the webhook was never warned");
     assert!((cut..cut + trust + Duration::from_secs(5)).contains(&last), "{:?}", last - cut);
 
+    // However long ago it lost touch, a querier that starts says that checks have stopped.
+    rig.stop("q3", Signal::KILL);
+    rig.launch("q3");
+    eventually("it is warned again", || calls.try_recv().is_ok());
+
     ["q1", "q2"].iter().for_each(|querier| rig.launch(querier));
     eventually("it is told that the outage is over", || calls.try_recv().is_ok());
 }
