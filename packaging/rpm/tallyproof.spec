@@ -50,7 +50,6 @@ put /usr/share/doc/tallyproof/examples/rsyslog rsyslog/*
 put /usr/share/doc/tallyproof-agent/examples config/agent.toml systemd/read-all-files.conf systemd/unprivileged.conf
 
 # Installing starts nothing, an upgrade restarts what was running, and removing stops it.
-# The recorder is not restarted, since that would put a gap in every host's record.
 # $1 is how many versions of the package will be left.
 %post
 systemd-sysusers tallyproof.conf
@@ -71,6 +70,10 @@ systemd-sysusers tallyproof-agent.conf
 
 %postun agent
 [ "$1" = 0 ] || [ ! -d /run/systemd/system ] || systemctl try-restart tallyproof-agent || :
+
+# An upgrade runs the earlier package's script above, and this one from the new package.
+%posttrans agent
+[ ! -d /run/systemd/system ] || systemctl try-restart tallyproof-recorder || :
 
 %files
 /usr/bin/tallyproof

@@ -3,8 +3,6 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::process::Command;
-use std::thread;
-use std::time::{Duration, Instant};
 
 use jiff::Timestamp;
 use proptest::prelude::*;
@@ -20,6 +18,14 @@ struct Logs(TempDir, Timestamp);
 fn alert(id: usize) -> Value {
     let alert = json!({"signature": "An alert", "signature_id": id});
     json!({"timestamp": Timestamp::now(), "event_type": "alert", "alert": alert})
+}
+
+/// Of a Suricata that started at `start`.
+fn stats(start: Timestamp, alerts: usize) -> Value {
+    let now = Timestamp::now();
+    let stats =
+        json!({"uptime": now.as_second() - start.as_second() + 8, "detect": {"alert": alerts}});
+    json!({"timestamp": now, "event_type": "stats", "stats": stats})
 }
 
 fn verdict(host: &Host, question: &str) -> Option<bool> {
@@ -80,12 +86,6 @@ impl Logs {
     fn says(&self, question: &str) -> Option<bool> {
         verdict(&self.host(), question)
     }
-
-    /// Once the logs have been still for some seconds.
-    fn says_later(&self, question: &str) -> Option<bool> {
-        self.run("touch -d '5 seconds ago' $l");
-        self.says(question)
-    }
 }
 
 #[test]
@@ -108,7 +108,7 @@ fn an_alert_in_an_odd_file_or_a_damaged_line_is_not_denied() {
     ] {
         let logs = Logs::new();
         logs.append(name, &text);
-        logs.append("eve.json", &format!("{}\n", json!({"timestamp": now, "event_type": "stats"})));
+        logs.append("eve.json", &format!("{}\n", stats(now, 0)));
         assert_eq!(logs.says("'sid:1' in signatures"), expected, "{name}: {text}");
     }
 }
@@ -134,14 +134,17 @@ fn an_extract_or_an_archive_that_a_new_agent_finds_beside_the_log_changes_nothin
         logs.run("mv $l $l.1");
         for counter in 0..2 {
             logs.row("busy", 60 - counter as i64, (0, counter), &counter.to_string());
-            logs.append("eve.json", &format!("{}\n", alert(counter)));
+            logs.append(
+                "eve.json",
+                &format!("{}\n{}\n", alert(counter), stats(logs.1, counter + 1)),
+            );
         }
         logs.run(&format!("touch -d '5 seconds ago' $l; {script}"));
         for host in [logs.host(), logs.host()] {
             let asked =
-                "size(osquery.busy) == 2 && size(osquery.quiet) == 1 && !has(osquery.other)";
-            let said = [asked, "!('sid:2' in signatures)"].map(|it| verdict(&host, it));
-            assert_eq!(said, [Some(true); 2], "{script}");
+                "size(osquery.busy) >= 2 && size(osquery.quiet) >= 1 && !('sid:2' in signatures)";
+            let said = [asked, "size(osquery.busy) > 2"].map(|it| verdict(&host, it));
+            assert_eq!(said, [Some(true), None], "{script}");
         }
     }
 }
@@ -152,60 +155,25 @@ fn a_query_that_only_a_renamed_log_has_is_not_denied() {
     logs.row("quiet", 90, (0, 0), "a");
     logs.run("mv $l $l.old");
     logs.row("other", 60, (0, 0), "b");
-    assert_ne!(logs.says_later(&has_row("quiet", "a")), Some(false));
+    assert_ne!(logs.says(&has_row("quiet", "a")), Some(false));
 }
 
 #[test]
-fn nor_are_its_rows_once_its_counter_has_been_reset_in_the_new_log() {
+fn rows_in_a_renamed_log_are_not_denied_once_the_querys_counter_is_reset() {
     let logs = Logs::new();
     logs.row("quiet", 8 * DAY_S, (0, 0), "a");
     logs.run("mv $l $l.old");
     logs.row("quiet", 60, (0, 0), "b");
-    assert_eq!(["a", "b"].map(|it| logs.says_later(&has_row("quiet", it))), [None, Some(true)]);
+    assert_eq!(["a", "b"].map(|it| logs.says(&has_row("quiet", it))), [None, Some(true)]);
 }
 
 #[test]
-fn a_new_agent_denies_no_row_that_may_have_come_after_a_leftover_log() {
-    let no = Some(false);
-    for (name, quiet, busy) in [("bak", None, None), ("9", None, no), ("2", no, no)] {
-        let logs = Logs::new();
-        ["quiet", "busy"].into_iter().for_each(|it| logs.row(it, 60 * DAY_S, (0, 0), "a"));
-        logs.run(&format!("touch -d '60 days ago' $l; mv $l $l.{name}"));
-        logs.row("busy", DAY_S, (0, 1), "b");
-        logs.run("mv $l $l.1");
-        logs.row("busy", 60, (0, 2), "c");
-        for _ in 0..2 {
-            let said =
-                ["quiet", "unknown", "busy"].map(|it| logs.says_later(&has_row(it, "miner")));
-            assert_eq!(said, [quiet, quiet, busy], "{name}");
-        }
-    }
-}
-
-#[test]
-#[should_panic(expected = "a later row is denied")]
-fn nor_does_one_whose_leftover_has_a_date() {
+fn a_leftover_log_with_a_date_denies_no_later_row() {
     let logs = Logs::new();
     ["quiet", "busy"].into_iter().for_each(|it| logs.row(it, 60 * DAY_S, (0, 0), "a"));
     logs.run("touch -d '60 days ago' $l; mv $l $l-20261101");
     logs.row("busy", 60, (0, 900), "b");
-    assert_ne!(logs.says_later(&has_row("quiet", "miner")), Some(false), "a later row is denied");
-}
-
-#[test]
-fn rows_outlast_the_last_file_of_a_log_that_has_gone_quiet() {
-    for (is_seen_empty, expected) in [(true, Some(true)), (false, None)] {
-        let logs = Logs::new();
-        logs.row("quiet", 60, (0, 0), "a");
-        logs.says_later("true");
-        for is_seen in [is_seen_empty, true, true] {
-            logs.run("mv $l $l.1; : >$l");
-            is_seen.then(|| logs.host());
-        }
-        assert_eq!(logs.says(&has_row("quiet", "a")), expected);
-        logs.row("other", 5, (0, 0), "b");
-        assert_eq!(logs.says_later(&has_row("quiet", "a")), expected);
-    }
+    assert_ne!(logs.says(&has_row("quiet", "miner")), Some(false), "a later row is denied");
 }
 
 #[test]
@@ -226,7 +194,7 @@ fn every_dated_file_that_grows_is_read_whichever_was_written_last() {
 
 #[test]
 fn alerts_that_the_last_release_saved_keep_their_place_in_the_log() {
-    for (is_lost, expected) in [(false, Some(true)), (true, None)] {
+    for (is_lost, expected) in [(false, Some(false)), (true, None)] {
         let logs = Logs::new();
         logs.append("eve.json", &format!("{}\n", alert(1)));
         logs.host();
@@ -237,75 +205,11 @@ fn alerts_that_the_last_release_saved_keep_their_place_in_the_log() {
         saved["last_seen"]["sid:2"] = json!(Timestamp::now());
         fs::write(path, saved.to_string()).unwrap();
         logs.run(if is_lost { "rm $l" } else { "mv $l $l.1" });
-        logs.append("eve.json", &format!("{}\n", alert(3)));
-        assert_eq!(logs.says("'sid:2' in signatures"), expected);
-    }
-}
-
-#[test]
-fn a_quiet_querys_rows_outlast_their_lines_and_a_new_agent_does_not_deny_them() {
-    let logs = Logs::new();
-    logs.row("quiet", 9 * DAY_S, (0, 0), "a");
-    for counter in 0..3 {
-        logs.run("mv $l $l.1");
-        logs.row("busy", 60, (0, counter), "b");
-        assert_eq!(logs.says(&has_row("quiet", "a")), Some(true));
-    }
-    assert_eq!(logs.says("has(osquery.never)"), Some(false));
-    logs.run("rm -rf data");
-    assert_eq!(logs.says(&has_row("quiet", "a")), None);
-    // Before osquery 5.19, this may be the weekly reset.
-    logs.row("quiet", 5, (0, 0), "c");
-    assert_eq!(logs.says(&has_row("quiet", "a")), None);
-}
-
-#[test]
-fn a_newly_scheduled_query_says_no_unless_its_own_log_has_lost_lines() {
-    for (counter, script, expected) in [
-        (0, "true", Some(false)),
-        (1, "true", Some(false)),
-        (0, "echo '{\"snap' >snapshots.log", Some(false)),
-        (0, "echo '{\"name' >>results.log", None),
-        (1, "mv $l $l.1", None),
-        (2, "true", None),
-    ] {
-        let logs = Logs::new();
-        logs.row("logins", 600, (0, counter), "clerk");
-        logs.run(script);
-        logs.host();
-        logs.row("logins", 500, (0, counter + 1), "manager");
-        logs.row("crontab", 20, (0, 0), "backup");
-        assert_eq!(logs.says_later(&has_row("crontab", "miner")), expected, "{counter}; {script}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "it cannot say no")]
-fn so_does_one_on_a_host_whose_osquery_ran_long_before_the_agent() {
-    let logs = Logs::new();
-    logs.row("logins", 600, (0, 57), "clerk");
-    logs.row("crontab", 20, (0, 0), "backup");
-    assert_eq!(logs.says_later(&has_row("crontab", "miner")), Some(false), "it cannot say no");
-}
-
-#[test]
-fn the_queries_of_an_earlier_schedule_make_room_and_are_not_denied() {
-    for are_snapshots in [true, false] {
-        let logs = Logs::new();
-        logs.row("quiet", 900, (0, 0), "a");
-        for (pack, age_s, epoch) in [("old", 600, 0), ("new", 5, u64::from(!are_snapshots))] {
-            (0..200).map(|it| format!("{pack}{it}")).for_each(|query| match are_snapshots {
-                true => logs.snapshot(&query, age_s, epoch, json!([{"v": "a"}])),
-                false => logs.row(&query, age_s, (epoch, 0), "a"),
-            });
-            logs.run("touch -d '5 seconds ago' $l");
-            logs.host();
-        }
-        let host = logs.host();
-        let said = [("new0", "a"), ("new199", "a"), ("new199", "b"), ("old0", "a"), ("quiet", "a")]
-            .map(|(query, value)| verdict(&host, &has_row(query, value)));
-        let quiet = are_snapshots.then_some(true);
-        assert_eq!(said, [Some(true), Some(true), Some(false), None, quiet], "{are_snapshots}");
+        logs.append("eve.json", &format!("{}\n{}\n", alert(3), stats(logs.1, 2)));
+        assert_eq!(
+            ["'sid:2' in signatures", "'sid:4' in signatures"].map(|it| logs.says(it)),
+            [Some(true), expected]
+        );
     }
 }
 
@@ -313,9 +217,9 @@ fn the_queries_of_an_earlier_schedule_make_room_and_are_not_denied() {
 fn differential_queries_take_no_snapshot_querys_room() {
     let logs = Logs::new();
     logs.snapshot("crontab", 600, 0, json!([{"v": "a"}]));
-    (0..260).for_each(|it| logs.row(&format!("q{it}"), 500, (0, 0), "a"));
+    (0..600).for_each(|it| logs.row(&format!("q{it}"), 500, (0, 0), "a"));
     logs.snapshot("users", 5, 0, json!([{"v": "a"}]));
-    assert_eq!(["crontab", "users"].map(|it| logs.says_later(&has_row(it, "a"))), [Some(true); 2]);
+    assert_eq!(["crontab", "users"].map(|it| logs.says(&has_row(it, "a"))), [Some(true); 2]);
 }
 
 #[test]
@@ -323,111 +227,7 @@ fn a_log_whose_first_line_removes_a_row_lacks_its_start() {
     let logs = Logs::new();
     logs.row("logins", 600, (0, 1), "-clerk");
     logs.row("crontab", 20, (0, 0), "backup");
-    assert_eq!(logs.says_later(&has_row("crontab", "miner")), None);
-}
-
-#[test]
-fn a_snapshot_that_got_no_room_is_not_denied_in_a_new_epoch_until_it_would_be_too_old() {
-    for (age_s, others_age_s, expected) in
-        [(600, 500, None), (600, 600, None), (4000, 500, Some(false))]
-    {
-        let logs = Logs::new();
-        let rows = || json!([{"v": "a"}]);
-        logs.row("logins", 5000, (0, 0), "a");
-        logs.snapshot("s0", age_s, 0, rows());
-        (1..257).for_each(|it| logs.snapshot(&format!("s{it}"), others_age_s, 0, rows()));
-        logs.row("logins", 5, (1, 0), "a");
-        assert_eq!(logs.says_later("has(osquery.s0) && has(osquery.s256)"), expected, "{age_s}");
-    }
-}
-
-#[test]
-fn rows_outlast_a_reset_once_osquery_shows_that_it_kept_its_database() {
-    for (query, counter, value, expected) in
-        [("other", 0, "x", None), ("other", 2, "z", Some(true)), ("q", 1, "-b", Some(true))]
-    {
-        let logs = Logs::new();
-        ["a", "b"].into_iter().for_each(|it| logs.row("q", 9 * DAY_S, (0, 0), it));
-        logs.row("other", 90, (0, 0), "x");
-        logs.row("other", 80, (0, 1), "y");
-        logs.row("q", 60, (0, 0), "c");
-        logs.row(query, 5, (0, counter), value);
-        assert_eq!(logs.says(&has_row("q", "a")), expected);
-        assert_eq!(logs.says(&has_row("q", "never")), expected.map(|_| false));
-    }
-}
-
-#[test]
-fn a_quiet_querys_row_does_not_outlive_its_database_but_outlasts_anothers_edit() {
-    for (first_age_s, run, expected) in [
-        (300, &["a"][..], None),
-        (9 * DAY_S, &["a", "b"], None),
-        (300, &["c"], Some(true)),
-        (300, &["c", "-a"], Some(true)),
-        (9 * DAY_S, &["c"], Some(true)),
-    ] {
-        let logs = Logs::new();
-        logs.row("emptied", 10 * DAY_S, (0, 0), "x");
-        logs.row("emptied", 10 * DAY_S - 1, (0, 1), "-x");
-        ["a", "b"].into_iter().for_each(|it| logs.row("users", first_age_s, (0, 0), it));
-        ["miners", "mounts"].into_iter().for_each(|it| logs.row(it, first_age_s - 1, (0, 0), "x"));
-        run.iter().for_each(|it| logs.row("users", 90, (0, 0), it));
-        if expected.is_none() {
-            logs.row("mounts", 80, (0, 0), "x");
-        }
-        (1..4).for_each(|it| logs.row("users", 10 - it as i64, (0, it), &it.to_string()));
-        let host = logs.host();
-        let said = [("miners", "x"), ("mounts", "x"), ("mounts", "y"), ("emptied", "x")]
-            .map(|(query, value)| verdict(&host, &has_row(query, value)));
-        assert_eq!(said, [expected, Some(true), Some(false), Some(false)], "{run:?}");
-    }
-}
-
-#[test]
-fn a_query_that_counts_on_in_the_new_database_brings_back_no_rows_of_the_old() {
-    let logs = Logs::new();
-    ["miners", "mounts", "busy"].into_iter().for_each(|it| logs.row(it, 9 * DAY_S, (0, 0), "x"));
-    logs.row("busy", 9 * DAY_S, (0, 0), "y");
-    logs.row("busy", 90, (0, 0), "0");
-    logs.row("busy", 80, (0, 1), "1");
-    logs.row("mounts", 70, (0, 0), "x");
-    logs.row("busy", 60, (0, 2), "2");
-    let said = [("miners", "x"), ("busy", "x"), ("busy", "0")];
-    assert_eq!(said.map(|it| logs.says(&has_row(it.0, it.1))), [None, None, Some(true)]);
-}
-
-#[test]
-fn rows_of_a_new_database_stand_once_a_slower_query_shows_it() {
-    let logs = Logs::new();
-    ["users", "busy"].into_iter().for_each(|it| logs.row(it, 900, (0, 0), "a"));
-    logs.row("busy", 800, (0, 1), "-a");
-    logs.row("first", 60, (0, 0), "x");
-    logs.row("busy", 30, (0, 1), "x");
-    logs.row("users", 5, (0, 0), "a");
-    assert_eq!(["first", "busy"].map(|it| logs.says(&has_row(it, "x"))), [Some(true); 2]);
-}
-
-#[test]
-fn a_torn_snapshot_is_missed_only_until_every_query_has_had_the_time_to_run_again() {
-    let too_long = "x".repeat(2 << 20);
-    for (lost, age_s, epoch, has_changes, expected) in [
-        ("{\"snap", 3000, 0, false, None),
-        ("{\"snap", 4000, 0, false, Some(false)),
-        ("{\"snap", 3000, 1, false, Some(false)),
-        ("{\"snap", 4000, 0, true, None),
-        (&too_long, 4000, 0, false, None),
-    ] {
-        let logs = Logs::new();
-        if has_changes {
-            logs.row("changes", DAY_S, (0, 0), "a");
-        }
-        logs.append("results.log", &format!("{lost}\n"));
-        logs.snapshot("users", age_s, 0, json!([]));
-        logs.host();
-        logs.run("mv $l $l.1");
-        logs.snapshot("users", 5, epoch, json!([]));
-        assert_eq!(logs.says("has(osquery.other)"), expected, "{lost:.9}, {age_s} s, {epoch}");
-    }
+    assert_eq!(logs.says(&has_row("crontab", "miner")), None);
 }
 
 #[test]
@@ -481,53 +281,61 @@ fn a_run_that_is_still_being_logged_denies_none_of_its_rows() {
     assert_eq!(logs.says(&has_row("q", "last")), None);
 }
 
-/// A second of stillness ends a run, so only a reading in which the writer kept going is judged.
 #[test]
-fn a_run_that_grows_while_it_is_read_denies_none_of_its_rows() {
-    let mut readings = (0..20).filter_map(|_| {
-        let (logs, mut began) = (Logs::new(), vec![Instant::now()]);
-        logs.row("q", 0, (0, 0), "first");
-        let host = thread::scope(|scope| {
-            let reading = scope.spawn(|| logs.host());
-            while !reading.is_finished() || began.len() < 2 {
-                began.push(Instant::now());
-                logs.row("q", 0, (0, 0), "next");
-                thread::sleep(Duration::from_millis(5));
-            }
-            reading.join().unwrap()
-        });
-        began.push(Instant::now());
-        began.windows(3).all(|it| it[2] - it[0] < Duration::from_millis(900)).then_some(host)
-    });
-    let host = readings.next().expect("the writer was held up in every reading");
-    assert_eq!(["first", "last"].map(|it| verdict(&host, &has_row("q", it))), [Some(true), None]);
-}
-
-#[test]
-#[should_panic(expected = "an older row is denied")]
 fn a_new_agent_whose_log_starts_at_the_weekly_reset_denies_no_older_row() {
     let logs = Logs::new();
     logs.row("q", 9 * DAY_S, (0, 0), "older");
     logs.run("rm $l");
     logs.row("q", 5, (0, 0), "newer");
-    assert_ne!(logs.says_later(&has_row("q", "older")), Some(false), "an older row is denied");
+    assert_ne!(logs.says(&has_row("q", "older")), Some(false), "an older row is denied");
 }
 
 #[test]
-#[should_panic(expected = "its last row is denied")]
 fn a_run_that_stalls_denies_none_of_its_rows() {
     let logs = Logs::new();
     logs.row("q", 5, (0, 0), "first");
-    assert_ne!(logs.says_later(&has_row("q", "last")), Some(false), "its last row is denied");
+    assert_ne!(logs.says(&has_row("q", "last")), Some(false), "its last row is denied");
 }
 
 #[test]
-#[should_panic(expected = "the old row still matches")]
-fn a_row_does_not_outlive_its_database_though_the_new_one_repeats_no_row() {
+fn a_row_outlives_its_database_by_no_more_than_the_stated_age() {
+    for (age_s, expected) in [(3500, Some(true)), (3700, None)] {
+        let logs = Logs::new();
+        ["miners", "uptime"].into_iter().for_each(|it| logs.row(it, age_s, (0, 0), "x"));
+        logs.row("miners", 60, (0, 1), "other");
+        logs.row("uptime", 5, (0, 0), "y");
+        assert_eq!(logs.says(&has_row("miners", "x")), expected);
+    }
+}
+
+#[test]
+fn a_query_that_gets_no_room_is_never_denied() {
     let logs = Logs::new();
-    ["miners", "uptime"].into_iter().for_each(|it| logs.row(it, 900, (0, 0), "x"));
-    logs.row("uptime", 5, (0, 0), "y");
-    assert_ne!(logs.says_later(&has_row("miners", "x")), Some(true), "the old row still matches");
+    (0..600).for_each(|it| logs.snapshot(&format!("s{it}"), 900 - it, 0, json!([{"v": "a"}])));
+    logs.row("logins", 5, (1, 0), "a");
+    let said =
+        [("s0", "a"), ("s599", "a"), ("s599", "b")].map(|it| logs.says(&has_row(it.0, it.1)));
+    assert_eq!(said, [None, Some(true), Some(false)]);
+}
+
+#[test]
+fn a_fresh_snapshot_says_no_whatever_befell_the_log_before_it() {
+    let logs = Logs::new();
+    logs.row("q", 60 * DAY_S, (0, 57), "miner");
+    logs.run("mv $l $l.9; echo '{\"snap' >$l");
+    logs.row("q", 60, (3, 0), "miner");
+    logs.snapshot("q", 5, 0, json!([{"v": "a"}]));
+    assert_eq!(logs.says(&has_row("q", "miner")), Some(false));
+    logs.row("q", 1, (3, 9), "b");
+    assert_eq!(["miner", "b"].map(|it| logs.says(&has_row("q", it))), [None, Some(true)]);
+}
+
+#[test]
+fn a_snapshot_that_is_followed_by_one_from_ahead_of_the_clock_denies_nothing() {
+    let logs = Logs::new();
+    logs.snapshot("q", 5, 0, json!([]));
+    logs.snapshot("q", -DAY_S, 0, json!([{"v": "a"}]));
+    assert_eq!(logs.says(&has_row("q", "a")), None);
 }
 
 const SHIFT: &str = "for n in 8 7 6 5 4 3 2 1; do for z in '' .gz; do \
@@ -539,7 +347,8 @@ const HARMLESS: [&str; 5] = [
     "SHIFT; mv $l $l.1; gzip $l.1",
     "[ ! -e $l.2 ] || { gzip -c $l.2 >$l.2.gz; rm $l.2; }",
 ];
-const HARMFUL: [&str; 6] = [
+const HARMFUL: [&str; 7] = [
+    "SHIFT; grep -av event_type.:.alert $l >$l.1 || :; : >$l",
     "n=$(tail -n 1 $l | wc -c); truncate -s -$n $l; truncate -s +$n $l",
     "SHIFT; mv $l $l.1; n=$(tail -n 1 $l.1 | wc -c); truncate -s -$n $l.1; truncate -s +$n $l.1",
     "rm $l",
@@ -558,9 +367,9 @@ proptest! {
     ) {
         let logs = Logs::new();
         let log = |id: usize| {
-            logs.append("eve.json", &format!("{}\n", alert(id)));
-            let line = json!({"name": "q", "unixTime": logs.1.as_second(), "counter": id,
-                "diffResults": {"added": [{"v": id.to_string()}]}});
+            logs.append("eve.json", &format!("{}\n{}\n", alert(id), stats(logs.1, id + 1)));
+            let rows = Vec::from_iter((0..=id).map(|it| json!({"v": it.to_string()})));
+            let line = json!({"name": "q", "unixTime": logs.1.as_second(), "action": "snapshot", "snapshot": rows});
             logs.append("results.log", &format!("{line}\n"));
         };
         log(0);

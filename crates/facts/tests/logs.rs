@@ -48,17 +48,21 @@ fn result(name: &str, age_s: i64, counter: u64, mut rest: Value) -> Value {
     rest
 }
 
+fn snapshot_of(user: &str) -> Value {
+    json!({"action": "snapshot", "snapshot": [{"user": user}]})
+}
+
 fn row(action: &str, user: &str) -> Value {
     json!({"action": action, "columns": {"user": user}})
 }
 
 #[test]
-fn osquery_rows_are_rebuilt_from_all_four_formats() {
+fn of_osquerys_four_formats_only_a_snapshot_on_one_line_is_whole() {
     let batch = json!({"diffResults": {"added": [{"user": "c"}], "removed": [{"user": "a"}]}});
     let tables = osquery(&[
-        result("events", 9000, 0, row("added", "a")),
-        result("events", 9000, 0, row("added", "b")),
-        result("events", 8000, 1, row("removed", "a")),
+        result("events", 900, 0, row("added", "a")),
+        result("events", 900, 0, row("added", "b")),
+        result("events", 800, 1, row("removed", "a")),
         result("batches", 60, 0, json!({"diffResults": {"added": [{"user": "a"}], "removed": []}})),
         result("batches", 30, 1, batch),
         result("whole", 60, 0, json!({"action": "snapshot", "snapshot": [{"user": "a"}]})),
@@ -68,7 +72,12 @@ fn osquery_rows_are_rebuilt_from_all_four_formats() {
         result("by_row", 30, 0, row("snapshot", "c")),
     ]);
     let [b, c] = ["b", "c"].map(|user| json!({"user": user}));
-    assert_eq!(tables, Some(json!({"events": [b], "batches": [c], "whole": [], "by_row": [b, c]})));
+    assert_eq!(
+        tables,
+        Some(
+            json!({"events": [b, null], "batches": [c, null], "whole": [], "by_row": [b, c, null]})
+        )
+    );
 }
 
 #[test]
@@ -82,12 +91,12 @@ fn osquery_rows_that_are_stale_are_missing_and_those_partly_known_are_marked() {
         result("gap", 5, 2, row("added", "b")),
     ]);
     let [a, b] = ["a", "b"].map(|user| json!({"user": user}));
-    let known = json!({"old": [null], "start_rotated_away": [a, null], "gap": [b, null]});
+    let known = json!({"old": [null], "start_rotated_away": [a, null], "gap": [a, b, null]});
     assert_eq!(tables, Some(known));
 }
 
 #[test]
-fn a_guard_denies_no_row_of_a_query_that_is_stale_or_whose_only_line_is_lost() {
+fn a_guard_denies_no_row_of_a_query_that_is_unknown_or_stale_or_whose_only_line_is_lost() {
     let snapshot = |name, age_s, rows| {
         result(
             name,
@@ -107,47 +116,18 @@ fn a_guard_denies_no_row_of_a_query_that_is_stale_or_whose_only_line_is_lost() {
         .map(|it| Question::compile(it).unwrap().evaluate(&host).ok())
     };
     assert_eq!(verdicts(snapshot("q", 5, 1)), [Some(true), Some(true), Some(false)]);
-    assert_eq!(verdicts(snapshot("r", 5, 0)), [Some(false); 3]);
-    for unknown in [snapshot("q", 4000, 1), snapshot("q", 5, 200_000), json!("{\"name\":\"q\",")] {
+    for unknown in [
+        snapshot("r", 5, 0),
+        snapshot("q", 4000, 1),
+        snapshot("q", 5, 200_000),
+        json!("{\"name\":\"q\","),
+    ] {
         assert_eq!(verdicts(unknown), [None, None, Some(false)]);
     }
 }
 
 #[test]
-fn a_run_whose_counter_is_back_at_0_denies_no_row_that_may_still_be_there() {
-    const WEEK_S: i64 = 7 * 24 * 3600;
-    let after = |first_age_s, run: &[(&str, &str)]| {
-        let first = ["a", "b", "c"].map(|it| result("q", first_age_s, 0, row("added", it)));
-        let run = run.iter().map(|(action, user)| result("q", 20, 0, row(action, user)));
-        let next = result("q", 10, 1, row("added", "z"));
-        let tables = osquery(&Vec::from_iter(first.into_iter().chain(run).chain([next]))).unwrap();
-        let users = tables["q"].as_array().unwrap().iter();
-        String::from_iter(users.map(|it| it["user"].as_str().unwrap_or("?")))
-    };
-    assert_eq!(after(2 * WEEK_S, &[("added", "d")]), "abcdz");
-    // As many rows as before may have replaced them all.
-    assert_eq!(after(2 * WEEK_S, &[("added", "d"), ("added", "e"), ("added", "f")]), "defz?");
-    assert_eq!(after(60, &[("added", "d"), ("removed", "a")]), "bcdz");
-    // A new database logs every row again.
-    assert_eq!(after(2 * WEEK_S, &[("added", "a"), ("added", "c"), ("added", "d")]), "acdz");
-    assert_eq!(after(2 * WEEK_S, &[("added", "a")]), "az?");
-    assert_eq!(after(60, &[("added", "d")]), "dz?");
-}
-
-#[test]
-fn a_new_epoch_starts_afresh_and_the_removal_of_an_unknown_row_shows_a_gap() {
-    let mut new_epoch = result("epochs", 10, 0, row("added", "b"));
-    new_epoch["epoch"] = 1.into();
-    let tables = osquery(&[
-        result("epochs", 900_000, 0, row("added", "a")),
-        new_epoch,
-        result("reset", 10, 0, row("removed", "a")),
-    ]);
-    assert_eq!(tables, Some(json!({"epochs": [{"user": "b"}], "reset": [null]})));
-}
-
-#[test]
-fn a_first_run_is_found_however_many_rotations_ago_it_was() {
+fn a_recent_row_is_found_however_many_rotations_ago_it_was() {
     let dir = tempfile::tempdir().unwrap();
     for (counter, name) in
         (0..).zip(["results.log.3", "results.log.2", "results.log.1", "results.log"])
@@ -156,10 +136,7 @@ fn a_first_run_is_found_however_many_rotations_ago_it_was() {
         fs::write(dir.path().join(name), format!("{line}\n")).unwrap();
     }
     let facts = osquery_facts(&dir.path().join("results.log"));
-    assert_eq!(
-        (facts["osquery"]["q"].as_array().unwrap().len(), facts.get("fact_gaps")),
-        (4, None)
-    );
+    assert_eq!(facts["osquery"]["q"].as_array().unwrap().len(), 4);
 }
 
 #[test]
@@ -181,7 +158,7 @@ fn osquerys_escapes_are_undone_and_other_backslashes_are_kept() {
         ("snapshot", r"printf \xC3\xA9", r"printf \xC3\xA9"),
     ] {
         let tables = osquery(&[result("q", 1, 0, row(action, logged))]);
-        assert_eq!(tables, Some(json!({"q": [{"user": meant}]})));
+        assert_eq!(tables, Some(json!({"q": [{"user": meant}, null]})));
     }
 }
 
@@ -201,31 +178,30 @@ fn an_unreadable_osquery_line_costs_every_query_that_it_may_belong_to() {
     for unreadable in [overlong, json!(r#"{"name":"users","colu"#), json!({"name": "users"})] {
         let tables = osquery(&[
             result("users", 30, 0, row("added", "a")),
-            result("not_run_since", 30, 0, row("snapshot", "a")),
-            result("run_since", 30, 0, row("snapshot", "a")),
+            result("not_run_since", 30, 0, snapshot_of("a")),
+            result("run_since", 30, 0, snapshot_of("a")),
             unreadable,
-            result("first_row_lost", 20, 0, row("snapshot", "b")),
-            result("first_row_lost", 20, 0, row("snapshot", "c")),
-            result("run_since", 10, 0, row("snapshot", "b")),
+            result("run_since", 10, 0, snapshot_of("b")),
         ]);
-        let [b, c] = ["b", "c"].map(|user| json!({"user": user}));
-        let expected = json!({"users": [null], "not_run_since": [null], "first_row_lost": [b, c, null], "run_since": [b]});
+        let [a, b] = ["a", "b"].map(|user| json!({"user": user}));
+        let expected = json!({"users": [a, null], "not_run_since": [a, null], "run_since": [b]});
         assert_eq!(tables, Some(expected));
     }
 }
 
 #[test]
 fn an_unreadable_osquery_line_spares_the_queries_of_other_logs() {
-    let files = [log(&[result("users", 30, 0, row("added", "a"))]), log(&[json!("torn")])];
+    let files = [log(&[result("users", 30, 0, snapshot_of("a"))]), log(&[json!("torn")])];
     let logs = files.iter().map(|file| file.path().into()).collect();
     let osquery = Some(OsqueryConfig { logs, max_age_s: 3600 });
     let facts = collect(&Config { osquery, ..Config::default() });
     assert_eq!(facts["osquery"], json!({"users": [{"user": "a"}]}));
+    assert_eq!(facts["fact_gaps"].get("osquery.users"), None);
 }
 
 #[test]
 fn osquery_may_write_its_numbers_as_strings() {
-    let mut line = result("users", 30, 0, row("added", "a"));
+    let mut line = result("users", 30, 0, snapshot_of("a"));
     for field in ["unixTime", "epoch", "counter"] {
         line[field] = line[field].to_string().into();
     }
@@ -233,12 +209,16 @@ fn osquery_may_write_its_numbers_as_strings() {
 }
 
 #[test]
-fn signatures_are_missing_while_an_unreadable_suricata_alert_is_recent() {
+fn signatures_have_a_gap_while_an_unreadable_suricata_alert_is_recent() {
     let signatures = |age_hours: i64, kind: &str, rest: &str| {
         let time = Timestamp::now() - age_hours.hours();
-        let log = log(&[format!(r#"{{"timestamp":"{time}","event_type":"{kind}",{rest}"#).into()]);
+        let line = format!(r#"{{"timestamp":"{time}","event_type":"{kind}",{rest}"#);
+        let stats = json!({"timestamp": Timestamp::now(), "event_type": "stats", "stats": {}});
+        let log = log(&[line.into(), stats]);
         let suricata = Some(SuricataConfig { log: log.path().into(), ..SuricataConfig::default() });
-        collect(&Config { suricata, ..Config::default() }).remove("signatures")
+        let mut facts =
+            collect(&Config { suricata, root: "/nonexistent".into(), ..Config::default() });
+        facts.remove("signatures").filter(|_| !facts.contains_key("fact_gaps"))
     };
     let payload = "x".repeat(1 << 20);
     let overlong =

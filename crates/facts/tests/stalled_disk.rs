@@ -6,7 +6,7 @@ use std::{env, fs, thread};
 
 use jiff::Timestamp;
 use serde_json::json;
-use tallyproof_facts::{Config, OsqueryConfig, Scans, watch};
+use tallyproof_facts::{Config, Scans, SuricataConfig, watch};
 
 const SERVER: &str = "TALLYPROOF_TEST_DISK_SERVER";
 
@@ -19,27 +19,27 @@ fn a_new_list_of_indicators_does_not_wait_for_a_stalled_disk() {
 }
 
 #[test]
-fn a_rotated_log_is_read_on_while_the_disk_for_its_rows_is_stalled() {
+fn a_rotated_log_is_read_on_while_the_disk_for_its_alerts_is_stalled() {
     beside_a_disk(|stall| {
-        let log = |query| {
-            let now_s = Timestamp::now().as_second();
-            let line = json!({"name": query, "unixTime": now_s, "action": "snapshot"});
+        let log = |name| {
+            let alert = json!({"signature": name, "signature_id": 1});
+            let line = json!({"timestamp": Timestamp::now(), "alert": alert});
             fs::write("log", format!("{line}\n")).unwrap();
         };
         log("earlier");
-        let osquery = Some(OsqueryConfig { logs: vec!["log".into()], max_age_s: 3600 });
+        let suricata = Some(SuricataConfig { log: "log".into(), ..SuricataConfig::default() });
         let (data_dir, root) = (Some("disk".into()), "/nonexistent".into());
         let watcher =
-            watch(&Config { osquery, data_dir, root, ..Config::default() }, None).unwrap();
+            watch(&Config { suricata, data_dir, root, ..Config::default() }, None).unwrap();
         let pause = || thread::sleep(Duration::from_millis(100));
-        while !fs::exists("disk/osquery.json").unwrap() {
+        while !fs::exists("disk/suricata.json").unwrap() {
             pause();
         }
         stall();
         fs::rename("log", "log.1").unwrap();
         log("later");
-        let later = || watcher.changed()?.get("osquery")?.to_json().get("later").cloned();
-        while later().is_none() {
+        let later = || Some(watcher.changed()?.get("signatures")?.to_json()[1] == "later");
+        while later() != Some(true) {
             pause();
         }
     });

@@ -52,6 +52,8 @@ pub enum Cause {
     UnreadableLookup,
     EncryptedLookup,
     OutOfSight,
+    /// No file holds this one, since the releases that it speaks of could not open that.
+    OldRecorder,
 }
 
 impl Coverage {
@@ -93,6 +95,7 @@ impl fmt::Display for Cause {
             Self::UnreadableLookup => "something was sent to port 53 that is no readable lookup",
             Self::EncryptedLookup => "names were looked up in secret, on port 853",
             Self::OutOfSight => "some programs or sockets were out of the recorder's sight",
+            Self::OldRecorder => "the recorder is older than the agent; restart it",
         })
     }
 }

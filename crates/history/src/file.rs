@@ -9,6 +9,9 @@
 //! The first frame has every entry, and is synced before the file gets its name. Each later one has
 //! the entries that changed. A file counts up to its first bad frame, and since each frame says how
 //! far the log then reached, whatever is lost from the end is a gap.
+//!
+//! Its first row names the recorder's release. It has the form of an entry that was taken out, so a
+//! recorder from before there was such a row still opens the file, and leaves it out when it writes.
 
 use std::iter;
 
@@ -18,6 +21,26 @@ use crate::coverage::Coverage;
 pub const HEADING: &[u8] = b"tallyproof history 1\n";
 
 pub type Row<'a> = (&'a [u8], Option<Tally>);
+
+/// No sighting begins with this byte.
+const RELEASE_MARK: u8 = 0xff;
+
+/// The key of the row that names this release. Those of later releases sort after it.
+pub fn release_key() -> Vec<u8> {
+    let parts = [
+        env!("CARGO_PKG_VERSION_MAJOR"),
+        env!("CARGO_PKG_VERSION_MINOR"),
+        env!("CARGO_PKG_VERSION_PATCH"),
+    ];
+    let numbers = parts.map(|it| it.parse::<u32>().expect("Cargo checks these").to_be_bytes());
+    [&[RELEASE_MARK], numbers.as_flattened()].concat()
+}
+
+/// Whether an earlier release wrote it. That may have missed what this one records.
+pub fn is_outdated(file: &[u8]) -> bool {
+    let first = frames(file).next().and_then(|it| it.rows().next());
+    first.is_none_or(|(key, _)| key < &release_key()[..])
+}
 
 pub struct Frame<'a> {
     pub coverage: Coverage,

@@ -58,14 +58,21 @@ impl Log {
         let mut coverage = Coverage { from: now.time(), until: now, gap: None, stopped: None };
         let earlier = match Reading::take(directory, kind) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-            reading => reading?.rows(|_| i64::MIN, |key, tally| table.add(key, tally)),
+            reading => {
+                let reading = reading?;
+                let earlier = reading.rows(|_| i64::MIN, |key, tally| table.add(key, tally));
+                earlier.map(|it| (it, reading.is_outdated()))
+            }
         };
-        if let Some(earlier) = earlier {
+        if let Some((earlier, is_outdated)) = earlier {
             coverage = Coverage { stopped: None, ..earlier };
             match (earlier.stopped, started) {
                 (Some(Occasion::WithTheMachine), Occasion::WithTheMachine) => {}
                 (Some(_), _) => coverage.add_gap(Cause::Stopped, earlier.time_of(now)),
                 (None, _) => coverage.add_gap(Cause::Interrupted, earlier.time_of(now)),
+            }
+            if is_outdated {
+                coverage.add_gap(Cause::OutOfSight, earlier.until.time());
             }
             if earlier.until.boot != now.boot {
                 coverage.until = now;
@@ -226,7 +233,8 @@ impl Log {
         let mut bytes = Vec::with_capacity(self.table.bytes() + 128);
         bytes.extend(file::HEADING);
         let rows = self.table.iter().map(|(key, tally)| (key, Some(tally)));
-        file::push_frame(&mut bytes, &self.coverage, rows);
+        let release = file::release_key();
+        file::push_frame(&mut bytes, &self.coverage, [(&release[..], None)].into_iter().chain(rows));
         let partial = self.path.with_added_extension("partial");
         let write = |mut file: File| file.write_all(&bytes).and_then(|()| file.sync_all());
         File::create(&partial).and_then(write).inspect_err(|_| _ = fs::remove_file(&partial))?;

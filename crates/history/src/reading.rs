@@ -47,9 +47,16 @@ impl Reading {
             _ => is_whole = false,
         });
         match coverage.filter(|_| is_whole) {
+            Some(it) if self.is_outdated() => {
+                Some(Gap { cause: Cause::OldRecorder, until: it.time_of(now) })
+            }
             Some(it) => it.gap_since(start(&it).unwrap_or(it.from), now),
             None => Some(Gap { cause: Cause::Damaged, until: now.time() }),
         }
+    }
+
+    pub(crate) fn is_outdated(&self) -> bool {
+        file::is_outdated(&self.bytes)
     }
 
     /// Calls `each` with the latest row of every entry that was last seen at `oldest` or later.

@@ -3,9 +3,9 @@
 //! Rotation renames, copies, truncates and compresses, but keeps a file's first line. So that line
 //! is what a file is known by. Every file of the log has a position of its own, and any that has
 //! changed is read on from there. Lines are reported as lost if the file that was being written
-//! went while nobody watched.
+//! went while nobody watched. Some losses leave no trace in the files, so no report is not proof
+//! that every line was read.
 
-mod empty;
 mod file;
 mod rotated;
 #[cfg(test)]
@@ -35,11 +35,6 @@ pub enum Entry<'a> {
     Line(&'a [u8]),
     /// Lines may be missing here. They were written before this time, or before the next line.
     Lost(Option<SystemTime>),
-    /// In the first reading, the file that was just read may be a leftover: its next number is missing.
-    Seam,
-    /// A line that has no known place in the log's history. The first reading found it in a file with
-    /// no number or date, such as `results.log.bak` or an extract.
-    Aside(&'a [u8]),
 }
 
 /// The end of the last line that was read in one file.
@@ -58,12 +53,9 @@ pub struct Position {
     /// Whether all of it has been passed on, even an unfinished line, or been reported as lost.
     #[serde(default)]
     is_finished: bool,
-    /// Whether it stands for the log while that is empty. `file` is then its [`Listed::identity`].
-    #[serde(default)]
+    /// Earlier releases saved a position for an empty log too. It stands for no file.
+    #[serde(default, skip_serializing)]
     is_empty: bool,
-    /// For an empty log, the modification time of the file that was rotated last.
-    #[serde(default)]
-    follows: Option<SystemTime>,
 }
 
 pub struct Tail {
@@ -73,12 +65,8 @@ pub struct Tail {
     passed: Vec<Stamp>,
     /// The live files that had no line yet. They may get one, and be moved away, before the next reading.
     empty: Vec<(Listed, LogFile)>,
-    /// The log itself, if it was empty at the last reading.
-    was_empty: Option<Position>,
     /// When the last good reading began.
     read_at: Option<Instant>,
-    reads_old_files: bool,
-    is_opened_for_each_write: bool,
 }
 
 struct Followed {
@@ -101,64 +89,38 @@ struct Found {
 
 impl Tail {
     pub fn new(path: &Path, positions: impl IntoIterator<Item = Position>) -> Self {
-        let (empty, files): (Vec<_>, _) = positions.into_iter().partition(|it| it.is_empty);
         Self {
             path: path.into(),
-            files: files.into_iter().map(Followed::from).collect(),
+            files: positions.into_iter().filter(|it| !it.is_empty).map(Followed::from).collect(),
             passed: Vec::new(),
             empty: Vec::new(),
-            was_empty: empty.first().copied(),
             read_at: None,
-            reads_old_files: false,
-            is_opened_for_each_write: false,
         }
-    }
-
-    /// Reads the files from before `since` too, but none that turns up after a later one was read.
-    pub fn with_all_history(self) -> Self {
-        Self { reads_old_files: true, ..self }
-    }
-
-    /// For a writer that keeps no file open. Once a new log has been seen, no line goes to the old one.
-    pub fn opened_for_each_write(self) -> Self {
-        Self { is_opened_for_each_write: true, ..self }
     }
 
     pub fn path(&self) -> &Path {
         &self.path
     }
 
-    /// Whether any lie beside it, or might.
-    pub fn has_other_files(&self) -> bool {
-        !rotated::list(&self.path).is_ok_and(|all| all.iter().all(|it| it.path == self.path))
-    }
-
     pub fn positions(&self) -> Vec<Position> {
-        self.files.iter().map(|it| it.at).chain(self.was_empty).collect()
+        self.files.iter().map(|it| it.at).collect()
     }
 
     /// Whether files have come, gone or been left. If not, a restart can read on from `earlier`.
     pub fn was_rotated_since(&self, earlier: &[Position]) -> bool {
-        let role =
-            |at: &Position| (at.file, at.is_left, at.is_empty.then_some((at.written, at.follows)));
+        let role = |at: &Position| (at.file, at.is_left);
         !self.positions().iter().map(role).eq(earlier.iter().map(role))
-    }
-
-    /// When the last line that was read was written, at the latest.
-    pub fn written(&self) -> Option<SystemTime> {
-        self.files.iter().map(|it| it.at.written).max()
     }
 
     /// Passes on each whole line written since the last call, the oldest file's first. Files from
     /// before `since` are passed over, but for the last rotated one. While a later one cannot be
     /// opened, the reading fails.
     pub fn read(&mut self, since: SystemTime, mut each: impl FnMut(Entry<'_>)) -> io::Result<()> {
-        let emptied = self.was_empty.filter(|_| self.is_opened_for_each_write).map(|it| it.written);
         for _ in 0..MAX_TRIES {
             let began = Instant::now();
             self.follow_those_moved()?;
             if let Some(found) = self.find(since, &mut each)?
-                && self.read_on(found, emptied, &mut each)?
+                && self.read_on(found, &mut each)?
             {
                 self.read_at = Some(began);
                 return Ok(());
@@ -191,7 +153,6 @@ impl Tail {
     ) -> io::Result<Option<Vec<Found>>> {
         let list = rotated::list(&self.path)?;
         let (mut found, mut passed, mut lost) = (Vec::<Found>::new(), Vec::new(), None);
-        let mut foreign = Vec::new();
         for listed in list.iter().cloned() {
             let newer = || found.iter().filter(|it| it.listed.writer == listed.writer);
             // Compression may give an old file a new time.
@@ -208,10 +169,7 @@ impl Tail {
                 continue;
             }
             let file = match LogFile::open(&listed.path, &listed.suffix) {
-                Ok(file) if file.is_foreign() => {
-                    foreign.push(listed.path);
-                    continue;
-                }
+                Ok(file) if file.is_foreign() => continue,
                 Ok(file) if file.has_a_line(is_left) => file,
                 Ok(file) => {
                     self.empty
@@ -228,12 +186,7 @@ impl Tail {
             let is_free = |index: &usize| found.iter().all(|it| it.known != Some(*index));
             let known =
                 (0..self.files.len()).filter(|it| file.holds(&self.files[*it].at)).find(is_free);
-            let is_old = match self.reads_old_files {
-                true => newer().any(|it| {
-                    it.known.is_some_and(|it| self.files[it].was_live_after(listed.written))
-                }),
-                false => listed.written < since && newer().count() > 1,
-            };
+            let is_old = listed.written < since && newer().count() > 1;
             // The log is still the file that it was, so this one never was the log.
             let is_stray = !listed.is_labelled
                 && found
@@ -244,19 +197,8 @@ impl Tail {
                 _ => found.push(Found { listed, file: Some(file), known, is_left }),
             }
         }
-        let mut again = rotated::list(&self.path)?;
-        if !rotated::are_in_place(&list, &again) {
+        if !rotated::are_in_place(&list, &rotated::list(&self.path)?) {
             return Ok(None);
-        }
-        again.retain(|it| !foreign.contains(&it.path));
-        let [before, log] = [&list, &again].map(|it| it.first().filter(|it| it.path == self.path));
-        let others = &again[usize::from(log.is_some())..];
-        let has_lines = |file: &Listed| found.iter().any(|it| it.listed.path == file.path);
-        let now = before.and_then(|it| empty::position(it, others));
-        if let Some(was) = std::mem::replace(&mut self.was_empty, now)
-            && empty::may_have_lost_lines(&was, log, others, self.was_watched(), has_lines)
-        {
-            lost = Some(SystemTime::now());
         }
         if lost.is_some() {
             each(Entry::Lost(lost));
@@ -301,14 +243,8 @@ impl Tail {
         }
     }
 
-    /// False if a file was truncated meanwhile. `emptied` is the log's time, if it was empty at the
-    /// last reading, and its writer cannot have stayed with an older file.
-    fn read_on(
-        &mut self,
-        found: Vec<Found>,
-        emptied: Option<SystemTime>,
-        each: &mut dyn FnMut(Entry<'_>),
-    ) -> io::Result<bool> {
+    /// False if a file was truncated meanwhile.
+    fn read_on(&mut self, found: Vec<Found>, each: &mut dyn FnMut(Entry<'_>)) -> io::Result<bool> {
         let was_watched = self.was_watched();
         let (mut is_kept, mut with_losses) = (Vec::new(), Vec::new());
         for (index, followed) in self.files.iter_mut().enumerate() {
@@ -318,7 +254,6 @@ impl Tail {
             let has_rest = now.is_some_and(|it| it.listed.is_plain())
                 || followed.read_what_is_open(has_next, each)?;
             if now.is_none() {
-                followed.at.is_left |= writer == 0 && Some(followed.at.written) <= emptied;
                 if !(followed.at.is_left || has_rest && was_watched) {
                     match has_next {
                         true => with_losses.push(writer),
@@ -333,16 +268,6 @@ impl Tail {
         let is_first_reading = self.files.is_empty();
         for Found { listed, file, known, is_left } in found.into_iter().rev() {
             let Some(file) = file else { continue };
-            let has_no_place = !listed.is_labelled && listed.path != self.path;
-            if has_no_place && is_first_reading && self.reads_old_files {
-                file.read(&mut file.start(), true, &mut |entry| {
-                    if let Entry::Line(line) = entry {
-                        each(Entry::Aside(line));
-                    }
-                })?;
-                self.passed.push(listed.stamp);
-                continue;
-            }
             if known.is_none() {
                 if with_losses.contains(&listed.writer) {
                     each(Entry::Lost(None));
@@ -358,9 +283,6 @@ impl Tail {
                 && !(followed.at.is_left || is_first_reading)
             {
                 each(Entry::Lost(Some(until)));
-            }
-            if is_first_reading && listed.lacks_next_until.is_some() {
-                each(Entry::Seam);
             }
             (followed.at.writer, followed.at.is_left) = (listed.writer, is_left);
             if listed.is_plain() && !is_left {
@@ -380,9 +302,9 @@ impl Tail {
 
 impl Position {
     fn start_of(file: FirstLine) -> Self {
-        let (is_left, is_finished, is_empty, follows) = Default::default();
+        let (is_left, is_finished, is_empty) = Default::default();
         let written = SystemTime::UNIX_EPOCH;
-        Self { file, offset: 0, written, writer: 0, is_left, is_finished, is_empty, follows }
+        Self { file, offset: 0, written, writer: 0, is_left, is_finished, is_empty }
     }
 }
 
@@ -393,10 +315,6 @@ impl From<Position> for Followed {
 }
 
 impl Followed {
-    fn was_live_after(&self, time: SystemTime) -> bool {
-        !self.at.is_left && self.at.written >= time
-    }
-
     /// For a file that is gone or compressed. Returns whether all of it has now been read.
     fn read_what_is_open(
         &mut self,

@@ -34,8 +34,6 @@ pub struct Listed {
     /// If the file with the next lower number is missing, when that can last have been written.
     pub lacks_next_until: Option<SystemTime>,
     pub bytes: u64,
-    /// Stays with a file when it is written, truncated or renamed.
-    pub identity: u64,
     /// 0 if it is named by its date.
     number: u16,
 }
@@ -74,7 +72,6 @@ impl Listed {
             writer: middle.rsplit_once('.').map_or(0, |it| number(it.1)),
             lacks_next_until: None,
             bytes: file.len(),
-            identity: identity(&file),
             number: if rest.starts_with('.') { number(label) } else { 0 },
             path,
         }))
@@ -83,15 +80,6 @@ impl Listed {
     pub fn is_plain(&self) -> bool {
         file::is_plain(&self.suffix)
     }
-}
-
-/// An inode's number is soon used again, and not every file system says when a file was made.
-fn identity(file: &fs::Metadata) -> u64 {
-    let made = file.created().ok().and_then(|it| it.duration_since(SystemTime::UNIX_EPOCH).ok());
-    let identity = made.map_or(0, |it| it.as_nanos() as u64);
-    #[cfg(unix)]
-    let identity = identity ^ std::os::unix::fs::MetadataExt::ino(file).reverse_bits();
-    identity
 }
 
 /// Whether no file was renamed or truncated between two listings.

@@ -1,7 +1,7 @@
 //! One line of an osquery log.
 
 use serde::de::{DeserializeOwned, Error};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 
 /// Covers all four formats: snapshot or differential, and one row a line or one run a line.
@@ -11,15 +11,10 @@ struct Fields {
     name: String,
     #[serde(deserialize_with = "number")]
     unix_time: i64,
-    #[serde(default, deserialize_with = "number")]
-    epoch: u64,
-    #[serde(default, deserialize_with = "number")]
-    counter: u64,
     #[serde(default)]
     action: String,
     columns: Option<Value>,
-    #[serde(default)]
-    snapshot: Vec<Value>,
+    snapshot: Option<Vec<Value>>,
     #[serde(default)]
     diff_results: Changes,
 }
@@ -27,18 +22,17 @@ struct Fields {
 pub struct Line {
     /// The query's.
     pub name: String,
-    pub run: Run,
-    /// Whether the run has a line for each row.
-    pub is_one_row: bool,
+    pub time_s: i64,
+    pub holds: Holds,
     pub changes: Changes,
 }
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct Run {
-    pub is_snapshot: bool,
-    pub time_s: i64,
-    pub epoch: u64,
-    pub counter: u64,
+#[derive(Clone, Copy, PartialEq)]
+pub enum Holds {
+    AllRows,
+    /// Nothing marks the last row of a snapshot that has a line for each.
+    RowOfASnapshot,
+    Changes,
 }
 
 #[derive(Default, Deserialize)]
@@ -52,21 +46,25 @@ impl Line {
     pub fn parse(bytes: &[u8]) -> serde_json::Result<Self> {
         // A snapshot has a file's name byte for byte, whether or not that is UTF-8.
         let fields: Fields = serde_json::from_str(&String::from_utf8_lossy(bytes))?;
-        let Fields { name, unix_time: time_s, epoch, counter, action, columns, .. } = fields;
-        let run = Run { is_snapshot: action == "snapshot", time_s, epoch, counter };
-        let (is_one_row, mut changes) = (columns.is_some(), fields.diff_results);
-        changes.added.extend(fields.snapshot);
+        let Fields { name, unix_time: time_s, action, columns, snapshot, .. } = fields;
+        let holds = match (action == "snapshot", &snapshot) {
+            (true, Some(_)) => Holds::AllRows,
+            (true, None) => Holds::RowOfASnapshot,
+            (false, _) => Holds::Changes,
+        };
+        let mut changes = fields.diff_results;
+        changes.added.extend(snapshot.into_iter().flatten());
         if action == "removed" { &mut changes.removed } else { &mut changes.added }.extend(columns);
         let rows = changes.added.iter_mut().chain(&mut changes.removed);
         for cell in rows.filter_map(Value::as_object_mut).flat_map(|row| row.values_mut()) {
             if let Value::String(text) = cell
-                && !run.is_snapshot
+                && holds == Holds::Changes
                 && text.contains(r"\x")
             {
                 *text = unescaped(text);
             }
         }
-        Ok(Self { name, run, is_one_row, changes })
+        Ok(Self { name, time_s, holds, changes })
     }
 }
 

@@ -5,11 +5,16 @@ use std::collections::BTreeMap;
 use jiff::Timestamp;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
+use serde_json::Value;
 use tallyproof_question::spelling::{cves_in, cves_in_field};
+
+use super::count::Counter;
 
 #[derive(Deserialize)]
 pub struct Event {
     pub timestamp: Timestamp,
+    #[serde(default)]
+    event_type: String,
     pub alert: Alert,
 }
 
@@ -26,11 +31,43 @@ pub struct Alert {
     rule: String,
 }
 
+#[derive(Deserialize)]
+struct Statistics {
+    timestamp: Timestamp,
+    stats: Counters,
+}
+
+/// Suricata can be set to leave out those that are 0, and to give them by thread in place of totals.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Counters {
+    uptime: i32,
+    detect: Option<Detect>,
+    threads: BTreeMap<String, Value>,
+}
+
+#[derive(Deserialize)]
+struct Detect {
+    #[serde(default)]
+    alert: u64,
+}
+
+/// Suricata's `prefix` setting puts text such as `@cee: ` first.
+fn json_in(line: &str) -> &str {
+    line.find('{').filter(|&at| !line[..at].contains('"')).map_or(line, |at| &line[at..])
+}
+
+pub fn counter_in(line: &str) -> Option<(Timestamp, Counter)> {
+    let json = line.contains("\"stats\"").then(|| json_in(line))?;
+    let Statistics { timestamp, stats } = serde_json::from_str(json).ok()?;
+    let by_thread = stats.threads.values().filter_map(|it| it["detect"]["alert"].as_u64());
+    let alerts = stats.detect.map_or_else(|| by_thread.fold(0, u64::saturating_add), |it| it.alert);
+    Some((timestamp, Counter { uptime_s: stats.uptime, alerts }))
+}
+
 /// Fails with the time of an alert that cannot be read, or with the present if that is lost too.
 pub fn alert_in(line: &str) -> Result<Option<Event>, Timestamp> {
-    // Suricata's `prefix` setting puts text such as `@cee: ` first.
-    let json =
-        line.find('{').filter(|&at| !line[..at].contains('"')).map_or(line, |at| &line[at..]);
+    let json = json_in(line);
     // Most lines are flows, and a search is far cheaper than a parse.
     let event = line.contains("\"alert\"").then(|| serde_json::from_str(json));
     match event {
@@ -61,6 +98,13 @@ fn texts_of<'a>(line: &'a str, key: &'a str) -> impl Iterator<Item = &'a str> {
         let value = rest.trim_start().strip_prefix(':')?.trim_start();
         Some(value.strip_prefix('"')?.split_once('"')?.0)
     })
+}
+
+impl Event {
+    /// A `drop` event repeats an alert that has a line of its own.
+    pub fn is_counted(&self) -> bool {
+        self.event_type == "alert"
+    }
 }
 
 impl Alert {

@@ -1,5 +1,9 @@
 //! Signatures from the recent alerts in Suricata's `eve.json`.
+//!
+//! An alert that was read is always given. Any other is denied only if no line is known to be lost,
+//! and the alerts add up to Suricata's own count of them.
 
+mod count;
 mod event;
 
 use std::collections::BTreeMap;
@@ -15,14 +19,22 @@ use serde_json::json;
 use tallyproof_question::SIGNATURE_SOURCES;
 use tallyproof_question::spelling::cves_in;
 
-use self::event::{alert_in, times_in};
+use self::count::Count;
+use self::event::{alert_in, counter_in, times_in};
 use super::saved::Saved;
-use super::{CLOCK_SLACK_S, Reader, cannot_read, facts};
+use super::{CLOCK_SLACK_S, Reader, cannot_read, facts, gaps};
 use crate::tail::{Entry, Position, Tail};
 use crate::{Facts, SuricataConfig};
 
 pub const NAMES: &[&str] = &["signatures", SIGNATURE_SOURCES];
 const MAX_SIGNATURES: usize = 10_000;
+const TOO_MANY: &str = "Suricata has raised over 10,000 signatures; shorten `window_s`";
+const UNREADABLE: &str = "one of Suricata's alerts is malformed or over 1 MiB";
+const UNREAD: &str = "part of Suricata's log is damaged, or was rotated away unread; keep its rotated files beside it";
+const MISCOUNTED: &str = "the alerts in Suricata's log do not add up to `detect.alert` in its \
+    `stats` lines, so some may be lost";
+const UNCOUNTED: &str = "no recent `stats` line vouches for Suricata's log: add `stats` to the \
+    same eve-log's types, or give the rules that alert without a pause a threshold";
 
 pub struct Suricata {
     log: Tail,
@@ -58,6 +70,10 @@ struct Alerts {
     last_unread: Timestamp,
     /// Whether such a stretch ends only at the next line.
     is_in_gap: bool,
+    /// `None` if the log was read by a release that did not count.
+    count: Option<Count>,
+    /// The time of the latest `stats` line that the alerts did not add up to.
+    last_miscounted: Option<Timestamp>,
 }
 
 impl Suricata {
@@ -94,8 +110,10 @@ impl Suricata {
         if was_rotated && !before.is_empty() {
             // What went missing while the clock was ahead must not count until that date. Doing this
             // at every reading would forget it whenever a host starts with its clock behind.
-            let Alerts { last_lost, last_unreadable, last_unread, .. } = &mut self.alerts;
-            for time in [last_lost, last_unreadable, last_unread] {
+            let Alerts { last_lost, last_unreadable, last_unread, last_miscounted, .. } =
+                &mut self.alerts;
+            for time in [last_lost, last_unreadable, last_unread].into_iter().chain(last_miscounted)
+            {
                 *time = Timestamp::now().min(*time);
             }
         }
@@ -108,19 +126,22 @@ impl Reader for Suricata {
     fn read(&mut self) -> Result<Facts> {
         let dropped_before = self.alerts.oldest;
         let mut read = self.catch_up(Timestamp::now());
-        // The clock has gone back or the window has grown, so dropped alerts may count again.
-        if dropped_before.duration_since(self.alerts.oldest).as_secs() > CLOCK_SLACK_S {
+        // If the clock has gone back or the window has grown, dropped alerts may count again.
+        if dropped_before.duration_since(self.alerts.oldest).as_secs() > CLOCK_SLACK_S
+            || self.alerts.count.is_none()
+        {
             read = read.and_then(|()| {
                 self.log = Tail::new(&self.alerts.log, None);
+                self.alerts.count = Some(Count::default());
                 self.catch_up(Timestamp::now())
             });
             if read.is_err() {
                 self.alerts.oldest = dropped_before;
             }
         }
+        let gap = read.map(|()| self.alerts.gap(self.max_silence_s));
         self.save();
-        read?;
-        let Alerts { log, oldest, last_lost, last_unreadable, last_unread, .. } = &self.alerts;
+        let (gap, log) = (gap?, &self.alerts.log);
         let silence = Timestamp::now().duration_since(self.alerts.last_logged);
         ensure!(
             (-CLOCK_SLACK_S..=self.max_silence_s).contains(&silence.as_secs()),
@@ -128,18 +149,9 @@ impl Reader for Suricata {
             log.display(),
             self.max_silence_s
         );
-        ensure!(last_lost < oldest, "over {MAX_SIGNATURES} signatures; shorten `window_s`");
-        ensure!(
-            last_unreadable < oldest,
-            "the alert of {last_unreadable} is malformed or over 1 MiB"
-        );
-        ensure!(
-            last_unread < oldest && !self.alerts.is_in_gap,
-            "part of {} is damaged, or was rotated away unread; keep the rotated files beside it",
-            log.display()
-        );
         let names = self.alerts.last_seen.keys().cloned().collect();
-        Ok(facts([("signatures", names), (SIGNATURE_SOURCES, json!(["suricata"]))]))
+        let found = facts([("signatures", names), (SIGNATURE_SOURCES, json!(["suricata"]))]);
+        Ok(found.into_iter().chain(gaps(gap.map(|why| ("signatures".into(), why)))).collect())
     }
 }
 
@@ -158,7 +170,27 @@ impl Alerts {
             last_unreadable: Timestamp::MIN,
             last_unread: Timestamp::MIN,
             is_in_gap: false,
+            count: Some(Count::default()),
+            last_miscounted: None,
         }
+    }
+
+    /// Why there may be alerts that were not read. Call it after a reading of all the files.
+    fn gap(&mut self, max_silence_s: i64) -> Option<&'static str> {
+        let now = Timestamp::now();
+        let audit = self.count.get_or_insert_default().audit(self.oldest, now);
+        self.last_miscounted = self.last_miscounted.max(audit.miscounted_for_good);
+        let is_recent = |time| time >= self.oldest;
+        let is_fresh =
+            |time_s| (-CLOCK_SLACK_S..=max_silence_s).contains(&(now.as_second() - time_s));
+        let reasons = [
+            (is_recent(self.last_lost), TOO_MANY),
+            (is_recent(self.last_unreadable), UNREADABLE),
+            (is_recent(self.last_unread) || self.is_in_gap, UNREAD),
+            (self.last_miscounted.max(audit.miscounted).is_some_and(is_recent), MISCOUNTED),
+            (!audit.whole_until_s.is_some_and(is_fresh), UNCOUNTED),
+        ];
+        reasons.into_iter().find_map(|(applies, why)| applies.then_some(why))
     }
 
     fn read(&mut self, log: &mut Tail, since: SystemTime, now: Timestamp) -> Result<()> {
@@ -168,7 +200,6 @@ impl Alerts {
                 has_grown = true;
                 self.take(&String::from_utf8_lossy(line), now);
             }
-            Entry::Seam | Entry::Aside(_) => {}
             Entry::Lost(None) => self.is_in_gap = true,
             Entry::Lost(Some(until)) => {
                 self.last_unread = self.last_unread.max(until.try_into().unwrap_or(now));
@@ -194,10 +225,18 @@ impl Alerts {
         if std::mem::take(&mut self.is_in_gap) {
             self.last_unread = self.last_unread.max(time.unwrap_or(now));
         }
+        if let (Some(count), Some((time, counter))) = (&mut self.count, counter_in(line)) {
+            return count.add_counter(time, counter);
+        }
         let event = alert_in(line).unwrap_or_else(|time| {
             self.last_unreadable = time.max(self.last_unreadable);
             None
         });
+        if let (Some(count), Some(event)) = (&mut self.count, &event)
+            && event.is_counted()
+        {
+            count.add_alert(event.timestamp);
+        }
         let Some(event) = event.filter(|it| it.timestamp >= self.oldest) else { return };
         event.alert.names().for_each(|name| self.note(name, event.timestamp));
     }
