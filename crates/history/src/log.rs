@@ -234,7 +234,11 @@ impl Log {
         bytes.extend(file::HEADING);
         let rows = self.table.iter().map(|(key, tally)| (key, Some(tally)));
         let release = file::release_key();
-        file::push_frame(&mut bytes, &self.coverage, [(&release[..], None)].into_iter().chain(rows));
+        file::push_frame(
+            &mut bytes,
+            &self.coverage,
+            [(&release[..], None)].into_iter().chain(rows),
+        );
         let partial = self.path.with_added_extension("partial");
         let write = |mut file: File| file.write_all(&bytes).and_then(|()| file.sync_all());
         File::create(&partial).and_then(write).inspect_err(|_| _ = fs::remove_file(&partial))?;

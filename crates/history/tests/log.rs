@@ -73,6 +73,27 @@ impl Machine {
     }
 }
 
+/// `bad.example`, and then a clean shutdown, as the recorder of 0.2.1 wrote them.
+const RECORD_OF_0_2_1: &[u8] = include_bytes!("data/domains-0.2.1");
+
+#[test]
+fn an_earlier_releases_record_keeps_its_entries_and_denies_nothing() {
+    let mut machine = Machine::new(Kind::Domains);
+    machine.log = None;
+    fs::write(machine.dir.path().join("domains"), RECORD_OF_0_2_1).unwrap();
+    machine.pass(102);
+    assert_eq!(machine.since(50), ("bad.example=1".into(), Some(Cause::OldRecorder)));
+    machine.boot_after(600);
+    machine.start(WithTheMachine);
+    for _ in 0..2 {
+        assert_eq!(machine.since(650), ("bad.example=1".into(), Some(Cause::OutOfSight)));
+        assert_eq!(machine.since(300), (String::new(), None));
+        machine.stop(WithTheMachine);
+        machine.boot_after(0);
+        machine.start(WithTheMachine);
+    }
+}
+
 #[test]
 fn a_period_has_each_entry_once_and_cannot_begin_before_the_record() {
     let mut it = Machine::new(Kind::Domains);

@@ -66,6 +66,14 @@ fn ask(rig: &Rig, words: &[&str]) -> Value {
 }
 
 #[test]
+fn a_host_with_a_gap_shows_the_items_that_it_knows_as_a_list_that_is_cut_off() {
+    let (rig, _keepers) = fleet();
+    let by = "seen.processes.map(p, p.times)";
+    let part = &ask(&rig, &[RAN, "--since", "30d", "--by", by])["groups"][0];
+    assert!(part["value"] == "[1" && part["cut"] == true, "{part}");
+}
+
+#[test]
 fn a_gap_in_the_period_fails_a_host_unless_it_matches_and_the_period_is_signed() {
     let (rig, _keepers) = fleet();
     for (since, expected) in [("1d", [0, 3, 0]), ("7d", [1, 1, 1]), ("30d", [1, 0, 2])] {
