@@ -478,8 +478,6 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | 31 | A restore forgets matches first heard since its backup. They stay in the interval, but their silence makes no answer `suspect`. | `a_restore_forgets_no_match_that_was_first_heard_since_its_backup` | The rows are large, and name hosts by ID. The table's restore test takes its backup after the match. |
 | new | Most hosts of a store that is over 3 s slow are not asked, so they are in no late record. It says that it is not complete if it lacks most of the store. | `every_host_of_a_slow_store_is_in_the_late_record` | not tried: it touches the relays' guard against overload |
 | K18 | Sockets in a network namespace that only a mount or a socket holds are not seen. | `a_listener_in_a_namespace_that_no_thread_is_in_is_seen` | Threads' namespaces are fixed. The rest needs privileges; not built. |
-| K17 | Before osquery 5.19, a new agent takes the weekly reset for a first run if nothing in the log shows that its start is gone. | `a_new_agent_whose_log_starts_at_the_weekly_reset_denies_no_older_row` | Tables are saved, and a log that lacks its start gives a gap. |
-| new | With one row a line, an osquery that stalls for over 1 s within a run passes for finished until the next reading. | `a_run_that_stalls_denies_none_of_its_rows` | Nothing marks a run's end; readings wait for 1 s of stillness. |
 | 78 | On a host with any `exclude`, an overlay with relative layers is not hashed, as before. | `an_exclusion_elsewhere_hides_no_overlay_with_relative_layers` | Undone, since a layer may be excluded. |
 | 87, 96 | Before Linux 6.8, a partition that is rewritten with an image of fixed times, and mounted again within one boot, may keep its old hashes. | `a_rewritten_image_gets_new_stamps_on_a_kernel_that_reuses_mounts_ids` | The boot's ID, the mount's ID and the disk's sequence number are used, but the mount's ID is not unique there. |
 | 83 | On Windows, a program that is changed with its size and time kept keeps its old `sha256`. From reading the code. | none | Not tried: it needs real Windows. |
@@ -502,7 +500,6 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | new | An excluded mount is still read through a copy that is nearer the root. | `so_is_all_of_it_in_a_copy_that_is_nearer_the_root` | Other copies are now excluded. |
 | J9 | A bare fact of your own, with no `name` beside it, has no product's numbering. | `a_bare_fact_is_numbered_as_its_products_advisories_are` | Records are fixed. Azul's and IBM's numbers fail against an update. |
 | J11 | `seen` has no gap for early boot, a boot with neither program on a system with no wtmp, or a clock that is never set right. | `so_is_one_that_nothing_noted` |  |
-| new | After a new osquery database, an emptied query can keep its rows if no query repeats a row, or if it first logged within the hour before. | `a_row_does_not_outlive_its_database_though_the_new_one_repeats_no_row` | The logs are the same as healthy ones'. |
 | new | A program other than Firefox that gives itself a name of 15 bytes or more still fails `name.contains(...)`. | `a_name_of_just_15_bytes_that_a_program_gives_itself_is_whole` | Nothing shows the rest. |
 | K30 | A flood can keep a fifth of the fleet switched off for the first 15 to 30 minutes of the day, and on holidays. Unless hours are listed, also on a fleet's first day and weekend, and for 90 minutes in a week after clocks go back or after two flagged weeks of short floods. The interval holds them. | `it_is_flagged_on_a_fleets_first_saturday` | A closed store sends the same: r3-k30. |
 | J21 | Relays that keep late receipts coming until the deadline, or hide only from shared sweeps, or hide under a fifth of a late fleet, still get refusals and not `suspect`. Never `verified`. | `nor_does_keeping_late_receipts_coming_until_the_deadline` | r3-k36 |
@@ -531,7 +528,6 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | K10 | Where the path with no relay is blocked or flooded, relays can hide some matches from a `verified` count. | `matches_cannot_be_hidden_while_the_path_is_flooded` | Built and undone: honest fleets lost a fifth of their small `verified` counts under bursts of loss. r3-k09 |
 | K12 | There, one relay can hide a host that is 0.2 s late from a large count. | `one_relay_cannot_hide_a_slightly_late_host_where_the_path_is_blocked` | Built and undone: it moved the limit to 0.7 s, and doubled the wait after each crash. r3-k09 |
 | K15 | A flood of questions pushes out an outbreak that only its own token has asked about. | `an_outbreak_outlasts_the_flood_of_its_own_token` | Other tokens' outbreaks are now kept. |
-| new | An empty log that gets a line, is cut, and gets another before the next reading loses the first. | `so_is_one_that_is_cut_off_and_followed_by_another_before_the_next_reading` | Same inode and times. |
 | J14 | A .NET program with damage only to `typelib`, `assembly_refs` or `resources` is `clean`. | `a_dotnet_program_that_claims_too_many_resources_is_not_clean_of_its_first` | 8 of 76 are left. |
 | K16 | On Windows, outside `paths`, a locked or backdated file is `clean`. | none | Not tried: needs real Windows. |
 | new | Questions about a list that changes faster than it spreads (40 s at 400,000) stay `incomplete`. | `a_list_that_changes_faster_than_it_spreads_is_whole_on_every_host_now_and_then` | The cost of K47. |
@@ -544,14 +540,11 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | new | A template from `23f36eb5` is believed if it is its host's first undated disk to start under this release. After a copy that had every answer takes a new identity, the next disk is not judged (K5). | none | r3-new-undated-disk-is-never-older.md, r3-new-new-identity-forgets-the-original.md |
 | new | A move in a late record's last few seconds can leave it `complete` without its late host. | none | r3-new-record-is-complete-after-a-move.md |
 | new | A paused virtual machine whose copy matched and was switched off meanwhile gives a certain 0, if it answers a sweep before it checks in. | `a_run_that_was_displaced_while_it_was_paused_claims_the_date_from_before_its_pause` | Not built: the small fix would list running hosts after a restore (by reading). |
-| new | If an empty log had never been rotated, and `rotate 1` copies or compresses it twice while the agent is stopped, its first line can be denied. | `so_is_one_that_goes_with_the_first_copy_that_was_ever_made` | The same files as a healthy first rotation: r3-new-line-is-rotated-out.md |
 | new | A source's bare link at a line's start is taken with no remark. | `a_sources_bare_link_at_the_start_of_a_line_is_left_out_or_named` | It looks like a plain list. |
 | new | A flow between near hosts, with no port or protocol beside it, is taken as a range, and named. | `nor_do_two_that_are_near_each_other_in_a_table_with_no_ports` | It looks like a table of ranges. |
-| new | Where osquery ran long before the agent, a newly scheduled differential query cannot say no until the next epoch. 9816bd34 said no. | `so_does_one_on_a_host_whose_osquery_ran_long_before_the_agent` | The same line as K17's weekly reset, where a no is wrong. |
-| new | A new agent believes a leftover osquery log that has a date in its name, and can deny a row that came after it. | `nor_does_one_whose_leftover_has_a_date` | Dates do not show a missing file. |
 | new | A container's own files are not hashed if its only process has called `chroot`. | `so_are_they_though_its_only_process_has_changed_its_root` | Not built: it could read an excluded directory under another name. |
 | new | A feed's record that has a host and its network in two inner objects lists the network, and names it. | `so_is_one_whose_host_is_in_another_inner_object` | They look like two records. |
-| new | Beyond 256 differential queries in one epoch, dead ones keep new ones out. A dropped snapshot query that runs less often than `max_age_s` can be denied after a new epoch. Before Linux 5.8, a sandbox's bound file leaves hash scans `unreadable`. | none | r3-new-osquery-names-fill-up.md, r3-new-sandbox-fails-hash-scans.md |
+| new | Beyond 256 differential queries in one epoch, dead ones keep new ones out. A dropped snapshot query that runs less often than `max_age_s` can be denied after a new epoch. Before Linux 5.8, a sandbox's bound file leaves hash scans `unreadable`. | none | r3-new-sandbox-fails-hash-scans.md |
 | new | On rolled-back disks, an edit that was waiting for a version at the snapshot can undo a later move, setting or rotation. | `nor_does_one_on_disks_that_are_rolled_back` | Fixed for backups. A rollback looks like a restart until a keeper calls: r3-new-waiting-edit-undoes-a-later-one.md |
 | new | If a querier is frozen or cut off, the others' disks are rolled back, and the keepers are down, a revoked token works until a keeper calls. | `a_querier_that_was_frozen_does_not_vouch_for_the_disks_of_the_others` | It sees the same as when they crash on their own disks: r3-new-lagging-querier-vouches.md |
 | new | After a restore, hosts that are switched off are unheard until they start, so answers can be `suspect`, and no alarm ends, until then. | `a_host_that_has_switched_off_since_the_backup_is_still_taken_to_be_off` | Keepsakes would change with every notice: r3-new-restore-revives-ended-notices.md |
@@ -560,7 +553,6 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | new | At 400,000 honest agents, 3 of 921 answers were `suspect`, after a restart and while hosts switched off and on. One rolling restart refused 2 of 20, and one fleet of 20,000 gave 10 `suspect` in its first 50. | none | Not traced: [the runs](../full-size-after-the-fixes.md#a-days-events). |
 | new | An honest host is listed as an older disk, until it is dismissed, if one of two copies was stopped before its `--new-identity`. So is an agent of `9816bd34` that answered before its first leave, and then restarted. | none | Both came with fixes of false no's: r3-new-new-identity-forgets-the-original.md, r3-new-answers-without-leave-age-no-disk.md |
 | new | After a restore, a host that switched off since the backup can become away. A new alarm then excuses it, and can recover without its no. | `a_host_that_has_switched_off_since_the_backup_is_still_taken_to_be_off` shows the lost notice | Nothing records its notice: r3-new-restore-revives-ended-notices.md |
-| new | An empty leftover of osquery's log hides a gap in the files' numbers, so a new agent can deny a row. An old copy with a retired snapshot query makes `has(osquery.NAME)` fail. | none | Not tried: r3-new-leftover-log-denies-rows.md |
 
 | | Older bug | Expected failure | What was tried |
 |--:|---|---|---|

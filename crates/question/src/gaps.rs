@@ -60,6 +60,20 @@ pub fn value<'a>(
     gaps.check_result().and(value)
 }
 
+/// Like [`value`], but it gives the known items of a list that has a gap, and says if there is one.
+pub fn known_value<'a>(
+    plan: &'a Node,
+    scope: impl Scope<'a>,
+    gaps: Option<&'a Gaps<'a>>,
+    meter: &'a Meter,
+) -> Outcome<'a, (Value<'a>, bool)> {
+    let Some(gaps) = gaps else { return Ok((evaluate::value(plan, scope, meter)?, false)) };
+    match (evaluate::value(plan, WithGaps(scope, gaps), meter), gaps.check_result()) {
+        (Ok(list @ Value::List(_)), Err(_)) => Ok((list, true)),
+        (value, whole) => Ok((whole.and(value)?, false)),
+    }
+}
+
 impl<'a> Gaps<'a> {
     /// `None` if the facts with these `names` have none.
     pub fn of(facts: PackedMap<'a>, names: &[String], sought: Sought) -> Option<Self> {
@@ -78,6 +92,8 @@ impl<'a> Gaps<'a> {
         let located = |(path, gap)| Some((address(look_up(facts, path)?)?, gap));
         let mut lists = Vec::from_iter(gaps.into_iter().filter_map(located));
         lists.sort_by_key(|it| it.0);
+        // Signatures that may lack anything say no more for also lacking a source.
+        lists.dedup_by_key(|it| it.0);
         (!lists.is_empty()).then(|| Self { lists, sought, operands: Cell::default() })
     }
 

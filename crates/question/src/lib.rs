@@ -167,7 +167,8 @@ impl Question {
     }
 
     /// The first `limit` bytes of the JSON of the expression's value on the host, whatever its
-    /// type. Versions, times and bytes are written as strings.
+    /// type. Versions, times and bytes are written as strings. A list with a gap lacks its `]`, as
+    /// if it were cut off after the known items.
     pub fn value_as_json(&self, host: &Host, limit: usize) -> Result<String, EvalError> {
         self.value_as_json_with(host, &[], limit)
     }
@@ -184,7 +185,12 @@ impl Question {
             return Ok(json);
         }
         let ((given, meter), gaps) = (begin(host, lists), self.gaps(host, lists));
-        Ok(json::start_of(gaps::value(&self.plan, given, gaps.as_ref(), &meter)?, limit))
+        let (value, has_gap) = gaps::known_value(&self.plan, given, gaps.as_ref(), &meter)?;
+        let mut json = json::start_of(value, limit);
+        if has_gap && json.ends_with(']') {
+            json.pop();
+        }
+        Ok(json)
     }
 
     /// The names of the published lists that it reads, in order, each once.

@@ -68,6 +68,8 @@ fn what_a_further_item_could_change_fails() {
     check(with_gaps(), "lost", None, &questions);
     let value = |it| Question::compile(it).unwrap().value_as_json(&host(&with_gaps()), 99).ok();
     assert_eq!([value("size(ports)"), value("size(osquery.whole)")], [None, Some("1".into())]);
+    let lists = ["ports.filter(p, p == 22).map(p, p + 1)", "ports.filter(p, p == 23)", "[ports]"];
+    assert_eq!(lists.map(value), [Some("[23".into()), Some("[".into()), None]);
 }
 
 #[test]

@@ -49,12 +49,19 @@ pub fn about_groups(answer: &Answer) -> Option<String> {
     if groups.iter().any(|it| it.cut && it.digest.is_none()) {
         remarks.push("A value with … was cut off, and stands for all that start so.".into());
     }
+    if groups.iter().any(|it| it.cut && it.value.as_str().is_some_and(|it| it.starts_with('['))) {
+        remarks.push(
+            "A list also ends with … if the host has a gap in it, and may lack items.".into(),
+        );
+    }
     if groups.iter().any(|it| it.digest.is_some()) {
         remarks.push("The digits after # tell long values apart that start alike.".into());
     }
     if groups.iter().any(|it| it.failed) {
         let or_list = if answer.lists.is_empty() { "" } else { ", or a list had yet to arrive" };
-        remarks.push(format!("Where it failed, a fact was missing or of the wrong type{or_list}."));
+        remarks.push(format!(
+            "Where it failed, a fact was missing, had a gap or was of the wrong type{or_list}."
+        ));
     }
     Some(remarks.join(" "))
 }

@@ -43,9 +43,9 @@ pub fn verdict(answer: &Answer) -> Option<&'static str> {
     rest.starts_with(" && (").then_some(match (answer.count, answer.interval) {
         _ if answer.hosts.iter().chain(&answer.withheld_hosts).any(|it| it == host) => {
             match (rest == " && (true)", answer.has_no_group_value()) {
-                (true, true) => "It answered, and has no such value",
+                (true, true) => "It answered, but cannot give that value",
                 (true, false) => "It answered",
-                (false, true) => "Yes, it matches, but it has no such value",
+                (false, true) => "Yes, it matches, but it cannot give that value",
                 (false, false) => "Yes, it matches",
             }
         }

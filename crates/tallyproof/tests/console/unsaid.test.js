@@ -208,7 +208,7 @@ test("a host that was asked no question is not said to match", async (t) => {
   await see(page, ".problem", "Give a question");
   await page.getByLabel("Show the value of").fill("missing");
   await press(page, "Ask");
-  await see(page, "article h2", "It answered, and has no such value");
+  await see(page, "article h2", "It answered, but cannot give that value");
 });
 
 test("history keeps an answer's warning, and finds it by what its row shows", async (t) => {
