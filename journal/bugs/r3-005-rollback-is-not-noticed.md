@@ -20,7 +20,7 @@
 
 **Its cost.** After a restart of every querier while all 16 keepers are down, other tokens and sessions get 503, even for saved answers and metrics, until a keeper calls or an admin runs `restore confirm`. Disks from before any keeper showed a keepsake to this release refuse no token, so that setting up and upgrading need no extra step.
 
-**Still open.** The token that is let in may itself have been revoked since the snapshot. A restart on the right disks with the keepers lost gives the same bytes, and then somebody must get in. `nor_do_rolled_back_queriers_honour_the_first_admin_token_if_that_was_revoked` is expected to fail.
+**Fixed since** by [the gate](../vouching.md): the token that was let in could itself have been revoked.
 
 **Fourth fix.** A rollback to snapshots of running queriers was not noticed if it lost only answers. While answers are saved, the leader now writes a row every 10 s, which makes a new keepsake. The test is `a_rollback_that_loses_only_an_answer_is_noticed`. Each keeper fetches and syncs that keepsake, so the pause grows by a second for every 10 kB of it, to a few minutes in a large fleet.
 

@@ -1,6 +1,6 @@
 # A querier that was out of touch vouches for the others' rolled-back disks
 
-**State:** open.
+**State:** fixed by [the gate](../vouching.md). The rest of this entry is from before that.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # An edit that was waiting in the backup undoes a later one
 
-**State:** fixed for a restore, and open for a rollback.
+**State:** fixed by [the gate](../vouching.md). The rest of this entry is from before that.
 
 **Found by** the seeded test of restores, once it compared the rows of every table.
 

@@ -28,6 +28,8 @@ pub enum RefusalCode {
     NotReady,
     /// This querier cannot confirm its copy of the ledger with a majority.
     NoMajority,
+    /// The ledger may have been restored or rolled back, and nobody has vouched for it yet.
+    Locked,
     LeaderLost,
     LeaderLate,
     /// The leader missed hosts that another querier reaches.

@@ -6,9 +6,13 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub const KEEPSAKES: &str = "/v1/keepsakes";
-pub const AWAITS_A_KEEPER: &str = "Every querier has restarted, and none of the 16 oldest relays has \
-    shown since that their disks are the latest. Start one of those. If their disks are lost, an admin \
-    can run `tallyproof restore confirm`.";
+/// On the reply to a change that no keeper is known to have.
+pub const NOT_KEPT_HEADER: &str = "tallyproof-not-kept";
+pub const NOT_KEPT: &str = "The change is made, but none of the 16 oldest relays is known to have it, so \
+    restoring an earlier backup would undo it without a trace. Start one of those, or take a backup.";
+pub const AWAITS_A_KEEPER: &str = "Most queriers have restarted, and none of the 16 oldest relays has \
+    shown since that their disks are the latest. Start one of those. If you know that the disks are the \
+    latest, run `tallyproof restore confirm` on a querier.";
 
 /// The fleet's tokens, what else people have set, and its latest changes of members, signed and
 /// encrypted for the queriers alone.
@@ -71,9 +75,13 @@ pub enum KeeperReply {
 pub struct RestoreStatus {
     /// Null unless the ledger was restored, and may still lack what was done since the backup.
     pub unfinished: Option<Unfinished>,
-    /// Whether the queriers have all restarted, and nothing shows yet that their disks are the latest.
+    /// Whether most queriers have restarted, and nothing shows yet that their disks are the latest.
     #[serde(default)]
     pub awaits_a_keeper: bool,
+    /// Whether the caller's token is refused until somebody vouches for the ledger. If so, `turned_away`
+    /// and `lost` are left empty.
+    #[serde(default)]
+    pub is_locked: bool,
     /// Machines that have called, and that the registry lacks.
     pub turned_away: Vec<TurnedAway>,
 }
@@ -92,7 +100,7 @@ pub struct Unfinished {
     /// How many relays should have a keepsake, and how many have returned one.
     pub keepers: usize,
     pub returned: usize,
-    /// Whether the tokens are known to be as they were. Until then only the first admin's works.
+    /// Whether the tokens are known to be as they were. Until then only one that an operator has unlocked works.
     pub tokens_known: bool,
     /// Whether all that returned one may have been out of touch before the ledger was lost.
     pub may_be_stale: bool,

@@ -1,13 +1,13 @@
 //! The command-line options that `tallyproof` and `tallyproof-agent` share.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::sync::Once;
+use std::sync::Mutex;
 
 use anyhow::Result;
 use clap::Args;
 use tallyproof_api::client::{Client, ClientConfig};
-use tallyproof_api::explain::OUT_OF_DATE;
 use tallyproof_files::{config_root, data_root};
 
 use crate::{closed_pipe, logging};
@@ -33,8 +33,12 @@ pub struct Service {
 
 impl Connection {
     pub fn client(&self) -> Result<Client> {
-        static WARNED: Once = Once::new();
-        let warn = || WARNED.call_once(|| eprintln!("warning: {OUT_OF_DATE}"));
+        static WARNED: Mutex<BTreeSet<&str>> = Mutex::new(BTreeSet::new());
+        let warn = |sentence| {
+            if WARNED.lock().is_ok_and(|mut it| it.insert(sentence)) {
+                eprintln!("warning: {sentence}");
+            }
+        };
         Ok(Client::new(&self.fleet()?)?.warning_with(warn).for_one_command())
     }
 

@@ -32,7 +32,7 @@ pub struct Config {
     pub link_filter: Option<Arc<dyn crate::link_filter::LinkFilter>>,
     #[cfg(feature = "test-hooks")]
     pub clock_error_ms: i64,
-    /// It leaves no marks as a leader, like an earlier release.
+    /// It leaves no marks as a leader, and doubts no disks, like an earlier release.
     #[cfg(feature = "test-hooks")]
     pub omits_marks: bool,
     /// It begins with no survey, like a process that is resumed from a snapshot of its memory.

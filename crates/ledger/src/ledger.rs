@@ -124,6 +124,17 @@ impl Ledger {
         *self.watch(REPEATED).borrow()
     }
 
+    /// Local. Where the log ended when most queriers last started on their disks alone, or 0. Those may
+    /// have been rolled back, so a row of a lower revision cannot show that no later change is lost.
+    /// Restarts of a minority, one after another, and changes of leader do not move it.
+    pub fn doubted_below(&self) -> Revision {
+        match self.node.has_served.load(Ordering::SeqCst) || self.node.lifecycle.borrow().caught_up
+        {
+            true => self.node.doubted_below.load(Ordering::SeqCst),
+            false => Revision::MAX,
+        }
+    }
+
     /// Local. A name for the last history that began with a backup, if any did.
     pub fn restored(&self) -> Option<u128> {
         self.node.peek(View::restored).ok()?

@@ -12,6 +12,7 @@ mod clocks;
 mod conditions;
 mod config;
 mod consensus;
+mod continuity;
 mod damaged;
 mod fast_election;
 mod format;

@@ -4,7 +4,7 @@ mod metering;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -71,6 +71,8 @@ pub struct Node {
     repeaters: watch::Sender<BTreeSet<NodeId>>,
     /// Whether this process has ever caught up. Unlike [`Lifecycle::caught_up`], it stays true.
     pub has_served: AtomicBool,
+    /// See [`crate::continuity`].
+    pub doubted_below: AtomicU64,
     /// Whether the leader, when last asked, was in touch with too few to save an answer.
     pub leader_lacks_copies: AtomicBool,
     /// Held while the leader marks answers as saved.
@@ -145,6 +147,7 @@ impl Node {
             remains: watch::Sender::new(None),
             repeaters: watch::Sender::default(),
             has_served: AtomicBool::new(false),
+            doubted_below: AtomicU64::new(0),
             leader_lacks_copies: AtomicBool::new(false),
             marking: Default::default(),
             large_change: Arc::default(),
@@ -244,8 +247,13 @@ impl Node {
     }
 
     pub fn peer_status(&self) -> Result<PeerStatus, Unavailable> {
-        if let Some(peer_status) = &self.lifecycle.borrow().last_peer_status {
-            return Ok(PeerStatus { unix_ms: self.config.unix_ms(), ..peer_status.clone() });
+        let doubted_below = self.doubted_below.load(Ordering::SeqCst);
+        if let Some(last) = &self.lifecycle.borrow().last_peer_status {
+            return Ok(PeerStatus {
+                unix_ms: self.config.unix_ms(),
+                doubted_below,
+                ..last.clone()
+            });
         }
         let (lineage, origin) = self.peek(|view| Ok((view.lineage()?, view.head.origin)))?;
         let lacks_copies = self.leads_without_copies();
@@ -270,6 +278,7 @@ impl Node {
             is_searching: !lifecycle.has_searched,
             repeaters: self.repeaters(),
             has_store: true,
+            doubted_below,
             line: Box::default(),
         })
     }

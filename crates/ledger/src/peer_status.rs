@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
 use crate::consensus::{LogId, Vote};
 use crate::store::{Line, Lineage, Remains};
+use crate::{NodeId, Revision};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PeerStatus {
@@ -34,6 +34,9 @@ pub struct PeerStatus {
     pub repeaters: Vec<NodeId>,
     /// False while its disk is out of service. This is then its last status, and it has no `line`.
     pub has_store: bool,
+    /// See [`crate::Ledger::doubted_below`].
+    #[serde(default)]
+    pub doubted_below: Revision,
     /// Asked for apart, since it is too long to be sent every second.
     #[serde(skip)]
     pub line: Box<Line>,

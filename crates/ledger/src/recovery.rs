@@ -17,7 +17,7 @@ use crate::node::Node;
 use crate::peer_status::PeerStatus;
 use crate::peers::{Reply, Request, VOTE_WINDOW};
 use crate::store::Place;
-use crate::{NodeId, Unavailable, history};
+use crate::{NodeId, Unavailable, continuity, history};
 
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -32,7 +32,12 @@ pub struct Watermarks {
 }
 
 /// Asks every peer for its status once, and derives the watermarks. The error says what is missing.
-pub async fn survey(node: &Node, started: Instant) -> Result<Watermarks, Unavailable> {
+/// `remembers` says that this process knows what it has acknowledged.
+pub async fn survey(
+    node: &Node,
+    started: Instant,
+    remembers: bool,
+) -> Result<Watermarks, Unavailable> {
     // Allow 10% extra for clocks that run at different rates.
     let old_votes_expired = started.elapsed() > VOTE_WINDOW + VOTE_WINDOW / 10;
     let restarts = node.peers.restarts();
@@ -75,6 +80,8 @@ pub async fn survey(node: &Node, started: Instant) -> Result<Watermarks, Unavail
                 return Err(Unavailable::new("another querier has just restarted"));
             }
             node.peers.join(history::origin(&own, &others)).await?;
+            let kin = Vec::from_iter(others.iter().filter(|it| history::is_kin(it, &own, &others)));
+            continuity::settle(node, &kin, watermarks.log, remembers).await?;
             history::enter(node, &own, &others).await?;
             history::keep_dropped_answers(node, &own, &others).await?;
         }

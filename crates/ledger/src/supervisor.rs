@@ -195,7 +195,7 @@ async fn take_part(
     memory: Memory,
 ) -> Result<Infallible, Fault> {
     let started = Instant::now();
-    let Watermarks { vote, log } = find_watermarks(node, started).await;
+    let Watermarks { vote, log } = find_watermarks(node, started, memory).await;
     let first = log.is_none().then(|| first_entry(node.config.peers.keys().copied()));
     store.run(move |store| store.prepare(vote, first)).await?;
     // The best disk may be one that is still out of service, with entries that no other could write.
@@ -232,7 +232,7 @@ async fn take_part(
     }
 }
 
-async fn find_watermarks(node: &Node, started: Instant) -> Watermarks {
+async fn find_watermarks(node: &Node, started: Instant, memory: Memory) -> Watermarks {
     #[cfg(feature = "test-hooks")]
     if let (true, Ok(own)) = (node.skips_survey.swap(false, Ordering::SeqCst), node.peer_status()) {
         return Watermarks { vote: own.vote, log: own.last_log_id };
@@ -245,7 +245,7 @@ async fn find_watermarks(node: &Node, started: Instant) -> Watermarks {
                 node.peers.check_own_address().await?;
                 is_alone = true;
             }
-            survey(node, started).await
+            survey(node, started, memory.acknowledged.is_some()).await
         };
         match attempt.await {
             Ok(watermarks) => return watermarks,
@@ -297,7 +297,7 @@ async fn reach_watermark(node: &Node, store: &Store, started: Instant) {
     let lower = async {
         loop {
             sleep(LEASE).await;
-            if let Ok(Watermarks { log: log @ Some(_), .. }) = survey(node, started).await {
+            if let Ok(Watermarks { log: log @ Some(_), .. }) = survey(node, started, true).await {
                 node.lifecycle.send_modify(|lifecycle| {
                     lifecycle.log_watermark = lifecycle.log_watermark.min(log)
                 });

@@ -28,6 +28,8 @@ use ureq::tls::{PemItem, RootCerts, TlsConfig};
 pub use self::config::ClientConfig;
 pub use self::events::Progress;
 use crate::OUT_OF_DATE_HEADER;
+use crate::explain::OUT_OF_DATE;
+use crate::restore::{NOT_KEPT, NOT_KEPT_HEADER};
 use crate::signed_request::{ENCRYPTED, RequestHead, RequestSignature, SIGNATURE_HEADER};
 
 /// A reply is promised within 5 s, and 150 ms of that is left for starting up and printing.
@@ -63,7 +65,7 @@ pub struct Client {
     change: Option<change::SharedChange>,
     /// Set by [`Client::for_one_command`]. Its next change dates from this.
     command: Option<Arc<Mutex<change::Start>>>,
-    warn: fn(),
+    warn: fn(&'static str),
     watcher: Option<events::Watcher>,
 }
 
@@ -108,7 +110,7 @@ impl Client {
             deadline: None,
             change: None,
             command: None,
-            warn: || {},
+            warn: |_| {},
             watcher: None,
         })
     }
@@ -123,8 +125,8 @@ impl Client {
         Self { node_key: Some(key.clone()), ..self }
     }
 
-    /// Calls `warn` whenever it settles for a reply that may be out of date.
-    pub fn warning_with(self, warn: fn()) -> Self {
+    /// Calls `warn` whenever it settles for a reply that may be out of date, or no keeper has a change.
+    pub fn warning_with(self, warn: fn(&'static str)) -> Self {
         Self { warn, ..self }
     }
 
@@ -307,7 +309,7 @@ impl Client {
             None => self.send_in_turn(method, path, body, None),
         };
         if outcome.as_ref().is_ok_and(|reply| reply.is_out_of_date && reply.status != 503) {
-            (self.warn)();
+            (self.warn)(OUT_OF_DATE);
         }
         outcome
     }
@@ -404,6 +406,9 @@ impl Client {
             }
             let body = response.body_mut().with_config().limit(MAX_REPLY_BYTES).read_to_vec()?;
             let is_encrypted = response.body().mime_type() == Some(ENCRYPTED);
+            if response.headers().contains_key(NOT_KEPT_HEADER) {
+                (self.warn)(NOT_KEPT);
+            }
             let is_out_of_date = response.headers().contains_key(OUT_OF_DATE_HEADER);
             Ok((Reply { status: response.status().as_u16(), body, is_out_of_date }, is_encrypted))
         };

@@ -17,7 +17,7 @@ use crate::links::Pulse;
 use crate::peer_status::PeerStatus;
 use crate::record::Packed;
 use crate::store::{Head, Held, Line, Place, Serial};
-use crate::{NodeId, Status, Unavailable};
+use crate::{NodeId, Revision, Status, Unavailable};
 
 /// The first message on a connection, from each side. An operator sends `None` in its place.
 #[derive(Serialize, Deserialize)]
@@ -87,6 +87,10 @@ pub enum Request {
         id: String,
     },
     Pulse,
+    /// See [`crate::continuity`]. The reply is `Noted`.
+    Doubt {
+        below: Revision,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

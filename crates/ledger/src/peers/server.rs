@@ -59,7 +59,7 @@ async fn serve_connection(node: Arc<Node>, socket: TcpStream) -> io::Result<()> 
         // Not in the handshake, which is all that a call back consists of.
         node.peers.call_back(&connection).await;
         node.peers.check(&connection)?;
-        if !matches!(request, Request::PeerStatus | Request::Line(_)) {
+        if !matches!(request, Request::PeerStatus | Request::Line(_) | Request::Doubt { .. }) {
             node.peers.check_history(&connection)?;
         }
         if let Request::Call(request) = request {
@@ -129,6 +129,10 @@ async fn respond(
                 // If this fails, the next leader does it.
                 _ = node.record_replacements().await;
             }
+            Reply::Noted
+        }
+        Request::Doubt { below } => {
+            crate::continuity::note(node, below);
             Reply::Noted
         }
         Request::Call(_) => unreachable!("a call takes the connection with it"),

@@ -154,6 +154,7 @@ impl Store {
         };
         // What was just read back may have been only in the page cache.
         store.sync()?;
+        crate::whole_file::sync_directories(path).map_err(fjall::Error::Io)?;
         store.load_tail()?;
         store.view()?.check_newest_answers()?;
         if found != Some(FORMAT) {

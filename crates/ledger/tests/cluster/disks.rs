@@ -490,7 +490,7 @@ async fn two_holders_of_a_damaged_store_make_each_change_once() {
 
 /// One knows the change by its entry in the log, and the other only by its rows.
 #[tokio::test(flavor = "multi_thread")]
-async fn so_do_two_whose_damage_differs() {
+async fn two_holders_whose_damage_differs_make_each_change_once() {
     let later = Change::new().put(TOKENS, "ann", "revoked").append(AUDIT, "only a row");
     let cluster = cluster_with_later_changes([later], with_judge).await;
     let (damaged, other) = (cluster.data_dir(3).join("damaged"), cluster.dir.path().join("other"));

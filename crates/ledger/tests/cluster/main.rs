@@ -2,6 +2,7 @@
 
 mod calls;
 mod chaos;
+mod continuity;
 mod disks;
 mod formats;
 mod histories;

@@ -455,7 +455,7 @@ async fn the_end_of_a_log_that_a_restart_went_on_without_is_no_other_history_and
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn nor_is_it_lost_if_its_key_has_been_used_again() {
+async fn the_dropped_end_of_a_log_is_not_lost_though_its_key_was_used_again() {
     assert_the_end_of_a_log_comes_back(true).await;
 }
 

@@ -73,7 +73,7 @@ async fn a_querier_that_is_resumed_from_a_snapshot_of_its_memory_hides_no_answer
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn those_that_were_only_cut_off_meanwhile_stay_out_and_give_their_answer() {
+async fn queriers_that_were_cut_off_while_another_was_resumed_stay_out_and_give_their_answer() {
     let mut cluster = saved_and_forgotten().await;
     cluster.cuts.heal();
     cluster.cuts.separate(&[1, 4, 5], &[2, 3]);
@@ -153,7 +153,7 @@ async fn queriers_whose_clocks_show_that_they_were_resumed_lose_no_change_and_de
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn nor_do_those_that_were_restored_into_new_processes_on_a_clock_that_ran_on() {
+async fn queriers_restored_into_new_processes_on_a_clock_that_ran_on_lose_no_change() {
     assert_nothing_is_lost(|config, since| {
         let_the_clock_run_on(config, since);
         *config.memory.as_mut().unwrap().born.as_mut().unwrap() -= 1;
@@ -161,20 +161,18 @@ async fn nor_do_those_that_were_restored_into_new_processes_on_a_clock_that_ran_
     .await;
 }
 
+/// It gives the same bytes as one that was only paused, which must vote. So the others go on without the
+/// change, but the disks that have it are never mixed with theirs or overwritten, and say why.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a confirmed change is lost")]
-async fn a_querier_that_nothing_shows_to_be_resumed_loses_no_change() {
-    let cluster = resumed_from_memory(1, let_the_clock_run_on).await;
-    cluster.save(4, 2..3).await;
-    cluster.at(4).sync(long_deadline()).await.unwrap();
-    assert!(cluster.at(4).get(AUDIT, "revoked").unwrap().is_some(), "a confirmed change is lost");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a saved answer is said not to exist")]
-async fn two_queriers_that_nothing_shows_to_be_resumed_deny_no_answer() {
-    let cluster = resumed_from_memory(2, let_the_clock_run_on).await;
-    await_answer(cluster.at(4), 1).await;
+async fn what_queriers_forget_in_a_resumption_that_nothing_shows_stays_on_the_other_disks() {
+    for count in [1, 2] {
+        let cluster = resumed_from_memory(count, let_the_clock_run_on).await;
+        cluster.save(4, 2..3).await;
+        cluster.cuts.heal();
+        await_reason(cluster.at(3), "different histories").await;
+        assert!(cluster.at(3).get(AUDIT, "revoked").unwrap().is_some(), "the last copy is lost");
+        assert!(cluster.at(3).answer("id-1", briefly()).await.unwrap().is_some());
+    }
 }
 
 /// The three that are left see just what they see above.

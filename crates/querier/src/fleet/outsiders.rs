@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use tallyproof_api::restore::AWAITS_A_KEEPER;
-use tallyproof_ledger::{Change, Ledger, Revision};
+use tallyproof_ledger::{Change, Ledger, Revision, Scan};
 use tallyproof_protocol::{Collected, Prompt};
 use tallyproof_question::{Host, Prospect, Question};
 use tallyproof_registry::{AgentEntry, AgentId, Edit, PublicKey, Registry};
@@ -19,8 +19,7 @@ use super::edits::{Grant, Pending, Queued, pending_key};
 use super::expired::Expired;
 use super::presence::dormant::Dormancy;
 use super::registry::Fleet;
-use super::restore::mark::Mark;
-use super::restore::roll_call::RollCall;
+use super::restore::gate::Gate;
 use super::turned_away::{self, Applicant};
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
@@ -35,11 +34,13 @@ const MAX_READMITTED_AT_ONCE: usize = 10_000;
 
 const NEVER_HAD_A_HOST: &str = "This ledger has never had a host. Either none has enrolled yet, or \
     the queriers have lost their disks and need a backup restored.";
+const MATCHES_LOST: &str = "The ledger was restored within the last day, and has lost the matches that \
+    were first heard since its backup. A host that was not heard may be one of those.";
+const MATCHES_REMEMBERED_S: i64 = 24 * 3600;
 
 pub struct Outsiders {
     ledger: Ledger,
     fleet: Arc<Fleet>,
-    roll_call: Arc<RollCall>,
     pub expired: Arc<Expired>,
     /// `None` until the ledger has been read.
     known: watch::Sender<Option<Known>>,
@@ -55,6 +56,8 @@ pub struct Known {
     /// Whether the ledger may have forgotten any number of others.
     may_lack_more: bool,
     was_restored: bool,
+    /// When it was last restored or rolled back, in Unix seconds, or 0.
+    restored_at_s: i64,
     /// What it was read from.
     sources: Sources,
 }
@@ -68,14 +71,8 @@ struct Sources {
 }
 
 impl Outsiders {
-    pub fn start(
-        ledger: Ledger,
-        fleet: Arc<Fleet>,
-        roll_call: Arc<RollCall>,
-        expired: Arc<Expired>,
-    ) -> Arc<Self> {
-        let outsiders =
-            Arc::new(Self { ledger, fleet, roll_call, expired, known: watch::Sender::new(None) });
+    pub fn start(ledger: Ledger, fleet: Arc<Fleet>, expired: Arc<Expired>) -> Arc<Self> {
+        let outsiders = Arc::new(Self { ledger, fleet, expired, known: watch::Sender::new(None) });
         let shared = outsiders.clone();
         tokio::spawn(async move {
             shared.fleet.settled().await;
@@ -100,11 +97,10 @@ impl Outsiders {
             .map(|it| *self.ledger.watch(it).borrow());
         let (registry_version, shared) = (self.fleet.current().await.version, self.clone());
         let read = move || {
-            let Self { ledger, fleet, roll_call, expired, known } = &*shared;
-            // In this order, since a keeper that shows a loss is noted only once the mark is set.
-            let is_unanswered = roll_call.is_unanswered()?;
-            let is_restore_unfinished = Mark::read(ledger)?.is_some();
-            let awaits_a_keeper = is_unanswered && !is_restore_unfinished;
+            let Self { ledger, fleet, expired, known } = &*shared;
+            let gate = Gate::read(ledger)?;
+            let is_restore_unfinished = gate.restore.is_some();
+            let awaits_a_keeper = !gate.word.holds && !is_restore_unfinished;
             let sources =
                 Sources { revisions, registry_version, is_restore_unfinished, awaits_a_keeper };
             if let Some(known) = known.borrow().clone().filter(|it| it.sources == sources) {
@@ -112,12 +108,21 @@ impl Outsiders {
             }
             let progress = expired.refresh(ledger, fleet)?;
             let turned_away = turned_away::missing(ledger, fleet, expired)?.into();
-            let may_lack_more =
-                is_restore_unfinished || awaits_a_keeper || turned_away::has_overflowed(ledger)?;
+            let may_lack_more = !gate.is_open() || turned_away::has_overflowed(ledger)?;
             let was_restored = last_restore(ledger)?.is_some();
+            let restores = ledger.scan(RESTORES, Scan::default())?;
+            let restored_at_s = restores.iter().flat_map(tables::decode).max().unwrap_or(0);
             let (expired, registry) = (expired.agents(), fleet.registry());
             Ok::<_, Refusal>((
-                Known { registry, expired, turned_away, may_lack_more, was_restored, sources },
+                Known {
+                    registry,
+                    expired,
+                    turned_away,
+                    may_lack_more,
+                    was_restored,
+                    restored_at_s,
+                    sources,
+                },
                 progress,
             ))
         };
@@ -215,22 +220,23 @@ impl Known {
         names
     }
 
-    /// Has the answer allow for them, and returns any warning.
-    pub fn apply(
-        &self,
-        collected: &mut Collected,
-        prompt: &Prompt,
-        fleet: &Fleet,
-    ) -> Option<Warning> {
+    /// Has the answer allow for them, and returns any warnings.
+    pub fn apply(&self, collected: &mut Collected, prompt: &Prompt, fleet: &Fleet) -> Vec<Warning> {
         collected.allow_for(self.could_match(collected, prompt, fleet).len() as u32);
         // Empty disks look just like a fleet's first start.
         let is_blank = self.registry.agents.is_empty() && !self.was_restored;
         if self.may_lack_more || is_blank {
             collected.allow_for_any_number();
         }
+        let has_forgotten = tables::now().as_second() < self.restored_at_s + MATCHES_REMEMBERED_S
+            && collected.has_absent_in_scope();
+        let forgotten = has_forgotten.then(|| Doubt::MatchesForgotten.saying(MATCHES_LOST));
         (self.sources.awaits_a_keeper.then(|| Doubt::RegistryIncomplete.saying(AWAITS_A_KEEPER)))
             .or_else(|| Some(Doubt::HostsUnregistered.saying(self.warning()?)))
             .or_else(|| is_blank.then(|| Doubt::RegistryIncomplete.saying(NEVER_HAD_A_HOST)))
+            .into_iter()
+            .chain(forgotten)
+            .collect()
     }
 
     /// Takes back the warning that no enrolled host could match, if one that the sweep lacked could.

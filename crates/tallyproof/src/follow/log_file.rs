@@ -84,6 +84,8 @@ impl LogFile {
 
     /// A stream's cursors are all of one length, so each covers the one before.
     fn remember(&self, last: &str) -> io::Result<()> {
+        // The log may be new since a rotation, and its lines would be lost with its name.
+        File::open(self.path.with_file_name("."))?.sync_all()?;
         self.cursor.write_all_at(last.as_bytes(), 0)?;
         self.cursor.sync_data()
     }

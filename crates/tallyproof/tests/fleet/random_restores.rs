@@ -255,21 +255,21 @@ fn every_change_is_back_or_named_after_a_rollback() {
 }
 
 #[test]
-fn so_is_every_change_to_any_table_after_a_prompt_restore() {
+fn every_change_to_any_table_is_back_or_named_after_a_prompt_restore() {
     play_with_upkeep(5, Disaster::RestoredAtOnce);
 }
 
 #[test]
-fn so_is_every_change_to_any_table_after_a_start_on_empty_disks() {
+fn every_change_to_any_table_is_back_or_named_after_a_start_on_empty_disks() {
     play_with_upkeep(6, Disaster::RestoredLate);
 }
 
 #[test]
-fn so_is_every_change_to_any_table_after_two_backups() {
+fn every_change_to_any_table_is_back_or_named_after_two_backups() {
     play_with_upkeep(7, Disaster::RestoredTwice);
 }
 
 #[test]
-fn so_is_every_change_to_any_table_after_a_rollback() {
+fn every_change_to_any_table_is_back_or_named_after_a_rollback() {
     play_with_upkeep(8, Disaster::RolledBack);
 }

@@ -11,6 +11,7 @@ use tokio::runtime::Runtime;
 
 use crate::restore::{ledger, lose_keepsakes, restart_from_backup};
 use crate::rig::{QUESTION, Rig, eventually};
+use crate::rollbacks::unlock;
 
 pub fn status(rig: &Rig, token: &str) -> u16 {
     rig.client_with(token).get("/v1/whoami").unwrap().status
@@ -141,7 +142,7 @@ fn a_revocation_outlasts_a_restore_that_forgets_the_host_and_a_second_that_knows
 }
 
 #[test]
-fn without_keepsakes_only_the_first_admin_gets_in_and_nothing_is_verified_until_it_confirms() {
+fn without_keepsakes_only_an_unlocked_token_gets_in_and_nothing_is_verified_until_it_confirms() {
     let mut rig = Rig::start(3, 1, 0);
     rig.add(&["h2".into()]);
     let ann = rig.run(&["token", "create", "ann", "--role", "admin"]);
@@ -153,6 +154,8 @@ fn without_keepsakes_only_the_first_admin_gets_in_and_nothing_is_verified_until_
         rig.run(&["restore", "status"]).contains("restore confirm")
     });
     drop(lost);
+    assert_eq!(rig.client.get("/v1/whoami").unwrap().status, 503);
+    unlock(&rig);
 
     eventually("the old host says no", || rig.ask(QUESTION).1["complement"] == 1);
     let (code, answer) = rig.ask(QUESTION);
@@ -210,6 +213,7 @@ fn a_keepsake_that_is_older_than_the_backup_finishes_no_restore() {
         let restore = rig.client.get("/v1/restore").and_then(|it| it.success()?.json());
         restore.is_ok_and(|it: Value| it["unfinished"]["returned"] == 1)
     });
+    unlock(&rig);
     eventually("the old host says no", || rig.ask(QUESTION).1["complement"] == 1);
     let (code, answer) = rig.ask(QUESTION);
     assert!(code == 4 && answer["reason"].to_string().contains("restore"), "{answer}");
@@ -222,6 +226,7 @@ fn assert_the_restore_waits_for_an_admin(rig: &Rig) {
         let status = rig.run(&["restore", "status"]);
         status.starts_with("No ") || status.contains("lost touch")
     });
+    unlock(rig);
     eventually("the old host says no", || rig.ask(QUESTION).1["complement"] == 1);
     let (code, answer) = rig.ask(QUESTION);
     assert_eq!(code, 4, "a host that enrolled is ruled out: {answer}");

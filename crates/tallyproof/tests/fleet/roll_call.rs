@@ -1,23 +1,24 @@
-//! Queriers that have all restarted trust their disks only once a keeper or an admin vouches for those.
+//! Queriers that have mostly restarted trust their disks only once a keeper or an operator vouches for those.
 
 use std::fs;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 use tallyproof_api::enrolment::{AgentApplication, Certificate, Voucher};
-use tallyproof_ledger::{Change, Scan, Table};
+use tallyproof_ledger::{Change, Config, Ledger, Scan, Table};
+use tallyproof_querier::config::QuerierConfig;
 use tallyproof_registry::SecretKey;
 use tokio::runtime::Runtime;
 
 use crate::forgetting::restart_querier;
 use crate::population::saved;
-use crate::recovery::{await_keepsakes, await_whole, open_in_place_of, status};
+use crate::recovery::{await_keepsakes, await_whole, status};
 use crate::regaining::{pass_all_on, restore_whole};
-use crate::restore::{QUERIERS, ledger};
+use crate::restore::{QUERIERS, ledger, restart_from_backup};
 use crate::rig::{Rig, eventually};
 use crate::rollbacks::{
-    await_unconfirmed, copy_every_disk, roll_every_disk_back, snapshot_every_disk,
+    await_unconfirmed, copy_every_disk, roll_every_disk_back, snapshot_every_disk, unlock,
     while_all_are_stopped, with_changes_after,
 };
 
@@ -32,6 +33,7 @@ fn snapshot_once_vouched_for(rig: &mut Rig) {
 }
 
 fn assert_the_later_host_is_not_ruled_out(rig: &Rig) {
+    unlock(rig);
     let answer = saved(rig, json!({ "where": "host == 'h0'" }));
     assert!(answer["status"] != "verified" && answer["interval"][1] != 0, "{answer}");
     let evidence = rig.get(&format!("/v1/queries/{}/evidence", answer["id"].as_str().unwrap()));
@@ -53,7 +55,7 @@ fn a_rolling_restart_does_not_vouch_for_disks_that_were_rolled_back() {
 }
 
 #[test]
-fn nor_does_a_keeper_that_has_lost_its_keepsake_but_an_admin_can() {
+fn a_keeper_that_has_lost_its_keepsake_cannot_vouch_but_an_operator_can() {
     let (mut rig, _) = with_changes_after(snapshot_once_vouched_for);
     rig.stop("r0", Signal::KILL);
     fs::remove_file(rig.path("r0/data/keepsake.json")).unwrap();
@@ -87,7 +89,7 @@ fn rolled_back_queriers_honour_no_revoked_token_before_a_keeper_has_called() {
 }
 
 #[test]
-fn nor_does_its_voucher_enrol_a_host() {
+fn a_revoked_tokens_voucher_enrols_no_host_on_rolled_back_queriers() {
     // Vouchers count only in a ledger that was once restored.
     let mut rig = Rig::start(3, 1, 0);
     ledger(&rig, "backup");
@@ -109,7 +111,7 @@ fn nor_does_its_voucher_enrol_a_host() {
     eventually("it must wait for a keeper", || {
         let reply = ask_in();
         assert_eq!(reply.status, 503);
-        String::from_utf8_lossy(&reply.body).contains("Every querier has restarted")
+        reply.json::<Value>().unwrap()["code"] == "locked"
     });
     rig.launch("r0");
     await_unconfirmed(&rig);
@@ -127,7 +129,11 @@ fn with_an_earlier_release(then: impl FnOnce(&mut Rig, &mut dyn FnMut(&str))) ->
     QUERIERS.iter().for_each(|querier| _ = rig.stop(querier, Signal::TERM));
     let mut running = std::collections::BTreeMap::from(QUERIERS.map(|querier| {
         let runtime = Runtime::new().unwrap();
-        (querier, (open_in_place_of(&rig, querier, &runtime), runtime))
+        let config = QuerierConfig::load(&rig.path(&format!("fleet/{querier}/querier.toml")));
+        let config = tallyproof_querier::ledger_config(&config.unwrap()).unwrap();
+        eventually("its port is free", || std::net::TcpStream::connect(config.listen).is_err());
+        let ledger = runtime.block_on(Ledger::open(Config { omits_marks: true, ..config }));
+        (querier, (ledger.unwrap(), runtime))
     }));
     let (table, soon) = (Table::named("restore-mark"), || Instant::now() + Duration::from_secs(2));
     for (ledger, runtime) in running.values() {
@@ -164,7 +170,7 @@ fn a_rolling_upgrade_needs_no_keeper() {
 }
 
 #[test]
-fn but_disks_from_before_the_upgrade_do_even_after_a_rolling_restart() {
+fn disks_from_before_an_upgrade_need_a_keeper_even_after_a_rolling_restart() {
     let mut rig = with_an_earlier_release(|rig, stop| {
         QUERIERS.into_iter().for_each(stop);
         QUERIERS.iter().for_each(|querier| rig.launch_in_our_place(querier));
@@ -174,9 +180,7 @@ fn but_disks_from_before_the_upgrade_do_even_after_a_rolling_restart() {
     assert_the_later_host_is_not_ruled_out(&rig);
 }
 
-/// See journal/bugs/r3-new-lagging-querier-vouches.md.
 #[test]
-#[should_panic(expected = "a revoked token works")]
 fn a_querier_that_was_frozen_does_not_vouch_for_the_disks_of_the_others() {
     let mut rig = Rig::start(3, 1, 0);
     let fired = rig.run(&["token", "create", "fired", "--role", "admin"]);
@@ -205,35 +209,96 @@ fn a_querier_that_was_frozen_does_not_vouch_for_the_disks_of_the_others() {
     });
 }
 
-/// Returns the secret of the admin who revoked the first. The only relay is down.
-fn with_the_first_admin_revoked_after(copy: impl FnOnce(&mut Rig)) -> (Rig, String) {
+/// Returns the secrets of the admin who revoked the first, and of a reader. The only relay is down.
+fn with_the_first_admin_revoked_after(copy: impl FnOnce(&mut Rig)) -> (Rig, [String; 2]) {
     let mut rig = Rig::start(3, 1, 0);
-    let heir = rig.run(&["token", "create", "heir", "--role", "admin"]);
+    let secrets = [["heir", "admin"], ["reader", "reader"]]
+        .map(|[name, role]| rig.run(&["token", "create", name, "--role", role]));
     (0..2).for_each(|_| pass_all_on(&rig, &["r0"]));
     copy(&mut rig);
-    rig.client_with(&heir).delete("/v1/tokens/admin").unwrap().success().unwrap();
+    rig.client_with(&secrets[0]).delete("/v1/tokens/admin").unwrap().success().unwrap();
     rig.stop("r0", Signal::KILL);
-    (rig, heir)
+    (rig, secrets)
+}
+
+fn run_as(rig: &Rig, token: &str, args: &[&str]) -> std::process::Output {
+    rig.command(args).env("TALLYPROOF_TOKEN", token).output().unwrap()
 }
 
 #[test]
-fn a_restart_with_the_keepers_down_lets_an_admin_in_and_everyone_once_one_calls() {
-    let mut reader = String::new();
-    let (mut rig, heir) = with_the_first_admin_revoked_after(|rig| {
-        reader = rig.run(&["token", "create", "reader", "--role", "reader"]);
-    });
+fn a_restart_with_the_keepers_down_lets_in_one_unlocked_token_and_everyone_once_a_keeper_calls() {
+    let (mut rig, [heir, reader]) = with_the_first_admin_revoked_after(|_| {});
     while_all_are_stopped(&mut rig, |_| {});
     await_all_ready(&rig);
-    assert_eq!(status(&rig, &heir), 200);
+    assert_eq!([&heir, &reader].map(|it| status(&rig, it)), [503, 503]);
+    assert!(run_as(&rig, &heir, &["restore", "unlock"]).status.success());
+    eventually("the admin gets in", || status(&rig, &heir) == 200);
+    assert_eq!(status(&rig, &reader), 503);
+
+    // The operator's word was about those disks, and not about any that are put in their place.
+    while_all_are_stopped(&mut rig, |_| {});
+    await_all_ready(&rig);
+    assert_eq!(status(&rig, &heir), 503);
     rig.launch("r0");
-    eventually("the reader gets in", || status(&rig, &reader) == 200);
+    eventually("both get in", || [&heir, &reader].map(|it| status(&rig, it)) == [200, 200]);
 }
 
 #[test]
-#[should_panic(expected = "a revoked token works")]
-fn nor_do_rolled_back_queriers_honour_the_first_admin_token_if_that_was_revoked() {
-    let (mut rig, _) = with_the_first_admin_revoked_after(snapshot_every_disk);
+fn rolled_back_queriers_let_no_token_vouch_for_them_not_even_the_first_admins() {
+    let (mut rig, [heir, _]) = with_the_first_admin_revoked_after(snapshot_every_disk);
     roll_every_disk_back(&mut rig);
     await_all_ready(&rig);
+    assert_eq!(rig.client.get("/v1/whoami").unwrap().status, 503, "a revoked token works");
+    assert_eq!(rig.client.delete("/v1/restore").unwrap().status, 503);
+    let without_the_key = rig.refusal(&["restore", "confirm", "--querier-config", "nowhere"]);
+    assert!(without_the_key.contains("run this on a querier"), "{without_the_key}");
+
+    assert!(run_as(&rig, &heir, &["restore", "unlock"]).status.success());
+    assert!(run_as(&rig, &heir, &["token", "revoke", "admin"]).status.success());
     assert_ne!(rig.client.get("/v1/whoami").unwrap().status, 200, "a revoked token works");
+    assert!(run_as(&rig, &heir, &["restore", "confirm"]).stdout.starts_with(b"No "));
+    eventually("it is refused for good", || rig.client.get("/v1/whoami").unwrap().status == 401);
+}
+
+#[test]
+fn a_token_that_is_locked_out_can_scrape_the_gauge_that_says_so_and_little_else() {
+    let (mut rig, [_, reader]) = with_the_first_admin_revoked_after(|rig| ledger(rig, "backup"));
+    let reader = rig.client_with(&reader);
+    let assert_says_so = |rig: &Rig| {
+        await_all_ready(rig);
+        let gauges = reader.get("/metrics").unwrap().success().unwrap().body;
+        let gauges = String::from_utf8(gauges).unwrap();
+        let values = Vec::from_iter(gauges.lines().filter(|it| !it.starts_with('#')));
+        assert_eq!(values, ["tallyproof_ready 1", "tallyproof_restore_unfinished 1"]);
+        assert_eq!(rig.client_with("tp_unknown").get("/metrics").unwrap().status, 401);
+    };
+    while_all_are_stopped(&mut rig, |_| {});
+    assert_says_so(&rig);
+    restart_from_backup(&mut rig);
+    assert_says_so(&rig);
+}
+
+#[test]
+fn restarting_any_minority_needs_no_keeper_whoever_leads_next() {
+    let mut rig = Rig::start(5, 1, 0);
+    (0..2).for_each(|_| pass_all_on(&rig, &["r0"]));
+    rig.stop("r0", Signal::KILL);
+    for pair in [["q1", "q2"], ["q3", "q4"], ["q5", "q1"]] {
+        pair.iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+        pair.iter().for_each(|querier| rig.launch(querier));
+        (0..5).for_each(|querier| rig.await_ready(querier));
+        for querier in 0..5 {
+            let status: Value = rig.client.get_at(querier, "/v1/restore").unwrap().json().unwrap();
+            assert_eq!([&status["awaits_a_keeper"], &status["is_locked"]], [false, false]);
+        }
+    }
+}
+
+#[test]
+fn a_fleet_with_no_relay_restarts_without_ceremony() {
+    let mut rig = Rig::start(3, 0, 0);
+    while_all_are_stopped(&mut rig, |_| {});
+    await_all_ready(&rig);
+    rig.get("/v1/whoami");
+    await_whole(&rig);
 }

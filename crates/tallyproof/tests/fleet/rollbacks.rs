@@ -5,6 +5,7 @@ use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tallyproof_api::restore::NOT_KEPT;
 
 use crate::population::saved;
 use crate::recovery::{await_keepsakes, await_whole, status};
@@ -36,15 +37,28 @@ pub fn roll_every_disk_back(rig: &mut Rig) {
     });
 }
 
-/// Waits until the restore needs an admin, and returns what it says is lost.
+/// Lets the first admin's token through the gate, at every querier that runs.
+pub fn unlock(rig: &Rig) {
+    rig.run(&["restore", "unlock"]);
+    let is_locked = |at| {
+        let status = rig.client.get_at(at, "/v1/restore").and_then(|it| it.json::<Value>());
+        status.is_ok_and(|it| it["is_locked"] == true)
+    };
+    eventually("every querier knows", || !(0..QUERIERS.len()).any(is_locked));
+}
+
+/// Waits until the restore needs an admin, lets one in, and returns what it says is lost.
 pub fn await_unconfirmed(rig: &Rig) -> Value {
-    let mut unfinished = Value::Null;
+    let mut status = Value::Null;
     eventually("an admin is needed", || {
-        let status = rig.client.get("/v1/restore").and_then(|it| it.json::<Value>());
-        unfinished = status.unwrap_or_default()["unfinished"].take();
-        unfinished["stage"] == "unconfirmed"
+        status = rig.client.get("/v1/restore").and_then(|it| it.json()).unwrap_or_default();
+        let is_needed = status["unfinished"]["stage"] == "unconfirmed";
+        if is_needed && status["is_locked"] == true {
+            unlock(rig);
+        }
+        is_needed && status["is_locked"] == false
     });
-    unfinished["lost"].take()
+    status["unfinished"]["lost"].take()
 }
 
 /// `h0` matches, and is switched off.
@@ -85,6 +99,7 @@ fn rolled_back_queriers_verify_nothing_until_a_keeper_has_called() {
     let (mut rig, fired) = with_changes_after(snapshot_every_disk);
     rig.stop("r0", Signal::KILL);
     roll_every_disk_back(&mut rig);
+    unlock(&rig);
     let answer = saved(&rig, json!({ "where": "host == 'h0'" }));
     let evidence = rig.get(&format!("/v1/queries/{}/evidence", answer["id"].as_str().unwrap()));
     assert_eq!(evidence["coverage"]["registry_incomplete"], true, "{answer}");
@@ -162,7 +177,7 @@ fn restored_from_a_stale_keepsake(change: impl FnOnce(&Rig)) -> (Rig, String) {
     let mut rig = Rig::start(3, 1, 0);
     let token = rig.run(&["token", "create", "fired", "--role", "admin"]);
     ledger(&rig, "backup");
-    crate::regaining::pass_all_on(&rig, &["r0"]);
+    (0..2).for_each(|_| crate::regaining::pass_all_on(&rig, &["r0"]));
     rig.signal("r0", Signal::STOP);
     change(&rig);
     restart_from_backup(&mut rig);
@@ -179,12 +194,22 @@ fn a_certificate_that_is_later_than_every_keepsake_makes_a_finished_restore_unfi
     assert!(await_unconfirmed(&rig).to_string().contains("no keepsake has"));
 }
 
+/// A change that reached no node leaves the same bytes as one that was never made, so no restore can tell.
 #[test]
-#[should_panic(expected = "a revoked token works")]
-fn a_revocation_that_no_node_outside_the_ledger_heard_of_outlasts_a_restore() {
-    let (rig, fired) =
-        restored_from_a_stale_keepsake(|rig| _ = rig.run(&["token", "revoke", "fired"]));
-    assert_ne!(status(&rig, &fired), 200, "a revoked token works");
+fn a_revocation_that_no_keeper_has_taken_warns_that_a_restore_would_lose_it() {
+    let warning = |rig: &Rig, args: &[&str]| {
+        let output = rig.command(args).output().unwrap();
+        assert!(output.status.success());
+        String::from_utf8(output.stderr).unwrap().contains(NOT_KEPT)
+    };
+    let (rig, _) = restored_from_a_stale_keepsake(|rig| {
+        assert!(warning(rig, &["token", "revoke", "fired"]), "it passes for safe");
+    });
+    assert!(audit_log(&rig).contains("from the keepsakes of 1 relays"));
+    let mut names = (0..).map(|it| format!("reader{it}"));
+    eventually("a change that the keeper takes does not warn", || {
+        !warning(&rig, &["token", "create", &names.next().unwrap(), "--role", "reader"])
+    });
 }
 
 /// `h0` and `h1` match, enrolled since the backup, and never call.
@@ -199,25 +224,23 @@ fn restored_with_no_keepsake() -> Rig {
     rig
 }
 
-fn assert_both_are_inside_the_interval(rig: &Rig) {
-    eventually("the old host says no", || rig.ask(QUESTION).1["complement"] == 1);
-    assert!(
-        rig.ask(QUESTION).1["interval"][1].as_u64() >= Some(2),
-        "a host is outside the interval"
-    );
-}
-
 #[test]
 fn an_unfinished_restore_allows_for_hosts_that_nothing_records() {
-    assert_both_are_inside_the_interval(&restored_with_no_keepsake());
+    let rig = restored_with_no_keepsake();
+    eventually("the old host says no", || rig.ask(QUESTION).1["complement"] == 1);
+    let answer = rig.ask(QUESTION).1;
+    assert!(answer["interval"][1].as_u64() > Some(1_000_000), "{answer}");
+    assert!(answer["status"] != "verified" && answer["certain"] != true, "{answer}");
 }
 
 #[test]
-#[should_panic(expected = "a host is outside the interval")]
-fn a_confirmed_restore_allows_for_hosts_that_nothing_records() {
-    let rig = restored_with_no_keepsake();
+fn a_confirmed_restore_names_what_it_may_lack_and_takes_back_an_unrecorded_host_that_calls() {
+    let mut rig = restored_with_no_keepsake();
+    assert!(rig.run(&["restore", "status"]).contains("outside every answer until it calls"));
     rig.run(&["restore", "confirm"]);
-    assert_both_are_inside_the_interval(&rig);
+    assert!(audit_log(&rig).contains("without any enrolment or revocation that no keepsake"));
+    ["h0", "h1"].iter().for_each(|host| rig.launch(host));
+    eventually("both are counted", || rig.ask(QUESTION).1["interval"] == json!([2, 2]));
 }
 
 #[test]
@@ -260,8 +283,8 @@ fn empty_queriers_that_no_node_has_called_yet_rule_out_no_host() {
     });
 }
 
-/// The snapshots are of running queriers, so no new term follows them.
-fn rolled_back_past_an_answer(is_passed_on: bool) -> Rig {
+/// The snapshots are of running queriers, so no new term follows them. Returns the lost answer's ID.
+fn rolled_back_past_an_answer(is_passed_on: bool) -> (Rig, String) {
     let mut rig = Rig::start(3, 1, 0);
     crate::regaining::pass_all_on(&rig, &["r0"]);
     if !is_passed_on {
@@ -274,7 +297,7 @@ fn rolled_back_past_an_answer(is_passed_on: bool) -> Rig {
     let (operator, runtime) = crate::regaining::operator(&rig);
     let statuses = runtime.block_on(operator.statuses()).into_values().flatten();
     let in_snapshots = statuses.map(|it| it.applied).max();
-    saved(&rig, json!({ "where": "true" }));
+    let id = saved(&rig, json!({ "where": "true" }))["id"].as_str().unwrap().into();
     if is_passed_on {
         eventually("the relay has a later stamp", || {
             let kept = fs::read(rig.path("r0/data/keepsake.json")).unwrap();
@@ -286,24 +309,28 @@ fn rolled_back_past_an_answer(is_passed_on: bool) -> Rig {
     }
     roll_every_disk_back(&mut rig);
     rig.signal("r0", Signal::CONT);
-    rig
+    (rig, id)
 }
 
 #[test]
 fn a_rollback_that_loses_only_an_answer_is_noticed() {
-    let rig = rolled_back_past_an_answer(true);
-    eventually("the rollback is logged", || is_noticed(&rig));
+    let (rig, _) = rolled_back_past_an_answer(true);
+    eventually("the rollback is logged", || audit_log(&rig).contains("ledger.restore"));
 }
 
+/// With every copy gone, and no keeper told, nothing differs from a restart.
 #[test]
-#[should_panic(expected = "the rollback is not noticed")]
-fn so_is_one_that_loses_only_an_answer_that_no_keeper_has_heard_of() {
-    let rig = rolled_back_past_an_answer(false);
+fn an_answer_that_an_unnoticed_rollback_lost_is_missing_and_its_id_goes_to_no_other() {
+    let (rig, id) = rolled_back_past_an_answer(false);
     await_whole(&rig);
-    assert!(is_noticed(&rig), "the rollback is not noticed");
+    assert_ne!(saved(&rig, json!({ "where": "true" }))["id"], id);
+    eventually("it is missing", || {
+        let status = rig.client.get(&format!("/v1/queries/{id}")).unwrap().status;
+        assert_ne!(status, 200);
+        status == 404
+    });
 }
 
-fn is_noticed(rig: &Rig) -> bool {
-    let log = rig.client.get("/v1/audit").unwrap().body;
-    String::from_utf8_lossy(&log).contains("ledger.restore")
+fn audit_log(rig: &Rig) -> String {
+    String::from_utf8_lossy(&rig.client.get("/v1/audit").unwrap().body).into()
 }

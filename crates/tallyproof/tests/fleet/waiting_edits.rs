@@ -12,7 +12,7 @@ use crate::recovery::open_in_place_of;
 use crate::regaining::{pass_all_on, restore_whole};
 use crate::restore::{QUERIERS, ledger, restore};
 use crate::rig::{Rig, eventually};
-use crate::rollbacks::{await_unconfirmed, copy_every_disk, roll_every_disk_back};
+use crate::rollbacks::{await_unconfirmed, copy_every_disk, roll_every_disk_back, unlock};
 
 fn await_store(rig: &Rig, store: &str) {
     eventually(&format!("the host is in {store}"), || rig.get("/v1/hosts/h0")["store"] == store);
@@ -55,15 +55,14 @@ fn an_edit_that_waited_in_the_backup_undoes_no_later_one_but_is_made_if_no_keeps
     await_store(&rig, "depot");
 }
 
-/// See journal/bugs/r3-new-waiting-edit-undoes-a-later-one.md.
 #[test]
-#[should_panic(expected = "the later move is undone")]
-fn nor_does_one_on_disks_that_are_rolled_back() {
+fn an_edit_that_waited_on_disks_that_are_rolled_back_undoes_no_later_one() {
     let mut rig = moved_twice();
     pass_all_on(&rig, &["r0"]);
     rig.stop("r0", Signal::KILL);
     roll_every_disk_back(&mut rig);
     (0..QUERIERS.len()).for_each(|querier| rig.await_ready(querier));
+    unlock(&rig);
     // The next version has whatever does not wait for a keeper.
     rig.run(&["settings", "--tolerated-offline", "0.01"]);
     rig.launch("r0");

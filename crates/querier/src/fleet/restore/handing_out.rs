@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::keepsake::{Contents, DATED_BY, tables_in_it};
 use super::mark::Mark;
-use super::vouched::Vouched;
+use super::vouched;
 use crate::blocking::run_blocking;
 use crate::fleet::expired::Expired;
 use crate::fleet::hardware;
@@ -26,6 +26,7 @@ const LOOK_AT_LEAST_EVERY: Duration = Duration::from_millis(500);
 const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(3);
 
 pub struct Keepsakes {
+    ledger: Ledger,
     own: watch::Sender<Option<Arc<Keepsake>>>,
     sources: Vec<watch::Receiver<Revision>>,
     /// The revision that each keeper last said it holds, and when.
@@ -36,8 +37,8 @@ impl Keepsakes {
     pub fn start(ledger: Ledger, fleet: Arc<Fleet>, expired: Arc<Expired>) -> Arc<Self> {
         let sources = tables_in_it().chain(DATED_BY).map(|table| ledger.watch(table)).collect();
         let (own, held) = Default::default();
-        let keepsakes = Arc::new(Self { own, sources, held });
-        tokio::spawn(keepsakes.clone().follow(ledger, fleet, expired));
+        let keepsakes = Arc::new(Self { ledger, own, sources, held });
+        tokio::spawn(keepsakes.clone().follow(fleet, expired));
         keepsakes
     }
 
@@ -77,6 +78,12 @@ impl Keepsakes {
         }
     }
 
+    /// Whether the fleet has keepers, and none has said that it holds this revision.
+    pub fn all_lack(&self, revision: Revision) -> bool {
+        self.held.borrow().values().all(|it| it.0 < revision)
+            && vouched::read(&self.ledger).is_ok_and(|it| it.has_keepsakes)
+    }
+
     /// Waits until there is one that should replace the one with this label.
     pub async fn newer_than(
         &self,
@@ -91,13 +98,13 @@ impl Keepsakes {
         own.wait_for(|it| it.as_ref().is_some_and(|it| replaces(it.label))).await.ok()?.clone()
     }
 
-    async fn follow(self: Arc<Self>, ledger: Ledger, fleet: Arc<Fleet>, expired: Arc<Expired>) {
+    async fn follow(self: Arc<Self>, fleet: Arc<Fleet>, expired: Arc<Expired>) {
         fleet.settled().await;
-        let mut watches = self.sources.clone();
+        let (ledger, mut watches) = (&self.ledger, self.sources.clone());
         loop {
             watches.iter_mut().for_each(watch::Receiver::mark_unchanged);
             let made = self.own.borrow().as_ref().map(|it| it.label.revision);
-            if !may_hand_out(&ledger) {
+            if !may_hand_out(ledger) {
                 self.own.send_replace(None);
             } else if made < Some(self.revision()) {
                 let began = Instant::now();
@@ -118,7 +125,7 @@ impl Keepsakes {
 
 /// A keeper could vouch with whatever it is handed, so a ledger must be vouched for first.
 pub fn may_hand_out(ledger: &Ledger) -> bool {
-    Vouched::read(ledger).is_ok_and(|it| it.holds)
+    vouched::read(ledger).is_ok_and(|it| it.holds)
         && Mark::read(ledger).is_ok_and(|mark| mark.is_none_or(|it| it.0.may_replace_keepsakes()))
 }
 

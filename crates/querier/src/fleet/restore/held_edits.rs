@@ -1,17 +1,18 @@
-//! The edits that were waiting for a version when the backup was taken.
+//! The edits that were waiting for a version when the backup or the snapshot was taken.
 //!
 //! The lost ledger went on to make them. Made again, they would pass for later than all that followed them
-//! there. So they wait for the keepsakes, and are made only if none has their outcome.
+//! there. So they wait behind the gate, and are made only if no keepsake has their outcome.
 
 use serde::Deserialize;
-use tallyproof_api::restore::Stage;
 use tallyproof_ledger::{Change, Ledger, Row, Scan};
 use tallyproof_registry::{Edit, RotationStep};
 
-use super::mark::Mark;
-use super::vouched::last_fresh_start;
+use super::gate::Gate;
 use crate::refusal::Refusal;
 use crate::tables::{self, PENDING, REPEATED};
+
+/// The kind of subject of the edits that a keepsake calls for.
+pub const AGAIN: &str = "regained";
 
 /// The part of a pending row that matters here.
 #[derive(Deserialize)]
@@ -21,13 +22,13 @@ struct Waiting {
 
 /// Divides pending edits into those that must wait, and the rest.
 pub fn divide(ledger: &Ledger, rows: Vec<Row>) -> Result<(Vec<Row>, Vec<Row>), Refusal> {
-    if Mark::read(ledger)?.is_none_or(|it| it.0.stage != Stage::Listening) {
+    if Gate::read(ledger)?.makes_old_edits() {
         return Ok((Vec::new(), rows));
     }
-    let start = last_fresh_start(ledger)?;
+    let start = ledger.doubted_below();
     Ok(rows.into_iter().partition(|row| {
         row.revision < start
-            && !row.key.starts_with(REPEATED)
+            && ![REPEATED, AGAIN].iter().any(|it| row.key.starts_with(it))
             && tables::decode(row).is_ok_and(|it: Waiting| is_in_keepsakes(&it.edit))
     }))
 }

@@ -313,14 +313,16 @@ mod tests {
         assert_eq!(kept(2), ("h2 a Some(5)".into(), 4));
     }
 
-    /// See journal/bugs/r3-k24-confirmed-restore-lacks-a-host.md.
+    /// A backup that is older than `whole_after` then leaves the restore unfinished.
     #[test]
-    #[should_panic(expected = "nothing records it")]
-    fn a_keepsake_records_every_host_however_many_have_enrolled() {
+    fn a_keepsake_that_has_no_room_for_a_host_does_not_claim_to_reach_back_to_it() {
         let mut registry = Registry::new(key(0), Settings::default());
         (1..=3).for_each(|number| registry.amend(registry.amendment(&[add(number, "a")])));
-        let (hosts, _) = latest_changes(&registry, &Placed::default(), 2);
-        assert!(hosts.iter().any(|it| it.key == key(1)), "nothing records it");
+        let (hosts, whole_after) = latest_changes(&registry, &Placed::default(), 2);
+        assert_eq!(hosts.len(), 2);
+        for agent in &registry.agents {
+            assert_eq!(hosts.iter().any(|it| it.key == agent.key), agent.since > whole_after);
+        }
     }
 
     #[tokio::test(flavor = "multi_thread")]

@@ -12,6 +12,7 @@ pub const THE_LATEST: &str =
     "the latest changes, which no keepsake has, and which may have been revocations";
 pub const NOT_KEPT_THEN: &str = "any changes to lists, indicators, monitors, settings and retention, \
     since the keepsakes are of a release that did not keep those";
+pub const UNRECORDED: &str = "any enrolment or revocation that no keepsake has brought back";
 pub const A_ROTATION: &str = "a rotation of the fleet key";
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]

@@ -157,22 +157,3 @@ pub fn unrecorded_restore(ledger: &Ledger) -> Result<Option<String>, Refusal> {
     let Some(name) = ledger.restored().map(|it| format!("{it:032x}")) else { return Ok(None) };
     Ok(ledger.get(RESTORES, &name)?.is_none().then_some(name))
 }
-
-/// Refuses every token while it is not known which were revoked since the backup. If the relays
-/// cannot tell, the first admin's is let in, since somebody has to put things right.
-pub fn admit(
-    ledger: &Ledger,
-    is_first_admin: impl Fn() -> Result<bool, Refusal>,
-) -> Result<(), Refusal> {
-    let next = match Mark::read(ledger)? {
-        None | Some((Mark { tokens_known: true, .. }, _)) => return Ok(()),
-        Some((Mark { stage: Stage::Listening, .. }, _)) => "try again in a few seconds",
-        Some(_) if is_first_admin()? => return Ok(()),
-        Some((Mark { stage: Stage::Removing | Stage::Adding, .. }, _)) => "try again in a minute",
-        Some(_) => "with the fleet's first admin token, run `tallyproof restore status`",
-    };
-    Err(Refusal::unavailable(format!(
-        "the ledger was restored, and does not know yet which tokens were revoked since the \
-         backup: {next}"
-    )))
-}

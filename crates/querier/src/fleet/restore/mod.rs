@@ -4,8 +4,12 @@
 //! not [know](knowledge) a stamp, or that came from a backup, bears a [`mark`]. Under that no answer is
 //! `verified` or deleted, and nobody gets in who may have been revoked. [`recovery`] brings back the
 //! [`rows`] and the [`members`], and ends the mark.
+//!
+//! Disks that were rolled back look like the latest until a keeper calls. So the [`gate`] says what is
+//! trusted meanwhile, and the [`roll_call`] opens it.
 
 mod done_since;
+pub mod gate;
 pub mod handing_out;
 pub mod held_edits;
 pub mod keepsake;
@@ -19,6 +23,7 @@ pub mod milestones;
 pub mod placed;
 pub mod recovery;
 pub mod renewal;
+mod roll;
 pub mod roll_call;
 mod rows;
 pub mod vouched;

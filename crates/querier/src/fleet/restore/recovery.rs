@@ -8,14 +8,14 @@ use tallyproof_api::restore::{Keepsake, Stage, Unfinished};
 use tallyproof_ledger::{Change, Changed, Ledger, Revision, Row, Scan, Table};
 use tallyproof_registry::{Edit, Registry, RelayId};
 
+use super::held_edits::AGAIN;
 use super::keepsake::{Contents, keepers};
 use super::knowledge::{Knowledge, Moment, Regained};
-use super::loss::{A_ROTATION, EVERY_ANSWER, Loss, NOT_KEPT_THEN, THE_LATEST};
+use super::loss::{A_ROTATION, EVERY_ANSWER, Loss, NOT_KEPT_THEN, THE_LATEST, UNRECORDED};
 use super::mark::{self, Mark, unrecorded_restore};
 use super::members::Members;
 use super::rows::Merge;
-use super::vouched::{self, Vouched};
-use super::{held_edits, last_touch, renewal};
+use super::{held_edits, last_touch, renewal, vouched};
 use crate::blocking::{run_blocking, run_queued};
 use crate::deadlines::ledger_deadline;
 use crate::fleet::bars::last_restore;
@@ -33,10 +33,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 const LISTEN_FOR: Duration = Duration::from_secs(15);
 /// How far into a restore a store's move waits for the relays that it was to. Then others stand in.
 const PLACED_WITHIN: Duration = Duration::from_secs(45);
-/// The kind of subject of the edits that are made again.
-const AGAIN: &str = "regained";
 /// How many times a keepsake's edits are tried. Each key that a host has had takes a version.
 const MAX_ROUNDS: u8 = 12;
+const LOGGED_LOSSES: usize = 100;
 const FINISH: &str = "restore.finish";
 
 pub struct Recovery {
@@ -265,11 +264,16 @@ impl Recovery {
     /// Takes an admin's word that the ledger is whole. Returns false while the queriers are still at work.
     pub async fn confirm(&self, by: &str) -> Result<bool, Refusal> {
         self.ledger.sync(ledger_deadline()).await?;
-        let on_their_word = |change| {
-            tables::also_audited(vouched::write(change, false), by, FINISH, "on the admin's word")
-        };
+        let word = vouched::read(&self.ledger)?;
+        let mut subject = "on the admin's word".to_owned();
+        if let Some(Unfinished { tokens_known, lost, .. }) = self.status()? {
+            let all = (!tokens_known).then(|| UNRECORDED.into()).into_iter().chain(lost);
+            subject.extend(all.take(LOGGED_LOSSES).map(|it| format!("; without {it}")));
+        }
+        let on_their_word =
+            |change| tables::also_audited(vouched::by_an_admin(change, word), by, FINISH, &subject);
         match Mark::read(&self.ledger)? {
-            None if Vouched::read(&self.ledger)?.holds => Ok(true),
+            None if word.holds => Ok(true),
             None => {
                 let change = on_their_word(Mark::absent());
                 Ok(self.ledger.change(change, ledger_deadline()).await? != Changed::Conflict)
@@ -475,7 +479,7 @@ impl Recovery {
     fn has_pending_edits(&self) -> Result<bool, Refusal> {
         for kind in [HOST_REMOVAL, RELAY_REMOVAL, AGAIN, renewal::SUBJECT.0, rotation::SUBJECT.0] {
             let scan = Scan { prefix: pending_key(kind, ""), limit: 1, ..Scan::default() };
-            if !self.ledger.scan(PENDING, scan)?.is_empty() {
+            if !held_edits::divide(&self.ledger, self.ledger.scan(PENDING, scan)?)?.1.is_empty() {
                 return Ok(true);
             }
         }

@@ -1,56 +1,67 @@
-//! The row that says that the queriers' disks are the latest, on a keeper's word or an admin's.
+//! The rows that say who has vouched for the queriers' disks.
 //!
-//! It holds until they next all start afresh, as they do after a rollback.
+//! Each counts until most queriers next start on their disks alone, as they do after a rollback.
 
+use tallyproof_api::token;
 use tallyproof_ledger::{Change, Ledger, Revision};
 
 use crate::refusal::Refusal;
-use crate::tables::{self, RESTORE_MARK};
+use crate::tables::{self, OPERATOR, RESTORE_MARK};
 
-const ROW: &str = "vouched";
-/// Says that queriers have started afresh and asked for a word, though the ledger has never had one.
-const AWAITED: &str = "awaited";
+const WORD: &str = "vouched";
+const UNLOCKED: &str = "unlocked-for";
 
-#[derive(Default)]
-pub struct Vouched {
+/// The last word that a keeper or an admin gave.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Word {
     pub holds: bool,
-    /// If not, no keepsake may exist yet, as at a fleet's first start.
-    pub by_a_keepsake: bool,
+    /// Whether a keeper has ever shown a keepsake. If not, none may exist, as in a new fleet.
+    pub has_keepsakes: bool,
     /// Whether an operator had to accept, for this start, that damage has destroyed changes.
     pub is_loss_accepted: bool,
+    revision: Option<Revision>,
 }
 
-impl Vouched {
-    pub fn read(ledger: &Ledger) -> Result<Self, Refusal> {
-        let Some(row) = ledger.get(RESTORE_MARK, ROW)? else { return Ok(Self::default()) };
-        let start = last_fresh_start(ledger)?;
-        Ok(Self {
-            holds: row.revision > start,
-            by_a_keepsake: tables::decode(&row)?,
-            is_loss_accepted: ledger.last_repeated() > start,
-        })
+impl Word {
+    /// From its row's revision and value, if there is one, and [`Ledger::doubted_below`].
+    pub fn new(row: Option<(Revision, bool)>, doubted_below: Revision) -> Self {
+        let (revision, has_keepsakes) = row.unzip();
+        Self {
+            holds: revision.unwrap_or(0) >= doubted_below,
+            has_keepsakes: has_keepsakes == Some(true),
+            is_loss_accepted: false,
+            revision,
+        }
     }
 }
 
-pub fn write(change: Change, by_a_keepsake: bool) -> Change {
-    change.put(RESTORE_MARK, ROW, tables::encode(&by_a_keepsake))
+pub fn read(ledger: &Ledger) -> Result<Word, Refusal> {
+    let row = ledger.get(RESTORE_MARK, WORD)?;
+    let row = row.map(|it| tables::decode(&it).map(|value| (it.revision, value))).transpose()?;
+    let doubted_below = ledger.doubted_below();
+    let is_loss_accepted = ledger.last_repeated() >= doubted_below;
+    Ok(Word { is_loss_accepted, ..Word::new(row, doubted_below) })
 }
 
-/// The first word on a ledger of a release that took no roll call. It stands as it is if it has been in
-/// service ever since, as in a rolling upgrade.
-pub fn first_word(ledger: &Ledger, is_in_service: bool) -> Result<Option<Change>, Refusal> {
-    if ledger.get(RESTORE_MARK, ROW)?.is_some() || ledger.get(RESTORE_MARK, AWAITED)?.is_some() {
-        return Ok(None);
-    }
-    let change = Change::new().expect(RESTORE_MARK, ROW, None).expect(RESTORE_MARK, AWAITED, None);
-    Ok(Some(if is_in_service {
-        write(change, false)
-    } else {
-        change.put(RESTORE_MARK, AWAITED, "")
-    }))
+/// It conflicts if another querier has replaced `last` first.
+pub fn by_the_keepers(last: Word, has_keepsakes: bool) -> Change {
+    let change = Change::new().expect(RESTORE_MARK, WORD, last.revision);
+    change.put(RESTORE_MARK, WORD, tables::encode(&has_keepsakes))
 }
 
-/// Where the last term began whose leader had only just started.
-pub fn last_fresh_start(ledger: &Ledger) -> Result<Revision, Refusal> {
-    Ok(ledger.terms()?.iter().rfind(|it| it.is_fresh).map_or(0, |it| it.first))
+pub fn by_an_admin(change: Change, last: Word) -> Change {
+    let change = change.delete(RESTORE_MARK, UNLOCKED);
+    change.put(RESTORE_MARK, WORD, tables::encode(&last.has_keepsakes))
+}
+
+/// Lets the token with this secret through the gate. Only the queriers' own key can commit it.
+pub fn unlocking(secret: &str) -> Change {
+    let change = tables::audited(OPERATOR, "restore.unlock", "for one token");
+    change.put(RESTORE_MARK, UNLOCKED, tables::encode(&token::hash(secret)))
+}
+
+/// The hash of that secret.
+pub fn unlocked_for(ledger: &Ledger) -> Result<Option<String>, Refusal> {
+    let row = ledger.get(RESTORE_MARK, UNLOCKED)?;
+    row.filter(|it| it.revision >= ledger.doubted_below()).as_ref().map(tables::decode).transpose()
 }

@@ -27,9 +27,8 @@ use crate::fleet::enroller::Enroller;
 use crate::fleet::enrolment_request::{EnrolmentRequest, REVOKED};
 use crate::fleet::registry::Fleet;
 use crate::fleet::relay_addresses;
-use crate::fleet::restore::mark::Mark;
+use crate::fleet::restore::gate::Gate;
 use crate::fleet::restore::recovery::Recovery;
-use crate::fleet::restore::roll_call::RollCall;
 use crate::fleet::turned_away::{self, Applicant};
 use crate::http::connections::Connection;
 use crate::http::downloads::Downloads;
@@ -91,7 +90,6 @@ pub async fn readmit_agent(
     State(fleet): State<Arc<Fleet>>,
     State(edits): State<Arc<Edits>>,
     State(recovery): State<Arc<Recovery>>,
-    State(roll_call): State<Arc<RollCall>>,
     Claimed(certificate): Claimed,
     signed: Signed,
     Body(application): Body<AgentApplication>,
@@ -137,9 +135,8 @@ pub async fn readmit_agent(
     {
         recovery.note_stranger(certificate.version).await?;
     }
-    // In this order, since a keeper that shows a loss vouches only once the mark is set.
-    let is_vouched_for = roll_call.admit(|| Ok(false));
-    if own.is_none() && Mark::read(&ledger)?.is_some() {
+    let gate = Gate::read(&ledger)?;
+    if own.is_none() && gate.restore.is_some() {
         if was_signed {
             turn_away().await?;
         }
@@ -148,7 +145,7 @@ pub async fn readmit_agent(
         ));
     }
     if own.is_none() {
-        is_vouched_for?;
+        gate.admit(None)?;
     }
     let id = match (own, accepted) {
         (Some(id), _) if entry(id).since >= certificate.version => Some(id),

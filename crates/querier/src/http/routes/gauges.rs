@@ -11,19 +11,26 @@ use tallyproof_presence::State;
 use tallyproof_protocol::Querier;
 
 use crate::fleet::quarantine;
-use crate::fleet::restore::mark::Mark;
+use crate::fleet::restore::gate::Gate;
 use crate::http::state::AppState;
 use crate::metrics::{new_registry, register};
 use crate::monitors;
 
 /// Renders the counters, and gauges that are read at the time of the call.
-pub async fn render(app: &AppState) -> String {
+pub async fn render(app: &AppState, secret: &str) -> String {
     let gauges = new_registry();
     let gauge = |name: &str, help: &str, value: u64| {
         register(&gauges, Gauge::new(name, help)).set(value as f64);
     };
     let ledger = app.ledger.saving_status();
     gauge("ready", "1 if this querier can save answers.", ledger.ready.into());
+    let gate = Gate::read(&app.ledger).ok();
+    let help = "1 while a restore is unfinished, or nothing has ruled out a rollback.";
+    gauge("restore_unfinished", help, gate.as_ref().is_some_and(|it| !it.is_open()).into());
+    // The token may have been revoked since the backup, so it learns only what an alert needs.
+    if gate.is_none_or(|it| !it.admits(Some(secret))) {
+        return encode(&gauges.gather());
+    }
     gauge("ledger_term", "The Raft term, which rises at each election.", ledger.term);
     gauge("ledger_applied_index", "The last Raft entry applied here.", ledger.applied);
     gauge("ledger_answers", "Saved answers held here.", ledger.answers);
@@ -31,8 +38,6 @@ pub async fn render(app: &AppState) -> String {
     let fleet = app.fleet.registry();
     gauge("registry_version", "The newest registry here.", fleet.version.into());
     gauge("registered_hosts", "Hosts that count.", fleet.registered_in(fleet.version).into());
-    let is_unfinished = matches!(Mark::read(&app.ledger), Ok(Some(_)));
-    gauge("restore_unfinished", "1 while a restored ledger may lack hosts.", is_unfinished.into());
     let cloned = app.clones.list().chunk_by(|a, b| a.0 == b.0).count() as u64;
     gauge("cloned_hosts", "Hosts whose key is in use on another machine.", cloned);
     // Figures that may be old are left out, since an old 0 would say that nobody is missing.

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::header;
+use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use tallyproof_api::restore::Stage;
 use tallyproof_ledger::Ledger;
 use utoipa::{IntoParams, ToSchema};
 
-use super::extract::{Query, Reader};
+use super::extract::{Query, Reader, bearer};
 use super::gauges;
 use crate::config::QuerierConfig;
 use crate::fleet::registry::Fleet;
@@ -104,7 +104,11 @@ pub async fn readyz(
 /// Read Prometheus metrics
 #[utoipa::path(get, path = "/metrics", tag = "health",
     responses((status = 200, description = "Metrics in the text format.", body = String)))]
-pub async fn metrics(State(state): State<AppState>, _: Reader) -> Response {
+pub async fn metrics(
+    State(state): State<AppState>,
+    _: Reader,
+    headers: HeaderMap,
+) -> Result<Response, Refusal> {
     let format = [(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)];
-    (format, gauges::render(&state).await).into_response()
+    Ok((format, gauges::render(&state, bearer(&headers)?).await).into_response())
 }

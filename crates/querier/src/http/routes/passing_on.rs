@@ -1,13 +1,15 @@
 //! A person's change is reported as made only once the keepers have it, so that no restore can undo it.
+//! If none does, the reply says so.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use tallyproof_api::changes::changing;
+use tallyproof_api::restore::NOT_KEPT_HEADER;
 use tallyproof_api::signed_request::SIGNATURE_HEADER;
 use tokio::time::{Instant, timeout_at};
 
@@ -27,12 +29,15 @@ pub async fn await_keepers(
         return next.run(request).await;
     }
     let due = Instant::now() + REPLY_WITHIN;
-    let response = next.run(request).await;
+    let mut response = next.run(request).await;
     let (status, revision) = (response.status(), keepsakes.revision());
     if status.is_success() && status != StatusCode::ACCEPTED {
         timeout_at(due.min(Instant::now() + WAIT_AT_MOST), keepsakes.passed_on(revision))
             .await
             .ok();
+        if keepsakes.all_lack(revision) {
+            response.headers_mut().insert(NOT_KEPT_HEADER, HeaderValue::from_static("true"));
+        }
     }
     response
 }

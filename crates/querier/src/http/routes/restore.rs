@@ -5,18 +5,19 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{FromRequest, Request, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use tallyproof_api::enrolment::Member;
 use tallyproof_api::restore::{KeeperCall, KeeperReply, Keepsake, RestoreStatus, TurnedAway};
 use utoipa::IntoParams;
 
-use super::extract::{Admin, Body, Query, Reader};
+use super::extract::{Admin, Body, Query, Reader, bearer};
 use super::replies::pending;
 use super::signed::Enrolled;
 use crate::blocking::run_queued;
 use crate::fleet::outsiders::Outsiders;
+use crate::fleet::restore::gate::Gate;
 use crate::fleet::restore::handing_out::{Keepsakes, may_hand_out};
 use crate::fleet::restore::keepsake::{keepers, read_stamp};
 use crate::fleet::restore::mark::Mark;
@@ -24,6 +25,7 @@ use crate::fleet::restore::recovery::Recovery;
 use crate::fleet::restore::roll_call::RollCall;
 use crate::fleet::turned_away::Applicant;
 use crate::refusal::Refusal;
+use crate::tables::RESTORE_MARK;
 
 pub const MAX_BODY_BYTES: usize = 16 << 20;
 /// A keeper's call is held open this long, so that it learns of a revocation at once. A querier that
@@ -68,13 +70,14 @@ pub async fn keepsake(
         }
         keeper => Some(keeper?),
     };
+    let turn = keeper.and_then(|it| roll_call.call(it));
     // The body may be large, so it is read only now.
     let Body(call) = Body::from_request(request, &()).await?;
     let (label, fetches) = match call {
         KeeperCall::Returning { keepsake, current_ago_s } => {
             let is_sound = recovery.take(keeper, keepsake, current_ago_s).await?;
-            if let Some(keeper) = keeper {
-                roll_call.note(keeper, is_sound).await?;
+            if let Some(turn) = turn {
+                roll_call.note(turn, is_sound).await?;
             }
             return Ok(Json(if is_sound { KeeperReply::Unchanged } else { KeeperReply::Newer }));
         }
@@ -90,11 +93,15 @@ pub async fn keepsake(
         return Ok(Json(KeeperReply::Wanted));
     }
     let keeper = keeper.filter(|_| forgotten.is_none());
-    if let Some(keeper) = keeper {
-        roll_call.note(keeper, shown.is_some()).await?;
+    if let Some(turn) = turn.filter(|_| keeper.is_some()) {
+        roll_call.note(turn, shown.is_some()).await?;
     }
+    let mut marks = recovery.ledger.watch(RESTORE_MARK);
     let Some(keeper) = keeper.filter(|_| may_hand_out(&recovery.ledger)) else {
-        tokio::time::sleep(HOLD_FOR).await;
+        // Its next call is the one that counts.
+        if turn.is_some() || keeper.is_none() {
+            tokio::time::timeout(HOLD_FOR, marks.changed()).await.ok();
+        }
         return Ok(Json(KeeperReply::Unchanged));
     };
     keepsakes.note(keeper, label);
@@ -108,20 +115,24 @@ pub async fn keepsake(
 }
 
 /// Say whether a restored ledger is whole
+///
+/// It also answers a token that is locked out meanwhile, but names nothing to it.
 #[utoipa::path(get, path = "/v1/restore", tag = "fleet", operation_id = "restore_status",
     responses((status = 200, description = "How far the recovery has got.", body = RestoreStatus)))]
 pub async fn status(
     State(outsiders): State<Arc<Outsiders>>,
     State(recovery): State<Arc<Recovery>>,
-    State(roll_call): State<Arc<RollCall>>,
     _: Reader,
+    headers: HeaderMap,
 ) -> Result<Json<RestoreStatus>, Refusal> {
-    let awaits_a_keeper = roll_call.is_unanswered()?;
-    let unfinished = run_queued(move || recovery.status()).await?;
+    let gate = Gate::read(&recovery.ledger)?;
+    let (awaits_a_keeper, is_locked) = (!gate.word.holds, !gate.admits(Some(bearer(&headers)?)));
+    let mut unfinished = run_queued(move || recovery.status()).await?;
     let callers = outsiders.refresh().await?.turned_away;
     let describe = |it: &Applicant| TurnedAway { host: it.host.clone(), key: it.key.0.to_string() };
-    let turned_away = callers.iter().map(describe).collect();
-    Ok(Json(RestoreStatus { unfinished, awaits_a_keeper, turned_away }))
+    let turned_away = callers.iter().filter(|_| !is_locked).map(describe).collect();
+    unfinished.iter_mut().filter(|_| is_locked).for_each(|it| it.lost.clear());
+    Ok(Json(RestoreStatus { unfinished, awaits_a_keeper, is_locked, turned_away }))
 }
 
 /// Confirm that a restored ledger is whole
