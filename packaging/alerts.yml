@@ -57,7 +57,7 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: No answer is verified until the restore is finished. Run `tallyproof restore status`.
+          summary: The ledger was restored, or may have been rolled back, so no answer is verified. Run `tallyproof restore status`.
 
       # The window must be longer than the check-in period.
       - alert: TallyproofNoCheckIns

@@ -326,7 +326,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | K9 | [Relays hide hosts that the path with no relay has yet to reach](r3-k09-hosts-with-no-direct-path-yet.md) | partly fixed | `a_querier_that_has_just_started_on_an_empty_disk_lets_no_match_be_hidden` |
 | K19 | [An honest relay is named after a restart, or after it moves](r3-k19-relay-named-after-a-move.md) | fixed | `a_querier_that_starts_just_after_a_move_does_not_name_the_new_relay` |
 | K23 | [The interval of an unfinished restore lacks hosts](r3-k23-interval-of-an-unfinished-restore.md) | fixed | `an_unfinished_restore_allows_for_hosts_that_nothing_records` |
-| K24 | [A confirmed restore lacks a host that nothing records](r3-k24-confirmed-restore-lacks-a-host.md) | open | `a_confirmed_restore_allows_for_hosts_that_nothing_records` |
+| K24 | [A confirmed restore lacks a host that nothing records](r3-k24-confirmed-restore-lacks-a-host.md) | open | `a_confirmed_restore_names_what_it_may_lack_and_takes_back_an_unrecorded_host_that_calls` |
 | K26 | [Some access outlasts a revocation or a demotion](r3-k26-access-that-outlasts-its-end.md) | open | `revoking_a_stolen_admin_token_ends_the_tokens_that_it_made` |
 | K30 | [Most of the fleet is kept switched off under `verified` answers](r3-k30-most-of-the-fleet-is-kept-closed.md) | partly fixed | `a_fifth_of_the_fleet_is_flagged_as_soon_as_the_rest_has_opened_and_is_never_learned` |
 | K32 | [A relay that invents a host in another's name is not named](r3-k32-invented-host-names-nobody.md) | partly fixed | `a_relay_is_named_for_passing_on_an_unknown_host_even_just_after_a_restore` |
@@ -475,7 +475,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 
 | | Bug | Expected failure | What was tried |
 |--:|---|---|---|
-| 31 | A restore forgets matches first heard since its backup. They stay in the interval, but their silence makes no answer `suspect`. | `a_restore_forgets_no_match_that_was_first_heard_since_its_backup` | The rows are large, and name hosts by ID. The table's restore test takes its backup after the match. |
+| 31 | A restore forgets matches first heard since its backup. They stay in the interval, but their silence makes no answer `suspect`. | `an_answer_says_that_a_restore_has_forgotten_the_matches_since_its_backup` | The rows are large, and name hosts by ID. The table's restore test takes its backup after the match. |
 | new | Most hosts of a store that is over 3 s slow are not asked, so they are in no late record. It says that it is not complete if it lacks most of the store. | `every_host_of_a_slow_store_is_in_the_late_record` | not tried: it touches the relays' guard against overload |
 | K18 | Sockets in a network namespace that only a mount or a socket holds are not seen. | `a_listener_in_a_namespace_that_no_thread_is_in_is_seen` | Threads' namespaces are fixed. The rest needs privileges; not built. |
 | 78 | On a host with any `exclude`, an overlay with relative layers is not hashed, as before. | `an_exclusion_elsewhere_hides_no_overlay_with_relative_layers` | Undone, since a layer may be excluded. |
@@ -488,12 +488,12 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | 58, 59 | Queriers that were down for over five minutes call no webhook until they have a leader. `resumed` is lost if every querier that sent `stopped` loses its disk. | `a_querier_that_was_down_for_long_reports_an_outage_too`, `a_webhook_hears_that_an_outage_is_over_although_its_querier_has_lost_its_notes` | The first follows from M13. |
 | K26 | Tokens and webhooks that a revoked admin made still work. | `revoking_a_stolen_admin_token_ends_the_tokens_that_it_made` | Nothing built. A theft and a retirement are the same requests, and 9816bd34 promises that the tokens work on: r3-k26. |
 | console 7 | An answer does not say which question its earlier matches matched, and its signed reason says "probably match". | `silent_matches_of_another_question_are_not_said_to_probably_match` | Reworded only (r3-console-07). |
-| K2 | If every keeper is cut off and no other relay shows that, a restore finishes without that time's revocations, unless a host or relay that enrolled then calls. | `a_revocation_that_no_node_outside_the_ledger_heard_of_outlasts_a_restore` | A later certificate now reopens the restore; r3-k02-every-keeper-is-cut-off.md says why the rest cannot be found. |
+| K2 | If every keeper is cut off and no other relay shows that, a restore finishes without that time's revocations, unless a host or relay that enrolled then calls. | `a_revocation_that_no_keeper_has_taken_warns_that_a_restore_would_lose_it` | A later certificate now reopens the restore; r3-k02-every-keeper-is-cut-off.md says why the rest cannot be found. |
 | K5 | A copy of a virtual machine that has every answer, and its cards' addresses, says no for an original that is off. | a_copy_that_has_every_answer_does_not_say_no_for_its_original | Same bytes as a restart: r3-k05. |
 | K6 | A copy under a minute older than a host that gave no notice is believed after ten minutes. | `a_copy_that_is_under_a_minute_older_than_a_crashed_host_stays_doubted` | Same bytes as a power cut: r3-k06. |
 | K7 | On Windows, or under a hidden hypervisor, a guest with a maker's address passes for physical. | `an_older_copy_of_a_guest_is_doubted_although_its_hypervisor_is_hidden` | r3-k07 |
 | K8 | A copy of an agent's memory that keeps its cards' addresses is never found. | `a_copy_of_an_agents_memory_keeps_its_host_from_saying_no` | r3-k08 |
-| K24 | With no keepsakes, or over 16,384 changed hosts, a later host is outside every answer after `restore confirm` until it calls. | a_confirmed_restore_allows_for_hosts_that_nothing_records, `a_keepsake_records_every_host_however_many_have_enrolled` | The first is impossible (r3-k24). Keepsakes in pieces: not built. |
+| K24 | With no keepsakes, or over 16,384 changed hosts, a later host is outside every answer after `restore confirm` until it calls. | a_confirmed_restore_names_what_it_may_lack_and_takes_back_an_unrecorded_host_that_calls, `a_keepsake_that_has_no_room_for_a_host_does_not_claim_to_reach_back_to_it` | The first is impossible (r3-k24). Keepsakes in pieces: not built. |
 | 25 | After a restore, a copy of a disk that is newer than the backup is doubted for ten minutes only. One from before a later host's first answer is not doubted. | `a_copy_that_is_newer_than_the_backup_stays_doubted_after_a_restore` | Same bytes as a host that was off: r3-025. |
 | new | What a lone querier heard counts only once it has rejoined with its disk. | `they_count_while_that_querier_is_still_down` | r3-new-heard-without-a-majority.md |
 | 62 | A pattern for any depth does not follow a link below the fourth level. | `so_does_one_that_lies_deep` | Built and undone: a link in a container's image then blinded the host. |
@@ -523,8 +523,8 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | K57 | On a slow link the direct path can leave a host in reach unheard. | `so_does_the_one_with_such_a_store_in_two_sweeps` | Not traced. It fails 1 to 2 s after many hosts return. Seed 9,704,651 now passes, perhaps only since its losses moved. |
 | K28, J18, J19 | A session keeps its role for eight hours. A host that is revoked after four rotations in a day reads questions for up to an hour. A querier that is cut off serves a revoked token for five minutes. | `a session ends when the provider lowers its role`, `a_host_that_is_revoked_after_four_rotations_soon_stops_reading_too` | Refresh tokens would fix the first, and are not built: r3-k26. |
 | J26, J33, J34 | Lists reach a large store slowly on a slow link, and its knocks may be rarer than a NAT remembers. | none | Not attempted. |
-| K1, J2 | A machine resumed from memory under a hypervisor that advances its raw clock votes as if it had forgotten nothing: changes can be lost, and with two and a third holder down, an answer gives 404. | `a_querier_that_nothing_shows_to_be_resumed_loses_no_change`, `two_queriers_that_nothing_shows_to_be_resumed_deny_no_answer` | Checkpointed processes are now noticed. The rest looks like a pause: r3-k1. |
-| 5 | Until a keeper calls, rolled-back queriers honour the first admin token (any admin's, if that had ended) though it was revoked since. A rollback of only the last 10 s of answers (minutes in a large fleet) is not noticed. | `nor_do_rolled_back_queriers_honour_the_first_admin_token_if_that_was_revoked`, `so_is_one_that_loses_only_an_answer_that_no_keeper_has_heard_of` | The same bytes as a restart: r3-005. |
+| K1, J2 | A machine resumed from memory under a hypervisor that advances its raw clock votes as if it had forgotten nothing: changes can be lost, and with two and a third holder down, an answer gives 404. | `what_queriers_forget_in_a_resumption_that_nothing_shows_stays_on_the_other_disks` | Checkpointed processes are now noticed. The rest looks like a pause: r3-k1. |
+| 5 | A rollback of only the last 10 s of answers (minutes in a large fleet) is not noticed. | `an_answer_that_an_unnoticed_rollback_lost_is_missing_and_its_id_goes_to_no_other` | The same bytes as a restart: r3-005. |
 | K10 | Where the path with no relay is blocked or flooded, relays can hide some matches from a `verified` count. | `matches_cannot_be_hidden_while_the_path_is_flooded` | Built and undone: honest fleets lost a fifth of their small `verified` counts under bursts of loss. r3-k09 |
 | K12 | There, one relay can hide a host that is 0.2 s late from a large count. | `one_relay_cannot_hide_a_slightly_late_host_where_the_path_is_blocked` | Built and undone: it moved the limit to 0.7 s, and doubled the wait after each crash. r3-k09 |
 | K15 | A flood of questions pushes out an outbreak that only its own token has asked about. | `an_outbreak_outlasts_the_flood_of_its_own_token` | Other tokens' outbreaks are now kept. |
@@ -545,8 +545,6 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | new | A container's own files are not hashed if its only process has called `chroot`. | `so_are_they_though_its_only_process_has_changed_its_root` | Not built: it could read an excluded directory under another name. |
 | new | A feed's record that has a host and its network in two inner objects lists the network, and names it. | `so_is_one_whose_host_is_in_another_inner_object` | They look like two records. |
 | new | Beyond 256 differential queries in one epoch, dead ones keep new ones out. A dropped snapshot query that runs less often than `max_age_s` can be denied after a new epoch. Before Linux 5.8, a sandbox's bound file leaves hash scans `unreadable`. | none | r3-new-sandbox-fails-hash-scans.md |
-| new | On rolled-back disks, an edit that was waiting for a version at the snapshot can undo a later move, setting or rotation. | `nor_does_one_on_disks_that_are_rolled_back` | Fixed for backups. A rollback looks like a restart until a keeper calls: r3-new-waiting-edit-undoes-a-later-one.md |
-| new | If a querier is frozen or cut off, the others' disks are rolled back, and the keepers are down, a revoked token works until a keeper calls. | `a_querier_that_was_frozen_does_not_vouch_for_the_disks_of_the_others` | It sees the same as when they crash on their own disks: r3-new-lagging-querier-vouches.md |
 | new | After a restore, hosts that are switched off are unheard until they start, so answers can be `suspect`, and no alarm ends, until then. | `a_host_that_has_switched_off_since_the_backup_is_still_taken_to_be_off` | Keepsakes would change with every notice: r3-new-restore-revives-ended-notices.md |
 | new | For 75 s after a querier starts without the hosts' addresses, a small count is `incomplete` while a host is unheard, and its reason says that time ran out. | none | The cost of K9's fix. It breaks the audit's D1: [its runs](../audit-of-0.2.1.md). |
 | new | A late record can say that it is not complete when no querier failed, as at a rotation of the keys. | none | Seen twice by the audit's A21, and not traced: [its runs](../audit-of-0.2.1.md). |

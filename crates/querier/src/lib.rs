@@ -43,6 +43,7 @@ mod write_behind;
 pub use self::fleet::history::first_snapshot;
 pub use self::fleet::presence::review::write as write_silences;
 pub use self::fleet::restore::keepsake::tables_in_it as tables_in_keepsakes;
+pub use self::fleet::restore::vouched::unlocking;
 pub use self::http::routes::openapi;
 pub use self::service::{ledger_config, run};
 pub use self::tables::{OPERATOR, audited};

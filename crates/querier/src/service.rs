@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use rustix::fs::Mode;
 use tallyproof_files as files;
-use tallyproof_ledger::{Ledger, PeerTls, TERMS};
+use tallyproof_ledger::{Ledger, PeerTls};
 use tallyproof_net::{Link, QuerierLink};
 use tallyproof_protocol::Topology;
 use tallyproof_registry::{MAX_TOLERATED_OFFLINE, QuerierId, Registry, SecretKey};
@@ -123,7 +123,6 @@ async fn serve<L: Link>(
     let settings = adjust_ledger(ledger_config(&config)?);
     settings.holds_answers.store(true, Ordering::SeqCst);
     let ledger = ledger_runtime.spawn(Ledger::open(settings)).await??;
-    let terms_on_disk = *ledger.watch(TERMS).borrow();
     let topology = Arc::new(Topology::new(&keys.first_fleet_key, registry.clone(), None));
     let (overlay, findings) =
         Overlay::start((id, config.sweep_threads()), topology.clone(), link, wrap_link)?;
@@ -133,7 +132,7 @@ async fn serve<L: Link>(
     let core = Core { config, ledger, fleet, overlay, metrics: Arc::new(Metrics::new()) };
 
     let recovery = Arc::new(Recovery { ledger: core.ledger(), fleet: core.fleet() });
-    let roll_call = RollCall::start(core.ledger(), core.fleet(), terms_on_disk);
+    let roll_call = RollCall::start(core.ledger(), core.fleet());
     let (edits, rotator) = core.start_registry();
     tokio::spawn(recovery.clone().run(rotator.clone()));
     let rollout = Arc::new(Rollout::new(core.ledger(), core.fleet(), core.overlay()));
@@ -143,8 +142,7 @@ async fn serve<L: Link>(
     let clones =
         Clones::new(core.ledger(), core.fleet(), core.overlay(), leases.clone(), core.name());
     let clones = Arc::new(clones);
-    let outsiders =
-        Outsiders::start(core.ledger(), core.fleet(), roll_call.clone(), presence.expired.clone());
+    let outsiders = Outsiders::start(core.ledger(), core.fleet(), presence.expired.clone());
     let standing = Arc::new(Standing {
         ledger: core.ledger(),
         fleet: core.fleet(),

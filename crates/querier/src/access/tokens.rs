@@ -15,7 +15,6 @@ use utoipa::ToSchema;
 
 use crate::deadlines::ledger_deadline;
 use crate::fleet::bars::{self, Barred};
-use crate::fleet::restore::mark;
 use crate::refusal::Refusal;
 use crate::tables::{self, SESSIONS, TOKEN_NAMES, TOKENS, VOUCHER_KEYS, WARRANTS, once};
 
@@ -71,8 +70,6 @@ impl TokenStore {
     pub async fn authenticate(&self, secret: &str) -> Result<Token, Refusal> {
         let (table, hash) = row_of(secret);
         let look = || self.look_up(table, &hash);
-        let is_first_admin = || Ok(look()?.is_some_and(|(token, _)| token.name == FIRST_NAME));
-        mark::admit(&self.ledger, is_first_admin)?;
         let mut found = look()?;
         if found.is_none() && token::is_well_formed(secret) {
             // If the token cannot be checked, reply 503 and not 401, so that the client tries another
@@ -87,15 +84,6 @@ impl TokenStore {
         let token = self.if_valid(secret, found)?;
         tallyproof_ledger::require(table, &hash, revision.flatten())?;
         Ok(token)
-    }
-
-    /// Whether the secret is the first admin's, or any admin's once that token has ended.
-    pub fn is_last_resort(&self, secret: &str) -> Result<bool, Refusal> {
-        let (table, hash) = row_of(secret);
-        let Some((token, _)) = self.look_up(table, &hash)? else { return Ok(false) };
-        let first = self.look_up(TOKENS, &self.newest_hash(FIRST_NAME)?.unwrap_or_default())?;
-        let has_ended = first.is_none_or(|(it, _)| it.revoked_at.is_some() || it.has_expired());
-        Ok(token.name == FIRST_NAME || (token.role == Role::Admin && has_ended))
     }
 
     /// Refuses a secret that [`Self::authenticate`] let in, if this querier has since learned better.

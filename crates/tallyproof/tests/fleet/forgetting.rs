@@ -215,10 +215,8 @@ fn a_restore_forgets_no_doubt() {
     assert_no_doubt_is_lost(&mut rig);
 }
 
-/// See journal/bugs/r3-031-new-leader-forgets-matches.md.
 #[test]
-#[should_panic(expected = "the match is forgotten")]
-fn a_restore_forgets_no_match_that_was_first_heard_since_its_backup() {
+fn an_answer_says_that_a_restore_has_forgotten_the_matches_since_its_backup() {
     let mut rig = Rig::start(3, 1, 2);
     ledger(&rig, "backup");
     rig.set_facts("h0", json!({ "patch": "infected" }));
@@ -227,7 +225,7 @@ fn a_restore_forgets_no_match_that_was_first_heard_since_its_backup() {
     crate::regaining::restore_whole(&mut rig);
     let answer = saved(&rig, json!({ "where": INFECTED }));
     assert_ne!(answer["interval"][1], 0, "{answer}");
-    assert_eq!(answer["silent_hosts"], json!(["h0"]), "the match is forgotten");
+    assert!(answer["doubts"].as_array().unwrap().contains(&json!("matches_forgotten")), "{answer}");
 }
 
 #[test]

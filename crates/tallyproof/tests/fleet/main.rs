@@ -54,6 +54,7 @@ mod settings;
 mod signed_requests;
 mod strangers;
 mod streams;
+mod synced;
 mod virtual_machines;
 mod waiting_edits;
 mod webhooks;

@@ -103,6 +103,7 @@ fn a_keepsake_of_fd6e1ac4_gives_back_what_an_earlier_backup_lacks() {
 fn restore_with_keepsake(release: &str) -> (UdpSocket, Rig, String) {
     let (turn, mut rig) = open(release, Some("early-backup"));
     rig.launch("r0");
+    crate::rollbacks::unlock(&rig);
     let state = |host| {
         let reply =
             rig.client.get(&format!("/v1/hosts/{host}")).and_then(|it| it.success()?.json());
@@ -147,6 +148,8 @@ fn assert_opens_whole(release: &str, source: Source) {
     if let Source::Backup = source {
         // The relay is not running yet.
         rig.run(&["restore", "confirm"]);
+    } else if release == "fd6e1ac4" {
+        crate::rollbacks::unlock(&rig);
     }
 
     assert_answers_are_the_same(&rig, is_early);

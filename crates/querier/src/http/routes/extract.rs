@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use axum::extract::{self, FromRequest, FromRequestParts, Request, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
@@ -18,6 +18,7 @@ use tallyproof_api::token::{Role, Token};
 use super::replies::{catch_up, catch_up_with_registry, is_read};
 use crate::access::tokens::TokenStore;
 use crate::callers::{self, Limits};
+use crate::fleet::restore::gate::Gate;
 use crate::freshness;
 use crate::http::connections::{Connection, Owner};
 use crate::http::shares::is_question;
@@ -114,8 +115,10 @@ pub async fn confirm_caller(
 pub async fn admit(parts: &Parts, app: &AppState) -> Result<Token, Refusal> {
     let secret = bearer(&parts.headers)?;
     app.fleet.caught_up().await?;
-    // In this order, since a keeper that shows a loss vouches only once the mark is set.
-    app.roll_call.admit(|| app.tokens.is_last_resort(secret))?;
+    // These two only say why, to a token that the gate keeps out.
+    if !(parts.method == Method::GET && matches!(parts.uri.path(), "/metrics" | "/v1/restore")) {
+        Gate::read(&app.ledger)?.admit(Some(secret))?;
+    }
     let token = app.tokens.authenticate(secret).await?;
     // An alert on a firing monitor would end without its gauge, which a cut-off querier never updates.
     if parts.uri.path() != "/metrics" {
