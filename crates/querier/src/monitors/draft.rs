@@ -122,7 +122,7 @@ impl Outcome<'_> {
         if let Some(oldest) = number.checked_sub(KEPT_CHECKS) {
             change = change.delete(CHECKS, &numbered(name, oldest));
         }
-        about.standing = Some((state.alarm(), sight::standing(definition, &state, false).0));
+        about.standing = Some((state.alarm(), sight::standing(definition.rule(), &state, false).0));
         for &kind in &events {
             // The ID is random and not the event's number, which would be reused after a restore.
             let id = webhook::new_id();

@@ -43,7 +43,8 @@ async fn beat(ledger: Ledger, webhooks: Arc<Webhooks>, name: String) -> Option<(
     let monitor = read(&ledger, &name).ok()??;
     let Stored { definition, state, .. } = &monitor;
     let to = definition.webhook.as_ref().filter(|_| definition.heartbeat_s.is_some())?;
-    let (health, _) = sight::standing(definition, state, monitor.is_overdue(Timestamp::now()));
+    let (health, _) =
+        sight::standing(definition.rule(), state, monitor.is_overdue(Timestamp::now()));
     let about = Particulars { standing: Some((state.alarm(), health)), ..Particulars::default() };
     let mut payload =
         webhooks.payload(definition, EventType::Heartbeat, state.last_check.as_ref(), &about);

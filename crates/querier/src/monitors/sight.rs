@@ -9,24 +9,23 @@ use tallyproof_question::Question;
 use tallyproof_sketch::{Answer, Sample, Shortfall, Statement};
 
 use super::state::State;
-use super::stored::Definition;
 use crate::asking::fact_names::{FactNames, Outcome};
 
 /// A monitor's health, and why it could miss an outbreak. It is healthy only while its last check shows
 /// that. Events wait for a second check, so that they do not flap, and this does not.
 pub fn standing(
-    monitor: &Definition,
+    (expression, above): (&str, u32),
     state: &State,
     is_overdue: bool,
 ) -> (Health, Option<BlindSpot>) {
     let is_taken_in =
-        |it: &&Check| state.firing_since.is_some() || it.known_matches() <= monitor.above.into();
+        |it: &&Check| state.firing_since.is_some() || it.known_matches() <= above.into();
     let last = state.last_check.as_ref().filter(is_taken_in).filter(|_| !state.is_from_backup);
     let proven = last.and_then(|it| (!it.is_routine()).then(|| it.health()).or(state.last_health));
     let of_answers = proven.unwrap_or(Health::Stopped).max(state.told.0.unwrap_or_default());
     let spots = [
         (is_overdue, BlindSpot::Overdue, Health::Stopped),
-        (mistake_in(&monitor.expression).is_some(), BlindSpot::FaultyQuestion, Health::Suspect),
+        (mistake_in(expression).is_some(), BlindSpot::FaultyQuestion, Health::Suspect),
         (last.is_none(), BlindSpot::NotChecked, Health::Stopped),
         (last.is_some_and(|it| it.all_switched_off), BlindSpot::HostsOff, Health::Verified),
         (last.is_some_and(|it| it.awaits_list), BlindSpot::AwaitingList, Health::Verified),

@@ -141,6 +141,11 @@ impl Definition {
         }
     }
 
+    /// The question, and the count above which it fires.
+    pub fn rule(&self) -> (&str, u32) {
+        (&self.expression, self.above)
+    }
+
     pub fn url(&self) -> Option<&str> {
         self.webhook.as_ref().map(|it| &*it.url)
     }
@@ -234,7 +239,7 @@ impl Stored {
         };
         let shown = definition.webhook.iter().filter(|_| role == Role::Admin);
         let overdue = self.is_overdue(Timestamp::now());
-        let (health, blind_spot) = sight::standing(&definition, &state, overdue);
+        let (health, blind_spot) = sight::standing(definition.rule(), &state, overdue);
         let own_warnings =
             [overdue.then(|| OVERDUE.into()), sight::mistake_in(&definition.expression)];
         Ok(Monitor {
