@@ -18,3 +18,5 @@ A deadline in the request would trust the client's clock, and would not order tw
 **Cost.** A change takes one more round trip to a querier, and two more syncs with the leader. One that changes nothing, or is refused, now makes a commit. Callers who change one subject at once take turns. There are two new tables, which earlier releases ignore.
 
 **What is left.** A request with no ID can still land late, since it has the same bytes as a new one: `a_repeat_with_no_id_undoes_no_later_change_either` is expected to fail. `list publish` and `list withdraw` need upgraded queriers.
+
+**Since then,** [a later rule](../callers-say-what-they-mean.md) has narrowed what was left, and replaced those tests.

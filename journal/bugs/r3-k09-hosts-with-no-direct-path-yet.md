@@ -19,3 +19,5 @@
 - Hidden matches give the querier the same bytes as dead hosts that do not match, as `hidden_matches_give_the_querier_the_same_bytes_as_dead_hosts_that_do_not_match` shows. We built the rule above for sweeps whose canaries show that a known path is down. Of 100 small counts on an honest fleet of 1,200 with a few dead hosts, all stayed `verified` at 20% loss. But only 80 did if the path lost as much in bursts of 200 ms, and none once a firewall had closed it. All 100 do without the rule, so it was undone. `matches_cannot_be_hidden_while_the_path_is_flooded` is expected to fail.
 - A host that is 0.3 s late, and hidden by one relay, is such a host until its receipt comes. We built the longer wait for any missing host that has no path. Hosts that were 0.5 s late were then counted, but not all that were 0.7 s late. And an answer after any crash took 1.0 s where 0.47 s is usual, which fails `a_host_that_has_just_died_is_listed_and_costs_little_time`. So it was undone. `one_relay_cannot_hide_a_slightly_late_host_where_the_path_is_blocked` is expected to fail.
 - A rewording of an outbreak that has been pushed out of memory: [two histories leave the same memory](11-rewording-forgets-hidden-matches.md). [Only its own token can now push it out](r3-k15-flood-pushes-out-an-outbreak.md).
+
+**Since then,** [a later rule](../whose-word-excuses-silence.md) has narrowed what was left, and replaced those tests.

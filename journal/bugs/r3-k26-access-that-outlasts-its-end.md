@@ -29,3 +29,5 @@ The expected failure is `a session ends when the provider lowers its role` in `c
 ## A revoked token works for five minutes at a querier that is cut off
 
 That querier cannot tell a cut from the others' death, through which it must serve. `a_querier_that_is_cut_off_soon_serves_no_token_unless_told_that_the_others_are_down` pins that.
+
+**Since then,** [a later rule](../callers-say-what-they-mean.md) has narrowed what was left, and replaced those tests.

@@ -20,3 +20,5 @@
 
 **Still open.** A closed store and a flooded one both send nothing, so only an expectation tells them apart. Where there is none, the answer claims what both allow: its interval holds every switched-off host.
 That leaves the first 15 minutes, or up to 30 with learned hours, holidays, and floods that begin in a fleet's first two weeks, which are learned. With learned hours it also leaves the first day and weekend (`it_is_flagged_on_a_fleets_first_saturday` is expected to fail), and 90 minutes in about five weeks a year, or after two flagged weeks of floods that end by then.
+
+**Since then,** [a later rule](../whose-word-excuses-silence.md) has narrowed what was left, and replaced those tests.

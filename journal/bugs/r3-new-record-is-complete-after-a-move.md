@@ -15,3 +15,5 @@
 **Cost.** Records that lack such a host are not complete, for the few seconds around its move.
 
 **Limits.** The querier goes by the registry that questions use, which is a few seconds behind the relays'. So a move in a record's last seconds is missed.
+
+**Since then,** [a later rule](../whose-word-excuses-silence.md) has narrowed what was left, and replaced those tests.

@@ -47,13 +47,14 @@ pub fn changing(method: &str, path: &str) -> Option<Changing> {
         }
         ("PUT" | "DELETE", ["lists", name] | ["lists", name, "family"]) => (*name, Replayed),
         ("PUT", ["monitors", name] | ["stores", name, _] | ["queriers", name, _])
+        | ("DELETE", ["tokens", name])
         | ("POST", ["monitors", name, "excuse"]) => (*name, Resumed),
         ("PUT" | "DELETE", ["indicators" | "questions" | "holidays" | "sensitive-facts", name])
-        | ("DELETE", ["monitors" | "tokens" | "clones" | "quarantine", name])
+        | ("DELETE", ["monitors" | "clones" | "quarantine", name])
         | ("POST", ["tokens", name, "rotate"]) => (*name, Replayed),
         ("DELETE", ["sessions", name]) => {
             person = name.strip_prefix(crate::token::PERSON).unwrap_or(name).to_lowercase();
-            (&*person, Replayed)
+            (&*person, Resumed)
         }
         ("PUT", ["settings"]) | ("DELETE", ["restore"]) => ("", Resumed),
         ("PUT", ["store-list"])

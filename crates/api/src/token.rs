@@ -53,6 +53,19 @@ pub struct Token {
     /// When the token was last given a new secret.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub rotated_at: Option<Timestamp>,
+    /// The admin who gave it that secret. Release 0.2.1 and those before did not record it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rotated_by: Option<String>,
+}
+
+/// What becomes of the tokens and webhooks that a departing admin made.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize, ToSchema, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Made {
+    /// They go on working, as they should when someone has left
+    Keep,
+    /// They end, with all that those tokens made, as they should after a theft
+    End,
 }
 
 /// What a token with the agent role may enrol.
@@ -103,6 +116,7 @@ impl Token {
             expires_at,
             revoked_at,
             rotated_at,
+            rotated_by: None,
         }
     }
 

@@ -15,7 +15,7 @@ mod timetable;
 
 pub use check_ins::{Batch, CheckIns, Kind};
 pub use closures::Closures;
-pub use opening::{Hours, Look, Overdue, REMEMBERED_SLOTS, SLOT_S};
+pub use opening::{Hours, Look, Overdue, REMEMBERED_SLOTS, SLOT_S, Shut};
 pub use period::{Period, Routine};
 pub use silences::{Silence, Silences, State};
 pub use timetable::{Timetable, clocks_set_back_at};

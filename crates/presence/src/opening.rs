@@ -6,7 +6,8 @@
 //! which takes care of weekends and time zones, and [`GRACE_SLOTS`] takes care of clock changes.
 //!
 //! That is lenient, since one store may be late or change its hours. A fifth of the fleet may not:
-//! so many stores together get a quarter of an hour, and are held to the longest hours they have had.
+//! so many stores together get no grace, and are held to the longest hours they have had. Where no
+//! hours say either way, [`Shut`] tells how many hosts are excused by their notices alone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -14,7 +15,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use tallyproof_registry::{AgentId, Registry, StoreId};
 
-use crate::Timetable;
+use crate::{Closures, Timetable};
 
 /// Stores are looked at once in each *slot* of this many seconds, counted from 1970.
 pub const SLOT_S: u32 = 900;
@@ -23,8 +24,6 @@ const WEEK: u32 = 7 * DAY;
 const WEEKS: u32 = 4;
 /// How late a store may open: an hour for a change of the clocks, and half an hour for its staff.
 const GRACE_SLOTS: u32 = 6;
-/// The same for a crowd, whose staff are not all late.
-const CROWD_GRACE_SLOTS: u32 = 1;
 /// Closed stores are a *crowd* if over this many of the fleet's hosts in 100 are off in them. With the
 /// 2% that may be unheard, that makes a fifth.
 const CROWD_PERCENT: u64 = 18;
@@ -63,6 +62,8 @@ pub struct Hours {
     pub timetables: BTreeMap<StoreId, Timetable>,
     /// The slot in which any time zone last set its clocks back. Stores there have opened later since.
     pub set_back_at: u32,
+    /// How far into its slot the present is, since listed hours may begin at any minute.
+    pub into_slot_s: u32,
 }
 
 /// Which hours a store is held to, unless an admin has given them.
@@ -82,7 +83,15 @@ pub struct Overdue {
     alone: BTreeMap<StoreId, u32>,
     /// More stores, which are overdue only as part of a crowd.
     together: BTreeMap<StoreId, u32>,
+    /// More for a crowd: those that were learned to open by this very slot. No store keeps to the
+    /// minute, so the ones that open in the next slot make up for them, if they are early.
+    just_due: BTreeMap<StoreId, u32>,
+    next_due: BTreeMap<StoreId, u32>,
 }
+
+/// The stores that are known to be closed just now: by a holiday, or by listed or learned hours.
+#[derive(Debug, Default)]
+pub struct Shut(BTreeSet<StoreId>);
 
 impl Look {
     pub fn of(hosts: u32, switched_off: u32) -> Self {
@@ -105,15 +114,26 @@ impl Hours {
     pub fn overdue(&self, now: u32, sizes: &[u32]) -> Overdue {
         let mut overdue = Overdue::default();
         for (store, &hosts) in (0..).map(StoreId).zip(sizes).filter(|it| *it.1 > 0) {
-            if self.is_overdue(store, now, Habit::Usual) {
-                overdue.alone.insert(store, hosts);
-            } else if self.is_overdue(store, now, Habit::Latest)
-                || self.is_overdue(store, now, Habit::Longest)
-            {
-                overdue.together.insert(store, hosts);
-            }
+            let stores = match self.is_listed_as_open(store, now) {
+                _ if self.is_overdue(store, now, Habit::Usual) => &mut overdue.alone,
+                Some(true) if !self.has_opened(store, now, Habit::Latest) => &mut overdue.together,
+                Some(_) => continue,
+                None if self.is_overdue(store, now, Habit::Latest) => &mut overdue.together,
+                None if self.is_overdue(store, now, Habit::Longest) => &mut overdue.together,
+                None if self.is_late(store, (now, now), Habit::Latest) => &mut overdue.just_due,
+                None if self.opens_next(store, now) => &mut overdue.next_due,
+                None => continue,
+            };
+            stores.insert(store, hosts);
         }
         overdue
+    }
+
+    /// Which of so many stores are known to be closed.
+    pub fn shut(&self, now: u32, stores: usize, holidays: &Closures) -> Shut {
+        let now_s = (now * SLOT_S + self.into_slot_s).into();
+        let is_shut = |&it: &StoreId| holidays.covers(it, now_s) || self.is_shut(it, now);
+        Shut((0..stores as u32).map(StoreId).filter(is_shut).collect())
     }
 
     /// What to note of each store, given its size as in [`Self::overdue`] and its hosts that are off.
@@ -125,9 +145,36 @@ impl Hours {
         (0..).map(StoreId).zip(sizes.iter().zip(off)).map(look).collect()
     }
 
+    fn opens_next(&self, store: StoreId, now: u32) -> bool {
+        let is_open = |slot| self.should_be_open(store, (slot, slot), Habit::Latest);
+        !is_open(now) && is_open(now + 1)
+    }
+
+    /// Learned hours are vague by as much as a store may be late. So they say nothing just before it
+    /// opens, nor just after it closes, unless it was seen to.
+    fn is_shut(&self, store: StoreId, now: u32) -> bool {
+        let is_usually_closed = |slot: u32| {
+            let weeks = (1..=WEEKS).filter_map(|weeks| slot.checked_sub(weeks * WEEK));
+            let vote = |then| match self.look(store, then) {
+                Look::Unknown => 0,
+                Look::Closed => 1,
+                Look::Open | Look::Partly | Look::Missed => -1,
+            };
+            weeks.map(vote).sum::<i32>() > 0
+        };
+        let lately = now.saturating_sub(GRACE_SLOTS);
+        let first = if (lately..now).any(|it| self.was_open(store, it)) { now } else { lately };
+        (self.is_listed_as_open(store, now))
+            .map_or_else(|| (first..=now + GRACE_SLOTS).all(is_usually_closed), |is_open| !is_open)
+    }
+
+    fn is_listed_as_open(&self, store: StoreId, now: u32) -> Option<bool> {
+        Some(self.timetables.get(&store)?.is_open_at(now * SLOT_S + self.into_slot_s))
+    }
+
     /// A store that has missed its morning gets no more grace after its break.
     fn is_overdue(&self, store: StoreId, now: u32, habit: Habit) -> bool {
-        let grace = if habit == Habit::Latest { CROWD_GRACE_SLOTS } else { GRACE_SLOTS };
+        let grace = if habit == Habit::Latest { 1 } else { GRACE_SLOTS };
         let lately = (now.saturating_sub(LONGEST_BREAK + grace)..=now).rev();
         let mut unseen = lately.take_while(|&slot| !self.was_open(store, slot));
         let has_missed = |slot: u32| {
@@ -141,13 +188,16 @@ impl Hours {
         matches!(self.look(store, slot), Look::Open | Look::Partly)
     }
 
+    fn is_late(&self, store: StoreId, (since, now): (u32, u32), habit: Habit) -> bool {
+        self.should_be_open(store, (since, now), habit) && !self.has_opened(store, now, habit)
+    }
+
     /// A store that has opened may close early: its hosts then say so themselves. One that
     /// is always open may stay closed for a day.
-    fn is_late(&self, store: StoreId, (since, now): (u32, u32), habit: Habit) -> bool {
+    fn has_opened(&self, store: StoreId, now: u32, habit: Habit) -> bool {
         let today = (now.saturating_sub(DAY)..=now).rev();
         let mut today = today.take_while(|&slot| self.should_be_open(store, (slot, slot), habit));
-        self.should_be_open(store, (since, now), habit)
-            && !today.any(|slot| self.was_open(store, slot))
+        today.any(|slot| self.was_open(store, slot))
     }
 
     /// Whether its habit is to be open throughout these slots. It may have been closed then in one week
@@ -199,17 +249,32 @@ fn is_workday(slot: u32) -> bool {
     WORKDAYS.contains(&((slot + FIRST_WEEKDAY * DAY) % WEEK))
 }
 
+fn is_a_crowd(hosts: u64, fleet: usize) -> bool {
+    hosts * 100 > fleet as u64 * CROWD_PERCENT
+}
+
+impl Shut {
+    /// How many hosts are `off` in stores that look closed and are not known to be, if they are a crowd.
+    pub fn unexplained(&self, off: &[u32], sizes: &[u32], fleet: usize) -> Option<u64> {
+        let stores = (0..).map(StoreId).zip(sizes.iter().zip(off));
+        let closed = stores.filter(|&(_, (&hosts, &off))| Look::of(hosts, off) == Look::Closed);
+        let hosts = closed.filter(|it| !self.0.contains(&it.0)).map(|it| u64::from(*it.1.1)).sum();
+        is_a_crowd(hosts, fleet).then_some(hosts)
+    }
+}
+
 impl Overdue {
     /// Those that are still closed, given how many hosts are `off` in each store of this `fleet`.
     pub fn closed(&self, off: &[u32], fleet: usize) -> BTreeSet<StoreId> {
         let off = |store: &StoreId| off.get(store.index()).copied().unwrap_or(0);
-        let [alone, together] = [&self.alone, &self.together].map(|stores| {
-            let closed = stores.iter().filter(|it| Look::of(*it.1, off(it.0)) == Look::Closed);
-            BTreeSet::from_iter(closed.map(|it| *it.0))
-        });
-        let all = &alone | &together;
-        let hosts: u64 = all.iter().map(|it| u64::from(off(it))).sum();
-        if hosts * 100 > fleet as u64 * CROWD_PERCENT { all } else { alone }
+        let is_closed = |it: &(&StoreId, &u32)| Look::of(*it.1, off(it.0)) == Look::Closed;
+        let [alone, together, just_due] = [&self.alone, &self.together, &self.just_due]
+            .map(|stores| BTreeSet::from_iter(stores.iter().filter(is_closed).map(|it| *it.0)));
+        let early = self.next_due.iter().filter(|it| !is_closed(it));
+        let early: u64 = early.map(|it| u64::from(it.1.saturating_sub(off(it.0)))).sum();
+        let hosts = |stores: &BTreeSet<_>| stores.iter().map(|it| u64::from(off(it))).sum::<u64>();
+        let late = hosts(&alone) + hosts(&together) + hosts(&just_due).saturating_sub(early);
+        if is_a_crowd(late, fleet) { &(&alone | &together) | &just_due } else { alone }
     }
 
     /// Takes out of `switched_off`, and returns, the hosts of the stores that are [`Self::closed`].

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use jiff::{Timestamp, civil::Weekday, tz::TimeZone};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use tallyproof_presence::{Hours, Look, SLOT_S, Timetable};
+use tallyproof_presence::{Closures, Hours, Look, SLOT_S, Timetable};
 use tallyproof_registry::{AgentId, Bytes, PublicKey, Registry, Settings, StoreId};
 use tallyproof_sketch::HostCounts;
 
@@ -27,9 +27,11 @@ struct Store {
     opens_on_sunday: bool,
 }
 
+#[derive(Default)]
 struct Fleet {
     stores: Vec<Store>,
     hours: Hours,
+    holidays: Closures,
 }
 
 fn slot(time: &str) -> u32 {
@@ -44,7 +46,7 @@ impl Fleet {
             hours: 30 * rng.random_range(12..21)..30 * rng.random_range(34..47),
             opens_on_sunday: rng.random_bool(0.5),
         };
-        Self { stores: (0..stores).map(store).collect(), hours: Hours::default() }
+        Self { stores: (0..stores).map(store).collect(), ..Fleet::default() }
     }
 
     /// How many hosts of each store are off. Staff are up to 20 minutes early or late, the hosts take
@@ -208,7 +210,7 @@ fn a_store_that_never_opened_gets_no_new_grace_after_its_lunch_break() {
 /// Stores in one zone, which all open at about 08:00 UTC in summer.
 fn chain() -> Fleet {
     let store = |_| Store { zone: 2, hours: 9 * 60..20 * 60, opens_on_sunday: false };
-    Fleet { stores: (0..200).map(store).collect(), hours: Hours::default() }
+    Fleet { stores: (0..200).map(store).collect(), ..Fleet::default() }
 }
 
 /// Whether every answer is suspect from 08:45 until closing time, with a quarter of the stores kept closed.
@@ -235,7 +237,7 @@ fn a_fifth_of_the_fleet_is_flagged_as_soon_as_the_rest_has_opened_and_is_never_l
 }
 
 #[test]
-fn nor_is_it_learned_a_few_stores_at_a_time() {
+fn a_flood_is_not_learned_as_hours_a_few_stores_at_a_time() {
     let (mut fleet, monday) = (chain(), slot("2027-05-03T00:00Z"));
     fleet.learn(monday - 28 * DAY..monday);
     for step in 0..5 {
@@ -253,15 +255,98 @@ fn is_flagged_in_the_first_week(day: u32) -> bool {
 }
 
 #[test]
-fn it_is_flagged_from_a_fleets_second_workday() {
+fn a_fifth_that_is_kept_closed_is_flagged_from_a_fleets_second_workday() {
     assert!((1..4).all(is_flagged_in_the_first_week));
 }
 
-/// Nothing yet tells it from a chain that closes for the weekend.
+/// Whether an answer in this slot says that it rests on notices alone.
+fn rests_on_notices(fleet: &Fleet, slot: u32, is_kept: impl Fn(usize) -> bool) -> bool {
+    let (mut off, stores) = (fleet.switched_off(slot), fleet.stores.len());
+    off.iter_mut().enumerate().filter(|it| is_kept(it.0)).for_each(|it| *it.1 = 180);
+    let shut = fleet.hours.shut(slot, stores, &fleet.holidays);
+    shut.unexplained(&off, &vec![HOSTS; stores], HOSTS as usize * stores).is_some()
+}
+
+/// Nothing yet tells that from a chain that closes for the weekend.
 #[test]
-#[should_panic(expected = "the stores pass for closed")]
-fn it_is_flagged_on_a_fleets_first_saturday() {
-    assert!(is_flagged_in_the_first_week(5), "the stores pass for closed");
+fn a_fifth_that_is_kept_closed_on_a_fleets_first_saturday_is_said_to_rest_on_notices() {
+    let (mut fleet, saturday) = (chain(), slot("2027-06-12T00:00Z"));
+    fleet.learn(saturday - 5 * DAY..saturday);
+    assert!((saturday..saturday + DAY).all(|it| rests_on_notices(&fleet, it, |it| it % 4 == 0)));
+    assert!(!rests_on_notices(&fleet, saturday + 48, |it| it % 10 == 0));
+}
+
+/// The second day follows the clocks going forward, and the third their going back.
+#[test]
+fn no_slot_in_which_a_fifth_is_kept_closed_is_both_verified_and_free_of_doubt() {
+    for day in ["2027-06-07T00:00Z", "2027-03-29T00:00Z", "2027-11-01T00:00Z"].map(slot) {
+        for days_known in [0, 1, 7, 14, 28] {
+            let (mut fleet, is_kept) = (chain(), |store: usize| store.is_multiple_of(4));
+            fleet.learn(day - days_known * DAY..day);
+            let set_back_at = slot("2027-10-31T01:00Z");
+            fleet.hours.set_back_at = if set_back_at < day { set_back_at } else { 0 };
+            for slot in day..day + DAY {
+                let off = fleet.switched_off(slot).into_iter().step_by(4);
+                let hidden: u32 = off.map(|off| 180 - off).sum();
+                let has_doubt = rests_on_notices(&fleet, slot, is_kept);
+                let is_suspect = !fleet.suspect(slot..slot + 1, is_kept, HOSTS).is_empty();
+                assert!(hidden == 0 || is_suspect || has_doubt, "{days_known}: {}", slot - day);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_night_rests_on_notices_alone_only_until_its_hours_are_learned_or_listed_or_it_is_a_holiday() {
+    let (mut fleet, night) = (chain(), slot("2027-06-14T01:00Z"));
+    let has_doubt = |fleet: &Fleet| rests_on_notices(fleet, night, |_| false);
+    assert!(has_doubt(&fleet));
+    let mut on_holiday = chain();
+    (0..200).for_each(|store| on_holiday.holidays.add(StoreId(store), 0..i64::MAX));
+    assert!(!has_doubt(&on_holiday));
+    fleet.learn(night - 7 * DAY..night);
+    assert!(!has_doubt(&fleet));
+    let timetable = Timetable::parse("08:20-19:00", "UTC").unwrap();
+    let timetables = (0..200).map(|store| (StoreId(store), timetable.clone())).collect();
+    fleet.hours = Hours { timetables, ..Hours::default() };
+    assert!(!has_doubt(&fleet));
+}
+
+/// How many of these stores of 100 hosts lapse, in a fleet of 1,000, while all are still closed.
+fn lapsing(hours: &Hours, now: u32, stores: usize) -> usize {
+    hours.overdue(now, &vec![100; stores]).closed(&vec![100; stores], 1000).len()
+}
+
+#[test]
+fn a_fifth_of_the_fleet_gets_no_grace_from_the_minute_at_which_it_is_listed_to_open() {
+    let timetable = Timetable::parse("08:05-20:05", "UTC").unwrap();
+    let timetables = BTreeMap::from([0, 1].map(|store| (StoreId(store), timetable.clone())));
+    let mut hours = Hours { timetables, ..Hours::default() };
+    let mut at = |time, into_slot_s, stores| {
+        hours.into_slot_s = into_slot_s;
+        lapsing(&hours, slot(time), stores)
+    };
+    assert_eq!([299, 300].map(|it| at("2027-06-07T08:00Z", it, 2)), [0, 2]);
+    assert_eq!(at("2027-06-07T09:00Z", 0, 1), 0);
+}
+
+#[test]
+fn a_fifth_of_the_fleet_gets_no_grace_from_the_slot_in_which_it_was_open_last_week() {
+    let (opens, mut hours) = (slot("2027-06-14T08:00Z"), Hours::default());
+    let look = |slot| if slot + 7 * DAY < opens { Look::Closed } else { Look::Open };
+    let last_week = opens - 7 * DAY - 8..opens - 7 * DAY + 8;
+    hours.looks.extend(last_week.map(|slot| (slot, vec![look(slot); 2])));
+    assert_eq!([opens - 1, opens].map(|now| lapsing(&hours, now, 2)), [0, 2]);
+    assert_eq!(lapsing(&hours, opens, 1), 0);
+}
+
+/// Its tills start from 20 minutes before 08:00 to 40 minutes after.
+#[test]
+fn a_chain_is_never_suspect_if_it_lists_a_time_by_which_most_of_its_tills_are_on() {
+    let (mut fleet, monday) = (chain(), slot("2027-06-07T00:00Z"));
+    let timetable = Timetable::parse("Mon-Sat 08:30-19:00", "UTC").unwrap();
+    fleet.hours.timetables = (0..200).map(|store| (StoreId(store), timetable.clone())).collect();
+    assert_eq!(fleet.suspect(monday..monday + 14 * DAY, |_| false, HOSTS), [0; 0]);
 }
 
 #[test]

@@ -56,7 +56,28 @@ enum TokenAction {
         expires_in: Option<u32>,
     },
     /// Stop a token from working
-    Revoke { name: String },
+    Revoke {
+        name: String,
+        #[command(flatten)]
+        choice: Choice,
+    },
+}
+
+#[derive(Args)]
+struct Choice {
+    /// What becomes of the tokens and webhooks that this admin made. Needed if any still works
+    #[arg(long)]
+    made: Option<token::Made>,
+}
+
+impl Choice {
+    fn query(&self) -> &'static str {
+        match self.made {
+            Some(token::Made::Keep) => "?made=keep",
+            Some(token::Made::End) => "?made=end",
+            None => "",
+        }
+    }
 }
 
 /// List and end the sessions of people who have signed on
@@ -79,7 +100,11 @@ enum SessionAction {
         json: bool,
     },
     /// Sign a person out everywhere
-    End { name: String },
+    End {
+        name: String,
+        #[command(flatten)]
+        choice: Choice,
+    },
 }
 
 /// Print the audit log, newest first
@@ -114,8 +139,9 @@ impl Token {
                 println!("{}", text(&rotated["token"]));
                 eprintln!("the old secret works until {}", text(&rotated["old_expires_at"]));
             }
-            TokenAction::Revoke { name } => {
-                client.delete(&format!("/v1/tokens/{}", escaped(&name)))?.success()?;
+            TokenAction::Revoke { name, choice } => {
+                let path = format!("/v1/tokens/{}{}", escaped(&name), choice.query());
+                client.delete(&path)?.success()?;
                 println!("revoked {name}");
             }
         }
@@ -128,8 +154,9 @@ impl Session {
         let client = self.connection.client()?;
         match self.action {
             SessionAction::List { json } => list(&client, "sessions", json)?,
-            SessionAction::End { name } => {
-                client.delete(&format!("/v1/sessions/{}", escaped(&name)))?.success()?;
+            SessionAction::End { name, choice } => {
+                let path = format!("/v1/sessions/{}{}", escaped(&name), choice.query());
+                client.delete(&path)?.success()?;
                 println!("signed out {name}");
             }
         }

@@ -18,7 +18,6 @@ mod listings;
 mod lists;
 mod monitor_health;
 mod monitors;
-mod open_bugs;
 mod own_trouble;
 mod presence;
 mod progress;

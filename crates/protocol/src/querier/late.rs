@@ -3,13 +3,13 @@
 //! An answer cannot wait for every host, since a late one has so far sent the same bytes as a dead one.
 //! So its sweep listens on, and the verdicts that then come are kept apart from the answer.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use tallyproof_registry::{AgentId, Registry};
+use tallyproof_registry::{AgentId, Registry, RelayId, StoreId};
 use tallyproof_sketch::{QueryId, Verdict};
 
 use super::{
-    Event, Querier, Topology,
+    Event, Querier,
     fleet_state::FleetState,
     scope::Scope,
     sweep::{OpenQuery, OpenSweep, Presence, Receipts},
@@ -34,6 +34,31 @@ pub struct Late {
     pub silent: Vec<AgentId>,
     /// False if the querier was frozen or cut off, or a store was too slow to be asked in full.
     pub is_complete: bool,
+}
+
+impl Late {
+    /// Whether the silent hosts are still reached as they were, in the newest version that has been
+    /// published. Relays follow that before sweeps do, and drop the receipts of a host that it has
+    /// taken from them.
+    pub fn is_undisturbed_by(&self, newest: &Registry) -> bool {
+        let old = &*self.registry;
+        let is_member = |it: &AgentId| {
+            newest.agents.get(it.index()).is_some_and(|it| it.counts_in(newest.version))
+        };
+        let way_to = |registry: &Registry, store: StoreId| {
+            let relays = registry.relays_above(store).into_iter();
+            let shunned = registry.shunned.range((store, RelayId(0))..=(store, RelayId(u32::MAX)));
+            let relays = Vec::from_iter(relays.map(|it| registry.relays[it.index()].clone()));
+            (relays, shunned.count(), registry.uses_lan(store))
+        };
+        let stores = BTreeSet::from_iter(self.silent.iter().map(|it| old.agents[it.index()].store));
+        let is_same_way = |store| {
+            (&old.queriers, &old.rotations) == (&newest.queriers, &newest.rotations)
+                && way_to(old, store) == way_to(newest, store)
+        };
+        old.version == newest.version
+            || (self.silent.iter().all(is_member) && stores.into_iter().all(is_same_way))
+    }
 }
 
 /// Follows the hosts that one query's answers lack.
@@ -76,14 +101,8 @@ impl Listener {
 
     /// Whether each host that it still lacks has had a route to this querier all along, and was asked.
     /// Relays ask only a few hosts of a store that is far behind. So if a few of a part come late and
-    /// most do not, the rest may never have had the question. A relay drops the receipts of a host
-    /// that the `newest` topology has taken from it.
-    fn could_have_heard_all(
-        &self,
-        receipts: &Receipts,
-        fleet: &FleetState,
-        newest: &Topology,
-    ) -> bool {
+    /// most do not, the rest may never have had the question.
+    fn could_have_heard_all(&self, receipts: &Receipts, fleet: &FleetState) -> bool {
         let has_held = |route: &Route| {
             fleet.pings.has_stayed_in_reach(route[0], self.first_ping)
                 && route[1..].iter().all(|&it| fleet.pings.has_lasted(it, self.first_ping))
@@ -93,17 +112,7 @@ impl Listener {
                 [Presence::Heard, Presence::Unheard].map(|it| receipts.seats(part, it));
             let was_only_probed = !(seats & heard).is_empty()
                 && (seats & unheard).len() > heard.len().max(TUNING.few_hosts);
-            let store = newest.registry.stores.get(receipts.topology.parts[part].id.store.index());
-            let still_serves = |route: &&Route| {
-                store.zip(route.last()).is_some_and(|(store, last)| store.relays.contains(last))
-            };
-            let has_a_route = || {
-                receipts.topology.routes(part).iter().filter(still_serves).any(has_held)
-                    && !receipts
-                        .topology
-                        .agents(part, seats - heard)
-                        .any(|it| newest.moved.contains_key(&it))
-            };
+            let has_a_route = || receipts.topology.routes(part).iter().any(has_held);
             (seats - heard).is_empty() || (!was_only_probed && has_a_route())
         })
     }
@@ -176,12 +185,7 @@ impl OpenSweep {
     }
 
     /// Closes the late records that lack nobody, or all of them once the time is up.
-    pub(super) fn close_records(
-        &mut self,
-        now: Time,
-        fleet: &FleetState,
-        newest: &Topology,
-    ) -> Vec<Event> {
+    pub(super) fn close_records(&mut self, now: Time, fleet: &FleetState) -> Vec<Event> {
         let is_time = self.listens_until() <= now;
         // A querier that wakes so late has been frozen, and its socket may have overflowed.
         let was_awake = !self.is_cut_short && now - self.listens_until() < TUNING.longest_outage;
@@ -189,9 +193,7 @@ impl OpenSweep {
         let done = self.listeners.extract_if(.., |it| is_time || it.has_heard_all(receipts));
         let close = |it: Listener| {
             let is_complete = it.has_heard_all(receipts)
-                || (was_awake
-                    && !it.was_frozen
-                    && it.could_have_heard_all(receipts, fleet, newest));
+                || (was_awake && !it.was_frozen && it.could_have_heard_all(receipts, fleet));
             let late = it.so_far(receipts);
             it.answers.into_iter().map(move |answer| Late { answer, is_complete, ..late.clone() })
         };

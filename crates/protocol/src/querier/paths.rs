@@ -193,6 +193,16 @@ impl Paths {
         self.of(agent).filter(|it| it.misses < MISSES_WHEN_DOWN).map(|it| it.contact)
     }
 
+    /// The same, if its knocks still come and it gets their replies.
+    pub fn open(&self, now: Time, agent: AgentId, topology: &Topology) -> Option<Contact> {
+        let path = self.in_use(now, agent, topology)?;
+        (path.unanswered < KNOCKS_WHEN_ONE_WAY).then_some(path.contact)
+    }
+
+    pub fn down(&self) -> impl Iterator<Item = AgentId> {
+        self.down.keys().copied()
+    }
+
     /// Whether a request could reach the host if that still ran, going by when it may last have. If
     /// not, its silence here is no sign that it has stopped.
     pub fn could_reach(
@@ -253,7 +263,12 @@ impl Paths {
         };
         for (&agent, called_at) in in_turn.into_iter().filter(has_room).take(MAX_CALLED) {
             if let Some(path) = hosts[agent.index()] {
-                topology.call(sweep.started_at, (agent, path.contact), signed, out);
+                topology.call(
+                    sweep.started_at,
+                    (agent, path.contact),
+                    (signed, &signed.bytes),
+                    out,
+                );
             }
             *called_at = self.called_at;
         }
@@ -277,20 +292,18 @@ impl Paths {
 }
 
 impl Topology {
-    /// Asks a host for its receipt, once.
+    /// Asks a host for its receipt, once. One that has been heard needs none of the sweep's `bytes`.
     pub(super) fn call(
         &self,
         now: Time,
         (agent, at): (AgentId, Contact),
-        sweep: &SignedSweep,
+        (sweep, bytes): (&SignedSweep, &[u8]),
         out: &mut Outbox,
     ) {
         let Some(key) = self.direct_key(agent) else { return };
         let (stamp, copies, request) = (Stamp::at(now), TUNING.copies, Request::Receipt);
         let ask = ToAgent::Ask { relay: DIRECT, sweep: sweep.id(), stamp, copies, request };
-        out.write(at.address, copies, |to| {
-            key.write(to, Kind::ToAgent, agent.0, &ask, &sweep.bytes)
-        });
+        out.write(at.address, copies, |to| key.write(to, Kind::ToAgent, agent.0, &ask, bytes));
     }
 
     /// The key of a member's direct paths. It is cheaper to derive than to keep.

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 
 use tallyproof_protocol::{
     Time, Topology,
-    wire::{Kind, ToAgent},
+    wire::{Kind, Request, ToAgent},
 };
 use tallyproof_registry::{QuerierEntry, direct_address};
+use tallyproof_sketch::{Answer, Doubt, HostCounts, Status};
 
 use crate::{
-    direct::{hide, is_direct, open_quickly, says_it_was_down},
-    direct_attacks::assert_counted_or_flagged,
+    direct::{fleet, hide, is_direct, open_quickly, says_it_was_down},
     world::{World, address, assert_exactly, key, ms, port},
 };
 
@@ -202,19 +202,26 @@ fn a_host_that_died_before_the_querier_started_is_no_sign_that_the_path_is_down(
     assert!(!says_it_was_down(&world.ask("n < 0")), "it warns of a path that works");
 }
 
-/// See journal/bugs/r3-k09-hosts-with-no-direct-path-yet.md, for this test and the next.
-#[test]
-#[should_panic(expected = "a verified Some(0) of 3")]
-fn matches_cannot_be_hidden_while_the_path_is_flooded() {
-    let mut world = lossless_fleet(11);
-    world.drop_if(is_direct);
-    hide(&mut world, |n| n < 3);
-    assert_counted_or_flagged(&world.ask("n < 3"), 3);
+/// Hidden matches then give the querier the same bytes as dead hosts that do not match.
+#[track_caller]
+fn assert_claims_no_more_than_both_allow(answer: &Answer, hidden: &[&str], matches: u64) {
+    assert!(says_it_was_down(answer) && answer.has(Doubt::DirectPathDown), "{answer:?}");
+    assert_eq!((answer.interval.unwrap()[1], answer.certain), (matches, Some(false)));
+    assert_eq!(answer.unheard_hosts, hidden);
 }
 
 #[test]
-#[should_panic(expected = "a verified Some(99) of 100")]
-fn one_relay_cannot_hide_a_slightly_late_host_where_the_path_is_blocked() {
+fn matches_that_are_hidden_while_the_path_is_flooded_are_listed_with_a_warning() {
+    let mut world = lossless_fleet(11);
+    world.drop_if(is_direct);
+    hide(&mut world, |n| n < 3);
+    for _ in 0..4 {
+        assert_claims_no_more_than_both_allow(&world.ask("n < 3"), &["h0", "h1", "h2"], 3);
+    }
+}
+
+#[test]
+fn a_slightly_late_host_that_one_relay_hides_where_the_path_is_blocked_is_listed_with_a_warning() {
     for relay in 0..3 {
         let mut world = World::with_stores(1200, 24, 12, 3, 12);
         world.loss = 0.0;
@@ -222,6 +229,100 @@ fn one_relay_cannot_hide_a_slightly_late_host_where_the_path_is_blocked() {
         let (late, hostile) = (world.agent_port(7), port(world.store_relays(7)[relay]));
         world.hold_back(move |port| port == late, 300);
         world.drop_if(move |sent| sent.from == late && sent.to() == hostile);
-        assert_counted_or_flagged(&world.ask("n < 100"), 100);
+        let answer = world.ask("n < 100");
+        if answer.count != Some(100) {
+            assert_claims_no_more_than_both_allow(&answer, &["h7"], 100);
+        }
     }
+}
+
+#[test]
+fn a_path_that_has_just_been_blocked_is_reported_for_one_store_and_for_a_host_that_was_down() {
+    for (was_down, is_one_way) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut world = lossless_fleet(13);
+        world.unplug(move |n| n == 7 && was_down);
+        for _ in 0..3 {
+            assert!(!says_it_was_down(&world.ask("n < 0")));
+            world.wait(2);
+        }
+        world.heal();
+        let first = world.agent_port(0);
+        let is_there = move |port: usize| port.checked_sub(first).is_some_and(|n| n % 24 == 7);
+        world.drop_if(move |it| {
+            is_direct(it) && (is_there(it.to()) || is_there(it.from) && !is_one_way)
+        });
+        hide(&mut world, |n| n == 7);
+        for _ in 0..3 {
+            assert_claims_no_more_than_both_allow(&world.ask("n == 7"), &["h7"], 1);
+        }
+        assert!(!says_it_was_down(&world.ask("store == 's8'")));
+    }
+}
+
+#[test]
+fn a_store_of_which_nothing_is_heard_always_brings_the_warning() {
+    let mut world = World::with_stores(1200, 120, 12, 3, 14);
+    open_quickly(&mut world);
+    world.warm_up();
+    world.unplug(|n| n % 120 == 7);
+    assert!((0..4).all(|_| says_it_was_down(&world.ask("n < 0"))));
+}
+
+#[test]
+fn a_dead_host_in_every_third_store_brings_no_warning_over_lossy_links() {
+    let mut world = World::with_stores(3000, 120, 40, 3, 15);
+    open_quickly(&mut world);
+    world.warm_up();
+    world.unplug(|n| n < 40);
+    for _ in 0..40 {
+        assert!(!says_it_was_down(&world.ask("n < 0")));
+        world.wait(1);
+    }
+}
+
+/// Every request for a witness is held up for so long, on every path.
+fn answer_about_one_store_with_late_witnesses(delay_ms: u64) -> Answer {
+    let mut world = lossless_fleet(16);
+    world.queue = Box::new(move |sent| {
+        Some(ms(if matches!(sent.request(), Some(Request::Witness(_))) { delay_ms } else { 0 }))
+    });
+    world.ask("store == 's7' && n < 0")
+}
+
+#[test]
+fn an_answer_about_one_store_waits_for_a_witness_and_is_not_verified_without_any() {
+    let answer = answer_about_one_store_with_late_witnesses(1500);
+    assert_exactly(&answer, 0);
+    assert!(answer.witnesses > 0);
+    let answer = answer_about_one_store_with_late_witnesses(60_000);
+    assert_eq!((answer.status, answer.witnesses), (Status::Incomplete, 0));
+}
+
+#[test]
+fn no_more_hosts_are_asked_without_relays_than_may_be_unheard_though_collectors_bring_more() {
+    let mut world = fleet(17);
+    let (first, tolerance) = (world.agent_port(0), world.registry.settings.into());
+    let bound = HostCounts { heard: 3000, ..HostCounts::default() }.most_tolerated(tolerance);
+    let relays = world.relay_ports();
+    // The relays ask as usual, and so collectors gather their segments, but nothing comes back.
+    world.drop_if(move |sent| {
+        relays.contains(&sent.to()) && sent.from.checked_sub(first).is_some_and(|n| n % 60 < 15)
+    });
+    let asked = world.tap(move |sent| {
+        let host = sent.to().checked_sub(first).filter(|n| is_direct(sent) && n % 60 < 15);
+        match host.zip(sent.request()) {
+            Some((n, Request::Receipt)) => vec![n],
+            Some((n, Request::Collect { expected, .. })) => {
+                expected.iter().map(|seat| usize::from(seat) * 60 + n % 60).collect()
+            }
+            _ => Vec::new(),
+        }
+    });
+    let answer = world.ask("n % 60 < 15");
+    let asked = BTreeSet::from_iter(asked.try_iter()).len() as u32;
+    assert!((1..=bound).contains(&asked), "{asked} were asked, and the bound is {bound}");
+    assert_eq!(
+        (answer.status, answer.count),
+        (Status::Suspect, Some(answer.direct_path.heard.into()))
+    );
 }

@@ -2,6 +2,7 @@
 //! It must be counted in the next.
 
 use tallyproof_protocol::wire::Request;
+use tallyproof_sketch::Status;
 
 use crate::world::{World, assert_exactly, ms};
 
@@ -265,4 +266,29 @@ fn witnesses_that_an_answer_needs_outlast_a_second_of_their_stores_losses() {
         });
         assert_exactly(&world.ask("n % 12 == 0 && n < 36"), 3);
     }
+}
+
+/// Answers in a row, once the only 23 matches have become 2 s slow. They are `apart` in number.
+fn answers_about_slow_matches(apart: usize) -> [tallyproof_sketch::Answer; 6] {
+    let mut world = World::with_stores(2300, 23, 40, 3, 1);
+    world.warm_up();
+    let first = world.agent_port(0);
+    let is_match = move |n: usize| n.is_multiple_of(apart) && n / apart < 23;
+    world.hold_back(move |port| port.checked_sub(first).is_some_and(is_match), 2000);
+    [(); 6].map(|()| world.ask(&format!("n % {apart} == 0 && n / {apart} < 23")))
+}
+
+#[test]
+fn many_matches_of_one_store_that_become_slow_are_never_a_verified_zero_and_soon_sign() {
+    let [first, later @ ..] = answers_about_slow_matches(23);
+    assert_eq!(first.count, Some(23));
+    assert_eq!(later.map(|it| (it.status, it.count)), [(Status::Verified, Some(23)); 5]);
+}
+
+/// In the first answer each looks like a host that has crashed.
+#[test]
+fn scattered_matches_that_become_slow_are_counted_in_the_very_next_answer() {
+    let [first, later @ ..] = answers_about_slow_matches(1);
+    assert_eq!((first.interval.unwrap()[1], first.unheard_hosts.len()), (23, 23));
+    assert_eq!(later.map(|it| (it.status, it.count)), [(Status::Verified, Some(23)); 5]);
 }

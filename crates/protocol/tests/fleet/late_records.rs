@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tallyproof_protocol::{LATE_WITHIN, Late, Outbox, Topology};
+use tallyproof_protocol::{LATE_WITHIN, Late, Outbox};
 use tallyproof_registry::{AgentId, Edit, StoreId};
 
 use crate::world::{World, assert_exactly, key, ms, port};
@@ -125,15 +125,20 @@ fn a_record_is_complete_only_if_one_of_the_stores_own_relays_has_lasted() {
 #[test]
 fn nor_is_it_if_the_host_or_its_store_has_been_moved() {
     let after = |edits: &dyn Fn(&World) -> Vec<Edit>| {
-        is_complete(24, |world, tick| {
-            if tick == 10 {
-                let mut newer = (*world.registry).clone();
-                newer.amend(newer.amendment(&edits(world)));
-                world.querier.set_topology(Topology::new(&key(0), newer.into(), None).into());
-            }
-            true
-        })
+        let mut world = World::new(120, 24, 3, 3);
+        world.unplug(|n| n == 0);
+        let answer = world.ask("n < 30");
+        world.wait(13);
+        let mut newer = (*world.registry).clone();
+        newer.amend(newer.amendment(&edits(&world)));
+        world.late.iter().find(|it| it.answer == answer.id).unwrap().is_undisturbed_by(&newer)
     };
+    assert!(after(&|_| {
+        let [host, store, region] = ["till", "s0", "west"].map(String::from);
+        let key = key(9999).public();
+        vec![Edit::RemoveAgent(AgentId(12)), Edit::AddAgent { host, store, region, key }]
+    }));
+    assert!(!after(&|world| vec![Edit::RemoveRelay(world.store_relays(0)[0])]));
     let keeping = |kept: usize| {
         after(&|world| {
             let (old, all) = (world.store_relays(0), world.registry.lowest_relays());
@@ -141,7 +146,7 @@ fn nor_is_it_if_the_host_or_its_store_has_been_moved() {
             vec![Edit::MoveStore(StoreId(0), new.take(3).copied().collect())]
         })
     };
-    assert_eq!([1, 0].map(keeping), [true, false]);
+    assert_eq!([1, 0].map(keeping), [false, false]);
     assert!(!after(&|world| {
         let [host, store, region] = ["till", "s0", "west"].map(String::from);
         let key = world.registry.agents[0].key;

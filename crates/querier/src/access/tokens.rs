@@ -2,6 +2,7 @@
 //!
 //! A token has one row for each secret that it has had, and its name points to the newest.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
@@ -260,7 +261,8 @@ impl TokenStore {
         }
         let now = tables::now();
         let expires_at = expires_at.or(old.expires_at);
-        let token = Token { expires_at, rotated_at: Some(now), ..old.clone() };
+        let token =
+            Token { expires_at, rotated_at: Some(now), rotated_by: Some(by.into()), ..old.clone() };
         if token.has_expired() {
             return Err(Refusal::conflict(format!(
                 "the token {name} has expired: give it a new lifetime too"
@@ -288,21 +290,31 @@ impl TokenStore {
         Ok(rotated)
     }
 
+    /// Every secret that any token has had, the ended ones too.
+    pub fn all_secrets(&self) -> Result<Vec<Token>, Refusal> {
+        Ok(self.stored()?.into_iter().map(|it| it.token).collect())
+    }
+
     pub async fn revoke(&self, by: &str, name: &str) -> Result<(), Refusal> {
         if name == by {
             let reason =
                 "a token cannot revoke itself, lest no admin be left: use another admin token";
             return Err(Refusal::conflict(reason));
         }
-        let mut secrets = self.secrets(by, name).await?;
-        secrets.retain(|it| it.token.revoked_at.is_none());
-        if secrets.is_empty() {
+        if self.secrets(by, name).await?.iter().all(|it| it.token.revoked_at.is_some()) {
             return Ok(());
         }
-        let change = edited(tables::audited(by, "token.revoke", name), secrets, |token| {
+        tables::commit(&self.ledger, self.revocation(by, &[name.into()].into())?, RACED).await
+    }
+
+    /// The change that ends every secret of these tokens.
+    pub fn revocation(&self, by: &str, names: &BTreeSet<String>) -> Result<Change, Refusal> {
+        let mut secrets = self.stored()?;
+        secrets.retain(|it| names.contains(&it.token.name) && it.token.revoked_at.is_none());
+        let log = |change, name: &String| tables::also_audited(change, by, "token.revoke", name);
+        Ok(edited(names.iter().fold(Change::new(), log), secrets, |token| {
             token.revoked_at = Some(tables::now());
-        });
-        tables::commit(&self.ledger, change, RACED).await
+        }))
     }
 
     pub fn exists(&self, name: &str) -> Result<bool, Refusal> {

@@ -51,15 +51,16 @@ impl Opening {
         }
     }
 
-    /// Tells the leases which stores are overdue, and their holidays.
+    /// Tells the leases which stores are overdue, and their holidays, and the answers which are shut.
     pub async fn review(self: &Arc<Self>) -> Result<(), Refusal> {
         let shared = self.clone();
         let review = move || {
-            let (now, loaded) = (shared.now_s() / SLOT_S, shared.fleet.newest());
-            let closures = shared.closures(&loaded)?;
-            let overdue =
-                shared.hours(now, &loaded)?.overdue(now, &shared.sizes(&loaded, &closures));
-            Ok::<_, Refusal>((overdue, closures))
+            let (now_s, loaded) = (shared.now_s(), shared.fleet.newest());
+            let (now, closures) = (now_s / SLOT_S, shared.closures(&loaded)?);
+            let hours = Hours { into_slot_s: now_s % SLOT_S, ..shared.hours(now, &loaded)? };
+            let sizes = shared.sizes(&loaded, &closures);
+            shared.presence.set_shut(hours.shut(now, sizes.len(), &closures));
+            Ok::<_, Refusal>((hours.overdue(now, &sizes), closures))
         };
         let (overdue, closures) = run_blocking(review).await?;
         self.leases.set_calendar(overdue, closures).await

@@ -1,6 +1,8 @@
 //! Every route makes its change at most once, and never after a later one.
 
 use std::collections::BTreeSet;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -256,7 +258,7 @@ fn a_repeated_or_delayed_revocation_spares_the_host_that_has_taken_the_name() {
     rig.await_hosts(0, 1);
 
     // After two minutes it can no longer be a repeat of that revocation.
-    std::thread::sleep(std::time::Duration::from_secs(90));
+    thread::sleep(Duration::from_secs(90));
     let late = format!("{request}?repeat=true");
     eventually("it revokes the new host", || caller.send(1, &late, None, none).0 == 202);
 }
@@ -267,7 +269,7 @@ fn a_change_that_is_held_up_between_two_requests_takes_no_new_id() {
     let (held_up, body) = (rig.client.for_one_change(), |it| json!({ "where": it }));
     held_up.put("/v1/questions/first", &body("true")).unwrap().success().unwrap();
     rig.client.put("/v1/questions/q", &body("true")).unwrap().success().unwrap();
-    std::thread::sleep(std::time::Duration::from_secs(5));
+    thread::sleep(Duration::from_secs(5));
     assert_eq!(held_up.put("/v1/questions/q", &body("false")).unwrap().status, 412);
 }
 
@@ -278,7 +280,7 @@ fn a_change_that_is_held_up_before_it_has_an_id_yields_only_to_a_later_one() {
     let set = |path| _ = rig.client.put(path, &body("true")).unwrap().success().unwrap();
     paths.into_iter().for_each(set);
     let held_up = paths.map(|path| (path, rig.client.for_one_change()));
-    std::thread::sleep(std::time::Duration::from_secs(8));
+    thread::sleep(Duration::from_secs(8));
     set(paths[0]);
     assert_eq!(held_up.map(|(path, it)| it.put(path, &body("false")).unwrap().status), [412, 200]);
 }
@@ -287,7 +289,7 @@ fn a_change_that_is_held_up_before_it_has_an_id_yields_only_to_a_later_one() {
 fn a_revocation_that_is_held_up_before_it_has_an_id_spares_the_replacement() {
     let rig = Rig::start(3, 1, 1);
     let held_up = rig.client.for_one_change();
-    std::thread::sleep(std::time::Duration::from_secs(8));
+    thread::sleep(Duration::from_secs(8));
     rig.run(&["host", "revoke", "h0"]);
     rig.run(&["enrol", "agent", "--host", "h0", "--store", "s0", "--dir", "rebuilt"]);
     let outcome = held_up.until_done(|it| it.delete("/v1/hosts/h0"));
@@ -347,16 +349,67 @@ fn a_change_that_is_held_up_yields_to_none_for_another_person_or_relay() {
     }
 }
 
-/// The last request stands for a repeat of the first, or one that was held up. Nothing marks it as such.
+/// It has the same bytes as a new request, and a script that sends it may well mean it.
 #[test]
-#[should_panic(expected = "it undid the later change")]
-fn a_repeat_with_no_id_undoes_no_later_change_either() {
+fn a_repeat_with_no_id_is_a_new_change_and_is_in_the_audit_log_as_one() {
     let rig = Rig::start(3, 0, 0);
     for wording in ["true", "false", "true"] {
         Caller::of(&rig).until_done(0, "PUT /v1/questions/q", None, &json!({ "where": wording }));
     }
-    let wording = &rig.get("/v1/questions")["questions"][0]["where"];
-    assert_eq!(wording, "false", "it undid the later change");
+    assert_eq!(rig.get("/v1/questions")["questions"][0]["where"], "true");
+    assert_eq!(done_by_admin(&rig).iter().filter(|it| it["action"] == "question.name").count(), 3);
+}
+
+#[test]
+fn a_request_with_no_id_that_lay_in_a_frozen_querier_past_its_deadline_is_not_applied() {
+    let rig = Rig::start(3, 0, 0);
+    let put = |at, wording| {
+        Caller::of(&rig).until_done(at, "PUT /v1/questions/q", None, &json!({ "where": wording }))
+    };
+    put(0, "1 == 1");
+    let held_up = Caller::of(&rig);
+    rig.signal("q1", Signal::STOP);
+    let given_up_at = Instant::now() + Duration::from_secs(5);
+    let held_up = thread::spawn(move || {
+        held_up.send(0, "PUT /v1/questions/q", None, &json!({ "where": "true" }))
+    });
+    thread::sleep(given_up_at - Instant::now());
+    put(1, "false");
+    rig.signal("q1", Signal::CONT);
+    assert_eq!(held_up.join().unwrap().0, 503);
+    let questions: Value = serde_json::from_str(
+        &Caller::of(&rig).until_done(1, "GET /v1/questions", None, &Value::Null).1,
+    )
+    .unwrap();
+    assert_eq!(questions["questions"][0]["where"], "false");
+    assert!(put(0, "2 == 2").0 < 300);
+}
+
+#[test]
+fn a_name_that_has_just_passed_to_another_machine_is_revoked_only_with_an_id_or_the_key() {
+    let rig = Rig::start(3, 1, 2);
+    let (caller, none) = (Caller::of(&rig), &Value::Null);
+    assert_eq!(caller.until_done(0, "DELETE /v1/hosts/h0", None, none).0, 204);
+    rig.run(&["enrol", "agent", "--move", "--dir", "h1", "--host", "renamed", "--store", "s0"]);
+    for host in ["h0", "h1"] {
+        rig.run(&[
+            "enrol",
+            "agent",
+            "--host",
+            host,
+            "--store",
+            "s0",
+            "--dir",
+            &format!("new-{host}"),
+        ]);
+        let (status, refusal) =
+            caller.until_done(1, &format!("DELETE /v1/hosts/{host}"), None, none);
+        assert!(status == 409 && refusal.contains("name_changed_hands"), "{refusal}");
+    }
+    let by_key = format!("DELETE /v1/hosts/{}", rig.get("/v1/hosts/h0")["key"].as_str().unwrap());
+    assert_eq!(caller.until_done(1, &by_key, None, none).0, 204);
+    assert_eq!(caller.until_done(1, "DELETE /v1/hosts/h1", Some(&new_id(&rig)), none).0, 204);
+    rig.await_hosts(0, 1);
 }
 
 #[test]

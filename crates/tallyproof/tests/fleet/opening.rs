@@ -62,7 +62,7 @@ fn a_store_that_is_over_a_fifth_of_the_fleet_may_not_open_as_late() {
     let days = closed_a_week_later(Rig::start(3, 1, 2));
     days.go_to(WEEK + 9);
     days.await_answer("verified", 1);
-    days.go_to(WEEK + 13);
+    days.go_to(WEEK + 10);
     days.await_answer("suspect", 0);
     assert_unheard_unless_it_has_a_holiday(days);
 }
@@ -120,7 +120,7 @@ fn a_notice_grows_no_older_in_a_holiday_even_one_that_is_set_again_or_has_ended(
 }
 
 #[test]
-fn nor_in_the_past_days_of_one_that_is_cancelled() {
+fn a_notice_grows_no_older_in_the_past_days_of_a_holiday_that_is_cancelled() {
     let days = on_the_last_of_eleven_days_off();
     days.0.run(&["store", "holiday", "cancel", "refit"]);
     assert_lapses_on(14, &days);
@@ -147,4 +147,25 @@ fn assert_lapses_on(day: i64, days: &Days) {
     assert_eq!(days.0.get("/v1/hosts/h0")["state"], "switched_off");
     days.go_to((day + 1) * 96);
     days.await_answer("suspect", 0);
+}
+
+#[test]
+fn an_answer_says_that_it_rests_on_notices_alone_until_the_closed_store_has_hours() {
+    let mut rig = Rig::start(3, 1, 2);
+    rig.stop("h0", Signal::TERM);
+    let await_doubt = |is_there: bool| {
+        eventually("the answer is verified with one off", || {
+            let answer = rig.ask(QUESTION).1;
+            let has_doubt =
+                answer["doubts"].as_array().is_some_and(|it| it.contains(&json!("notices_alone")));
+            answer["status"] == "verified" && answer["switched_off"] == 1 && has_doubt == is_there
+        });
+    };
+    await_doubt(true);
+    let opens = Timestamp::now() + SignedDuration::from_hours(3);
+    let hours = opens.strftime("%H:00-%H:30");
+    let list = format!("store,hours,time_zone\ns0,{hours},UTC\ns1,,\n");
+    fs::write(rig.path("stores.csv"), list).unwrap();
+    rig.run(&["store", "import", "stores.csv"]);
+    await_doubt(false);
 }

@@ -10,12 +10,13 @@ use std::{
     time::Duration,
 };
 
-use rand::{Rng, RngExt, seq::SliceRandom};
+use rand::{Rng, seq::SliceRandom};
 use tallyproof_registry::AgentId;
 use tallyproof_sketch::{DirectPath, Sketch, Witness};
 
 use super::{
-    Flow, OpenQuery, OpenSweep, Presence, Receipts, Strain, receipts::Opened, replies::TEACHES_FOR,
+    Flow, OpenQuery, OpenSweep, Presence, Receipts, Strain, canaries::Canaries, receipts::Opened,
+    replies::TEACHES_FOR,
 };
 use crate::{
     Outbox, Time,
@@ -27,30 +28,23 @@ use crate::{
     },
     relay::{Budget, Context, Job, Part},
     tuning::TUNING,
-    wire::{
-        Aggregate, DIRECT, FromAgent, Kind, Method, Request, Route, Seats, SignedSweep, Stamp,
-        Task, ToAgent, Turn, Work,
-    },
+    wire::{Aggregate, DIRECT, FromAgent, Method, Route, Seats, SignedSweep, Task, Turn, Work},
 };
 
 /// This long after its last flow has started, a sweep asks for all that is missing, whatever relays do.
 const AT_THE_LATEST: Duration = Duration::from_secs(1);
 
 /// A host is given up this long after its reply was due, which is time for about three tries.
-const TRIES: Duration = Duration::from_millis(320);
+pub(super) const TRIES: Duration = Duration::from_millis(320);
 
 /// Stolen agents cannot make a store seem further away than this.
 const LONGEST_TRIP: Duration = Duration::from_millis(900);
-
-/// So many hosts that have been heard are asked too, to show whether the path works.
-const CANARIES: usize = 100;
-const FEWEST_CANARIES: usize = 5;
 
 /// The most hosts of a sweep that are asked here only because their witnesses are overdue.
 const MAX_OVERDUE: usize = Sketch::MATCHES + Sketch::NON_MATCHES;
 
 pub struct Direct {
-    /// The most hosts to be asking for, or to have heard, that no relay has brought.
+    /// The most hosts to have asked for that no relay has brought. A collector may bring more.
     bound: usize,
     /// How many more may be asked while the relays could still bring them.
     early: usize,
@@ -66,7 +60,7 @@ pub struct Direct {
     ticked_at: Time,
     /// How many hosts of each part the bound has left unasked.
     left_out: Vec<(usize, usize)>,
-    canaries: Option<Canaries>,
+    canaries: Canaries,
 }
 
 /// One part's share.
@@ -81,6 +75,9 @@ struct Asked {
     heard_at: Time,
     /// Whether they have been asked for long enough that their silence shows them to be down.
     has_had_its_tries: bool,
+    /// The hosts that have replied with a tag which did not open. Each lengthens the wait once, since it is
+    /// running, and may only have yet to name its run.
+    garbled: Seats,
     /// The witnesses that have been checked, by seat and query, so that a false one costs only once.
     checked: HashSet<(u8, u8)>,
 }
@@ -91,12 +88,6 @@ struct Chore {
     job: Option<Job>,
     rounds: u8,
     order_at: Time,
-}
-
-struct Canaries {
-    unanswered: HashSet<AgentId>,
-    sent: usize,
-    due_at: Time,
 }
 
 impl Direct {
@@ -114,7 +105,7 @@ impl Direct {
             replying: Vec::new(),
             ticked_at: started_at,
             left_out: Vec::new(),
-            canaries: None,
+            canaries: Canaries::default(),
         }
     }
 
@@ -145,12 +136,6 @@ impl Direct {
         self.left_out.iter().filter(|it| query.waits_for(it.0)).map(|it| it.1 as u32).sum()
     }
 
-    fn is_down(&self, now: Time) -> bool {
-        self.canaries.as_ref().is_some_and(|it| {
-            it.due_at <= now && it.sent >= FEWEST_CANARIES && it.unanswered.len() * 2 > it.sent
-        })
-    }
-
     fn part(
         &mut self,
         (part, flow): (usize, &Flow),
@@ -166,6 +151,7 @@ impl Direct {
             asked_at: Time::default(),
             heard_at: Time::default(),
             has_had_its_tries: false,
+            garbled: Seats::default(),
             checked: HashSet::new(),
         })
     }
@@ -222,10 +208,17 @@ impl OpenSweep {
         }
         self.choose_hosts(now, paths, rng, out);
         self.choose_witnesses(now, paths);
-        if self.direct.canaries.is_none() && !self.direct.asked.is_empty() {
-            self.direct.canaries = Some(self.send_canaries(now, paths, rng, out));
-        }
         let (receipts, topology) = (&*self.receipts, &*self.receipts.topology);
+        let Direct { canaries, asked, replying, .. } = &mut self.direct;
+        let round_trip = |part| round_trip((part, &self.flows[part]), topology, paths);
+        canaries.want(asked.keys().copied(), receipts, paths);
+        replying.extend(canaries.send(
+            now,
+            (&self.signed, receipts),
+            (paths, round_trip),
+            rng,
+            out,
+        ));
         for (&part, asked) in &mut self.direct.asked {
             let (id, method) = (topology.parts[part].id, asked.method);
             let expected = asked.receipts.seats - receipts.seats(part, Presence::Heard);
@@ -333,7 +326,9 @@ impl OpenSweep {
                 let guesses = topology
                     .agents(part, taken)
                     .filter_map(|it| Some((it, paths.second_guess(it)?)));
-                guesses.for_each(|guess| topology.call(now, guess, &self.signed, out));
+                guesses.for_each(|guess| {
+                    topology.call(now, guess, (&self.signed, &self.signed.bytes), out)
+                });
             }
         }
     }
@@ -360,36 +355,6 @@ impl OpenSweep {
         }
     }
 
-    fn send_canaries(
-        &self,
-        now: Time,
-        paths: &Paths,
-        rng: &mut impl Rng,
-        out: &mut Outbox,
-    ) -> Canaries {
-        let (topology, mut hosts) = (&self.receipts.topology, Vec::new());
-        for _ in 0..2 * CANARIES {
-            let agent = topology.hosts[rng.random_range(0..topology.hosts.len())].0;
-            let is_due = hosts.len() < CANARIES
-                && self.receipts.presence(agent) == Some(Presence::Heard)
-                && !hosts.contains(&agent);
-            let path = paths.contact(agent).filter(|_| is_due);
-            if let Some((contact, key)) =
-                path.and_then(|it| Some((it, topology.direct_key(agent)?)))
-            {
-                let (sweep, stamp, request) = (self.signed.id(), Stamp::at(now), Request::Receipt);
-                let ask = ToAgent::Ask { relay: DIRECT, sweep, stamp, copies: 2, request };
-                out.write(contact.address, 2, |to| {
-                    key.write(to, Kind::ToAgent, agent.0, &ask, &[])
-                });
-                hosts.push(agent);
-            }
-        }
-        let due_at =
-            now + paths.round_trip(hosts.iter().copied()).unwrap_or(self.median_trip) + TRIES / 2;
-        Canaries { sent: hosts.len(), unanswered: hosts.into_iter().collect(), due_at }
-    }
-
     /// Takes a reply that this agent is known to have sent.
     pub fn take_direct(
         &mut self,
@@ -399,11 +364,9 @@ impl OpenSweep {
         paths: &mut Paths,
         fleet: &mut FleetState,
     ) -> Option<()> {
-        if let Some(canaries) = &mut self.direct.canaries {
-            canaries.unanswered.remove(&agent);
-        }
         let topology = Arc::clone(&self.receipts.topology);
         let Place { part, seat } = topology.place(agent)?;
+        self.direct.canaries.take_reply(topology.parts[part as usize].id.store);
         if paths.contact(agent).is_none() {
             // It was taken to be down, and so may the rest of its store have been.
             paths.note(now, agent, true);
@@ -454,9 +417,13 @@ impl OpenSweep {
         let Some(mut new) = Opened::new(&self.receipts, &self.signed, (part, heard), aggregate)
         else {
             asked.method = Method::Singly;
+            if !(aggregate.seats() - heard - asked.garbled).is_empty() {
+                asked.garbled |= aggregate.seats();
+                asked.heard_at = now + TUNING.slow_host;
+            }
             return None;
         };
-        asked.heard_at = now;
+        asked.heard_at = asked.heard_at.max(now);
         // As for a receipt that a relay brings, or relays could keep a slow host from ever being awaited.
         if now - self.started_at < TEACHES_FOR {
             let topology = &self.receipts.topology;
@@ -478,13 +445,12 @@ impl OpenSweep {
     /// For the query's evidence.
     pub fn account_for_direct(
         &self,
-        now: Time,
         query: &OpenQuery,
         paths: &Paths,
         last_heard: &LastHeard,
     ) -> DirectPath {
         let (receipts, topology) = (&*self.receipts, &*self.receipts.topology);
-        // The canaries speak for the fleet, and not for a host behind a firewall of its own.
+        // A neighbour's reply speaks for the store, and not for a host behind a firewall of its own.
         let lacks_a_path = |(part, &scope): (usize, &Seats)| {
             (receipts.seats(part, Presence::Unheard) & scope).iter().any(|seat| {
                 let agent = topology.host(part, seat).0;
@@ -495,24 +461,25 @@ impl OpenSweep {
                     if checks_in { 0 } else { self.unix_ms.saturating_sub(heard_ms.unwrap_or(0)) };
                 let running_for = (self.started_at - Time::default())
                     .saturating_sub(Duration::from_millis(silent_ms));
-                !paths.could_reach((self.started_at, running_for.into()), agent, topology)
+                !self.direct.canaries.has_answered(topology.parts[part].id.store)
+                    || !paths.could_reach((self.started_at, running_for.into()), agent, topology)
             })
         };
         DirectPath {
             heard: self.direct.heard(receipts),
             left_out: self.direct.left_out(query),
-            was_down: self.direct.is_down(now)
-                || query.request.scope.seats.iter().enumerate().any(lacks_a_path),
+            was_down: query.request.scope.seats.iter().enumerate().any(lacks_a_path),
         }
     }
 
     /// Tells the paths who was down. Returns the hosts that only this path has brought.
     pub fn end_direct(&self, now: Time, paths: &mut Paths) -> Vec<AgentId> {
         let (receipts, topology) = (&self.receipts, &self.receipts.topology);
-        for (&part, asked) in self.direct.asked.iter().filter(|_| !self.direct.is_down(now)) {
+        for (&part, asked) in &self.direct.asked {
+            let is_blocked = self.direct.canaries.were_lost(topology.parts[part].id.store);
             for agent in topology.agents(part, asked.receipts.seats) {
                 let was_heard = receipts.presence(agent) == Some(Presence::Heard);
-                if was_heard || asked.has_had_its_tries {
+                if was_heard || (asked.has_had_its_tries && !is_blocked) {
                     paths.note(now, agent, was_heard);
                 }
             }

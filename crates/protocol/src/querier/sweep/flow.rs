@@ -428,11 +428,12 @@ impl Flow {
         self.has_stragglers() && now > self.asked_at + usual + TUNING.longest_outage
     }
 
-    /// The few very slow hosts to ask for witnesses now, since they are late again.
-    pub fn ask_ahead(&mut self) -> Seats {
+    /// The very slow hosts to ask for witnesses now, since they are late again. It is none, if they are
+    /// more than `most`.
+    pub fn ask_ahead(&mut self, most: usize) -> Seats {
         let late = self.very_slow & self.expected;
         let is_due = self.helped_at.is_some() && self.asked_ahead.is_empty();
-        if !is_due || late.len() > TUNING.few_hosts {
+        if !is_due || late.len() > most {
             return Seats::default();
         }
         self.asked_ahead = late;

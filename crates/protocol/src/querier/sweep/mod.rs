@@ -4,6 +4,7 @@
 //! that are due, and repeats the orders of the flows that lack something. A query is ready once no flow
 //! in its scope is worth waiting for, and it has its witnesses.
 
+mod canaries;
 mod direct;
 mod flow;
 mod hiding;
@@ -255,6 +256,7 @@ impl OpenSweep {
             self.flows.iter_mut().for_each(|flow| flow.excuse_until(until));
         }
 
+        self.learn_of_slow_hosts(now, fleet);
         let is_awaited = |&part: &usize| {
             now < self.flows[part].waits_until(self.last_moment)
                 && topology.routes(part).iter().any(|route| fleet.is_open(route))
@@ -318,14 +320,30 @@ impl OpenSweep {
         self.tick_at = now + TICK;
     }
 
-    /// Very slow hosts testify whatever their verdicts, so that shows relays nothing.
+    /// An earlier sweep may show that missing hosts are slow, and not dead, only after this one has begun.
+    fn learn_of_slow_hosts(&mut self, now: Time, fleet: &FleetState) {
+        for &part in self.short.iter().filter(|_| self.strain == Strain::None) {
+            let flow = &mut self.flows[part];
+            if !flow.lacks_most() {
+                let learned = fleet.learned(self.receipts.topology.parts[part].id);
+                let new = (learned.very_slow.at(now) & flow.expected) - flow.very_slow;
+                flow.very_slow |= new;
+                self.awaited.extend((!new.is_empty()).then_some(part));
+            }
+        }
+    }
+
+    /// Very slow hosts testify whatever their verdicts, so that shows relays nothing. Many of one
+    /// part do so only once the rest have shown that its link is not what is slow.
     fn ask_ahead(&mut self, now: Time) {
         for &part in &self.awaited {
             if self.asked_ahead >= MAX_ASKED_AHEAD {
                 return;
             }
             let flow = &mut self.flows[part];
-            for seat in flow.ask_ahead().iter() {
+            let has_room = self.strain == Strain::None && !flow.lacks_most();
+            let most = if has_room { MAX_ASKED_AHEAD - self.asked_ahead } else { 0 };
+            for seat in flow.ask_ahead(most.max(TUNING.few_hosts)).iter() {
                 let agent = self.receipts.topology.host(part, seat).0;
                 for query in self.queries.iter_mut().filter(|it| !it.is_answered) {
                     query.request_extra(agent);
@@ -435,7 +453,8 @@ impl OpenSweep {
         let is_given_up = |part: usize| {
             self.flows[part].witnesses_due_at(topology.routes(part).len(), query.last_moment) <= now
         };
-        let is_excused = |part: usize| !query.waits_for(part) && self.usually_done_at <= now;
+        let can_spare_others = self.usually_done_at <= now && query.has_a_witness();
+        let is_excused = |part: usize| !query.waits_for(part) && can_spare_others;
         // Other answers wait for a trial, so it waits for no stragglers.
         let has_passed = query.is_trial()
             && !self.flows.iter().any(|it| it.lacks_most() || it.awaits_return(now))
@@ -450,6 +469,18 @@ impl OpenSweep {
                 part(it).is_none_or(|part| is_given_up(part) || is_excused(part))
             })
             && !self.is_too_soon_to_blame(now, query)
+            && !self.needs_a_witness(now, query)
+    }
+
+    /// No answer is verified without any witness, so one that could be waits for the first.
+    fn needs_a_witness(&self, now: Time, query: &OpenQuery) -> bool {
+        let is_wanted = !query.request.callers.is_empty() && now < query.last_moment;
+        is_wanted && self.heard > 0 && !query.has_a_witness() && self.has_heard_enough()
+    }
+
+    /// Whether no more hosts are unheard than a verified answer may lack.
+    fn has_heard_enough(&self) -> bool {
+        !self.receipts.counts().exceeds(self.receipts.topology.registry.settings.into())
     }
 
     /// The parts whose receipts are still worth waiting for.

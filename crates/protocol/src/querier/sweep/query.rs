@@ -178,6 +178,13 @@ impl OpenQuery {
         }
     }
 
+    /// Whether any host of the samples has signed.
+    pub fn has_a_witness(&self) -> bool {
+        let is_held =
+            |it| matches!(self.witnesses.get(&it), Some(Slot::Held(..) | Slot::Contradicted(..)));
+        self.complement.iter().chain(self.sketch.iter()).any(is_held)
+    }
+
     pub fn was_requested(&self, agent: AgentId) -> bool {
         self.witnesses.contains_key(&agent)
     }

@@ -3,7 +3,7 @@
 use tallyproof_sketch::WaitedFor;
 
 use super::{OpenQuery, OpenSweep};
-use crate::Time;
+use crate::{Time, tuning::TUNING};
 
 /// A count of up to this many is over 15% out if it lacks one match.
 const SMALL_COUNT: u32 = 5;
@@ -59,7 +59,16 @@ impl OpenSweep {
         self.short.iter().find_map(|&part| {
             let (flow, seats) = (&self.flows[part], scope[part]);
             let hoped_for = if patience.is_some() { seats & flow.very_slow } else { seats };
-            if query.matched <= SMALL_COUNT && now < flow.hopes_until(hoped_for, limits) {
+            // So many neighbours seldom crash together. A count that is suspect anyway need not find out.
+            let may_be_slow = || {
+                (hoped_for & flow.expected).len() > TUNING.few_hosts
+                    && !flow.is_silent()
+                    && now < query.last_moment
+                    && self.has_heard_enough()
+            };
+            if query.matched <= SMALL_COUNT
+                && (now < flow.hopes_until(hoped_for, limits) || may_be_slow())
+            {
                 return Some(WaitedFor::SmallCount);
             }
             let until = (flow.tried_at(query.last_moment) + patience?).min(query.last_moment);

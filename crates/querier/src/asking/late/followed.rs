@@ -8,6 +8,7 @@ use tallyproof_registry::AgentId;
 use tallyproof_sketch::{AgentSet, LateRecord, QueryId, Sketch, Statement};
 
 use super::rows::LateMatches;
+use crate::fleet::clones::Doubts;
 
 const INTERRUPTED: &str = "the querier was interrupted while it listened for late hosts, or a \
     store was too slow to be asked in full";
@@ -23,7 +24,7 @@ pub struct Followed {
     matched: u32,
     silent: AgentSet,
     /// Only a match is taken from these, since another machine may have the same key.
-    pub(super) doubted: BTreeSet<AgentId>,
+    doubted: BTreeSet<AgentId>,
 }
 
 impl Followed {
@@ -32,6 +33,12 @@ impl Followed {
         let silent = hosts.listened_for().collect();
         let (id, expression, matched) = (*id, expression.clone(), coverage.matched);
         Self { id, expression, terms: answer.into(), asked, matched, silent, doubted }
+    }
+
+    /// Takes only a match from the late hosts whose no cannot be believed now.
+    pub(super) fn distrust(&mut self, late: &Late, doubts: &Doubts) {
+        let others = late.failed.iter().chain(&late.not_matched).copied();
+        self.doubted.extend(others.filter(|&it| doubts.about(it).is_some()));
     }
 
     /// Leaves in `late` only what the record may say, and returns the record.

@@ -21,7 +21,7 @@ use tokio::sync::{broadcast, oneshot};
 use tokio::time::{sleep, timeout};
 
 pub use self::followed::Followed;
-use self::rows::{Closed, Rows};
+use self::rows::{Closed, LateMatches, Rows};
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::fleet::clones::Clones;
@@ -46,6 +46,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 const LOST: &str = "the querier that was listening for late hosts was lost";
+const REROUTED: &str = "the registry changed while the querier listened for late hosts, as when a \
+    host or a store is moved, so relays may have dropped a late verdict";
 const NEVER_KEPT: &str = "the answer is from a release that did not listen for late hosts";
 
 /// The most records that wait for the monitors to read them.
@@ -122,15 +124,15 @@ impl LateRecords {
         let Ok(mut late) = late else { return };
         if !late.not_matched.is_empty() || !late.failed.is_empty() {
             // A clone may have come to light since the answer.
-            answer.doubted.extend(self.clones.doubts(answer.asked).hosts());
+            answer.distrust(&late, &self.clones.doubts(answer.asked));
         }
         let now_ms = self.ledger.agreed_time_ms();
-        let (record, verdicts, matches) = run_blocking(move || {
+        let (record, verdicts, matches, late) = run_blocking(move || {
             let record = answer.record(&mut late);
             let [matched, failed, not_matched] = [&late.matched, &late.failed, &late.not_matched]
                 .map(|hosts| hosts.iter().copied().collect());
             let verdicts = LateVerdicts { answer: id, matched, failed, not_matched };
-            (record, verdicts, answer.to_remember(late.matched, now_ms))
+            (record, verdicts, answer.to_remember(late.matched.clone(), now_ms), late)
         })
         .await;
         if record.heard > 0 {
@@ -147,8 +149,7 @@ impl LateRecords {
             match self.ledger.summary(&id.to_string()).await {
                 Ok(None) if is_in_touch && closed_at.elapsed() > SAVED_WITHIN => return,
                 Ok(Some(_)) => {
-                    let closed = Closed::new(&self.sign(record.clone()), matches.clone());
-                    if self.rows.save(closed).await.is_ok() {
+                    if self.save(record.clone(), &late, matches.clone()).await.is_ok() {
                         return;
                     }
                 }
@@ -160,6 +161,22 @@ impl LateRecords {
         tracing::warn!(%id, "a late record was not saved");
     }
 
+    /// A record that lacks a host is complete only if the leader shows that no route to it has changed.
+    async fn save(
+        &self,
+        mut record: LateRecord,
+        late: &Late,
+        matches: Option<LateMatches>,
+    ) -> Result<(), Refusal> {
+        if record.complete && !late.silent.is_empty() {
+            self.ledger.sync(ledger_deadline()).await?;
+            if !late.is_undisturbed_by(&*self.fleet.current().await) {
+                (record.complete, record.reason) = (false, Some(REROUTED.into()));
+            }
+        }
+        self.rows.save(Closed::new(&self.sign(record), matches)).await
+    }
+
     /// Saves the open record whenever it has gained a match, in case this querier is lost.
     async fn save_drafts(&self, answer: &Followed) -> Infallible {
         let (id, mut saved) = (answer.id, 0);
@@ -169,7 +186,7 @@ impl LateRecords {
                 && let Ok(Some(_)) = self.ledger.summary(&id.to_string()).await
             {
                 let (mut answer, count) = (answer.clone(), late.matched.len());
-                answer.doubted.extend(self.clones.doubts(answer.asked).hosts());
+                answer.distrust(&late, &self.clones.doubts(answer.asked));
                 let now_ms = self.ledger.agreed_time_ms();
                 let draft =
                     move || (answer.record(&mut late), answer.to_remember(late.matched, now_ms));

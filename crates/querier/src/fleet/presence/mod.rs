@@ -10,6 +10,7 @@ mod log;
 mod outages;
 mod outdated;
 pub mod review;
+mod shut;
 mod unlinked;
 mod waking;
 
@@ -17,7 +18,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use ipnet::IpNet;
 use tallyproof_ledger::{Ledger, Revision};
-use tallyproof_presence::{Batch, Period, Silences};
+use tallyproof_presence::{Batch, Period, Shut, Silences};
 use tokio::sync::watch;
 
 use self::dormant::Dormant;
@@ -41,6 +42,7 @@ pub struct Presence {
     unlinked: Mutex<Unlinked>,
     log: Mutex<Log>,
     dormant: Mutex<Arc<Dormant>>,
+    shut: Mutex<Arc<Shut>>,
     pub expired: Arc<Expired>,
     pub outdated: Arc<Outdated>,
     /// The saved states, and the revision of their row.
@@ -75,6 +77,7 @@ impl Presence {
             unlinked: Default::default(),
             log: Default::default(),
             dormant: Default::default(),
+            shut: Default::default(),
             expired: Default::default(),
             saved: Default::default(),
         }

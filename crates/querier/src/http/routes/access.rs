@@ -7,11 +7,12 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
-use tallyproof_api::token::{Limits, Role, Token};
+use tallyproof_api::token::{Limits, Made, Role, Token};
 use tallyproof_ledger::{Ledger, Scan};
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{Admin, Body, Path, Query, Reader, bearer, check_name};
+use super::made::{Choice, Departure};
 use crate::access::tokens::{CreatedToken, RotatedToken, TokenStore};
 use crate::deadlines::ledger_deadline;
 use crate::fleet::store_list::StoreLists;
@@ -151,16 +152,22 @@ pub async fn rotate_token(
 
 /// Revoke a token
 ///
-/// Needs the admin role.
-#[utoipa::path(delete, path = "/v1/tokens/{name}", tag = "access", params(("name" = String, Path)),
+/// Needs the admin role. A token that is already revoked can be revoked again with `made=end`.
+#[utoipa::path(delete, path = "/v1/tokens/{name}", tag = "access", params(("name" = String, Path), Choice),
     responses((status = 204, description = "Revoked.")))]
 pub async fn revoke_token(
+    State(ledger): State<Ledger>,
     State(tokens): State<Arc<TokenStore>>,
     Admin(admin): Admin,
     Path(name): Path,
+    Query(Choice { made }): Query<Choice>,
 ) -> Result<StatusCode, Refusal> {
     check_name("a token's name", &name)?;
-    tokens.revoke(&admin.name, &name).await?;
+    // A repeat needs no choice, and a token is refused its own revocation whatever it chooses.
+    let is_revoked = tokens.list()?.iter().any(|it| it.name == name && it.revoked_at.is_some());
+    let made = made.or((is_revoked || name == admin.name).then_some(Made::Keep));
+    let departure = Departure { ledger: &ledger, tokens: &tokens, by: &admin, name: &name };
+    departure.carry_out(made, tokens.revoke(&admin.name, &name)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -1,6 +1,7 @@
 //! The layer that has every route make its change at most once. See [`crate::tables::once`].
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::Json;
 use axum::body::{Body, to_bytes};
@@ -12,14 +13,16 @@ use axum::response::{IntoResponse, Response};
 use futures_util::TryStreamExt;
 use serde::Deserialize;
 use tallyproof_api::changes::{CHANGE_HEADER, NewChangeId, changing};
+use tallyproof_api::lists::upload_time;
 use utoipa::IntoParams;
 
 use super::extract::{Query, admit, bearer};
 use super::replies::json_bytes;
-use crate::deadlines::ledger_deadline;
+use super::stalls::Stalls;
+use crate::deadlines::{LAST_RESORT, ledger_deadline};
 use crate::http::state::AppState;
 use crate::refusal::Refusal;
-use crate::tables::once::{Attempt, ChangeId};
+use crate::tables::once::{Attempt, ChangeId, held_up};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -47,7 +50,7 @@ pub async fn new_id(
 }
 
 pub async fn make_once(
-    State(app): State<AppState>,
+    State((app, stalls)): State<(AppState, Arc<Stalls>)>,
     request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
@@ -55,7 +58,17 @@ pub async fn make_once(
         return Ok(next.run(request).await);
     };
     let (parts, body) = request.into_parts();
-    let mut attempt = Attempt::without_id(app.ledger.clone(), changing);
+    // An ID orders a request however late it is. With none, only its arrival says when it was sent.
+    let has_id = parts.headers.contains_key(CHANGE_HEADER);
+    let arrived = if has_id { Instant::now() } else { stalls.earliest_arrival() };
+    let deadline = arrived + LAST_RESORT;
+    let uploading = upload_time(parts.method.as_str(), parts.uri.path());
+    if deadline <= Instant::now() {
+        // A client that is still sending would not see the reply.
+        hash(body).await?;
+        return Err(held_up());
+    }
+    let mut attempt = Attempt::without_id(app.ledger.clone(), changing, deadline + uploading);
     if let Some(id) = parts.headers.get(CHANGE_HEADER) {
         admit(&parts, &app).await?;
         let (id, url) = (id.to_str().unwrap_or_default().parse()?, &parts.uri);

@@ -10,6 +10,7 @@ use axum::response::{IntoResponse, Response};
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tallyproof_api::hosts::HostPresence;
+use tallyproof_api::refusal::RefusalCode;
 use tallyproof_ledger::{Change, Ledger};
 use tallyproof_protocol::PathState;
 use tallyproof_registry::{AgentId, Edit, PublicKey, QuerierId, Registry};
@@ -102,8 +103,7 @@ pub struct Move {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Revocation {
-    /// Set it only when you repeat a request that got a 202. For two minutes, it gets a 409 if a host
-    /// has taken the name since. After a restore, revoking a host that is already revoked
+    /// Set it only when you repeat a request that got a 202. After a restore, revoking a host that is already revoked
     /// otherwise bars its name to every key that the restore has forgotten.
     #[serde(default)]
     repeat: bool,
@@ -151,6 +151,7 @@ pub async fn host(
 /// Revoke a host
 ///
 /// Needs the admin role. Give its name or its key. Repeat the request until the reply is not 202.
+/// For two minutes after a name has passed to another machine, a request by that name needs a change ID.
 #[utoipa::path(delete, path = "/v1/hosts/{host}", tag = "enrolment",
     params(("host" = String, Path), Revocation),
     responses((status = 204, description = "New questions leave the host out."),
@@ -200,15 +201,18 @@ pub async fn revoke_host(
                     agent.host, agent.key.0
                 )));
             }
-            // With no ID, a repeat may be about this host, or the one that has just left.
+            // With no ID, it may be about this host, or the one that had the name just now.
             let lately = Some(edits.present_version().saturating_sub(REPEATED_FOR_S));
-            let mut earlier = known.agents.iter().filter(has_left);
-            if repeat && earlier.any(|it| registry.agents[it.index()].until > lately) {
+            let mut earlier = known.agents.iter().filter(|it| key_of(**it) != agent.key);
+            if (repeat || !once::has_id())
+                && earlier.any(|it| registry.agents[it.index()].until > lately)
+            {
                 return Err(Refusal::conflict(format!(
-                    "{host} has just left, and another machine has taken its name: to revoke that \
-                     too, give its key, {}",
+                    "another machine has just taken the name {host}: to revoke that one, give its \
+                     key, {}, or send a change ID",
                     agent.key.0
-                )));
+                ))
+                .coded(RefusalCode::NameChangedHands));
             }
             once::check_older(agent.since)?;
             once::mean(agent.key.0);

@@ -6,15 +6,17 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use serde::{Deserialize, Serialize};
-use tallyproof_api::token::Token;
+use tallyproof_api::token::{PERSON, Token};
 use tallyproof_ledger::Ledger;
 use utoipa::ToSchema;
 
-use super::extract::{Admin, Body, Path, Reader, bearer};
+use super::extract::{Admin, Body, Path, Query, Reader, bearer};
+use super::made::{Choice, Departure};
 use crate::access::sign_on::{SignOn, sessions};
-use crate::access::tokens::CreatedToken;
+use crate::access::tokens::{CreatedToken, TokenStore};
 use crate::config::QuerierConfig;
 use crate::refusal::Refusal;
+use crate::tables::once;
 
 #[derive(Serialize, ToSchema)]
 pub struct SignOnOffer {
@@ -116,13 +118,23 @@ pub async fn list_sessions(
 ///
 /// The person can sign on again unless the provider refuses. Needs the admin role.
 #[utoipa::path(delete, path = "/v1/sessions/{name}", tag = "access",
-    params(("name" = String, Path)), responses((status = 204, description = "Ended.")))]
+    params(("name" = String, Path), Choice), responses((status = 204, description = "Ended.")))]
 pub async fn end_sessions(
     State(ledger): State<Ledger>,
+    State(tokens): State<Arc<TokenStore>>,
     Admin(admin): Admin,
     Path(name): Path,
+    Query(Choice { made }): Query<Choice>,
 ) -> Result<StatusCode, Refusal> {
-    sessions::end_all(&ledger, &admin.name, &name).await?;
+    let person = format!("{PERSON}{}", name.strip_prefix(PERSON).unwrap_or(&name));
+    let departure = Departure { ledger: &ledger, tokens: &tokens, by: &admin, name: &person };
+    let end_access = async {
+        match once::is_saved() {
+            true => Ok(()),
+            false => sessions::end_all(&ledger, &admin.name, &name).await,
+        }
+    };
+    departure.carry_out(made, end_access).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -10,10 +10,12 @@ mod id;
 mod results;
 
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Instant;
 
 use axum::http::StatusCode;
 use serde::Serialize;
 use tallyproof_api::changes::{Changing, Repeat, subject};
+use tallyproof_api::refusal::RefusalCode;
 use tallyproof_ledger::{Change, Changed, Ledger, Revision};
 
 pub use self::id::ChangeId;
@@ -38,6 +40,8 @@ pub struct Attempt {
     ledger: Ledger,
     /// A request with no ID is a change of its own, and only holds back earlier ones.
     id: Option<(ChangeId, Slot)>,
+    /// By then its caller has had a reply or has given up, and may have gone on to a later change.
+    deadline: Instant,
     state: Mutex<State>,
 }
 
@@ -61,12 +65,12 @@ struct Rows {
 }
 
 impl Attempt {
-    pub fn without_id(ledger: Ledger, changing: Changing) -> Self {
+    pub fn without_id(ledger: Ledger, changing: Changing, deadline: Instant) -> Self {
         let subjects = Vec::from_iter(changing.subject.map(|it| blake3::hash(it.as_bytes())));
         let reply = (changing.repeat == Repeat::Replayed).then(|| (204, Vec::new()));
         let outcome = Outcome { reply, ..Outcome::default() };
         let state = State { subjects, outcome, ..State::default() };
-        Self { ledger, id: None, state: state.into() }
+        Self { ledger, id: None, deadline, state: state.into() }
     }
 
     /// `token` is the caller's secret, and `request` the method and the URL.
@@ -166,7 +170,10 @@ impl Attempt {
             let saved = rows.saved.as_ref().map(|(revision, _)| *revision);
             change = slot.write(&self.ledger, change.expect(RESULTS, &slot.key, saved), outcome)?;
         }
-        let changed = propose(&self.ledger, change).await?;
+        let changed = match self.id {
+            Some(_) => self.propose(change).await?,
+            None => self.propose_in_order(change, &subjects).await?,
+        };
         match (changed, &self.id) {
             (Changed::Done(revision), id) => {
                 let state = &mut *self.state();
@@ -184,6 +191,40 @@ impl Attempt {
             (Changed::Conflict, None) => {}
         }
         Ok(changed)
+    }
+
+    /// A proposal can be held up on its way to the leader, so it expects its subjects as they are now.
+    /// One that only ran at the same time as another change is proposed again.
+    async fn propose_in_order(
+        &self,
+        change: Change,
+        subjects: &[blake3::Hash],
+    ) -> Result<Changed, Refusal> {
+        let read = || -> Result<Vec<_>, Refusal> {
+            let revision = |it| Ok(self.ledger.get(SUBJECTS, &row_of(it))?.map(|it| it.revision));
+            subjects.iter().map(revision).collect()
+        };
+        let mut revisions = read()?;
+        loop {
+            let expect =
+                |change: Change, (it, at): (_, &_)| change.expect(SUBJECTS, &row_of(it), *at);
+            let changed =
+                self.propose(subjects.iter().zip(&revisions).fold(change.clone(), expect)).await?;
+            if changed != Changed::Conflict || subjects.is_empty() {
+                return Ok(changed);
+            }
+            self.ledger.sync(ledger_deadline()).await?;
+            if std::mem::replace(&mut revisions, read()?) == revisions {
+                return Ok(changed);
+            }
+        }
+    }
+
+    async fn propose(&self, change: Change) -> Result<Changed, Refusal> {
+        if self.deadline <= Instant::now() {
+            return Err(held_up());
+        }
+        propose(&self.ledger, change).await
     }
 
     /// The subjects are read first, so that this change's own commit is never taken for another's.
@@ -241,6 +282,11 @@ pub fn is_saved() -> bool {
     present().is_some_and(|it| it.state().rows.saved.is_some())
 }
 
+/// Whether the present request has an ID, which says when its caller began.
+pub fn has_id() -> bool {
+    present().is_some_and(|it| it.id.is_some())
+}
+
 /// Has later attempts go by `thing`, since another may have taken its name by then.
 pub fn mean(thing: impl ToString) {
     if let Some(attempt) = present() {
@@ -282,6 +328,11 @@ fn present() -> Option<Arc<Attempt>> {
     ATTEMPT.try_with(Arc::clone).ok()
 }
 
+pub fn held_up() -> Refusal {
+    Refusal::unavailable("this request was held up for too long: try again")
+        .coded(RefusalCode::OutOfTime)
+}
+
 fn under_way() -> Refusal {
     Refusal::unavailable("this change is under way: ask again")
 }
@@ -297,14 +348,44 @@ mod tests {
 
     use super::*;
     use crate::callers::{count_change, tests::visit};
+    use crate::deadlines::REPLY_WITHIN;
     use crate::tables::tests::lone_ledger;
+
+    fn attempt(ledger: &Ledger, deadline: Instant) -> Attempt {
+        Attempt::without_id(ledger.clone(), changing("PUT", "/v1/lists/a").unwrap(), deadline)
+    }
+
+    #[tokio::test]
+    async fn no_request_is_applied_after_its_deadline() {
+        let directory = tempfile::tempdir().unwrap();
+        let ledger = lone_ledger(directory.path(), Change::new()).await;
+        let change = Change::new().put(RESULTS, "late", Vec::new());
+        assert!(
+            attempt(&ledger, Instant::now()).commit(change, true).await.unwrap_err().is_temporary()
+        );
+        assert!(ledger.get(RESULTS, "late").unwrap().is_none());
+    }
+
+    #[tokio::test]
+    async fn requests_with_no_id_that_run_at_the_same_time_are_all_applied() {
+        let directory = tempfile::tempdir().unwrap();
+        let ledger = lone_ledger(directory.path(), Change::new()).await;
+        let deadline = Instant::now() + 100 * REPLY_WITHIN;
+        let attempts = Vec::from_iter((0..10).map(|_| attempt(&ledger, deadline)));
+        let commits = attempts.iter().map(|it| it.commit(Change::new(), true));
+        let all = futures_util::future::try_join_all(commits).await.unwrap();
+        assert!(!all.contains(&Changed::Conflict));
+    }
 
     #[tokio::test]
     async fn a_request_that_changes_nothing_uses_up_none_of_its_callers_changes() {
         let directory = tempfile::tempdir().unwrap();
         let ledger = lone_ledger(directory.path(), Change::new()).await;
-        let attempt = Attempt::without_id(ledger.clone(), changing("PUT", "/v1/lists/a").unwrap())
-            .with_id(ChangeId::new(&ledger, 1, None).unwrap(), "secret", "PUT /v1/lists/a");
+        let attempt = attempt(&ledger, Instant::now() + REPLY_WITHIN).with_id(
+            ChangeId::new(&ledger, 1, None).unwrap(),
+            "secret",
+            "PUT /v1/lists/a",
+        );
         let unchanged = async {
             while count_change().is_ok() {}
             attempt.finish(Some((200, Vec::new()))).await

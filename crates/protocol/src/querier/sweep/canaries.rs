@@ -1,0 +1,102 @@
+//! Finds out for which stores the path with no relay works in this sweep.
+//!
+//! A host's silence on that path shows that it has stopped only if a host of the same store answers
+//! there. So where one is missing, a neighbour that the relays have brought is asked as a *canary*.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    time::Duration,
+};
+
+use rand::{Rng, RngExt};
+use tallyproof_registry::StoreId;
+
+use super::{Presence, Receipts, direct::TRIES};
+use crate::{Outbox, Time, querier::paths::Paths, tuning::TUNING, wire::SignedSweep};
+
+#[derive(Default)]
+pub struct Canaries {
+    /// The stores from which any reply has come.
+    answered: HashSet<StoreId>,
+    /// The others that lack a host.
+    owed: BTreeMap<StoreId, Owed>,
+    has_the_down: bool,
+}
+
+struct Owed {
+    /// Any one of the store's.
+    part: usize,
+    next_at: Time,
+    /// When it is given up. `None` until it has had a neighbour to ask.
+    until: Option<Time>,
+}
+
+impl Canaries {
+    /// Takes the parts whose missing hosts are being asked, and adds those of the hosts that are down.
+    pub fn want(&mut self, asked: impl Iterator<Item = usize>, receipts: &Receipts, paths: &Paths) {
+        let is_new = !std::mem::replace(&mut self.has_the_down, true);
+        let down = paths.down().take_while(|_| is_new);
+        let down = down.filter(|&it| receipts.presence(it) == Some(Presence::Unheard));
+        let down = down.filter_map(|it| Some(receipts.topology.place(it)?.part as usize));
+        for part in asked.chain(down) {
+            let store = receipts.topology.parts[part].id.store;
+            if !self.answered.contains(&store) {
+                self.owed.entry(store).or_insert(Owed {
+                    part,
+                    next_at: Time::default(),
+                    until: None,
+                });
+            }
+        }
+    }
+
+    /// Asks another neighbour in each store that is due. Returns the parts that lack a host, and
+    /// whose store may yet answer.
+    pub fn send(
+        &mut self,
+        now: Time,
+        (sweep, receipts): (&SignedSweep, &Receipts),
+        (paths, round_trip): (&Paths, impl Fn(usize) -> Duration),
+        rng: &mut impl Rng,
+        out: &mut Outbox,
+    ) -> Vec<usize> {
+        let (topology, mut awaited) = (&*receipts.topology, Vec::new());
+        for owed in self.owed.values_mut().filter(|it| it.until.is_none_or(|until| now < until)) {
+            let parts = || topology.parts_beside(owed.part);
+            let lacking =
+                || parts().filter(|&it| !receipts.seats(it, Presence::Unheard).is_empty());
+            if owed.next_at <= now && lacking().next().is_some() {
+                let heard = |part| topology.agents(part, receipts.seats(part, Presence::Heard));
+                let heard = Vec::from_iter(parts().flat_map(heard));
+                let (before, after) = heard.split_at(rng.random_range(0..=heard.len()));
+                let open = after
+                    .iter()
+                    .chain(before)
+                    .find_map(|&it| Some((it, paths.open(now, it, topology)?)));
+                if let Some(canary) = open {
+                    topology.call(now, canary, (sweep, &[]), out);
+                    owed.until.get_or_insert_with(|| now + round_trip(owed.part) + TRIES);
+                }
+                if !heard.is_empty() {
+                    owed.next_at = now + TUNING.longest_pause * 2 / 3;
+                }
+            }
+            awaited.extend(lacking().filter(|_| owed.until.is_some()));
+        }
+        awaited
+    }
+
+    pub fn take_reply(&mut self, store: StoreId) {
+        self.answered.insert(store);
+        self.owed.remove(&store);
+    }
+
+    pub fn has_answered(&self, store: StoreId) -> bool {
+        self.answered.contains(&store)
+    }
+
+    /// Whether running hosts of this store were asked, and none answered.
+    pub fn were_lost(&self, store: StoreId) -> bool {
+        self.owed.get(&store).is_some_and(|it| it.until.is_some())
+    }
+}

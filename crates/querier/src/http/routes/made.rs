@@ -1,0 +1,140 @@
+//! The tokens and webhooks that an admin made, which outlast that admin's access.
+//!
+//! When someone leaves they must go on working, and after a theft they must end. The queriers see the
+//! same request in both cases, so its caller has to say which it is.
+
+use std::collections::BTreeSet;
+
+use serde::Deserialize;
+use tallyproof_api::refusal::RefusalCode;
+use tallyproof_api::token::{Made, Role, Token};
+use tallyproof_ledger::Ledger;
+use utoipa::IntoParams;
+
+use crate::access::tokens::TokenStore;
+use crate::deadlines::ledger_deadline;
+use crate::monitors::stored::{self, DEFINITIONS, Definition, Stored};
+use crate::refusal::Refusal;
+use crate::tables;
+
+const NAMED_IN_A_REFUSAL: usize = 20;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Choice {
+    /// What becomes of the tokens that this admin made or rotated, of all that those made, and of their
+    /// webhooks. If any still works, a request without it gets a 409 that names them. The caller's own
+    /// token is spared, with all that it made.
+    #[param(inline)]
+    pub made: Option<Made>,
+}
+
+/// An admin whose access is being ended.
+pub struct Departure<'a> {
+    pub ledger: &'a Ledger,
+    pub tokens: &'a TokenStore,
+    pub by: &'a Token,
+    pub name: &'a str,
+}
+
+/// What still works.
+#[derive(Default)]
+struct Legacy {
+    tokens: BTreeSet<String>,
+    webhooks: Vec<Stored>,
+}
+
+impl Departure<'_> {
+    /// Runs `end_access`, and does what was chosen. Until its access has ended an admin can make more,
+    /// so each round ends some and then looks again.
+    pub async fn carry_out(
+        &self,
+        made: Option<Made>,
+        end_access: impl Future<Output = Result<(), Refusal>>,
+    ) -> Result<(), Refusal> {
+        match made {
+            Some(Made::Keep) => end_access.await,
+            None => {
+                self.legacy().await?.refuse(self.name, "Nothing was done")?;
+                end_access.await?;
+                self.legacy().await?.refuse(self.name, "Its own access has now ended")
+            }
+            Some(Made::End) => {
+                // A person's sessions may have expired long ago.
+                let mut outcome = end_access.await;
+                while outcome.as_ref().err().is_none_or(|it| it.code == RefusalCode::NotFound)
+                    && self.end(self.legacy().await?).await?
+                {
+                    outcome = Ok(());
+                }
+                outcome
+            }
+        }
+    }
+
+    async fn legacy(&self) -> Result<Legacy, Refusal> {
+        self.ledger.sync(ledger_deadline()).await?;
+        let mut makers = vec![Token::new(self.name.into(), Role::Admin)];
+        let is_among = |makers: &[Token], name: &str| makers.iter().any(|it| it.is(name));
+        let (mut others, mut legacy) = (self.tokens.all_secrets()?, Legacy::default());
+        others.retain(|it| it.name != self.name && it.name != self.by.name);
+        loop {
+            let is_made = |it: &mut Token| {
+                it.created_by.iter().chain(&it.rotated_by).any(|by| is_among(&makers, by))
+            };
+            let made = Vec::from_iter(others.extract_if(.., is_made));
+            if made.is_empty() {
+                break;
+            }
+            let working = made.iter().filter(|it| it.revoked_at.is_none() && !it.has_expired());
+            legacy.tokens.extend(working.map(|it| it.name.clone()));
+            makers.extend(made.into_iter().filter(|it| it.role == Role::Admin));
+        }
+        legacy.webhooks = stored::read_all(self.ledger)?;
+        legacy.webhooks.retain(|it| {
+            it.definition.webhook.is_some() && is_among(&makers, &it.definition.set_by)
+        });
+        Ok(legacy)
+    }
+
+    /// Returns whether there was anything to end. A monitor stays, and loses only its webhook.
+    async fn end(&self, Legacy { tokens, webhooks }: Legacy) -> Result<bool, Refusal> {
+        if tokens.is_empty() && webhooks.is_empty() {
+            return Ok(false);
+        }
+        let mut change = self.tokens.revocation(&self.by.name, &tokens)?;
+        for Stored { definition, revision, .. } in webhooks {
+            let (name, subject) =
+                (&definition.name.clone(), format!("{} (webhook none)", definition.name));
+            let definition = tables::encode(&Definition { webhook: None, ..definition });
+            change = tables::also_audited(change, &self.by.name, "monitor.set", &subject)
+                .expect(DEFINITIONS, name, Some(revision))
+                .put(DEFINITIONS, name, definition);
+        }
+        match tables::commit(self.ledger, change, "").await {
+            Err(refusal) if refusal.code != RefusalCode::ChangedMeanwhile => Err(refusal),
+            _ => Ok(true),
+        }
+    }
+}
+
+impl Legacy {
+    fn refuse(&self, admin: &str, outcome: &str) -> Result<(), Refusal> {
+        let tokens = self.tokens.iter().map(|it| format!("the token {it}"));
+        let webhooks =
+            self.webhooks.iter().map(|it| format!("the webhook of {}", it.definition.name));
+        let mut all = Vec::from_iter(tokens.chain(webhooks));
+        if all.is_empty() {
+            return Ok(());
+        }
+        if let more @ 1.. = all.len().saturating_sub(NAMED_IN_A_REFUSAL) {
+            all.splice(NAMED_IN_A_REFUSAL.., [format!("{more} more")]);
+        }
+        let reason = format!(
+            "these still work, and come from {admin}: {}. {outcome}. Add `--made keep` if its holder \
+             has left, or `--made end` if it was stolen (`?made=` in the API)",
+            all.join(", ")
+        );
+        Err(Refusal::conflict(reason).coded(RefusalCode::KeepOrEnd))
+    }
+}
