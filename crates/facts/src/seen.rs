@@ -1,15 +1,12 @@
 //! `seen`, from the files that `tallyproof-recorder` keeps. They are read only for a question that
 //! needs them, so a record takes none of an idle agent's memory.
 
-use std::cell::LazyCell;
 use std::fmt::from_fn;
-use std::io;
-use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::sync::{Arc, Mutex};
-use std::thread;
 use std::time::Duration;
+use std::{fs, io, thread};
 
 use jiff::Timestamp;
 use serde_json::Value;
@@ -17,40 +14,19 @@ use tallyproof_history::{Cause, Direction, Gap, Kind, Moment, Reading, Sighting,
 use tallyproof_question::{Cell, Covered, Record, Rows};
 
 use crate::Config;
-use crate::boots::Boots;
-use crate::sources::saved::Saved;
-use crate::wtmp;
 
 /// A disk that hangs fails questions about `seen`, and holds up the others for this long, once.
 const LONGEST_READ: Duration = Duration::from_millis(1500);
 
 /// What to give [`Host::with_record`](tallyproof_question::Host::with_record).
 pub fn record(config: &Config) -> Arc<dyn Record> {
-    let mut saved = Saved::new(config.data_dir.as_deref(), "boots.json");
-    let boots: Boots = saved.load().unwrap_or_default();
-    let mut record =
-        Recorded { directory: config.history.clone(), boots, overdue: Mutex::default() };
-    if let (Ok(reading), Ok(now)) = (record.take(Kind::Domains), Moment::now()) {
-        let times = LazyCell::new(|| {
-            let mut times = Vec::new();
-            if let Ok(processes) = record.take(Kind::Processes) {
-                processes.visit(None, now, |_, tally| times.extend([tally.first, tally.last]));
-            }
-            times
-        });
-        let has_sightings = |boot: Range<_>| times.iter().any(|it| boot.contains(it));
-        let started = boots.after_a_start(now, reading.boot() == Some(now.boot));
-        let started = started.with_those_missed(&wtmp::boots(&config.root), now, has_sightings);
-        drop(times);
-        record.boots = started;
-        saved.keep(&record.boots, record.boots != boots);
-    }
-    Arc::new(record)
+    // Earlier releases kept there the boots that the recorder had missed.
+    _ = config.data_dir.as_ref().map(|it| fs::remove_file(it.join("boots.json")));
+    Arc::new(Recorded { directory: config.history.clone(), overdue: Mutex::default() })
 }
 
 struct Recorded {
     directory: PathBuf,
-    boots: Boots,
     overdue: Mutex<Option<Receiver<io::Result<Reading>>>>,
 }
 
@@ -59,8 +35,7 @@ impl Record for Recorded {
         let kind = Kind::ALL.into_iter().find(|it| it.name() == list);
         let mut visit = |kind| {
             let now = Moment::now()?;
-            let gap = self.take(kind)?.visit(since_s, now, |it, tally| push(it, tally, rows));
-            Ok(gap.into_iter().chain(self.boots.gap(since_s, now)).max_by_key(|it| it.until))
+            Ok(self.take(kind)?.visit(since_s, now, |it, tally| push(it, tally, rows)))
         };
         match kind.ok_or(io::ErrorKind::NotFound.into()).and_then(&mut visit) {
             Ok(None) => Covered::All,

@@ -28,7 +28,8 @@ pub(crate) struct Coverage {
 /// When a recorder starts or stops.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Occasion {
-    /// Before the machine's services start, or after they have stopped.
+    /// Before the machine's services start, or after they have stopped. A start counts only if the
+    /// machine is known to have been off since the last stop.
     WithTheMachine,
     WhileItRuns,
 }

@@ -10,6 +10,7 @@ mod file;
 mod log;
 mod reading;
 mod sighting;
+mod strays;
 mod table;
 
 pub use clock::Moment;
@@ -17,3 +18,4 @@ pub use coverage::{Cause, Gap, MAX_AGE_S, Occasion};
 pub use log::{KEPT_MS, Log};
 pub use reading::Reading;
 pub use sighting::{Connection, Direction, Kind, Process, Sighting, Tally};
+pub use strays::{Stray, Strays};

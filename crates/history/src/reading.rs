@@ -26,9 +26,9 @@ impl Reading {
         Ok(Self { kind, bytes })
     }
 
-    /// The [`Moment::boot`] in which it was last written.
-    pub fn boot(&self) -> Option<u128> {
-        Some(file::frames(&self.bytes).last()?.coverage.until.boot)
+    /// When it was last written.
+    pub fn written(&self) -> Option<Moment> {
+        Some(file::frames(&self.bytes).last()?.coverage.until)
     }
 
     /// Calls `each` with all that was seen in the `since_s` before `now`, or else since the log

@@ -95,10 +95,12 @@ mod tests {
 
     #[test]
     fn the_committed_probes_were_built_from_the_committed_source() {
-        let [source, object] =
-            [&include_bytes!("../probes/probes.c")[..], include_bytes!("../probes/probes.o")]
-                .map(|it| hex::encode(Sha256::digest(it)));
-        let expected = format!("{source}  probes.c\n{object}  probes.o\n");
+        let probes = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("probes");
+        let line = |name| {
+            let bytes = std::fs::read(probes.join(name)).unwrap();
+            format!("{}  {name}\n", hex::encode(Sha256::digest(bytes)))
+        };
+        let expected = ["probes.c", "probes.o", "strays.c", "strays.o"].map(line).concat();
         assert_eq!(include_str!("../probes/probes.sha256"), expected, "run probes/build");
     }
 }

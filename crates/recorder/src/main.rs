@@ -1,6 +1,7 @@
 //! `tallyproof-recorder`: keeps the record behind the fact `seen`. It is the only part of a host's
 //! software that may listen to the kernel's events. It has no network, and takes no requests.
 
+mod boots;
 mod cgroup;
 mod events;
 mod hashes;
@@ -9,6 +10,7 @@ mod lookups;
 mod program;
 mod recorder;
 mod running;
+mod strays;
 
 use std::fs::{self, File};
 use std::path::PathBuf;
@@ -59,8 +61,13 @@ fn run(Cli { dir, cgroup, log_json }: Cli) -> Result<()> {
     let lock = lock.with_context(|| format!("cannot use {}", dir.display()))?;
     lock.try_lock().map_err(|_| anyhow!("another recorder is using {}", dir.display()))?;
 
-    let mut recorder = Recorder::start(&dir, cgroup, || occasion("initializing"))?;
-    // The machine's services wait for this, so that the agent finds a record of this boot.
+    let started = |now| match occasion("initializing") {
+        Occasion::WithTheMachine if boots::none_was_missed(&dir, now) => Occasion::WithTheMachine,
+        _ => Occasion::WhileItRuns,
+    };
+    let mut recorder = Recorder::start(&dir, cgroup, started)?;
+    strays::watch(dir.clone())?;
+    // The machine's services wait for this.
     recorder.turn()?;
     sd_notify::notify(&[sd_notify::NotifyState::Ready])?;
     tracing::info!(dir = %dir.display(), "recording");

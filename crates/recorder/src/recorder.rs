@@ -43,9 +43,14 @@ pub struct Recorder {
 
 impl Recorder {
     /// `occasion` is asked once events are coming.
-    pub fn start(dir: &Path, cgroup: Cgroup, occasion: impl FnOnce() -> Occasion) -> Result<Self> {
+    pub fn start(
+        dir: &Path,
+        cgroup: Cgroup,
+        occasion: impl FnOnce(Moment) -> Occasion,
+    ) -> Result<Self> {
         let kernel = Kernel::attach(&cgroup)?;
-        let (now, started) = (Moment::now()?, occasion());
+        let now = Moment::now()?;
+        let started = occasion(now);
         let [processes, connections, domains] = Kind::ALL.map(|kind| {
             Log::open(dir, (kind, kind.max_bytes()), started, now)
                 .with_context(|| format!("cannot read {}", dir.join(kind.name()).display()))

@@ -1,31 +1,30 @@
-//! Established TCP connections in every network namespace, and the processes that hold them and
-//! the listeners. Finding those costs too much to be done as often as listeners are read.
+//! Established TCP connections in every network namespace, and every socket with the processes that
+//! hold it. Finding those costs too much to be done as often as listeners are read.
 
 use std::collections::BTreeSet;
-use std::net::IpAddr;
-use std::path::PathBuf;
+use std::net::{IpAddr, Ipv4Addr};
 
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use tallyproof_question::Fact;
 
-use super::sockets::{Kind, Socket};
+use super::sockets::{Kind, Owners, Socket, State};
 use super::{Reader, gaps};
-use crate::Facts;
 use crate::platform::{SocketOwners, Sockets};
+use crate::{Config, Facts};
 
-pub const NAMES: &[&str] = &["connections", "sockets"];
+pub const NAMES: &[&str] = &["connections", "sockets", "local_sockets"];
 /// With more connections than this the source fails. A question could not loop over many more, and
 /// a truncated list would look complete.
 const MAX_CONNECTIONS: usize = 10_000;
 const MAX_SOCKET_BYTES: usize = 2 << 20;
 const TOO_MANY: &str = "its processes hold more sockets than the agent lists";
-/// Each with its protocol and state.
-const KINDS: [(Kind, &str, &str); 3] = [
-    (Kind::TcpListener, "tcp", "listening"),
-    (Kind::UdpListener, "udp", "listening"),
-    (Kind::TcpConnection, "tcp", "established"),
-];
+/// These reach only the host's own processes and kernel. Nearly every process has one, so in
+/// `sockets` they would drown the rest.
+const LOCAL: [&str; 4] = ["unix", "netlink", "alg", "key"];
+/// These have IP addresses and ports, which the agent does not read.
+const WITH_UNREAD_ENDS: [&str; 3] = ["sctp", "dccp", "l2tp/ip"];
+const NOWHERE: End = (IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
 
 type End = (IpAddr, u16);
 
@@ -35,51 +34,88 @@ pub struct Connections {
 }
 
 impl Connections {
-    pub fn new(root: PathBuf) -> Self {
-        Self { owners: SocketOwners::new(&root), sockets: Sockets::new(root) }
-    }
-
-    /// An item for each socket and each process that holds it, and why there may be more.
-    fn with_owners(&mut self, lists: &[Vec<Socket>; 3]) -> Result<(Fact, Option<&'static str>)> {
-        let owners = self.owners.find(&lists.iter().flatten().map(|it| it.handle).collect())?;
-        let nobody = match owners.gap {
-            None => json!({"pid": 0, "uid": 0, "name": "", "path": ""}),
-            Some(_) => json!({}),
-        };
-        let (mut items, mut bytes) = (Vec::new(), 0);
-        for ((_, protocol, state), sockets) in KINDS.iter().zip(lists) {
-            for &Socket { local, remote, handle } in BTreeSet::from_iter(sockets) {
-                let pids = owners.by_handle.get(&handle);
-                let processes = pids.into_iter().flatten().map(|pid| &owners.processes[pid]);
-                for process in processes.chain(pids.is_none().then_some(&nobody)) {
-                    let mut item = describe((local, remote));
-                    (item["protocol"], item["state"]) = (json!(protocol), json!(state));
-                    for key in ["pid", "uid", "name", "name_is_cut", "path"] {
-                        process.get(key).inspect(|&it| item[key] = it.clone());
-                    }
-                    bytes += item.to_string().len();
-                    if bytes > MAX_SOCKET_BYTES {
-                        return Ok((items.iter().collect(), Some(TOO_MANY)));
-                    }
-                    items.push(Fact::from(item));
-                }
-            }
-        }
-        Ok((items.iter().collect(), owners.gap))
+    pub fn new(config: &Config) -> Self {
+        Self { owners: SocketOwners::new(&config.root), sockets: Sockets::new(config) }
     }
 }
 
 impl Reader for Connections {
     fn read(&mut self) -> Result<Facts> {
-        let lists = self.sockets.list(KINDS.map(|it| it.0))?;
-        let ends = BTreeSet::from_iter(lists[2].iter().map(|it| (it.local, it.remote)));
+        let lists = self.sockets.list(Kind::ALL)?;
+        let tcp = lists[Kind::TcpConnection as usize].iter();
+        let established = tcp.filter(|it| it.state == State::Established);
+        let ends = BTreeSet::from_iter(established.map(|it| (it.local, it.remote)));
         ensure!(ends.len() <= MAX_CONNECTIONS, "there are over {MAX_CONNECTIONS} connections");
-        let ((sockets, unowned), unlisted) = (self.with_owners(&lists)?, self.sockets.gap());
-        let names = || NAMES.iter().map(ToString::to_string);
-        let reasons = names().zip([unlisted, unlisted.or(unowned)]);
-        let gaps = gaps(reasons.filter_map(|(name, why)| Some((name, why?))));
-        Ok(names().zip([ends.into_iter().map(describe).collect(), sockets]).chain(gaps).collect())
+        let owners = self.owners.find(&lists.iter().flatten().map(|it| it.handle).collect())?;
+        let (sockets, is_cut) = bounded(listed(&lists, &owners).chain(unlisted(&owners, false)));
+        let (local, local_is_cut) = bounded(unlisted(&owners, true));
+        let hidden = self.sockets.gap();
+        let found = [
+            (ends.into_iter().map(describe).collect(), hidden),
+            (sockets, hidden.or(is_cut).or(owners.gap)),
+            (local, local_is_cut.or(owners.gap)),
+        ];
+        // Windows does not list its local sockets.
+        let found = NAMES.iter().zip(found).filter(|it| cfg!(unix) || *it.0 != "local_sockets");
+        let (mut facts, mut reasons) = (Facts::new(), Vec::new());
+        for (name, (list, gap)) in found {
+            facts.insert(name.to_string(), list);
+            reasons.extend(gap.map(|why| (name.to_string(), why)));
+        }
+        Ok(facts.into_iter().chain(gaps(reasons)).collect())
     }
+}
+
+/// An item for each socket and each process that holds it.
+fn listed(lists: &[Vec<Socket>], owners: &Owners) -> impl Iterator<Item = Value> {
+    let sockets = Kind::ALL.into_iter().zip(lists);
+    let sockets = sockets
+        .flat_map(|(kind, list)| BTreeSet::from_iter(list).into_iter().map(move |it| (kind, it)));
+    sockets.flat_map(|(kind, socket)| {
+        let mut item = describe((socket.local, socket.remote));
+        (item["protocol"], item["state"]) = (json!(kind.protocol()), json!(socket.state));
+        match (owners.by_handle.get(&socket.handle), owners.gap) {
+            (Some(pids), _) => {
+                pids.iter().map(|it| held(item.clone(), &owners.processes[it])).collect()
+            }
+            // Its process has closed it, and only the kernel's goodbyes are left.
+            (None, _) if socket.state == State::Closing && socket.handle == 0 => Vec::new(),
+            (None, None) => vec![held(item, &json!({"pid": 0, "uid": 0, "name": "", "path": ""}))],
+            (None, Some(_)) => vec![item],
+        }
+    })
+}
+
+/// An item for each process and each protocol of which it holds a socket that is in no table.
+fn unlisted(owners: &Owners, are_local: bool) -> impl Iterator<Item = Value> {
+    let wanted = owners.unlisted.iter().filter(move |it| LOCAL.contains(&&*it.0) == are_local);
+    wanted.map(move |(protocol, pid)| {
+        let mut item = json!({});
+        if !are_local && !WITH_UNREAD_ENDS.contains(&&**protocol) {
+            item = describe((NOWHERE, NOWHERE));
+            item["state"] = json!(State::Open);
+        }
+        item["protocol"] = json!(protocol);
+        held(item, &owners.processes[pid])
+    })
+}
+
+fn held(mut item: Value, process: &Value) -> Value {
+    for key in ["pid", "uid", "name", "name_is_cut", "path"] {
+        process.get(key).inspect(|&it| item[key] = it.clone());
+    }
+    item
+}
+
+/// As many as there is room for, and the gap if that is not all.
+fn bounded(items: impl Iterator<Item = Value>) -> (Fact, Option<&'static str>) {
+    let mut bytes = 0;
+    let fits = |item: &Value| {
+        bytes += item.to_string().len();
+        bytes <= MAX_SOCKET_BYTES
+    };
+    let list = items.take_while(fits).collect();
+    (list, (bytes > MAX_SOCKET_BYTES).then_some(TOO_MANY))
 }
 
 /// An IPv6 socket shows an IPv4 peer as ::ffff:192.0.2.7, which no analyst would ask about.

@@ -1,34 +1,32 @@
 //! Sockets that wait for connections or datagrams, in every network namespace.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
 
 use anyhow::Result;
 use serde_json::{Value, json};
 
-use super::sockets::Kind;
+use super::sockets::{Kind, State};
 use super::{Reader, gaps};
-use crate::Facts;
 use crate::platform::Sockets;
+use crate::{Config, Facts};
 
 pub const NAMES: &[&str] = &["ports", "listeners"];
 
 pub struct Listeners(Sockets);
 
 impl Listeners {
-    pub fn new(root: PathBuf) -> Self {
-        Self(Sockets::new(root))
+    pub fn new(config: &Config) -> Self {
+        Self(Sockets::new(config))
     }
 }
 
 impl Reader for Listeners {
     fn read(&mut self) -> Result<Facts> {
         let mut listeners = BTreeSet::new();
-        let found = self.0.list([Kind::TcpListener, Kind::UdpListener])?;
+        let found = self.0.list([Kind::TcpListener, Kind::Udp])?;
         for (protocol, found) in ["tcp", "udp"].into_iter().zip(found) {
-            listeners.extend(
-                found.into_iter().map(|it| (protocol, it.local.1, it.local.0.to_canonical())),
-            );
+            let found = found.into_iter().filter(|it| it.state == State::Listening);
+            listeners.extend(found.map(|it| (protocol, it.local.1, it.local.0.to_canonical())));
         }
         let ports = listeners.iter().filter(|it| it.0 == "tcp").map(|it| it.1);
         let described = listeners.iter().map(|(protocol, port, address)| {

@@ -1,7 +1,9 @@
 //! The recorder against this kernel.
 
+mod boots;
 mod hashes;
 mod rig;
+mod strays;
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;

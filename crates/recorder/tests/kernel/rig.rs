@@ -61,7 +61,11 @@ impl Rig {
     }
 
     pub fn start(&mut self) {
-        self.recorder = Some(self.recorder().spawn().unwrap());
+        self.start_by(self.recorder());
+    }
+
+    pub fn start_by(&mut self, mut command: Command) {
+        self.recorder = Some(command.spawn().unwrap());
         until("the recorder is running", || {
             assert!(self.recorder.as_mut().unwrap().try_wait().unwrap().is_none());
             let is_live = |kind| {

@@ -12,6 +12,7 @@ mod sock_diag;
 mod socket_owners;
 mod socket_tables;
 mod sockets;
+mod strays;
 mod system;
 
 use std::os::unix::fs::MetadataExt;

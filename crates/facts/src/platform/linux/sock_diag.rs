@@ -1,4 +1,4 @@
-//! Asks the kernel for the sockets in one state, as `ss` does. See sock_diag(7).
+//! Asks the kernel for the sockets in some states, as `ss` does. See sock_diag(7).
 
 use std::io;
 
@@ -12,7 +12,8 @@ use netlink_packet_sock_diag::inet::{ExtensionFlags, InetRequest, SocketId, Stat
 use netlink_sys::protocols::NETLINK_SOCK_DIAG;
 use netlink_sys::{Socket as Netlink, SocketAddr};
 
-use crate::sources::sockets::Socket;
+use super::socket_tables::{socket, state_of};
+use crate::sources::sockets::{Kind, Socket};
 
 /// The kernel puts no more than this in one reply.
 const REPLY_BYTES: usize = 32 << 10;
@@ -24,20 +25,18 @@ pub struct SockDiag(Netlink);
 #[derive(PartialEq)]
 pub struct Found {
     family: u8,
-    pub state: u8,
+    state: u8,
     /// It has a number that no other socket ever gets.
     id: SocketId,
     inode: u32,
 }
 
 impl Found {
-    pub fn ends(&self) -> Socket {
+    pub fn socket(&self, kind: Kind) -> Option<Socket> {
         let id = &self.id;
-        Socket {
-            local: (id.source_address, id.source_port),
-            remote: (id.destination_address, id.destination_port),
-            handle: self.inode,
-        }
+        let ends =
+            [(id.source_address, id.source_port), (id.destination_address, id.destination_port)];
+        socket(kind, self.state, ends.map(Into::into), self.inode)
     }
 }
 
@@ -50,10 +49,11 @@ impl SockDiag {
         Ok(Self(socket))
     }
 
-    /// Over IPv4 and IPv6, in one state or in all.
-    pub fn sockets(&self, protocol: u8, state: Option<u8>) -> Result<Vec<Found>> {
+    /// Over IPv4 and IPv6, in the states that sockets of this kind have.
+    pub fn sockets(&self, protocol: u8, kind: Kind) -> Result<Vec<Found>> {
         let mut found = Vec::new();
-        let states = || StateFlags::from_bits_retain(state.map_or(u32::MAX, |it| 1 << it));
+        let bits = (0..32).filter(|it| state_of(kind, *it).is_some()).map(|it| 1 << it).sum();
+        let states = || StateFlags::from_bits_retain(bits);
         if protocol == IPPROTO_TCP {
             self.ask_for_all_tcp(states())?;
             while !self.receive(&mut found)? {}

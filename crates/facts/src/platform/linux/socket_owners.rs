@@ -11,6 +11,7 @@ use std::{fs, io};
 
 use anyhow::{Context, Result};
 use nix::time::ClockId;
+use rustix::io::Errno;
 use serde_json::{Value, json};
 
 use super::pids::{CpuTime, HIDDEN, Pids, has_exited};
@@ -31,9 +32,12 @@ pub struct SocketOwners {
     unowned: BTreeSet<Handle>,
 }
 
+/// With the protocol of each that was in no table.
+type Held = BTreeMap<Handle, Option<Box<str>>>;
+
 struct Holder {
     cpu: CpuTime,
-    sockets: Result<BTreeSet<Handle>, &'static str>,
+    sockets: Result<Held, &'static str>,
     description: Option<Value>,
     /// Its file can be moved or deleted while it sleeps.
     program: Option<PathBuf>,
@@ -64,28 +68,33 @@ impl SocketOwners {
         for &(id @ (pid, _), _) in listed.iter() {
             let holder = self.known.entry(id).or_insert_with(|| {
                 let cpu = self.pids.cpu_time(pid);
-                let sockets = match open_sockets(&self.pids.proc.join(pid.to_string()), until) {
-                    Err(error) if has_exited(&error) => Ok(BTreeSet::new()),
-                    Err(error) if error.kind() == io::ErrorKind::TimedOut => Err(TOO_MANY),
-                    sockets => sockets.or(Err(WITHHELD)),
-                };
+                let sockets =
+                    match open_sockets(&self.pids.proc.join(pid.to_string()), wanted, until) {
+                        Err(error) if has_exited(&error) => Ok(Held::new()),
+                        Err(error) if error.kind() == io::ErrorKind::TimedOut => Err(TOO_MANY),
+                        sockets => sockets.or(Err(WITHHELD)),
+                    };
                 Holder { cpu, sockets, description: None, program: None }
             });
             owners.gap = owners.gap.or(holder.sockets.as_ref().err().copied());
-            if holder.sockets.as_ref().is_ok_and(|it| !it.is_disjoint(wanted)) {
+            if holder.sockets.as_ref().is_ok_and(|it| !it.is_empty()) {
                 let program = fs::read_link(self.pids.proc.join(format!("{pid}/exe"))).ok();
                 if program != holder.program {
                     (holder.description, holder.program) = (None, program);
                 }
             }
-            for &handle in holder.sockets.iter().flat_map(|it| it.intersection(wanted)) {
+            for (handle, protocol) in holder.sockets.iter().flatten() {
                 if holder.description.is_none() {
                     holder.description = match processes::identify(&self.pids, pid) {
                         Err(error) if has_exited(&error) => break,
                         description => Some(description.unwrap_or_else(|_| json!({"pid": pid}))),
                     };
                 }
-                owners.by_handle.entry(handle).or_default().push(pid);
+                if wanted.contains(handle) {
+                    owners.by_handle.entry(*handle).or_default().push(pid);
+                } else {
+                    owners.unlisted.extend(protocol.as_deref().map(|it| (it.into(), pid)));
+                }
                 owners.processes.entry(pid).or_insert_with(|| holder.description.clone().into());
             }
         }
@@ -98,21 +107,26 @@ fn spent() -> Duration {
 }
 
 /// A process whose first thread has ended shows its files only through its others.
-fn open_sockets(process: &Path, until: Duration) -> io::Result<BTreeSet<Handle>> {
+fn open_sockets(process: &Path, wanted: &BTreeSet<Handle>, until: Duration) -> io::Result<Held> {
     let threads = std::iter::once_with(|| fs::read_dir(process.join("task")));
     let threads = threads.flatten().flatten().flatten().map(|it| it.path());
-    let (mut sockets, mut files) = (BTreeSet::new(), 0);
+    let (mut sockets, mut files) = (Held::new(), 0);
     for task in [process.into()].into_iter().chain(threads) {
         for entry in fs::read_dir(task.join("fd"))? {
             files += 1;
             if files % 64 == 0 && spent() > until {
                 return Err(io::ErrorKind::TimedOut.into());
             }
-            match fs::read_link(entry?.path()) {
+            let link = entry?.path();
+            match fs::read_link(&link) {
                 // It has been closed, or is a file whose path is too long to show.
                 Err(error)
                     if has_exited(&error) || error.kind() == io::ErrorKind::InvalidFilename => {}
-                target => sockets.extend(inode(target?.as_os_str().as_bytes())),
+                target => match inode(target?.as_os_str().as_bytes()) {
+                    Some(handle) if wanted.contains(&handle) => _ = sockets.insert(handle, None),
+                    Some(handle) => _ = sockets.insert(handle, protocol(&link)?),
+                    None => {}
+                },
             }
         }
         if files > 0 {
@@ -120,6 +134,27 @@ fn open_sockets(process: &Path, until: Duration) -> io::Result<BTreeSet<Handle>>
         }
     }
     Ok(sockets)
+}
+
+/// The kernel names the protocol of any socket, even of those that it lists in no table. `None` if it
+/// has just been closed.
+fn protocol(link: &Path) -> io::Result<Option<Box<str>>> {
+    let mut name = [0; 64];
+    let length = match rustix::fs::getxattr(link, "system.sockprotoname", &mut name[..]) {
+        Err(Errno::NOENT | Errno::SRCH | Errno::NOTSUP | Errno::NODATA) => return Ok(None),
+        length => length?,
+    };
+    let name = String::from_utf8_lossy(&name[..length]).to_ascii_lowercase();
+    Ok(Some(
+        match name.trim_end_matches('\0').trim_end_matches("v6").trim_start_matches("af_") {
+            "mptcp" => "tcp",
+            "ping" => "icmp",
+            "udp-lite" => "udplite",
+            "unix-stream" => "unix",
+            name => name,
+        }
+        .into(),
+    ))
 }
 
 fn inode(target: &[u8]) -> Option<Handle> {

@@ -1,4 +1,4 @@
-//! The sockets in one state, in every network namespace.
+//! The sockets of each kind, in every network namespace.
 //!
 //! Our own is listed by `sock_diag`, or else from `/proc/net`.
 
@@ -8,11 +8,13 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use netlink_packet_sock_diag::constants::IPPROTO_UDP;
+use netlink_packet_sock_diag::constants::{IPPROTO_TCP, IPPROTO_UDP};
 
 use super::contained::Contained;
 use super::sock_diag::{Found, SockDiag};
-use super::socket_tables::{self, count_in, selection};
+use super::socket_tables::{self, count_in};
+use super::strays::FromRecorder;
+use crate::Config;
 use crate::sources::cannot_read;
 use crate::sources::sockets::{Kind, Socket};
 
@@ -28,15 +30,16 @@ pub struct Sockets {
     counts: Vec<File>,
     has_warned: bool,
     contained: Contained,
+    strays: FromRecorder,
 }
 
 impl Sockets {
-    pub fn new(root: PathBuf) -> Self {
+    pub fn new(Config { root, history, .. }: &Config) -> Self {
         let tables = root.join("proc/net");
         let counts =
             ["sockstat", "sockstat6"].iter().flat_map(|it| File::open(tables.join(it))).collect();
-        let contained = Contained::new(&root);
-        Self { tables, kernel: None, udp: Vec::new(), counts, has_warned: false, contained }
+        let (contained, strays) = (Contained::new(root), FromRecorder::new(history.clone()));
+        Self { tables, kernel: None, udp: Vec::new(), counts, has_warned: false, contained, strays }
     }
 
     /// The sockets of each kind.
@@ -46,21 +49,32 @@ impl Sockets {
             *list = self.list_own(kind)?;
         }
         self.contained.add_to(&mut lists, &kinds)?;
+        self.strays.add_to(&mut lists, &kinds);
         Ok(lists)
     }
 
     /// Why there may be sockets that [`Self::list`] does not find.
     pub fn gap(&self) -> Option<&'static str> {
-        self.contained.gap
+        self.contained.gap.or(self.strays.gap)
     }
 
     fn list_own(&mut self, kind: Kind) -> Result<Vec<Socket>> {
-        let (_, number, state) = selection(kind);
         // Fail if `root` has no `/proc/net`. With a wrong `root`, `sock_diag` would list a
         // container's sockets as if they were the host's.
         fs::metadata(&self.tables).with_context(cannot_read(&self.tables))?;
+        let number = match kind {
+            Kind::TcpListener | Kind::TcpConnection => IPPROTO_TCP,
+            Kind::Udp => IPPROTO_UDP,
+            _ => {
+                return socket_tables::read(
+                    &self.tables,
+                    kind,
+                    socket_tables::counts(&self.tables, kind),
+                );
+            }
+        };
         // A sandbox may forbid netlink, and a kernel may lack the protocol's module.
-        self.ask_kernel(number, state).or_else(|error| {
+        self.ask_kernel(number, kind).or_else(|error| {
             if !mem::replace(&mut self.has_warned, true) {
                 tracing::info!("reading /proc/net, which costs more than sock_diag: {error}");
             }
@@ -68,15 +82,15 @@ impl Sockets {
         })
     }
 
-    fn ask_kernel(&mut self, protocol: u8, state: u8) -> Result<Vec<Socket>> {
+    fn ask_kernel(&mut self, protocol: u8, kind: Kind) -> Result<Vec<Socket>> {
         let kernel = self.kernel.take().map_or_else(SockDiag::open, Ok)?;
         let found = if protocol == IPPROTO_UDP {
             if !self.has_same_udp(&kernel) {
-                self.udp = kernel.sockets(protocol, None)?;
+                self.udp = kernel.sockets(protocol, kind)?;
             }
-            self.udp.iter().filter(|it| it.state == state).map(Found::ends).collect()
+            self.udp.iter().filter_map(|it| it.socket(kind)).collect()
         } else {
-            kernel.sockets(protocol, Some(state))?.iter().map(Found::ends).collect()
+            kernel.sockets(protocol, kind)?.iter().filter_map(|it| it.socket(kind)).collect()
         };
         self.kernel = Some(kernel);
         Ok(found)
@@ -104,9 +118,8 @@ impl Sockets {
 mod tests {
     use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
 
-    use netlink_packet_sock_diag::constants::{IPPROTO_TCP, TCP_ESTABLISHED, TCP_LISTEN};
-
     use super::*;
+    use crate::sources::sockets::State;
 
     #[test]
     fn the_tables_in_proc_list_sockets_for_when_sock_diag_cannot() {
@@ -119,7 +132,7 @@ mod tests {
             Vec::from_iter(found.into_iter().filter(|it| it.local == local).map(|it| it.remote))
         };
         assert!(!remotes(Kind::TcpListener, end(tcp.local_addr())).is_empty());
-        assert!(!remotes(Kind::UdpListener, end(udp.local_addr())).is_empty());
+        assert!(!remotes(Kind::Udp, end(udp.local_addr())).is_empty());
         // Another program's connection may have the same local port.
         let remotes = remotes(Kind::TcpConnection, end(stream.local_addr()));
         assert!(remotes.contains(&end(tcp.local_addr())), "{remotes:?}");
@@ -130,23 +143,24 @@ mod tests {
         let Ok(kernel) = SockDiag::open() else { return };
         for listener in ["127.0.0.1:0", "[::1]:0"].iter().flat_map(TcpListener::bind) {
             let stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-            let has = |state, at: SocketAddr| {
+            let has = |kind, at: SocketAddr| {
                 // Without the kernel's module, the tables are read.
-                let found = kernel.sockets(IPPROTO_TCP, Some(state)).ok()?;
-                assert!(found.iter().all(|it| it.state == state));
-                Some(found.iter().any(|it| it.ends().local == (at.ip(), at.port())))
+                let found = kernel.sockets(IPPROTO_TCP, kind).ok()?;
+                let mut found =
+                    found.iter().map(|it| it.socket(kind).expect("no other was asked for"));
+                Some(found.any(|it| it.local == (at.ip(), at.port())))
             };
-            assert_ne!(has(TCP_LISTEN, listener.local_addr().unwrap()), Some(false));
-            assert_ne!(has(TCP_ESTABLISHED, stream.local_addr().unwrap()), Some(false));
+            assert_ne!(has(Kind::TcpListener, listener.local_addr().unwrap()), Some(false));
+            assert_ne!(has(Kind::TcpConnection, stream.local_addr().unwrap()), Some(false));
         }
     }
 
     #[test]
     fn a_udp_socket_is_seen_at_once_when_it_opens_takes_anothers_place_or_connects() {
-        let mut sockets = Sockets::new("/".into());
+        let mut sockets = Sockets::new(&Config::default());
         let mut lists = |at: SocketAddr| {
-            let [listed] = sockets.list([Kind::UdpListener]).unwrap();
-            listed.iter().any(|it| it.local == (at.ip(), at.port()))
+            let [listed] = sockets.list([Kind::Udp]).unwrap();
+            listed.iter().any(|it| it.local == (at.ip(), at.port()) && it.state == State::Listening)
         };
         // Nothing else uses these addresses.
         let bind = |last| UdpSocket::bind(format!("127.81.0.{last}:0")).unwrap();
@@ -165,6 +179,8 @@ mod tests {
     #[test]
     fn a_protocol_that_sock_diag_lacks_is_an_error_and_not_an_empty_list() {
         const UNASSIGNED: u8 = 200;
-        assert!(Sockets::new("/".into()).ask_kernel(UNASSIGNED, TCP_LISTEN).is_err());
+        assert!(
+            Sockets::new(&Config::default()).ask_kernel(UNASSIGNED, Kind::TcpListener).is_err()
+        );
     }
 }
