@@ -68,4 +68,4 @@ These give the same bytes as a healthy log. A no claims only that Suricata count
 | `signatures_are_missing_while_an_unreadable_suricata_alert_is_recent` | `signatures_have_a_gap_while_an_unreadable_suricata_alert_is_recent` | A gap, in place of a missing fact |
 | `a_rotated_log_is_read_on_while_the_disk_for_its_rows_is_stalled` | `a_rotated_log_is_read_on_while_the_disk_for_its_alerts_is_stalled` | Only alerts are saved |
 
-Other tests' logs gained `stats` lines, or snapshots in place of changes where they expect a no.
+Other tests' logs gained `stats` lines, or snapshots in place of changes where they expect a no. A check of the real programs for a row that outlives its epoch set its scene with a differential row that was three days old, and so no longer can. `a_row_does_not_outlive_its_epoch` covers it.

@@ -23,7 +23,7 @@ const TOO_MANY: &str = "its processes hold more sockets than the agent lists";
 /// `sockets` they would drown the rest.
 const LOCAL: [&str; 4] = ["unix", "netlink", "alg", "key"];
 /// These have IP addresses and ports, which the agent does not read.
-const WITH_UNREAD_ENDS: [&str; 3] = ["sctp", "dccp", "l2tp/ip"];
+const WITH_UNREAD_ENDS: [&str; 3] = ["sctp", "dccp", "l2tp_ip"];
 const NOWHERE: End = (IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
 
 type End = (IpAddr, u16);

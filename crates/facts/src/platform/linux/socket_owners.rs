@@ -145,16 +145,14 @@ fn protocol(link: &Path) -> io::Result<Option<Box<str>>> {
         length => length?,
     };
     let name = String::from_utf8_lossy(&name[..length]).to_ascii_lowercase();
-    Ok(Some(
-        match name.trim_end_matches('\0').trim_end_matches("v6").trim_start_matches("af_") {
-            "mptcp" => "tcp",
-            "ping" => "icmp",
-            "udp-lite" => "udplite",
-            "unix-stream" => "unix",
-            name => name,
-        }
-        .into(),
-    ))
+    let name = match name.trim_end_matches('\0').trim_end_matches("v6").trim_start_matches("af_") {
+        "mptcp" => "tcp",
+        "ping" => "icmp",
+        "udp-lite" => "udplite",
+        "unix-stream" => "unix",
+        name => name,
+    };
+    Ok(Some(name.replace(|it: char| !it.is_ascii_alphanumeric(), "_").into()))
 }
 
 fn inode(target: &[u8]) -> Option<Handle> {

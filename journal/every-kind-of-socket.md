@@ -1,0 +1,29 @@
+# Every kind of socket
+
+## The problem
+
+`sockets` had TCP listeners, established TCP and unconnected UDP. A question about a connected UDP socket, a raw one or a sniffer's packet socket was a plain no while a process held one. So was one about a beacon that was still connecting, and about any socket in a network namespace that no thread is in.
+
+## Kinds
+
+Adding three tables would have left the next protocol denied. But the agent already goes through each process's open files, and the kernel names any socket's protocol in the attribute `system.sockprotoname`. So a socket that is in no table gets an item with that name, whatever it is. Tables are read only for addresses: TCP in every live state, UDP, UDP-Lite, raw and ping. SCTP's are not read, so its items lack those members, and a question about them fails on that host.
+
+Unix sockets were first to go in `sockets` too. But a service's output is one, so the manual's own search for a shell with an established socket would have matched every script that systemd runs. They are in `local_sockets`. For a like reason raw and packet sockets are `open`, and not `listening`: DHCP clients hold them, and would have set off every monitor of unexpected listeners.
+
+## Namespaces with no thread
+
+`/proc` shows a listener there exactly as it shows a socket that is not bound.
+
+| Option | Why not |
+|---|---|
+| A gap for each socket that is in no table | udev and networkd keep one open for `ioctl`, so ordinary hosts would never say no |
+| A gap for each namespace that is mounted | Docker's swarm mode always has one, and a socket needs no mount |
+| Comparing `sockstat`'s totals with the open files | Orphans and unaccepted connections make up for a hidden socket |
+| `pidfd_getfd` | The agent's unit forbids it, since it opens every process's files for writing. It also moves the socket to the caller's traffic class |
+| An eBPF iterator over open files, in the recorder | Built |
+
+The iterator gives only the sockets whose namespace is not their holder's, so on most hosts the list is empty, and its file is only touched. It is an object of its own, so a kernel that refuses it still keeps the record.
+
+A host with no recorder still shows such a socket as not bound. There, a no about a port claims only the namespaces in which a thread runs. Windows lists neither raw sockets nor a UDP socket's peer.
+
+`a_listener_in_a_namespace_that_no_thread_is_in_is_seen`, which was expected to fail, gave way to the recorder's `sockets_in_a_namespace_that_no_thread_is_in_are_seen_or_else_are_a_gap`.
