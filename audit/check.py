@@ -405,18 +405,14 @@ def a_fifth_is_flagged(a):
     return broad if len(broad) - broad.count(KEPT) > 0.05 * len(broad) else broad + narrow
 
 
-@promise("B8", "an answer is called saved only with three queriers in reach")
+@promise("B8", "an answer is given only with three queriers in reach")
 def saved_on_three(a):
     for ask in a.asks:
-        if (
-            ask.querier
-            and ask.answer
-            and len(reach := a.during(min(ask.answer.t, ask.t), ask.t1).may_reach(ask.querier)) < 3
-        ):
+        if ask.querier and len(reach := a.during(ask.t, ask.t1).may_reach(ask.querier)) < 3:
             yield unless(
-                not ask.reply["saved"],
+                not ask.answer,
                 ask.t,
-                lambda: f"{ask.querier} called {ask.answer} saved, and could reach only {some(reach)}",
+                lambda: f"{ask.querier} gave {ask.answer}, and could reach only {some(reach)}",
             )
 
 
@@ -1052,7 +1048,8 @@ def the_command_line_fails_over(a):
         else:  # A fleet that is slow may refuse with 429.
             is_enough = (
                 answer
-                or "overloaded" in ask.reply.get("reason", "")
+                or ask.reply.get("code") in ("overloaded", "too_many_requests")
+                or not period.has_majority()
                 or all(it in period.possible for it in a.world.queriers)
             )
         yield unless(
@@ -1419,7 +1416,7 @@ def token_trials(a):
         name = call["token"]
         if call["t1"] < doubted.get(name, inf):
             yield call, call["status"] != 401, lambda: f"with the valid token {name}, {a.describe(call)}"
-        elif name in revoked and (call["status"] != 200 or a.must_know(call["querier"], revoked[name], call["t"])):
+        elif name in revoked and (call["status"] != 200 or revoked[name] < call["t"]):
             yield (
                 call,
                 call["status"] != 200,

@@ -166,16 +166,9 @@ def a_hidden_eighth_is_verified(d):
 
 
 @lie("B8")
-def a_lone_querier_calls_an_answer_saved(d):
-    ask = next(
-        ask
-        for ask in d.a.asks
-        if ask.querier
-        and ask.answer
-        and len(d.a.during(min(ask.t, ask.answer.t), ask.t1).may_reach(ask.querier)) < 3
-        and not ask.reply["saved"]
-    )
-    d.change(ask.event["reply"], saved=True)
+def a_lone_querier_gives_an_answer(d):
+    ask = next(ask for ask in d.a.asks if ask.querier and len(d.a.during(ask.t, ask.t1).may_reach(ask.querier)) < 3)
+    ask.event.update(status=200, reply=d.good_ask().event["reply"])
 
 
 @lie("B9")

@@ -3,7 +3,6 @@
 
 import { exchange, prefer, readiness, refuse, session } from "./api.js";
 import { sleep } from "./dom.js";
-import sentences from "./sentences.js";
 
 const GIVE_UP_AFTER_MS = 4900;
 /**
@@ -98,8 +97,8 @@ function worth(reply) {
   if (!reply) return NO_REPLY;
   if (reply.code === 429) return OVERLOADED;
   if (!reply.ok) return reply.code < 500 ? FINAL : NOT_READY;
-  const { saved, status, reason } = JSON.parse(reply.text);
+  const { saved, status, doubts } = JSON.parse(reply.text);
   if (saved) return FINAL;
   if (status === "verified") return UNSAVED_BUT_VERIFIED;
-  return reason === sentences.cannot_rule_out ? UNSAVED_BUT_HEARD : UNSAVED;
+  return doubts?.[0] === "no_majority" ? UNSAVED_BUT_HEARD : UNSAVED;
 }

@@ -46,8 +46,8 @@ pub struct QuerierConfig {
     /// How long a host counts as switched off once it has given notice here.
     #[serde(default = "default_off_lease_s")]
     pub off_lease_s: u32,
-    /// How long this querier accepts tokens and calls webhooks once it is out of touch with the
-    /// others, which is how long a revocation can go unnoticed here.
+    /// How long this querier calls webhooks once it is out of touch with the others, which may have
+    /// removed them.
     #[serde(default = "default_trust_cut_off_s")]
     pub trust_cut_off_s: u32,
     /// The networks from which hosts reach this querier while they are in a store, backup links

@@ -28,7 +28,6 @@ use crate::asking::earlier_matches::SavedMatches;
 use crate::asking::handover::Handover;
 use crate::asking::learning;
 use crate::asking::pipeline::Pipeline;
-use crate::asking::spool::Spool;
 use crate::asking::standing::Standing;
 use crate::asking::sweeper::Sweeper;
 use crate::config::QuerierConfig;
@@ -155,7 +154,6 @@ async fn serve<L: Link>(
         clones: clones.clone(),
         outsiders: outsiders.clone(),
         matches,
-        spool: Spool::start(core.ledger(), &core.config.data_dir),
         reign: Default::default(),
     });
     let store_lists = opening.store_lists.clone();
@@ -172,9 +170,9 @@ async fn serve<L: Link>(
     tokio::spawn(builds.clone().save());
     let admission = Admission::new(core.config.max_in_flight);
     let handover = Arc::new(Handover::new(core.ledger(), core.overlay()));
-    let (sweeper, pipeline) =
-        core.start_asking(standing.clone(), handover.clone(), admission.clone());
     let trust = Trust::start(core.ledger(), &core.config);
+    let (sweeper, pipeline) =
+        core.start_asking(standing.clone(), handover.clone(), admission.clone(), trust.clone());
     let webhooks = core.start_monitors(
         standing,
         handover,
@@ -314,6 +312,7 @@ impl Core {
         standing: Arc<Standing>,
         handover: Arc<Handover>,
         admission: Admission,
+        trust: Arc<Trust>,
     ) -> (Arc<Sweeper>, Arc<Pipeline>) {
         let sweeper = Arc::new(Sweeper::new(
             self.ledger(),
@@ -333,7 +332,7 @@ impl Core {
         tokio::spawn(sweeper.clone().pass_on_newcomers());
         sweeper.serve();
         let pipeline =
-            Pipeline::new(self.ledger(), admission, sweeper.clone(), self.metrics.clone());
+            Pipeline::new(self.ledger(), admission, sweeper.clone(), self.metrics.clone(), trust);
         (sweeper, pipeline.into())
     }
 

@@ -15,15 +15,6 @@ use crate::{
     AskOptions, Doubt, Group, HostCounts, ListVersion, OtherGroups, QueryId, Version, WaitedFor,
 };
 
-/// The warning on an answer whose querier could not confirm what it knows of the fleet. Queriers
-/// of different releases know such an answer by these very words, so they must not change.
-pub const OUT_OF_TOUCH: &str = "This querier was out of touch with the others. Hosts may have \
-    enrolled or switched on without its knowing, so the answer is not saved. Ask another querier.";
-
-/// Why such an answer is `incomplete`, if it would otherwise be a `verified` 0. Clients compare it.
-pub const CANNOT_RULE_OUT: &str =
-    "the querier was out of touch with the others, so it cannot rule a match out";
-
 /// The upper end of an interval that nothing bounds. No registry can number more hosts.
 pub const ANY_NUMBER: u64 = u32::MAX as u64;
 
@@ -88,8 +79,8 @@ pub struct Answer {
     pub matching_receipts: Option<u64>,
     /// Holds the true count, whoever chose the hosts that were not heard. It allows that every
     /// host in scope matches that was unheard, away or switched off, or on which the question failed.
-    /// If the querier was out of touch with the others, it runs up to `registered`.
-    /// While the registry may lack hosts, as after a restore, it runs up to 4,294,967,295.
+    /// While the registry may lack hosts, as after a restore or with no majority of the queriers, it
+    /// runs up to 4,294,967,295.
     pub interval: Option<[u64; 2]>,
     /// Holds the true count 95% of the time, but only if chance chose the scattered hosts that were
     /// not heard. Like `interval`, it allows that all match which are switched off, or in an unheard
@@ -217,6 +208,21 @@ impl Answer {
         self.evidence_version < Some(Version::V4.into())
     }
 
+    /// For an answer that was made with no majority. Its matches stand, but the other queriers may
+    /// know of any number of hosts, clones or new labels. Its evidence does not show that, and is never
+    /// given out.
+    pub fn rule_nothing_out(&mut self) {
+        self.allow_for_any_number();
+        (self.likely_interval, self.certain, self.exact) = (None, Some(false), false);
+        self.groups_exact = self.groups_exact.map(|_| false);
+        if self.status == Status::Verified {
+            let reason =
+                "the querier was out of touch with the others, so it cannot rule a match out";
+            (self.status, self.reason) = (Status::Incomplete, Some(reason.into()));
+            self.put_first(Doubt::NoMajority);
+        }
+    }
+
     /// Widens the intervals, but for the likely one, until they rule out no machine that is known.
     pub fn allow_for_every_host(&mut self) {
         let Some([_, most]) = self.interval else { return };
@@ -270,7 +276,7 @@ pub enum Status {
     /// Every witness is valid, but too much is unaccounted for, so the count may be low.
     Suspect,
     /// Time ran out, the question failed on too many hosts, too many lack a list, the hosts that could
-    /// match are switched off, the registry may lack hosts, or a querier that was out of touch with the others found no match.
+    /// match are switched off, the registry may lack hosts, or the querier had no majority.
     Incomplete,
     /// The question was not put to the fleet.
     #[default]
@@ -292,4 +298,29 @@ pub enum Offence {
     ForgedWitness,
     /// Witnesses from below it do not come through it. A dead relay looks the same.
     DroppedWitnesses,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn with_no_majority_any_number_of_hosts_may_match_in_any_group() {
+        let group = serde_json::json!([{ "value": "a", "count": 3, "interval": [3, 4] }]);
+        let mut answer = Answer {
+            status: Status::Verified,
+            doubts: Some(vec![Doubt::HostsUnheard, Doubt::NoMajority]),
+            count: Some(5),
+            interval: Some([5, 6]),
+            registered: 100,
+            groups: serde_json::from_value(group).unwrap(),
+            other_groups: Some(OtherGroups { values: 1, count: 2, interval: [2, 3] }),
+            ..Answer::default()
+        };
+        answer.rule_nothing_out();
+        assert_eq!((answer.status, answer.interval), (Status::Incomplete, Some([5, ANY_NUMBER])));
+        assert_eq!(answer.doubts, Some(vec![Doubt::NoMajority, Doubt::HostsUnheard]));
+        let groups = [answer.groups.unwrap()[0].interval, answer.other_groups.unwrap().interval];
+        assert_eq!(groups, [[3, ANY_NUMBER], [2, ANY_NUMBER]]);
+    }
 }

@@ -21,7 +21,7 @@ mod waited_for;
 mod witness;
 
 pub use agent_set::AgentSet;
-pub use answer::{ANY_NUMBER, Answer, CANNOT_RULE_OUT, NamedRelay, OUT_OF_TOUCH, Offence, Status};
+pub use answer::{ANY_NUMBER, Answer, NamedRelay, Offence, Status};
 pub use ask_options::{AskOptions, ListVersion, Wording};
 pub use coverage::{Coverage, DirectPath, HostCounts, Tolerance, chance_of_at_least};
 pub use doubt::{Doubt, Warning};

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use serde_json::{Value, json};
-use tallyproof_sketch::{AskOptions, CANNOT_RULE_OUT};
+use tallyproof_sketch::{AskOptions, Doubt};
 use ureq::http::Method;
 
 use super::{Client, GIVE_UP_AFTER, QUERIES, Reply, question_json};
@@ -242,7 +242,7 @@ enum Preference {
     NotReady,
     Overloaded,
     Unsaved,
-    /// It heard the fleet and found no match, but was out of touch with the other queriers.
+    /// It heard the fleet, but was out of touch with the other queriers.
     UnsavedButHeard,
     UnsavedButVerified,
     Final,
@@ -255,12 +255,12 @@ fn preference(outcome: &Result<Reply>) -> Preference {
     struct Answer {
         saved: bool,
         status: String,
-        reason: Option<String>,
+        doubts: Vec<Doubt>,
     }
     match (reply.status, reply.json::<Answer>()) {
         (200, Ok(answer)) if answer.saved => Preference::Final,
         (200, Ok(answer)) if answer.status == "verified" => Preference::UnsavedButVerified,
-        (200, Ok(answer)) if answer.reason.as_deref() == Some(CANNOT_RULE_OUT) => {
+        (200, Ok(answer)) if answer.doubts.first() == Some(&Doubt::NoMajority) => {
             Preference::UnsavedButHeard
         }
         (200, Ok(_)) => Preference::Unsaved,
@@ -328,9 +328,9 @@ mod tests {
     #[test]
     fn of_two_queriers_that_are_out_of_touch_the_one_that_heard_the_fleet_is_preferred() {
         let replies = [
-            json!({ "status": "suspect", "reason": "no host was heard" }),
-            json!({ "status": "incomplete", "reason": CANNOT_RULE_OUT }),
-            json!({ "status": "verified", "reason": null }),
+            json!({ "status": "suspect", "doubts": ["too_many_unheard", "no_majority"] }),
+            json!({ "status": "incomplete", "doubts": ["no_majority"] }),
+            json!({ "status": "verified", "doubts": [] }),
         ]
         .map(|it| Reply {
             status: 200,

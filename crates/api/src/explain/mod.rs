@@ -13,7 +13,7 @@ mod waiting;
 use clap::ValueEnum;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
-use tallyproof_sketch::{ANY_NUMBER, Answer, CANNOT_RULE_OUT, Offence};
+use tallyproof_sketch::{ANY_NUMBER, Answer, Offence};
 use utoipa::ToSchema;
 
 pub use self::groups::*;
@@ -132,7 +132,6 @@ pub fn fixed_sentences() -> Value {
         "no_matches": NO_MATCHES,
         "no_answer": NO_ANSWER,
         "out_of_date": OUT_OF_DATE,
-        "cannot_rule_out": CANNOT_RULE_OUT,
         "unproven_relays": UNPROVEN_RELAYS,
         "unheard_stores": UNHEARD_STORES,
         "offences": {
@@ -156,7 +155,7 @@ pub fn options_in(answer: &[u8]) -> String {
 
 #[cfg(test)]
 mod tests {
-    use tallyproof_sketch::{Doubt, NO_HOST_IN_SCOPE, OUT_OF_TOUCH, Status};
+    use tallyproof_sketch::{Doubt, NO_HOST_IN_SCOPE, Status};
 
     use super::*;
 
@@ -208,9 +207,8 @@ mod tests {
         let answer = Answer {
             expression: r#"host == "a" && (x)"#.into(),
             status: Status::Incomplete,
-            reason: Some(CANNOT_RULE_OUT.into()),
             count: Some(0),
-            warnings: vec![NO_HOST_IN_SCOPE.into(), OUT_OF_TOUCH.into()],
+            doubts: Some(vec![Doubt::NoMajority, Doubt::EmptyScope]),
             ..Answer::default()
         };
         assert!(headline(&answer).starts_with("This querier was out of touch"));

@@ -88,6 +88,9 @@ pub fn headline(answer: &Answer) -> String {
         _ if fails_too_often(answer) => {
             format!("The question failed on {}; {matches}", plural(split(answer).failed, "host"))
         }
+        Status::Incomplete if answer.has(Doubt::NoMajority) && count > 0 => {
+            format!("This querier was out of touch; {matches}")
+        }
         Status::Incomplete if answer.has(Doubt::NoMajority) => {
             "This querier was out of touch, so it cannot rule a match out".into()
         }

@@ -89,13 +89,16 @@ fn isolation_cuts_the_ledger_too_and_outlasts_a_restart() {
 }
 
 #[test]
-fn with_two_queriers_up_a_count_is_verified_but_not_saved() {
+fn with_two_queriers_up_there_is_a_count_only_on_an_operators_word_and_it_is_incomplete() {
     let rig = Rig::with_inventory(&[]);
     rig.fault(&["kill", "q1", "q2", "q3"]);
+    let (code, refusal) = rig.ask("n < 5");
+    assert_eq!((code, &refusal["code"]), (5, &json!("no_majority")), "{refusal}");
+    rig.say_others_are_down(&["q4", "q5"]);
     let (code, answer) = rig.ask("n < 5");
     assert_eq!(
         (code, &answer["count"], &answer["saved"]),
-        (6, &json!(5), &json!(false)),
+        (4, &json!(5), &json!(false)),
         "{answer}"
     );
 }
@@ -117,6 +120,7 @@ fn a_querier_that_cannot_check_a_key_refuses_it_instead_of_giving_a_new_answer()
     rig.fault(&["cut", "q2", "q3", "q4", "q5"]);
     ["q3", "q4", "q5"].iter().for_each(|other| rig.fault(&["cut", other, "q2"]));
     let missed = save("missed");
+    rig.say_others_are_down(&["q1", "q2"]);
 
     assert_eq!(ask(0, "known").body, known);
     for (querier, key) in [(0, "missed"), (1, "missed"), (1, "new")] {
@@ -138,10 +142,11 @@ fn a_querier_that_cannot_check_a_key_refuses_it_instead_of_giving_a_new_answer()
 fn when_no_querier_can_check_a_key_ask_counts_without_one_and_says_that_it_is_not_saved() {
     let rig = Rig::with_inventory(&[]);
     rig.fault(&["pause", "q1", "q2", "q3"]);
+    rig.say_others_are_down(&["q4", "q5"]);
     assert_eq!(rig.client().ask_at(3, "n < 5", Some("k")).unwrap().status, 503);
     let output = rig.tallyproof(&["ask", "n < 5", "--json"]);
     let answer: Value = serde_json::from_slice(&output.stdout).unwrap();
-    assert_eq!((output.status.code(), &answer["count"]), (Some(6), &json!(5)), "{answer}");
+    assert_eq!((output.status.code(), &answer["count"]), (Some(4), &json!(5)), "{answer}");
     assert!(String::from_utf8_lossy(&output.stderr).contains("NOT SAVED"));
 }
 
@@ -159,8 +164,7 @@ fn a_querier_that_is_cut_off_and_full_says_503_and_never_429() {
         };
         (0..320).map(ask).collect::<Vec<_>>().into_iter().map(|ask| ask.join().unwrap()).collect()
     });
-    assert!(codes.iter().all(|code| [200, 503].contains(code)), "{codes:?}");
-    assert!(codes.iter().skip(1).step_by(2).any(|code| *code == 503), "it was never full");
+    assert!(codes.iter().all(|code| *code == 503), "{codes:?}");
 }
 
 #[test]

@@ -95,6 +95,13 @@ impl Rig {
         assert!(output.status.success(), "{words:?}: {}", String::from_utf8_lossy(&output.stderr));
     }
 
+    /// Gives these queriers an operator's word, on which they serve with no majority.
+    pub fn say_others_are_down(&self, queriers: &[&str]) {
+        for querier in queriers {
+            fs::write(self.dir.path().join(format!("data/{querier}/others-are-down")), "").unwrap();
+        }
+    }
+
     pub fn tallyproof(&self, words: &[&str]) -> Output {
         self.command(words).output().unwrap()
     }

@@ -61,6 +61,7 @@ fn old_state_is_passed_over_for_current_state_and_otherwise_has_a_warning() {
     }
 
     rig.fault(&["kill", "q2", "q3", "q4", "q5"]);
+    rig.say_others_are_down(&["q1"]);
     let lists = ["monitor", "store", "relay", "host", "token"].map(|noun| [noun, "list"]);
     for words in commands.iter().map(|it| it.0).chain(lists.iter().map(|it| &it[..])) {
         let text = printed(rig.tallyproof(words));
@@ -81,6 +82,7 @@ fn a_look_up_by_post_is_marked_if_it_may_be_out_of_date() {
         });
     }
     rig.fault(&["kill", "q2", "q3", "q4", "q5"]);
+    rig.say_others_are_down(&["q1"]);
     for (path, body) in &look_ups {
         let reply = client.post(path, body).unwrap();
         assert_eq!((reply.status, reply.is_out_of_date), (200, true), "{path}");
@@ -93,6 +95,7 @@ fn the_answer_to_an_old_wording_is_not_passed_off_as_that_of_the_named_question(
     for words in [&["ask"][..], &["watch", "--every", "1s", "--times", "3"]] {
         eventually("an answer is saved", || rig.ask("true").0 == 0);
         rig.fault(&["pause", "q2", "q3", "q4", "q5"]);
+        rig.say_others_are_down(&["q1"]);
         let mut command = rig.command(&[words, &["--named", "outbreak", "--json"]].concat());
         let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
         // The majority is back once the wording has been looked up.

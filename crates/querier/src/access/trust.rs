@@ -1,15 +1,18 @@
-//! How long a querier that is cut off goes on believing its own copy of the tokens and webhooks.
+//! Whether a querier may believe its own copy of the tokens.
 //!
-//! It cannot tell whether the others are down, or are carrying on and have revoked something. So
-//! its copy serves for a limited time, unless the operator says that they are down.
+//! One that is cut off cannot tell whether the others are down, or are carrying on and have revoked
+//! something. So it serves a token only once a majority has confirmed its copy since the request
+//! came, or if an operator says that the others are down.
 
 use std::fs;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use rustix::time::{ClockId, clock_gettime};
+use tallyproof_api::refusal::RefusalCode;
 use tallyproof_ledger::Ledger;
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::blocking::run_blocking;
 use crate::config::QuerierConfig;
@@ -22,61 +25,104 @@ const WORD_FILE: &str = "others-are-down";
 /// From when the file was last touched. The others may come back and leave this querier cut off.
 const WORD_LASTS: Duration = Duration::from_secs(3600);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+const RETRY_AFTER: Duration = Duration::from_millis(50);
+/// After so long with no majority, the querier is not just waiting for an election.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(5);
+/// A request then waits only this long for one, so that its client can soon ask another querier.
+const LAST_LOOK: Duration = Duration::from_millis(300);
 
 pub struct Trust {
-    lasts: Duration,
     word_file: PathBuf,
-    /// When it ends, by [`since_boot`].
-    until: Mutex<Duration>,
+    /// When the last sync that succeeded began. Requests share syncs, or a burst would open a
+    /// connection to the leader for each.
+    synced: watch::Sender<Instant>,
+    is_wanted: Notify,
+    lasts: Duration,
+}
+
+/// Why a querier believes its copy.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Grounds {
+    Majority,
+    OperatorsWord,
 }
 
 impl Trust {
-    /// A querier serves nothing until it has all that was committed before it started, so its trust
-    /// runs from then.
+    /// A querier serves nothing until it has all that was committed before it started.
     pub fn start(ledger: Ledger, config: &QuerierConfig) -> Arc<Self> {
-        let lasts = Duration::from_secs(config.trust_cut_off_s.into());
-        let (word_file, until) = (config.data_dir.join(WORD_FILE), (since_boot() + lasts).into());
-        let trust = Arc::new(Self { lasts, word_file, until });
-        tokio::spawn(trust.clone().renew(ledger));
+        let trust = Arc::new(Self {
+            word_file: config.data_dir.join(WORD_FILE),
+            synced: watch::Sender::new(Instant::now()),
+            is_wanted: Notify::new(),
+            lasts: Duration::from_secs(config.trust_cut_off_s.into()),
+        });
+        tokio::spawn(trust.clone().sync(ledger));
+        tokio::spawn(trust.clone().end_words());
         trust
     }
 
+    /// For how long it may still call webhooks.
     pub fn time_left(&self) -> Duration {
-        self.until().saturating_sub(since_boot())
+        self.lasts.saturating_sub(self.synced.borrow().elapsed())
     }
 
-    pub fn check(&self) -> Result<(), Refusal> {
-        if !self.time_left().is_zero() {
-            return Ok(());
+    pub fn seems_cut_off(&self) -> bool {
+        self.synced.borrow().elapsed() > CUT_OFF_AFTER
+    }
+
+    /// Whether this querier has, by the deadline, all that was committed before `since`.
+    pub async fn catches_up(&self, since: Instant, deadline: Instant) -> bool {
+        let mut synced = self.synced.subscribe();
+        if *synced.borrow() < since {
+            self.is_wanted.notify_one();
         }
-        Err(Refusal::unavailable(format!(
-            "this querier has been out of touch with the others for over {} s, so it cannot tell \
-             which tokens are revoked: ask another. If most are down, an operator can create the \
-             file `{WORD_FILE}` in its `data_dir`",
-            self.lasts.as_secs()
-        )))
+        timeout_at(deadline.into(), synced.wait_for(|it| *it >= since)).await.is_ok()
     }
 
-    async fn renew(self: Arc<Self>, ledger: Ledger) {
-        let mut confirmed = since_boot();
+    /// For a request that came at `received`, and can wait for an election until `deadline`.
+    pub async fn confirm(&self, received: Instant, deadline: Instant) -> Result<Grounds, Refusal> {
+        let deadline = if self.seems_cut_off() { received + LAST_LOOK } else { deadline };
+        if self.catches_up(received, deadline.min(received + LAST_LOOK)).await {
+            return Ok(Grounds::Majority);
+        }
+        let file = self.word_file.clone();
+        if run_blocking(move || age_of(file)).await.is_some_and(|age| age < WORD_LASTS) {
+            return Ok(Grounds::OperatorsWord);
+        }
+        if self.catches_up(received, deadline).await {
+            return Ok(Grounds::Majority);
+        }
+        let reason = format!(
+            "this querier is out of touch with the others, so it cannot tell which tokens are \
+             revoked or which hosts there are: ask another querier. If most are down, an operator \
+             can create the file `{WORD_FILE}` in its `data_dir`"
+        );
+        Err(Refusal::unavailable(reason).coded(RefusalCode::NoMajority))
+    }
+
+    async fn sync(self: Arc<Self>, ledger: Ledger) {
         loop {
             // A sync brings only what was committed before it began.
-            let (began, file) = (since_boot(), self.word_file.clone());
+            let began = Instant::now();
             if ledger.sync(ledger_deadline()).await.is_ok() {
-                confirmed = began;
-                *self.until() = confirmed + self.lasts;
-                run_blocking(move || fs::remove_file(file)).await.ok();
+                self.synced.send_replace(began);
+                timeout(LOOK_EVERY, self.is_wanted.notified()).await.ok();
             } else {
-                let age = run_blocking(move || age_of(file)).await;
-                let by_word = age.and_then(|age| Some(began + WORD_LASTS.checked_sub(age)?));
-                *self.until() = by_word.unwrap_or_default().max(confirmed + self.lasts);
+                sleep(RETRY_AFTER).await;
             }
-            tokio::time::sleep(LOOK_EVERY).await;
         }
     }
 
-    fn until(&self) -> MutexGuard<'_, Duration> {
-        self.until.lock().expect("nothing panics under this lock")
+    /// The operator's word is about one outage. This is a task of its own, so that a slow disk delays
+    /// no request.
+    async fn end_words(self: Arc<Self>) {
+        let mut synced = self.synced.subscribe();
+        while synced.changed().await.is_ok() {
+            let (age, file) = (synced.borrow_and_update().elapsed(), self.word_file.clone());
+            let is_older = |file: &PathBuf, age| age_of(file.clone()).is_some_and(|it| it > age);
+            run_blocking(move || is_older(&file, age).then(|| fs::remove_file(file))).await;
+            sleep(LOOK_EVERY).await;
+        }
     }
 }
 
@@ -84,9 +130,4 @@ impl Trust {
 fn age_of(file: PathBuf) -> Option<Duration> {
     let touched = fs::metadata(file).ok()?.modified().ok()?;
     Some(touched.elapsed().unwrap_or_else(|ahead| ahead.duration()))
-}
-
-/// Unlike `Instant`, it runs on while the machine is suspended. Setting the date does not move it.
-fn since_boot() -> Duration {
-    Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default()
 }

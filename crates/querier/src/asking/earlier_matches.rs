@@ -14,7 +14,6 @@ use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan};
 use tallyproof_protocol::{Asked, Collected, EarlierMatches, Prompt, Terms};
 use tokio::sync::Mutex;
 
-use super::spool;
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::fleet::registry::Fleet;
@@ -170,13 +169,11 @@ impl SavedMatches {
     }
 
     /// What this querier remembers of a question, for the leader.
-    pub async fn to_hand_in(&self, prompt: Prompt) -> Option<spool::Row> {
+    pub async fn to_hand_in(&self, prompt: Prompt) -> Option<Vec<u8>> {
         let terms = Terms::from(&prompt.options);
         let asked =
             self.overlay.read(move |it| it.earlier_matches().of((&prompt.expression, terms)));
-        let asked = asked.await.ok()??;
-        let name = row_key(asked.question()).replace('/', "-");
-        Some(spool::Row { table: HANDED_IN_MATCHES, name, value: tables::pack(&*asked) })
+        Some(tables::pack(&*asked.await.ok()??))
     }
 
     /// Returns the change that deletes the rows which the protocol now has.

@@ -8,6 +8,5 @@ pub mod late;
 pub mod learning;
 pub mod pipeline;
 mod spelling;
-pub mod spool;
 pub mod standing;
 pub mod sweeper;

@@ -16,11 +16,11 @@ use tallyproof_protocol::Prompt;
 use tallyproof_protocol::wire::Sweep;
 use tallyproof_question::{MAX_EXPRESSION_BYTES, Question, lint};
 use tallyproof_sketch::{Answer, Doubt, Status};
-use tokio::sync::Mutex;
 use tokio::time::timeout_at;
 
 use super::admission::Admission;
 use super::sweeper::{Counted, Sweeper};
+use crate::access::trust::Trust;
 use crate::indicators;
 use crate::lists::Pinned;
 use crate::metrics::Metrics;
@@ -31,9 +31,6 @@ use crate::refusal::Refusal;
 /// that is less.
 const KEPT_FOR_SAVING: Duration = Duration::from_millis(600);
 
-/// The least time that the other queriers get to show that they are in touch.
-const SYNC_WAIT: Duration = Duration::from_millis(300);
-
 /// No question was asked longer than this before it is saved, whatever the sweeper's clock said.
 const LONGEST_AGE: Duration = Duration::from_secs(10);
 
@@ -42,7 +39,6 @@ const KEY_UNCHECKED: &str = "this querier is in touch with too few others to che
     not saved";
 const NOT_SAVED: &str = "too few queriers confirmed an answer under this Idempotency-Key: ask \
     again with the same key, or without one for a count that is not saved";
-const CUT_OFF: &str = "this querier is out of touch with the others, and has no room: ask another";
 const NOT_FOUND: &str = "no answer to this question is known to have been saved: ask again";
 
 pub struct Pipeline {
@@ -50,8 +46,7 @@ pub struct Pipeline {
     admission: Admission,
     sweeper: Arc<Sweeper>,
     metrics: Arc<Metrics>,
-    /// When the last sync that succeeded began.
-    synced: Mutex<Option<Instant>>,
+    trust: Arc<Trust>,
 }
 
 pub struct Request {
@@ -71,8 +66,9 @@ impl Pipeline {
         admission: Admission,
         sweeper: Arc<Sweeper>,
         metrics: Arc<Metrics>,
+        trust: Arc<Trust>,
     ) -> Self {
-        Self { ledger, admission, sweeper, metrics, synced: Mutex::default() }
+        Self { ledger, admission, sweeper, metrics, trust }
     }
 
     /// Runs in a task of its own, so that a query whose client has gone is still saved under its key.
@@ -105,7 +101,7 @@ impl Pipeline {
                 _ => self.save(&request, counted).await,
             }
         });
-        let reply = tokio::select! {
+        tokio::select! {
             biased;
             reply = &mut answering => match reply {
                 // Even if the query was refused, an answer may already be saved under the key.
@@ -116,20 +112,12 @@ impl Pipeline {
                 Some(reply) => reply,
                 None => answering.await,
             },
-        };
-        match reply {
-            // A querier that is cut off replies 503, because 429 would tell the client to wait when
-            // another querier could answer now.
-            Err(refusal) if refusal.is_overload() && self.is_cut_off(&request).await => {
-                Err(Refusal::unavailable(CUT_OFF).coded(RefusalCode::NoMajority))
-            }
-            reply => reply,
         }
     }
 
     async fn collect_and_catch_up(&self, request: &Request) -> Result<Counted, Refusal> {
         let mut collecting = pin!(self.collect(request));
-        let mut syncing = pin!(self.sync_since(request.received, request.deadline));
+        let mut syncing = pin!(self.trust.catches_up(request.received, request.deadline));
         tokio::select! {
             biased;
             counted = &mut collecting => {
@@ -141,16 +129,6 @@ impl Pipeline {
             }
             _ = &mut syncing => collecting.await,
         }
-    }
-
-    /// Questions share syncs, or a burst would open a connection to the leader for each.
-    async fn sync_since(&self, since: Instant, deadline: Instant) -> bool {
-        let mut synced = self.synced.lock().await;
-        let began = Instant::now();
-        if *synced < Some(since) && self.ledger.sync(deadline).await.is_ok() {
-            *synced = Some(began);
-        }
-        *synced >= Some(since)
     }
 
     pub async fn collect(&self, request: &Request) -> Result<Counted, Refusal> {
@@ -201,10 +179,7 @@ impl Pipeline {
         request: &Request,
         questions: &[Question],
     ) -> Result<(Prompt, Pinned), Refusal> {
-        let catch_up = async {
-            let synced = self.sync_since(request.received, request.halfway());
-            timeout_at(request.halfway().into(), synced).await.unwrap_or(false)
-        };
+        let catch_up = self.trust.catches_up(request.received, request.halfway());
         let lists = Pinned::newest(&self.ledger, questions, Box::pin(catch_up)).await?;
         let mut prompt = request.prompt.clone();
         prompt.options.lists = lists.versions();
@@ -287,16 +262,6 @@ impl Pipeline {
             Ok(earlier) => earlier.map_or(Key::Free, Key::Used),
             Err(_) => Key::Unchecked,
         }
-    }
-
-    /// Whether this querier has lost its majority. The ledger's status is slow to show a partition, so
-    /// a querier that seems ready confirms it with a sync. A request with a key has just synced, to
-    /// check the key.
-    async fn is_cut_off(&self, request: &Request) -> bool {
-        let is_unproven = request.idempotency_key.is_none();
-        // A question may be refused after its halfway point, and a sync with no time always fails.
-        let until = request.halfway().max(Instant::now() + SYNC_WAIT).min(request.deadline);
-        !self.ledger.status().ready || is_unproven && self.ledger.sync(until).await.is_err()
     }
 }
 

@@ -14,11 +14,10 @@ use tallyproof_ledger::{Change, Ledger};
 use tallyproof_presence::State;
 use tallyproof_protocol::{Collected, Prompt};
 use tallyproof_registry::AgentId;
-use tallyproof_sketch::{Answer, CANNOT_RULE_OUT, Doubt, OUT_OF_TOUCH, Status, Warning};
+use tallyproof_sketch::{Doubt, Warning};
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
 use super::earlier_matches::SavedMatches;
-use super::spool::{Row, Spool};
 use crate::deadlines::ledger_deadline;
 use crate::fleet::clones::Clones;
 use crate::fleet::leases::Leases;
@@ -29,7 +28,7 @@ use crate::fleet::restore::mark::Mark;
 use crate::fleet::rollout::Rollout;
 use crate::overlay::{Overlay, unix_ms};
 use crate::refusal::Refusal;
-use crate::tables::{self, ANSWER_DATES, RESTORES, SETTLING};
+use crate::tables::{self, ANSWER_DATES, HANDED_IN_MATCHES, RESTORES, SETTLING};
 
 const JUST_BACK: &str = "The queriers have just come back from an outage. Hosts may have switched \
     on during it, so those that were off before it count as unheard for up to 80 seconds.";
@@ -58,7 +57,6 @@ pub struct Standing {
     pub clones: Arc<Clones>,
     pub outsiders: Arc<Outsiders>,
     pub matches: Arc<SavedMatches>,
-    pub spool: Arc<Spool>,
     pub reign: Mutex<Reign>,
 }
 
@@ -100,7 +98,7 @@ impl Known {
             collected.cut_short();
         }
         match self.is_out_of_touch || is_outdated {
-            true => Some(Doubt::NoMajority.saying(OUT_OF_TOUCH)),
+            true => Some(out_of_touch()),
             false => {
                 (has_doubted && self.is_settling).then(|| Doubt::AfterOutage.saying(JUST_BACK))
             }
@@ -108,16 +106,12 @@ impl Known {
     }
 }
 
-/// For an answer that was made out of touch. Its matches stand, but any other host may have a clone
-/// or new labels that only the others know of. Its evidence does not show that, and is never given out.
-pub fn rule_nothing_out(answer: &mut Answer) {
-    answer.allow_for_every_host();
-    if answer.count == Some(0) {
-        answer.likely_interval = answer.interval;
-        if answer.status == Status::Verified {
-            (answer.status, answer.reason) = (Status::Incomplete, Some(CANNOT_RULE_OUT.into()));
-        }
-    }
+/// The warning on an answer whose querier could not confirm what it knows of the fleet.
+pub fn out_of_touch() -> Warning {
+    Doubt::NoMajority.saying(
+        "This querier was out of touch with the others. Hosts may have enrolled or switched on \
+         without its knowing, so the answer is not saved. Ask another querier.",
+    )
 }
 
 impl Standing {
@@ -200,27 +194,26 @@ impl Standing {
     }
 
     /// Begins to save what this querier's sweeps have shown of each host. The future resolves once
-    /// the next leader would know that, or the ledger has proved slow. Any querier but a leader that is
-    /// in touch also keeps it on its own disk.
+    /// the next leader would know that, or the ledger has proved slow. Any other querier hands it in.
     pub fn pass_on(
         self: &Arc<Self>,
         prompt: &Prompt,
         known: &Known,
         by: Instant,
     ) -> impl Future<Output = ()> + use<> {
-        let spooled = (known.is_out_of_touch || self.term_led().is_none()).then(|| {
-            let rows = self.clone().heard_alone(prompt.clone());
-            tokio::spawn(self.spool.clone().add(rows))
-        });
+        let handed_in = (known.is_out_of_touch || self.term_led().is_none())
+            .then(|| tokio::spawn(self.clone().hand_in(prompt.clone())));
         let saved = join(self.clones.dates.saves.flush(), self.matches.saves.flush());
-        let both = join(saved, OptionFuture::from(spooled));
+        let both = join(saved, OptionFuture::from(handed_in));
         timeout_at(by.min(Instant::now() + PASSED_ON_WITHIN).into(), both).map(drop)
     }
 
-    async fn heard_alone(self: Arc<Self>, prompt: Prompt) -> Vec<Row> {
-        let dates = self.clones.dates.unsaved_row().await;
-        let dates = dates.map(|value| Row { table: ANSWER_DATES, name: "dates".into(), value });
-        dates.into_iter().chain(self.matches.to_hand_in(prompt).await).collect()
+    async fn hand_in(self: Arc<Self>, prompt: Prompt) {
+        let dates = self.clones.dates.unsaved_row().await.map(|row| (ANSWER_DATES, row));
+        let matches = self.matches.to_hand_in(prompt).await.map(|row| (HANDED_IN_MATCHES, row));
+        for (table, row) in dates.into_iter().chain(matches) {
+            self.ledger.change(Change::new().append(table, row), ledger_deadline()).await.ok();
+        }
     }
 
     /// Gives the protocol all that the ledger has. The last leader may have
@@ -335,27 +328,7 @@ fn retried_within(pause: Duration) -> Duration {
 
 #[cfg(test)]
 mod tests {
-    use tallyproof_sketch::OtherGroups;
-
     use super::*;
-
-    #[test]
-    fn any_host_that_was_ruled_out_may_be_in_any_group() {
-        let group = serde_json::json!([{ "value": "a", "count": 3, "interval": [3, 4] }]);
-        let mut answer = Answer {
-            status: Status::Verified,
-            count: Some(5),
-            interval: Some([5, 6]),
-            registered: 100,
-            groups: serde_json::from_value(group).unwrap(),
-            other_groups: Some(OtherGroups { values: 1, count: 2, interval: [2, 3] }),
-            ..Answer::default()
-        };
-        rule_nothing_out(&mut answer);
-        assert_eq!((answer.status, answer.interval), (Status::Verified, Some([5, 100])));
-        let groups = [answer.groups.unwrap()[0].interval, answer.other_groups.unwrap().interval];
-        assert_eq!(groups, [[3, 98], [2, 97]]);
-    }
 
     #[test]
     fn leases_are_in_doubt_after_an_outage_and_not_after_an_election() {

@@ -22,7 +22,7 @@ use tallyproof_protocol::{
     Collected, Gaps, Health, LastHeard, PathState, Progress, Prompt, Querier, ReachDoubt, Time,
 };
 use tallyproof_registry::{AgentId, Registry};
-use tallyproof_sketch::{Answer, Doubt, Evidence, OUT_OF_TOUCH, QueryId, Status};
+use tallyproof_sketch::{Answer, Doubt, Evidence, QueryId, Status};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::sleep_until;
 
@@ -30,7 +30,7 @@ use super::earlier_matches::{note_asker, recall};
 use super::handover::{Handover, PING_EVERY, beats};
 use super::late::{Followed, LateRecords};
 use super::spelling;
-use super::standing::{Standing, rule_nothing_out};
+use super::standing::{Standing, out_of_touch};
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::fleet::clones::{Clones, Listened, Newcomer};
@@ -254,7 +254,7 @@ impl Sweeper {
             .coded(RefusalCode::OutOfTime),
         })?;
         if !counted.is_current() {
-            rule_nothing_out(&mut counted.answer);
+            counted.answer.rule_nothing_out();
         }
         Ok(counted)
     }
@@ -619,7 +619,7 @@ impl Sweeper {
             let (mut answer, evidence) = collected.conclude();
             answer.warn(warnings);
             if was_cut_off && answer.status == Status::Suspect && !answer.has(Doubt::NoMajority) {
-                answer.warn([Doubt::NoMajority.saying(OUT_OF_TOUCH)]);
+                answer.warn([out_of_touch()]);
             }
             outsiders.correct(&mut answer);
             outdated.explain(&mut answer, &evidence.statement.hosts);

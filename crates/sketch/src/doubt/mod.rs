@@ -124,6 +124,13 @@ impl Answer {
         self.doubts = Some(all);
     }
 
+    /// Makes it the cause of the status.
+    pub(crate) fn put_first(&mut self, cause: Doubt) {
+        let others = self.all_doubts();
+        self.doubts = Some(vec![cause]);
+        self.note(others);
+    }
+
     fn all_doubts(&self) -> Vec<Doubt> {
         self.doubts.clone().unwrap_or_else(|| saved::doubts(self))
     }

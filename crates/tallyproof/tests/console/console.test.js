@@ -519,6 +519,7 @@ test("a dead or frozen querier is worked around, and with none left there is no 
   await see("#session", "Switched to");
 
   await lab.fault("kill", "q2", "q3");
+  lab.sayOthersAreDown("q4", "q5");
   const replies = [];
   // Each is a stream of events, whose last has the status as its ID.
   page.on("response", async (reply) => {
@@ -527,8 +528,8 @@ test("a dead or frozen querier is worked around, and with none left there is no 
     if (status) replies.push(Number(status[1]));
   });
   // A querier that is out of touch rules no host out.
-  assert.equal(await ask('patch == "7.2"'), "At least 12 hosts match");
-  assert.deepEqual(await badges(), ["Verified", "Not saved"]);
+  assert.equal(await ask('patch == "7.2"'), "This querier was out of touch; at least 12 hosts match");
+  assert.deepEqual(await badges(), ["Incomplete", "Not saved"]);
   const matches = readFileSync(await download("Download CSV"), "utf8");
   assert.match(matches, /^"host","store","region","state","signed","sampled","answer"\r\n/);
   assert.equal(matches.match(/"matched"/g).length, 12);

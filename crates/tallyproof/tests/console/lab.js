@@ -46,6 +46,9 @@ export async function startLab(hosts, ...options) {
     fault,
     /** `how` is "switch-off" or "unplug". */
     stopHosts: (how, entries) => fault(how, inventory(`${how}.jsonl`, entries)),
+    /** Gives these queriers an operator's word, on which they serve with no majority. */
+    sayOthersAreDown: (...names) =>
+      names.forEach((name) => writeFileSync(join(dir, "data", name, "others-are-down"), "")),
     setFacts: (entries) => fault("facts", inventory("changed.jsonl", entries)),
     tallyproof: (...words) => run(join(PROGRAMS, "tallyproof"), words, { env, cwd: dir }),
     /** Runs the agent that was enrolled in this directory. */

@@ -134,6 +134,7 @@ test("without a majority a page says that it may be old, and a monitor is not OK
   const page = await signedIn(t, "monitors?name=quiet");
   await page.locator("article .badge", { hasText: "OK" }).waitFor();
   await lab.fault("kill", "q3", "q4", "q5");
+  lab.sayOthersAreDown("q1", "q2");
   await page.locator("#freshness", { hasText: "may be out of date" }).waitFor();
   await page.locator("article .badge", { hasText: "Not being checked" }).waitFor();
   await photograph(page, "monitor-unchecked");

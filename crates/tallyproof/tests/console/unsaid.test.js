@@ -243,6 +243,7 @@ test("history finds an answer by its time after the clocks have changed", async 
 test("the download of an unsaved answer says how many matches it lacks", async (t) => {
   const page = await open(t, "ask?where=true");
   await lab.fault("kill", "q3", "q4", "q5");
+  lab.sayOthersAreDown("q1", "q2");
   await press(page, "Ask");
   await see(page, ".actions .problem", /only the \d+ of 600 matches/);
 });

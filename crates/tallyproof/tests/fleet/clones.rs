@@ -326,6 +326,7 @@ fn a_querier_that_missed_a_clones_report_does_not_rule_its_match_out() {
         list.is_ok_and(|it| it["clones"][0]["host"] == "h0")
     });
     ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    rig.say_others_are_down("q3");
     rig.signal("q3", Signal::CONT);
     let answer = answer_where(&rig, 2, |it| it["complement"] == HOSTS || warns_of_the_clone(it));
     assert!(answer["status"] != "verified" && answer["interval"][1] != 0, "{answer}");
@@ -335,6 +336,7 @@ fn a_querier_that_missed_a_clones_report_does_not_rule_its_match_out() {
 fn a_clones_report_that_could_not_be_saved_keeps_its_host_in_doubt_after_the_outage() {
     let mut rig = Rig::start(3, 3, HOSTS);
     ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    rig.say_others_are_down("q3");
     // By then it has stopped leading, so the report is not in its log either.
     answer_where(&rig, 2, |it| it["warnings"].to_string().contains("out of touch"));
     let report =
@@ -498,6 +500,7 @@ fn a_host_whose_copy_was_waiting_to_start_stays_in_doubt_while_there_is_no_major
     for name in names.into_iter().filter(|&name| name != names[follower]) {
         rig.stop(name, Signal::KILL);
     }
+    rig.say_others_are_down(names[follower]);
     thread::sleep(LISTENING_LAPSES);
     let warnings = warnings_alone(&rig, follower);
     assert!(warnings.contains("clones of h0"), "{warnings}");
@@ -507,6 +510,7 @@ fn a_host_whose_copy_was_waiting_to_start_stays_in_doubt_while_there_is_no_major
 fn a_host_whose_copy_starts_while_there_is_no_majority_is_in_doubt() {
     let mut rig = Rig::start(3, 3, HOSTS);
     ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    rig.say_others_are_down("q3");
     newcomer(&rig).send(&rig.client, 2).ok();
     assert!(warnings_alone(&rig, 2).contains("clones of h0"), "the host is not in doubt");
 }
@@ -607,6 +611,7 @@ fn a_copy_that_started_in_an_outage_is_found_after_it_and_hosts_that_restarted_a
     rig.stop("h2", Signal::TERM);
     rig.stop("h3", Signal::KILL);
     ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    rig.say_others_are_down("q3");
     ["copy", "h2", "h3"].iter().for_each(|host| rig.launch(host));
     eventually("the copy has started without leave", || {
         fs::read_to_string(rig.path("copy.log")).unwrap().contains("answering host")

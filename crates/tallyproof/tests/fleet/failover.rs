@@ -38,9 +38,10 @@ fn without_three_queriers_there_is_a_count_but_no_save_and_no_404() {
     let path = format!("/v1/queries/{}", saved.json::<serde_json::Value>().unwrap()["id"]);
     let path = path.replace('"', "");
     assert!(rig.stop("q2", Signal::TERM) && rig.stop("q3", Signal::TERM));
+    rig.say_others_are_down("q1");
 
     let (code, answer) = rig.ask(QUESTION);
-    assert_eq!((code, &answer["count"], &answer["saved"]), (6, &json!(2), &json!(false)));
+    assert_eq!((code, &answer["count"], &answer["saved"]), (4, &json!(2), &json!(false)));
     assert_eq!(rig.client.get_at(0, &path).unwrap().body, saved.body);
     assert_eq!(rig.client.get_at(0, "/v1/queries/00").unwrap().status, 503);
     let perhaps_new = rig.client_with(&format!("tp_{:064}", 0));
@@ -121,8 +122,9 @@ fn look_ups_keep_to_the_deadline_and_the_exit_codes_of_ask() {
     }
 
     ["q1", "q2", "q3"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    ["q4", "q5"].iter().for_each(|querier| rig.say_others_are_down(querier));
     for words in [&host[..], &named, &[QUESTION, "--export", "hosts.csv"]] {
-        assert_eq!(ask(&rig, words).0, 6, "{words:?}");
+        assert_eq!(ask(&rig, words).0, 4, "{words:?}");
     }
 
     ["q4", "q5"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));

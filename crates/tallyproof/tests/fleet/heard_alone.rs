@@ -7,7 +7,6 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::forgetting::{copy_of, restart_querier};
-use crate::population::saved;
 use crate::rig::{Rig, eventually};
 
 const INFECTED: &str = "patch == 'infected'";
@@ -16,6 +15,7 @@ const INFECTED: &str = "patch == 'infected'";
 fn after_a_lone_match(mut rig: Rig) -> Rig {
     eventually("every host says no", || rig.ask(INFECTED).1["certain"] == true);
     ["q1", "q2"].iter().for_each(|querier| rig.signal(querier, Signal::STOP));
+    rig.say_others_are_down("q3");
     // Until its calls to them have failed, a write could wait in an open connection for them to wake.
     let await_count = |rig: &Rig, count: u32| {
         eventually(&format!("the lone querier counts {count}"), || {
@@ -39,25 +39,10 @@ fn after_a_lone_match(mut rig: Rig) -> Rig {
     rig
 }
 
-#[test]
-fn a_match_and_its_date_reach_the_ledger_although_their_lone_querier_restarts_and_follows() {
-    let mut rig = after_a_lone_match(Rig::start(3, 3, 3));
-    rig.launch("q3");
-    eventually("the leader knows of the match", || {
-        saved(&rig, json!({ "where": INFECTED }))["silent_hosts"] == json!(["h0"])
-    });
-    rig.launch("copy");
-    eventually("the copy is listed", || {
-        let answer = saved(&rig, json!({ "where": INFECTED }));
-        assert_ne!(answer["interval"][1], 0, "the original is ruled out: {answer}");
-        rig.run(&["host", "clones", "--json"]).contains("older_disk")
-    });
-}
-
 /// See journal/bugs/r3-new-heard-without-a-majority.md.
 #[test]
 #[should_panic(expected = "the original is ruled out")]
-fn they_count_while_that_querier_is_still_down() {
+fn a_copy_does_not_rule_out_a_match_that_only_a_lone_querier_heard() {
     let mut rig = Rig::start(3, 3, 3);
     // A leader's last writes could still reach the others.
     eventually("q3 follows", || {

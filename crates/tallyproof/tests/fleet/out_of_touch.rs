@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tallyproof_sketch::ANY_NUMBER;
 
 use crate::rig::{Rig, eventually};
 
@@ -20,6 +21,7 @@ fn a_querier_that_missed_an_enrolment_saves_no_answer_without_that_host() {
     eventually("the others count it", || ask_at(&rig, 0, "true")["count"] == 3);
 
     ["q1", "q2"].iter().for_each(|querier| rig.signal(querier, Signal::STOP));
+    rig.say_others_are_down("q3");
     rig.signal("q3", Signal::CONT);
     // Once it has given up on the leader, it sweeps for itself.
     let mut alone = Value::Null;
@@ -27,7 +29,8 @@ fn a_querier_that_missed_an_enrolment_saves_no_answer_without_that_host() {
         alone = ask_at(&rig, 2, "true");
         alone["count"].is_u64()
     });
-    assert!(alone["warnings"].to_string().contains("out of touch"), "{alone}");
+    assert!(alone["doubts"].as_array().unwrap().contains(&json!("no_majority")), "{alone}");
+    assert!(alone["status"] != "verified" && alone["interval"][1] == ANY_NUMBER, "{alone}");
 
     let answer = thread::scope(|scope| {
         let asking = scope.spawn(|| ask_at(&rig, 2, "true"));
@@ -46,6 +49,7 @@ fn hosts_that_opened_while_there_was_no_majority_do_not_pass_for_switched_off() 
     assert!(closed.iter().all(|host| rig.stop(host, Signal::TERM)));
     eventually("they are off", || ask_at(&rig, 2, "true")["switched_off"] == 2);
     ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    rig.say_others_are_down("q3");
     closed.iter().for_each(|host| rig.launch(host));
     eventually("they are heard", || ask_at(&rig, 2, "true")["count"] == 4);
 
@@ -72,22 +76,23 @@ fn hosts_that_opened_while_there_was_no_majority_do_not_pass_for_switched_off() 
 }
 
 #[test]
-fn a_querier_that_is_out_of_touch_verifies_matches_but_rules_none_out() {
+fn a_querier_that_is_out_of_touch_verifies_nothing_and_rules_no_match_out() {
     let mut rig = Rig::start(3, 3, 3);
     ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    rig.say_others_are_down("q3");
     let hearing_all = |expression| {
         let mut asked = (0, Value::Null);
         eventually("it hears every host", || {
             asked = rig.ask(expression);
             let missing = [&asked.1["unheard_count"], &asked.1["failed_count"]];
-            asked.1["exact"] == true && missing == [0, 0] && asked.0 != 3
+            asked.1["doubts"][0] == "no_majority" && missing == [0, 0] && asked.0 != 3
         });
         json!([asked.0, asked.1["count"], asked.1["interval"]])
     };
-    assert_eq!(hearing_all("patch == '9'"), json!([4, 0, [0, 3]]));
+    assert_eq!(hearing_all("patch == '9'"), json!([4, 0, [0, ANY_NUMBER]]));
     // It may have enrolled at the others.
-    assert_eq!(hearing_all("host == 'h3'"), json!([4, 0, [0, 3]]));
-    assert_eq!(hearing_all("patch == '7.2'"), json!([6, 2, [2, 3]]));
+    assert_eq!(hearing_all("host == 'h3'"), json!([4, 0, [0, ANY_NUMBER]]));
+    assert_eq!(hearing_all("patch == '7.2'"), json!([4, 2, [2, ANY_NUMBER]]));
 }
 
 /// The alert rules take the least that any querier reports, so one old 0 would silence them.
@@ -112,5 +117,6 @@ fn a_querier_that_may_have_missed_that_a_fact_is_searchable_sends_its_asker_to_a
     let status = || analyst.ask_at(2, "pin == 7", None).unwrap().status;
     eventually("it knows of the mark", || status() == 403);
     ["q1", "q2"].iter().for_each(|querier| rig.signal(querier, Signal::STOP));
+    rig.say_others_are_down("q3");
     assert_eq!(status(), 503);
 }

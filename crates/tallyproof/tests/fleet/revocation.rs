@@ -112,9 +112,8 @@ fn a_querier_that_is_cut_off_warns_even_a_daily_monitors_webhook_and_then_calls_
 }
 
 #[test]
-fn a_querier_that_is_cut_off_soon_serves_no_token_unless_told_that_the_others_are_down() {
-    let mut rig = Rig::start(3, 1, 1);
-    shorten_trust(&mut rig);
+fn a_querier_that_is_cut_off_serves_no_token_unless_told_that_the_others_are_down() {
+    let rig = Rig::start(3, 1, 1);
     let fired = rig.client_for("fired", &["--role", "analyst"]);
     let mut saved = Value::Null;
     eventually("an answer is saved", || {
@@ -128,9 +127,6 @@ fn a_querier_that_is_cut_off_soon_serves_no_token_unless_told_that_the_others_ar
 
     // For all that the third can tell, the others carry on and revoke the token.
     ["q1", "q2"].iter().for_each(|querier| rig.signal(querier, Signal::STOP));
-    let cut = Instant::now();
-    assert_eq!(status(&fired, &answer), 200, "a short cut costs nothing");
-    std::thread::sleep(Duration::from_secs(TRUST_S.into()).saturating_sub(cut.elapsed()));
     for path in [
         &answer,
         &format!("{answer}/evidence"),
@@ -178,15 +174,17 @@ fn a_machine_that_was_replaced_can_still_be_revoked() {
 
 #[test]
 fn a_querier_that_is_cut_off_soon_has_nothing_new_in_its_metrics() {
-    let mut rig = Rig::start(3, 0, 0);
-    shorten_trust(&mut rig);
+    let rig = Rig::start(3, 0, 0);
     let status = |path| rig.client.get_at(2, path).unwrap().status;
     rig.run(&["monitor", "set", "m", "true", "--every", "1s"]);
     eventually("it has the monitor", || status("/v1/monitors/m") == 200);
     ["q1", "q2"].iter().for_each(|querier| rig.signal(querier, Signal::KILL));
-    std::thread::sleep(Duration::from_secs(TRUST_S.into()));
-    eventually("its trust has ended", || status("/v1/hosts") == 503);
     let metrics = || String::from_utf8(rig.client.get_at(2, "/metrics").unwrap().body).unwrap();
+    eventually("it has only what it knew before", || {
+        let metrics = metrics();
+        !metrics.contains("tallyproof_questions_in_flight")
+            && metrics.contains("tallyproof_ready 0")
+    });
     let first = metrics();
     assert!(first.contains("tallyproof_ready 0") && first.contains("tallyproof_monitor_firing{"));
     assert_eq!(status("/v1/hosts"), 503);

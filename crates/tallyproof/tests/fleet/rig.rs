@@ -124,6 +124,11 @@ impl Rig {
     }
 
     /// The shipped program, with the admin's config.
+    /// Gives this querier an operator's word, on which it serves with no majority.
+    pub fn say_others_are_down(&self, querier: &str) {
+        fs::write(self.path(&format!("data/{querier}/others-are-down")), "").unwrap();
+    }
+
     pub fn command(&self, args: &[&str]) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tallyproof"));
         command.env_clear().env("TALLYPROOF_CONFIG", "fleet/client.toml");

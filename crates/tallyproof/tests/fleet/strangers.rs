@@ -107,6 +107,7 @@ fn a_caller_that_connected_before_a_querier_was_told_to_stop_is_served() {
 fn a_reply_to_head_is_marked_if_it_may_be_out_of_date() {
     let mut rig = Rig::start(3, 0, 0);
     ["q2", "q3"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    rig.say_others_are_down("q1");
     let caller = Caller::new(&rig);
     eventually("a GET is marked", || rig.client.get_at(0, "/v1/tokens").unwrap().is_out_of_date);
     let (mut stream, mut reply, token) = (caller.connect(1), Vec::new(), &caller.token);

@@ -15,9 +15,11 @@ use tallyproof_api::enrolment::Certificate;
 use tallyproof_api::signed_request::RequestSignature;
 use tallyproof_api::token::{Role, Token};
 
-use super::replies::{catch_up, catch_up_with_registry, is_read};
+use super::replies::{await_registry, catch_up, is_read};
 use crate::access::tokens::TokenStore;
+use crate::access::trust::Grounds;
 use crate::callers::{self, Limits};
+use crate::deadlines::ledger_deadline;
 use crate::freshness;
 use crate::http::connections::{Connection, Owner};
 use crate::http::shares::is_question;
@@ -26,9 +28,12 @@ pub use crate::names::check_name;
 use crate::refusal::Refusal;
 use crate::tables::once;
 
-/// Every other read with a token first catches up with the ledger. A saved answer never changes, a
-/// stream is refused unless it is current, and the rest describe this querier itself.
-const NEVER_BEHIND: [&str; 4] = ["/v1/queries/", "/v1/streams/", "/v1/status", "/metrics"];
+/// Any other read is marked if it may be out of date. A saved answer never changes, and a stream is
+/// refused unless it is current.
+const NEVER_BEHIND: [&str; 2] = ["/v1/queries/", "/v1/streams/"];
+
+/// These describe the querier itself. Operators and their alerts need them most when it is cut off.
+const NEED_NO_MAJORITY: [&str; 2] = ["/v1/status", "/metrics"];
 
 /// A longer body counts against its caller's share.
 const SMALL_BODY_BYTES: usize = 16 << 10;
@@ -117,10 +122,6 @@ pub async fn admit(parts: &Parts, app: &AppState) -> Result<Token, Refusal> {
     // In this order, since a keeper that shows a loss vouches only once the mark is set.
     app.roll_call.admit(|| app.tokens.is_last_resort(secret))?;
     let token = app.tokens.authenticate(secret).await?;
-    // An alert on a firing monitor would end without its gauge, which a cut-off querier never updates.
-    if parts.uri.path() != "/metrics" {
-        app.trust.check()?;
-    }
     if let Some(Admitted(admitted)) = parts.extensions.get() {
         admitted.get_or_init(|| secret.into());
     }
@@ -134,16 +135,24 @@ pub async fn admit(parts: &Parts, app: &AppState) -> Result<Token, Refusal> {
         let cut_off = || Refusal::not_ready(Some("it is out of touch with the others".into()));
         return Err(if freshness::is_current() { refusal } else { cut_off() });
     }
+    let path = parts.uri.path();
+    let is_read = is_read(&parts.method, path);
+    // A change needs a majority anyway, and a question looks for one beside its sweep.
+    if (is_read || app.trust.seems_cut_off()) && !NEED_NO_MAJORITY.contains(&path) {
+        let grounds = app.trust.confirm(Instant::now(), ledger_deadline()).await?;
+        if is_read && !NEVER_BEHIND.iter().any(|it| path.starts_with(it)) {
+            match grounds {
+                Grounds::Majority => await_registry(&app.fleet).await,
+                Grounds::OperatorsWord => freshness::doubt(),
+            }
+        }
+    }
     Ok(token)
 }
 
 async fn authorize(parts: &Parts, app: &AppState, needed: Role) -> Result<Token, Refusal> {
     let token = admit(parts, app).await?;
     if token.role.may_act_as(needed) {
-        let path = parts.uri.path();
-        if is_read(&parts.method, path) && !NEVER_BEHIND.iter().any(|it| path.starts_with(it)) {
-            catch_up_with_registry(&app.ledger, &app.fleet).await;
-        }
         return Ok(token);
     }
     let (role, needed) = (token.role.name(), needed.name());

@@ -56,7 +56,7 @@ pub async fn render(app: &AppState) -> String {
     }
     monitor_gauges(&gauges, &monitors::list(&app.ledger, Role::Reader).unwrap_or_default());
     // The token may have been revoked since the cut. Alerts need the gauges so far, which date from then.
-    if app.trust.check().is_err() {
+    if app.trust.seems_cut_off() {
         return encode(&gauges.gather());
     }
 

@@ -27,6 +27,7 @@ use super::progress;
 use super::replies::{catch_up, json_bytes};
 use crate::access::sensitive::{self, Hidden};
 use crate::access::tokens::TokenStore;
+use crate::access::trust::Trust;
 use crate::asking::pipeline::{self, Pipeline};
 use crate::asking::sweeper::Sweeper;
 use crate::blocking::run_blocking;
@@ -137,6 +138,7 @@ pub struct Explain {
 pub async fn ask(
     State(ledger): State<Ledger>,
     State(tokens): State<Arc<TokenStore>>,
+    State(trust): State<Arc<Trust>>,
     State(pipeline): State<Arc<Pipeline>>,
     State(sweeper): State<Arc<Sweeper>>,
     State(fleet): State<Arc<Fleet>>,
@@ -147,9 +149,12 @@ pub async fn ask(
     Body(ask): Body<Ask>,
 ) -> Result<Response, Refusal> {
     let (watched, secret) = (progress::watch_id(&headers), bearer(&headers)?.to_owned());
-    let begun =
-        begin((ledger, tokens.clone(), pipeline), (token, &headers), ask, (received, watched))
-            .await;
+    let confirming = trust.confirm(received, ask.deadline(received));
+    let beginning =
+        begin((ledger, tokens.clone(), pipeline), (token, &headers), ask, (received, watched));
+    // The sweep runs meanwhile, and nothing of it is shown before.
+    let (begun, confirmed) = tokio::join!(beginning, confirming);
+    confirmed?;
     let reply = async move {
         let answered = begun?.await.map_err(|_| Refusal::unavailable("this querier is stopping"));
         explain.add_to(answered??)
@@ -163,6 +168,13 @@ pub async fn ask(
     Ok(progress::events((sweeper, id), fleet.newest().registered, confirmed))
 }
 
+impl Ask {
+    fn deadline(&self, received: Instant) -> Instant {
+        let timeout = self.timeout_ms.map_or(REPLY_WITHIN, Duration::from_millis);
+        received + timeout.clamp(LEAST_TIMEOUT, REPLY_WITHIN)
+    }
+}
+
 /// Checks the question, and starts the task that answers it.
 async fn begin(
     (ledger, tokens, pipeline): (Ledger, Arc<TokenStore>, Arc<Pipeline>),
@@ -170,6 +182,7 @@ async fn begin(
     mut ask: Ask,
     (received, watched): (Instant, Option<WatchId>),
 ) -> Result<JoinHandle<Result<Bytes, Refusal>>, Refusal> {
+    let deadline = ask.deadline(received);
     if !ask.only_if_saved {
         super::slips::refuse(&ledger, &ask.expression, ask.group_by.as_deref())?;
     }
@@ -189,7 +202,6 @@ async fn begin(
     // Both are compiled before anything is awaited, so that the caller pays before its next turn.
     sensitive::check_where(&ledger, &token, &ask.expression, catch_up(&ledger)).await?;
     check_groups(&ledger, &token, valid).await?;
-    let timeout = ask.timeout_ms.map_or(REPLY_WITHIN, Duration::from_millis);
     let request = pipeline::Request {
         prompt: Prompt::new(
             ask.expression,
@@ -200,7 +212,7 @@ async fn begin(
         only_if_saved: ask.only_if_saved,
         watched,
         received,
-        deadline: received + timeout.clamp(LEAST_TIMEOUT, REPLY_WITHIN),
+        deadline,
     };
     let secret = bearer(headers)?.to_owned();
     let is_allowed = move |request: &pipeline::Request| {

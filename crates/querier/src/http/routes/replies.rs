@@ -54,7 +54,7 @@ pub async fn done_once(sweeper: &Sweeper, shows_it: impl FnOnce(&Registry) -> bo
     }
 }
 
-/// A failure is no error, so that what is saved can still be read without a majority.
+/// A failure is no error, since an operator may have said that the others are down.
 pub async fn catch_up(ledger: &Ledger) {
     if ledger.sync(Instant::now() + LISTING_WAIT).await.is_err() {
         freshness::doubt();
@@ -62,11 +62,8 @@ pub async fn catch_up(ledger: &Ledger) {
 }
 
 /// The registry is built from the ledger, a moment later.
-pub async fn catch_up_with_registry(ledger: &Ledger, fleet: &Fleet) {
-    catch_up(ledger).await;
-    if freshness::is_current()
-        && tokio::time::timeout(REGISTRY_WAIT, fleet.current()).await.is_err()
-    {
+pub async fn await_registry(fleet: &Fleet) {
+    if tokio::time::timeout(REGISTRY_WAIT, fleet.current()).await.is_err() {
         freshness::doubt();
     }
 }
@@ -110,7 +107,7 @@ mod tests {
         let registry = Registry::new(key.public(), Settings::default());
         let keys = KeyFiles { first_fleet_key: key.clone(), querier_keys: vec![key] };
         let fleet = Fleet::new(ledger.clone(), keys, registry.into(), Default::default());
-        let is_current = async || freshness::track(catch_up_with_registry(&ledger, &fleet)).await.1;
+        let is_current = async || freshness::track(await_registry(&fleet)).await.1;
         let revision = *ledger.watch(AMENDMENTS).wait_for(|it| *it > 0).await.unwrap();
         assert!(!is_current().await, "an old fleet is given as current");
 
