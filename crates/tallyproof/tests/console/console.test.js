@@ -528,7 +528,10 @@ test("a dead or frozen querier is worked around, and with none left there is no 
     if (status) replies.push(Number(status[1]));
   });
   // A querier that is out of touch rules no host out.
-  assert.equal(await ask('patch == "7.2"'), "This querier was out of touch; at least 12 hosts match");
+  assert.equal(
+    await ask('patch == "7.2"'),
+    "This querier was out of touch; at least 12 hosts match",
+  );
   assert.deepEqual(await badges(), ["Incomplete", "Not saved"]);
   const matches = readFileSync(await download("Download CSV"), "utf8");
   assert.match(matches, /^"host","store","region","state","signed","sampled","answer"\r\n/);
