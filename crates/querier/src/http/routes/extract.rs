@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use axum::extract::{self, FromRequest, FromRequestParts, Request, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
@@ -20,6 +20,7 @@ use crate::access::tokens::TokenStore;
 use crate::access::trust::Grounds;
 use crate::callers::{self, Limits};
 use crate::deadlines::ledger_deadline;
+use crate::fleet::restore::gate::Gate;
 use crate::freshness;
 use crate::http::connections::{Connection, Owner};
 use crate::http::shares::is_question;
@@ -119,8 +120,10 @@ pub async fn confirm_caller(
 pub async fn admit(parts: &Parts, app: &AppState) -> Result<Token, Refusal> {
     let secret = bearer(&parts.headers)?;
     app.fleet.caught_up().await?;
-    // In this order, since a keeper that shows a loss vouches only once the mark is set.
-    app.roll_call.admit(|| app.tokens.is_last_resort(secret))?;
+    // These two only say why, to a token that the gate keeps out.
+    if !(parts.method == Method::GET && matches!(parts.uri.path(), "/metrics" | "/v1/restore")) {
+        Gate::read(&app.ledger)?.admit(Some(secret))?;
+    }
     let token = app.tokens.authenticate(secret).await?;
     if let Some(Admitted(admitted)) = parts.extensions.get() {
         admitted.get_or_init(|| secret.into());

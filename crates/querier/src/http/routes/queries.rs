@@ -149,7 +149,9 @@ pub async fn ask(
     Body(ask): Body<Ask>,
 ) -> Result<Response, Refusal> {
     let (watched, secret) = (progress::watch_id(&headers), bearer(&headers)?.to_owned());
-    let confirming = trust.confirm(received, ask.deadline(received));
+    // With no majority by then, there would be no time to ask another querier, or to save.
+    let confirming =
+        trust.confirm(received, received + (ask.deadline(received) - received) * 2 / 3);
     let beginning =
         begin((ledger, tokens.clone(), pipeline), (token, &headers), ask, (received, watched));
     // The sweep runs meanwhile, and nothing of it is shown before.
