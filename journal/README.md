@@ -175,6 +175,8 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [operator](operator.md) | The operations guide under systemd, and the tests under stress | A restore that left the fleet down, a querier that was ready without a majority, and ten smaller faults. |
 | [guide](guide.md) | A new user went from nothing to a mixed fleet, and from an alert to the file | Eleven things misled or blocked them. |
 | [whole-readings-of-logs](whole-readings-of-logs.md) | Only a snapshot, or alerts that add up to Suricata's counter, say no | Seven expected failures and 500 lines went. Differential queries lose their no. |
+| [every-kind-of-socket](every-kind-of-socket.md) | Asking the kernel for each unlisted socket's protocol, and the recorder for those in other namespaces | No kind is denied on Linux. |
+| [missed-boots](missed-boots.md) | Time switched off needs the journal's or wtmp's word | The agent's guesses about boots went. |
 | [an-older-recorder](an-older-recorder.md) | The record names its recorder's release | After an upgrade, `seen` says no only of the time since. |
 
 ## The lab

@@ -477,7 +477,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 |--:|---|---|---|
 | 31 | A restore forgets matches first heard since its backup. They stay in the interval, but their silence makes no answer `suspect`. | `an_answer_says_that_a_restore_has_forgotten_the_matches_since_its_backup` | The rows are large, and name hosts by ID. The table's restore test takes its backup after the match. |
 | new | Most hosts of a store that is over 3 s slow are not asked, so they are in no late record. It says that it is not complete if it lacks most of the store. | `every_host_of_a_slow_store_is_in_the_late_record` | not tried: it touches the relays' guard against overload |
-| K18 | Sockets in a network namespace that only a mount or a socket holds are not seen. | `a_listener_in_a_namespace_that_no_thread_is_in_is_seen` | Threads' namespaces are fixed. The rest needs privileges; not built. |
+| K18 | On a host with no recorder, a socket in a network namespace that no thread is in passes for one that is not bound. | none | `/proc` shows the two alike: ../every-kind-of-socket.md |
 | 78 | On a host with any `exclude`, an overlay with relative layers is not hashed, as before. | `an_exclusion_elsewhere_hides_no_overlay_with_relative_layers` | Undone, since a layer may be excluded. |
 | 87, 96 | Before Linux 6.8, a partition that is rewritten with an image of fixed times, and mounted again within one boot, may keep its old hashes. | `a_rewritten_image_gets_new_stamps_on_a_kernel_that_reuses_mounts_ids` | The boot's ID, the mount's ID and the disk's sequence number are used, but the mount's ID is not unique there. |
 | 83 | On Windows, a program that is changed with its size and time kept keeps its old `sha256`. From reading the code. | none | Not tried: it needs real Windows. |
@@ -499,7 +499,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | 62 | A pattern for any depth does not follow a link below the fourth level. | `so_does_one_that_lies_deep` | Built and undone: a link in a container's image then blinded the host. |
 | new | An excluded mount is still read through a copy that is nearer the root. | `so_is_all_of_it_in_a_copy_that_is_nearer_the_root` | Other copies are now excluded. |
 | J9 | A bare fact of your own, with no `name` beside it, has no product's numbering. | `a_bare_fact_is_numbered_as_its_products_advisories_are` | Records are fixed. Azul's and IBM's numbers fail against an update. |
-| J11 | `seen` has no gap for early boot, a boot with neither program on a system with no wtmp, or a clock that is never set right. | `so_is_one_that_nothing_noted` |  |
+| J11 | `seen` has no gap for early boot, a boot that wrote to neither the journal nor wtmp, or a clock that is never set right. | none | ../missed-boots.md |
 | new | A program other than Firefox that gives itself a name of 15 bytes or more still fails `name.contains(...)`. | `a_name_of_just_15_bytes_that_a_program_gives_itself_is_whole` | Nothing shows the rest. |
 | K30 | A flood can keep a fifth of the fleet switched off for the first 15 to 30 minutes of the day, and on holidays. Unless hours are listed, also on a fleet's first day and weekend, and for 90 minutes in a week after clocks go back or after two flagged weeks of short floods. The interval holds them. | `it_is_flagged_on_a_fleets_first_saturday` | A closed store sends the same: r3-k30. |
 | J21 | Relays that keep late receipts coming until the deadline, or hide only from shared sweeps, or hide under a fifth of a late fleet, still get refusals and not `suspect`. Never `verified`. | `nor_does_keeping_late_receipts_coming_until_the_deadline` | r3-k36 |

@@ -5,7 +5,6 @@
 //! left out. A question about them is then an error on this host, and is not mistaken for "no".
 
 mod age;
-mod boots;
 mod config;
 pub mod hasher;
 mod merge;
@@ -17,7 +16,6 @@ mod sources;
 mod stamp;
 mod tail;
 mod watch;
-mod wtmp;
 
 use std::collections::BTreeMap;
 
@@ -35,7 +33,7 @@ pub use watch::{Watcher, watch};
 pub type Facts = BTreeMap<String, Fact>;
 
 /// The facts that an agent gathers by itself, and what each holds.
-pub const KNOWN: [(&str, &str); 26] = [
+pub const KNOWN: [(&str, &str); 27] = [
     ("os", "the operating system: os.id, os.version, os.name"),
     ("kernel", "the running kernel's release"),
     ("kernel_upstream", "the upstream release that it was built from, such as 6.1.76"),
@@ -54,8 +52,9 @@ pub const KNOWN: [(&str, &str); 26] = [
     ("seen", "what it did in a period: seen.processes, seen.connections and seen.domains"),
     (
         "sockets",
-        "listeners and connections, each with the pid, name and path of a process that has it",
+        "network sockets, each with protocol, state, its ends, and a process's pid, name and path",
     ),
+    ("local_sockets", "who holds Unix and netlink sockets, each with protocol, pid, name and path"),
     ("local_users", "local accounts, each with name, uid, gid, home, shell and groups"),
     (
         "autostarts",

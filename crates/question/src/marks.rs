@@ -97,6 +97,7 @@ pub fn mark(packed: &mut [u8]) {
     mark_packages(facts, is_windows, &mut edits);
     mark_processes(member(facts, "processes"), is_windows, &mut edits);
     mark_processes(member(facts, "sockets"), is_windows, &mut edits);
+    mark_processes(member(facts, "local_sockets"), is_windows, &mut edits);
     for fact in ["autostarts", "local_users"].into_iter().filter(|_| is_windows) {
         for value in items(member(facts, fact)).flat_map(|it| items(Some(it))) {
             items(Some(value)).chain([value]).for_each(|it| edits.mark(Some(it), Mark::AnyCase));

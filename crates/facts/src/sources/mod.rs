@@ -56,9 +56,9 @@ pub fn configured(config: &Config) -> Vec<Source> {
         source("the system", system::NAMES, 60, system::System(root())),
         source("packages", packages::NAMES, PACKAGES_EVERY_S, Packages::new(root())),
         source("processes", &["processes"], 3, Processes::new(root())),
-        source("sockets", listeners::NAMES, 3, listeners::Listeners::new(root())),
+        source("sockets", listeners::NAMES, 3, listeners::Listeners::new(config)),
         // The kernel walks its whole table of connections, which takes 2 ms on a large host.
-        source("connections", connections::NAMES, 30, connections::Connections::new(root())),
+        source("connections", connections::NAMES, 30, connections::Connections::new(config)),
         source("local users", local_users::NAMES, 60, local_users::LocalUsers(root())),
         source("autostarts", autostarts::NAMES, 60, Autostarts::new(root())),
         source("dropped files", &[], 2, directory::Directory::new(config.directory.clone())),
