@@ -11,9 +11,11 @@ from pathlib import Path
 from . import report
 from .stages import Stage, run_all
 
-CORES = len(os.sched_getaffinity(0))
-# With fewer, one fleet of each kind at once would starve them all, so the kinds take turns.
-CORES_TO_MIX_FLEETS = 16
+OWN_CORES = sorted(os.sched_getaffinity(0))
+CORES = len(OWN_CORES)
+# A fleet takes about 0.2 cores, a lab 0.6, and a file of the console's tests 1.5. Together they get two
+# thirds of the machine, since a starved querier loses its lease. On a small one the kinds take turns.
+MIXES = CORES >= 16
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", "target")).resolve()
 LOGS = TARGET / "tests"
 BUILT = '--cargo-metadata "$LOGS/packages.json" --binaries-metadata "$LOGS/binaries.json"'
@@ -31,7 +33,8 @@ def plan(checks: list[str]) -> list[Stage]:
     packages = Stage("packages", "scripts/testing/packages")
     console_tools = Stage("console-tools", "scripts/test-console --prepare")
     python_tools = Stage("python-tools", "scripts/test-python --prepare")
-    preparing = [build, packages, console_tools, python_tools]
+    console_lints = Stage("console-lints", "cd crates/tallyproof/tests/console; npm run --silent lint", [console_tools])
+    preparing = [build, packages, console_tools, console_lints, python_tools]
     preparing += [Stage(name, command) for name, command in (check.split(":", 1) for check in checks)]
     # The kernel may write the build's gigabytes out minutes later, and tests' syncs would wait behind them.
     sync = Stage("sync", f"sync --file-system {shlex.quote(str(TARGET))}", after=preparing)
@@ -46,12 +49,8 @@ def plan(checks: list[str]) -> list[Stage]:
     machine = nextest("machine", CORES)
     machine.after = [sync, docs]
 
-    mixes = CORES >= CORES_TO_MIX_FLEETS
-    # A fleet takes about 0.2 cores, a lab 0.6, and a file of the console's tests 1.5. Together they
-    # get two thirds of the machine, since a starved querier loses its lease.
-    fleets = [
-        nextest("fleets", CORES * 5 // 4 if mixes else CORES),
-        nextest("labs", CORES * 3 // 8 if mixes else max(1, CORES // 2)),
+    on_labs = [
+        nextest("labs", CORES * 3 // 8 if MIXES else max(1, CORES // 2)),
         Stage(
             "console",
             f'FILES_AT_ONCE={max(1, CORES // 10)} RESULTS="$LOGS/console.xml" scripts/test-console --prepared',
@@ -64,17 +63,23 @@ def plan(checks: list[str]) -> list[Stage]:
             [build, python_tools],
             results=LOGS / "python.xml",
         ),
-        Stage("lans", f"PROGRAMS={shlex.quote(str(TARGET / 'debug'))} scripts/test-lans", [build]),
     ]
-    for index, stage in enumerate(fleets):
-        stage.after = [machine] if mixes else [machine, *fleets[:index]]
-    return [*preparing, sync, simulated, docs, machine, *fleets]
+    # A lab's relays run at the lowest priority, so a burst of other work starves them. The fleets are
+    # kept off some cores, and labs wait for the simulations, whose many idle threads add up.
+    fleets_cores = ",".join(map(str, OWN_CORES[: CORES * 5 // 8] if MIXES else OWN_CORES))
+    fleets = nextest("fleets", CORES * 5 // 4 if MIXES else CORES, prefix=f"taskset -c {fleets_cores} ")
+    lans = Stage("lans", f"PROGRAMS={shlex.quote(str(TARGET / 'debug'))} scripts/test-lans", [build])
+    live = [fleets, lans, *on_labs]
+    for index, stage in enumerate(live):
+        stage.after = [machine, *([] if MIXES else live[:index]), *([simulated] if stage in on_labs else [])]
+    return [*preparing, sync, simulated, docs, machine, *live]
 
 
 def main() -> int:
     shutil.rmtree(LOGS, ignore_errors=True)
     LOGS.mkdir(parents=True)
-    os.environ["LOGS"] = str(LOGS)
+    # A backtrace would push a failure's message out of the summary.
+    os.environ.update(LOGS=str(LOGS), RUST_BACKTRACE="0")
     stages = plan([line for line in os.environ.get("CHECKS", "").splitlines() if line.strip()])
     for stage in stages:
         if stage.results:

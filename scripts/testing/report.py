@@ -15,8 +15,8 @@ from .stages import Stage, minutes
 
 # How a test or a script says that it could not do all of its work on this machine.
 SKIP = re.compile(r"\bskipped: .*", re.IGNORECASE)
-LINES_SHOWN = 80
-CHARACTERS_SHOWN = 2000
+LINES_SHOWN = 40
+CHARACTERS_SHOWN = 1000
 
 
 @dataclass
@@ -55,8 +55,11 @@ def listed_tests(logs: Path) -> dict[str, bool]:
 
 
 def show(title: str, output: str) -> None:
+    """Prints from the first panic on, or else the end."""
     print(f"\n===== {title}")
-    for line in output.splitlines()[-LINES_SHOWN:]:
+    lines = [line for line in output.splitlines() if line]
+    first = next((at for at, line in enumerate(lines) if " panicked at " in line), -LINES_SHOWN)
+    for line in lines[first:][:LINES_SHOWN]:
         print(line[:CHARACTERS_SHOWN])
 
 
