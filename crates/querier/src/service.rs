@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use rustix::fs::Mode;
 use tallyproof_files as files;
-use tallyproof_ledger::{Ledger, PeerTls, TERMS};
+use tallyproof_ledger::{Ledger, PeerTls};
 use tallyproof_net::{Link, QuerierLink};
 use tallyproof_protocol::Topology;
 use tallyproof_registry::{MAX_TOLERATED_OFFLINE, QuerierId, Registry, SecretKey};
@@ -28,7 +28,6 @@ use crate::asking::earlier_matches::SavedMatches;
 use crate::asking::handover::Handover;
 use crate::asking::learning;
 use crate::asking::pipeline::Pipeline;
-use crate::asking::spool::Spool;
 use crate::asking::standing::Standing;
 use crate::asking::sweeper::Sweeper;
 use crate::config::QuerierConfig;
@@ -123,7 +122,6 @@ async fn serve<L: Link>(
     let settings = adjust_ledger(ledger_config(&config)?);
     settings.holds_answers.store(true, Ordering::SeqCst);
     let ledger = ledger_runtime.spawn(Ledger::open(settings)).await??;
-    let terms_on_disk = *ledger.watch(TERMS).borrow();
     let topology = Arc::new(Topology::new(&keys.first_fleet_key, registry.clone(), None));
     let (overlay, findings) =
         Overlay::start((id, config.sweep_threads()), topology.clone(), link, wrap_link)?;
@@ -133,7 +131,7 @@ async fn serve<L: Link>(
     let core = Core { config, ledger, fleet, overlay, metrics: Arc::new(Metrics::new()) };
 
     let recovery = Arc::new(Recovery { ledger: core.ledger(), fleet: core.fleet() });
-    let roll_call = RollCall::start(core.ledger(), core.fleet(), terms_on_disk);
+    let roll_call = RollCall::start(core.ledger(), core.fleet());
     let (edits, rotator) = core.start_registry();
     tokio::spawn(recovery.clone().run(rotator.clone()));
     let rollout = Arc::new(Rollout::new(core.ledger(), core.fleet(), core.overlay()));
@@ -143,8 +141,7 @@ async fn serve<L: Link>(
     let clones =
         Clones::new(core.ledger(), core.fleet(), core.overlay(), leases.clone(), core.name());
     let clones = Arc::new(clones);
-    let outsiders =
-        Outsiders::start(core.ledger(), core.fleet(), roll_call.clone(), presence.expired.clone());
+    let outsiders = Outsiders::start(core.ledger(), core.fleet(), presence.expired.clone());
     let standing = Arc::new(Standing {
         ledger: core.ledger(),
         fleet: core.fleet(),
@@ -155,7 +152,6 @@ async fn serve<L: Link>(
         clones: clones.clone(),
         outsiders: outsiders.clone(),
         matches,
-        spool: Spool::start(core.ledger(), &core.config.data_dir),
         reign: Default::default(),
     });
     let store_lists = opening.store_lists.clone();
@@ -172,9 +168,9 @@ async fn serve<L: Link>(
     tokio::spawn(builds.clone().save());
     let admission = Admission::new(core.config.max_in_flight);
     let handover = Arc::new(Handover::new(core.ledger(), core.overlay()));
-    let (sweeper, pipeline) =
-        core.start_asking(standing.clone(), handover.clone(), admission.clone());
     let trust = Trust::start(core.ledger(), &core.config);
+    let (sweeper, pipeline) =
+        core.start_asking(standing.clone(), handover.clone(), admission.clone(), trust.clone());
     let webhooks = core.start_monitors(
         standing,
         handover,
@@ -314,6 +310,7 @@ impl Core {
         standing: Arc<Standing>,
         handover: Arc<Handover>,
         admission: Admission,
+        trust: Arc<Trust>,
     ) -> (Arc<Sweeper>, Arc<Pipeline>) {
         let sweeper = Arc::new(Sweeper::new(
             self.ledger(),
@@ -333,7 +330,7 @@ impl Core {
         tokio::spawn(sweeper.clone().pass_on_newcomers());
         sweeper.serve();
         let pipeline =
-            Pipeline::new(self.ledger(), admission, sweeper.clone(), self.metrics.clone());
+            Pipeline::new(self.ledger(), admission, sweeper.clone(), self.metrics.clone(), trust);
         (sweeper, pipeline.into())
     }
 

@@ -208,7 +208,7 @@ test("a host that was asked no question is not said to match", async (t) => {
   await see(page, ".problem", "Give a question");
   await page.getByLabel("Show the value of").fill("missing");
   await press(page, "Ask");
-  await see(page, "article h2", "It answered, and has no such value");
+  await see(page, "article h2", "It answered, but cannot give that value");
 });
 
 test("history keeps an answer's warning, and finds it by what its row shows", async (t) => {
@@ -243,6 +243,7 @@ test("history finds an answer by its time after the clocks have changed", async 
 test("the download of an unsaved answer says how many matches it lacks", async (t) => {
   const page = await open(t, "ask?where=true");
   await lab.fault("kill", "q3", "q4", "q5");
+  lab.sayOthersAreDown("q1", "q2");
   await press(page, "Ask");
   await see(page, ".actions .problem", /only the \d+ of 600 matches/);
 });
