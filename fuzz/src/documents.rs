@@ -203,6 +203,8 @@ pub const ENROLMENT: Target = Target {
             json!(CheckIn {
                 identity: Identity::of(AgentId(0), &fleet::REGISTRY, std::slice::from_ref(key(0))),
                 latest_notice: None,
+                latest_turn: <_>::default(),
+                wants_notice: false,
                 period_s: 900,
                 recorded: true,
                 again_in_s: Some(600),

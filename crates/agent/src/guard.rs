@@ -42,7 +42,7 @@ impl Gate {
         Self { window, held: VecDeque::new(), due: Time::default(), waited: Duration::ZERO }
     }
 
-    /// After a power cut, the disk could otherwise seem older than the host's last answer.
+    /// After a power cut, the agent could otherwise be made to evaluate the sweep again.
     fn hold(&mut self, now: Time, window: Vec<u8>, replies: Outbox) {
         let (before, start) = (self.window.written(), Instant::now());
         self.window.save(window);

@@ -13,6 +13,7 @@ mod guard;
 mod identity;
 mod key_fetch;
 mod lan;
+mod lineage;
 mod machine;
 mod missed;
 mod notices;

@@ -19,6 +19,33 @@ const HYPERVISORS: [&str; 15] = [
     "00:21:f6", "00:1c:42", "00:18:51", "bc:24:11", "50:6b:8d", "00:1a:4a", "58:9c:fc",
 ];
 
+/// Words in the maker or the model that hypervisors and clouds give their guests' firmware.
+const GUESTS_FIRMWARE: [&str; 23] = [
+    "vmware",
+    "virtual",
+    "virtualbox",
+    "innotek",
+    "qemu",
+    "kvm",
+    "bochs",
+    "xen",
+    "parallels",
+    "bhyve",
+    "ovirt",
+    "rhev",
+    "red hat",
+    "openstack",
+    "nutanix",
+    "proxmox",
+    "virtuozzo",
+    "cloud hypervisor",
+    "amazon ec2",
+    "compute engine",
+    "alibaba cloud",
+    "digitalocean",
+    "vserver",
+];
+
 /// What tells one machine from another, as far as a service without privileges can see.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Machine {
@@ -56,14 +83,15 @@ impl Machine {
     }
 
     /// Records that `key` belongs here. Cards that were seen before still count, since a dock or an
-    /// adapter may be back tomorrow.
-    pub fn keep(&mut self, key: PublicKey, config: &AgentConfig, saver: &Saver) {
+    /// adapter may be back tomorrow. Returns the [`Self::fingerprint`] that it had until now.
+    pub fn keep(&mut self, key: PublicKey, config: &AgentConfig, saver: &Saver) -> Option<String> {
         let known = home(key, config);
         self.cards.extend(known.iter().flat_map(|known| known.cards.clone()));
         if known.as_ref() != Some(self) {
             self.save(key, config, saver);
             saver.wait(LAST_WAIT);
         }
+        known?.fingerprint()
     }
 
     pub fn save(&self, key: PublicKey, config: &AgentConfig, saver: &Saver) {
@@ -87,7 +115,9 @@ impl Machine {
     /// Whether no other machine can have its [`Self::fingerprint`]. A virtual machine's cards are
     /// part of its files, and can be copied with its disk.
     pub fn is_physical(&self, root: &Path) -> bool {
-        self.has_a_makers_card() && !platform::reports_a_hypervisor(root)
+        self.has_a_makers_card()
+            && !platform::reports_a_hypervisor(root)
+            && !is_a_guests_firmware(&platform::firmware_names(root))
     }
 
     /// Reads the cards again. A new one is its own if it appears beside a known one, or on a physical
@@ -134,6 +164,11 @@ impl Machine {
     }
 }
 
+fn is_a_guests_firmware(names: &str) -> bool {
+    let words = format!(" {} ", names.to_lowercase().replace(|c: char| !c.is_alphanumeric(), " "));
+    GUESTS_FIRMWARE.iter().any(|it| words.contains(&format!(" {it} ")))
+}
+
 fn home(key: PublicKey, config: &AgentConfig) -> Option<Machine> {
     let home: Home = serde_json::from_slice(&fs::read(path(config)).ok()?).ok()?;
     (home.key == key).then_some(home.machine)
@@ -165,6 +200,22 @@ mod tests {
                 && !machine(&[], Some("1")).has_a_makers_card()
         );
         assert!(machine(&["00:15:5d:01:02:03", "3c:52:82:4e:10:9b"], None).has_a_makers_card());
+    }
+
+    #[test]
+    fn firmware_shows_a_guest_by_whole_words() {
+        let guests = [
+            "Microsoft Corporation Virtual Machine",
+            "VMware, Inc. VMware20,1",
+            "QEMU Standard PC (Q35 + ICH9, 2009)",
+            "Xen HVM domU",
+            "Amazon EC2 t3.micro",
+            "Google Google Compute Engine",
+        ];
+        let others =
+            ["Microsoft Corporation Surface Pro 9", "Google Eve", "Xenarc 7", "NCR 7703", " "];
+        assert_eq!(guests.map(is_a_guests_firmware), [true; 6]);
+        assert_eq!(others.map(is_a_guests_firmware), [false; 5]);
     }
 
     #[test]

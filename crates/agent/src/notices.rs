@@ -7,12 +7,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, bail};
 use tallyproof_api::client::{Client, ClientConfig, Reply};
 use tallyproof_api::clones::ADVICE;
+use tallyproof_api::identity::CheckIn;
 use tallyproof_api::notice::{Notice, Notifier, Power, START_ANYWAY_AFTER, longest_retry};
 use tallyproof_net::Waker;
 use tallyproof_protocol::{Agent, Leave, Time};
 use tallyproof_registry::{Credentials, SecretKey};
 
 use crate::config::AgentConfig;
+use crate::lineage::Lineage;
 use crate::machine::Machine;
 
 /// The longest that a shutdown is held up.
@@ -29,6 +31,9 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 #[derive(Clone)]
 pub struct Notices {
     notifier: Arc<Notifier>,
+    lineage: Arc<Mutex<Lineage>>,
+    /// A physical machine's memory cannot be copied, so it draws no turns.
+    is_physical: bool,
     queriers: ClientConfig,
     longest_retry: Duration,
     progress: Arc<Mutex<Progress>>,
@@ -52,17 +57,21 @@ impl Notices {
         config: &AgentConfig,
         key: &SecretKey,
         credentials: &Credentials,
-        machine: &Machine,
+        (machine, lineage): (&Machine, &Arc<Mutex<Lineage>>),
         waker: Waker,
     ) -> Self {
         let (url, ca_cert) = (config.queriers.clone(), Some(config.ca_cert.clone()));
-        let notifier = Notifier::new(credentials.agent, key.clone());
+        let run = lock(lineage).begin_run(key.public());
+        let notifier = Notifier::of_run(credentials.agent, key.clone(), run);
+        let is_physical = machine.is_physical(&config.facts.root);
         notifier.claim(|it| {
-            (it.hardware, it.is_physical) =
-                (machine.fingerprint(), machine.is_physical(&config.facts.root))
+            lock(lineage).show(it);
+            (it.lacks_leave, it.is_physical) = (true, is_physical);
         });
         Self {
             notifier: notifier.into(),
+            lineage: lineage.clone(),
+            is_physical,
             queriers: ClientConfig { url, ca_cert, ..<_>::default() },
             longest_retry: longest_retry(credentials.agent.0),
             progress: Mutex::new(Progress::Asking).into(),
@@ -70,29 +79,59 @@ impl Notices {
         }
     }
 
-    /// Starts a thread that asks for leave until it is given or refused. `last_run` is what this
-    /// process had until now.
-    pub fn switch_on(&self, agent: &Agent, last_run: Leave) {
-        self.notifier.claim(|it| (it.lacks_leave, it.had_leave) = (true, last_run == Leave::Held));
-        self.ask(agent, Progress::SilentUntil(Instant::now() + START_ANYWAY_AFTER));
+    /// Starts a thread that asks for leave until it is given or refused. `hardware_before` is the
+    /// machine's fingerprint in its last run.
+    pub fn switch_on(&self, machine: &Machine, hardware_before: Option<String>) {
+        self.notifier.claim(|it| {
+            (it.hardware, it.hardware_before) = (machine.fingerprint(), hardware_before)
+        });
+        self.ask(Progress::SilentUntil(Instant::now() + START_ANYWAY_AFTER));
     }
 
-    /// Asks again unless the host's `latest` notice is ours. Another run may have been given leave
-    /// while this one was out of reach, or a restore may have lost the notice.
-    pub fn compare(&self, latest: Option<&Notice>, agent: &Agent) {
-        if *self.progress() == Progress::Granted && latest.is_none_or(|it| it.run != self.run()) {
-            if latest.is_some_and(|it| self.notifier.yields_to(it)) {
-                tracing::warn!("another agent has given notice with this key: listening for it");
-            }
-            self.ask(agent, Progress::Asking);
+    /// Tells the queriers of a new card, so that they know this machine again after a power cut.
+    pub fn note_cards(&self, machine: &Machine) {
+        self.notifier.claim(|it| it.hardware = machine.fingerprint());
+        if *self.progress() == Progress::Granted {
+            self.ask(Progress::Asking);
         }
     }
 
-    fn ask(&self, agent: &Agent, progress: Progress) {
-        self.notifier.claim(|it| {
-            (it.swept_s, it.is_undated) = (agent.swept_s(), agent.swept_s().is_none());
-            (it.unsure_run, it.unsure_s) = agent.swept_without_leave().unzip();
-        });
+    /// What a check-in that is about to leave adds to its URL.
+    pub fn next_turn(&self) -> String {
+        if self.is_physical {
+            return String::new();
+        }
+        let turn = lock(&self.lineage).next_turn();
+        self.notifier.claim(|it| it.turn = turn);
+        format!("&run={}&turn={}", self.run(), turn.0)
+    }
+
+    /// Takes the reply to a check-in, and returns whether another machine has this very run. If so,
+    /// this one must begin a run that does not pass for its successor.
+    pub fn is_shared(&self, reply: &CheckIn) -> bool {
+        let mut lineage = lock(&self.lineage);
+        let is_shared = lineage.is_foreign_turn(reply.latest_turn);
+        if is_shared {
+            tracing::error!("this machine and another were resumed from one copy of its memory");
+            lineage.disown();
+        }
+        is_shared
+    }
+
+    /// Asks again unless the host's `latest` notice is ours, and no other is wanted. Another run may have
+    /// been given leave while this one was out of reach, or a restore may have lost the notice.
+    pub fn compare(&self, latest: Option<&Notice>, is_wanted: bool) {
+        let is_ours = latest.is_some_and(|it| it.run == self.run());
+        if *self.progress() == Progress::Granted && (is_wanted || !is_ours) {
+            if latest.is_some_and(|it| self.notifier.yields_to(it)) {
+                tracing::warn!("another agent has given notice with this key: listening for it");
+                lock(&self.lineage).set_leave(self.run(), false);
+            }
+            self.ask(Progress::Asking);
+        }
+    }
+
+    fn ask(&self, progress: Progress) {
         *self.progress() = progress;
         let notices = self.clone();
         spawn(move || notices.keep_sending());
@@ -167,6 +206,9 @@ impl Notices {
     }
 
     fn note(&self, status: u16) -> Progress {
+        if matches!(status, 200 | 423) {
+            lock(&self.lineage).set_leave(self.run(), status == 200);
+        }
         let mut progress = self.progress();
         *progress = match (status, *progress) {
             (200, _) => Progress::Granted,
@@ -191,9 +233,22 @@ impl Notices {
         self.notifier.claim(|it| it.has_other_key = true);
     }
 
+    /// Ends this machine's runs, for a clone that has been given an identity of its own.
+    pub fn depart(&self) {
+        self.notifier.claim(|it| (it.has_other_key, it.lacks_leave) = (true, true));
+        self.send_off().ok();
+    }
+
     /// Call this only after the agent has stopped answering, because a later receipt would mark the
     /// host as on again.
     pub fn switch_off(&self) -> Result<()> {
+        // So that a copy of this run's memory is found when it is resumed.
+        self.next_turn();
+        lock(&self.lineage).hand_over();
+        self.send_off()
+    }
+
+    fn send_off(&self) -> Result<()> {
         self.notifier.set(Power::Off);
         let deadline = Instant::now() + STOP_WITHIN;
         let (sender, outcomes) = mpsc::channel();
@@ -220,6 +275,10 @@ impl Notices {
     fn send(&self, first: usize) -> Result<Reply> {
         self.notifier.send(&Client::new(&self.queriers)?, first)
     }
+}
+
+pub fn lock(lineage: &Mutex<Lineage>) -> MutexGuard<'_, Lineage> {
+    lineage.lock().expect("nothing panics while holding the secrets")
 }
 
 fn spawn(work: impl FnOnce() + Send + 'static) {

@@ -1,19 +1,18 @@
 //! The agent service: answers signed questions from facts that are gathered in the background.
 
 use std::io;
-use std::num::NonZeroU32;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tallyproof_api::clones::Sign;
 use tallyproof_api::identity::Identity;
-use tallyproof_daemon::saver::{LAST_WAIT, Saver};
+use tallyproof_daemon::saver::Saver;
 use tallyproof_daemon::stop::Stop;
 use tallyproof_files as files;
 use tallyproof_net::{Driver, UdpLink, Waker};
-use tallyproof_protocol::{Agent, Leave, Silent, SweepCache};
+use tallyproof_protocol::{Agent, Silent, SweepCache};
 use tallyproof_question::Host;
 use tallyproof_registry::SecretKey;
 
@@ -23,9 +22,10 @@ use crate::content::ContentKeeper;
 use crate::findings::FindingsReporter;
 use crate::guard::{Gate, Guarded};
 use crate::lan::LanLink;
+use crate::lineage::Lineage;
 use crate::machine::{Cards, Machine};
-use crate::notices::Notices;
-use crate::standing_by::{Found, enrolled_at, stand_by};
+use crate::notices::{Notices, lock};
+use crate::standing_by::{Found, enrolled_at, has_other_key, stand_by};
 use crate::store_config::StoreConfigUpdater;
 use crate::why::WhyReporter;
 use crate::window::{LONGEST_WRITE, WindowFile};
@@ -38,7 +38,7 @@ const LOOK_AT_CARDS_EVERY: Duration = Duration::from_secs(10);
 enum Ended {
     Stopped,
     /// It must start afresh, with this identity.
-    Changed(Box<Identity>, Leave),
+    Changed(Box<Identity>),
     IsClone(Box<Found>),
 }
 
@@ -58,34 +58,40 @@ pub fn run_until(config: AgentConfig, stop: impl FnOnce(&Waker) -> io::Result<St
     link.set_offload(config.udp_offload);
     let stop = stop(&link.waker())?;
     let (waker, mut driver) = (link.waker(), Driver::new(LanLink::new(link, &config)));
-    let (saver, mut last_run) = (Saver::default(), Leave::Lacking);
-    while !stop.requested() {
-        let own = (identity.clone(), std::mem::replace(&mut last_run, Leave::Lacking));
-        match answer_as(own, &config, &key, &mut driver, (&waker, &stop), &saver)? {
-            Ended::Stopped => {}
-            Ended::Changed(next, leave) => (identity, last_run) = (*next, leave),
-            Ended::IsClone(found) => {
-                driver.link().reset();
-                let own = (&identity, was_enrolled_at);
-                let next = stand_by(*found, own, &config, &mut driver, (&waker, &stop))?;
-                if let Some(mut next) = next {
-                    next.follow(&identity);
-                    identity = next;
-                } else if !stop.requested() {
-                    was_enrolled_at = enrolled_at(&config);
-                    key = files::read_key(&config.key_file)?;
-                    identity = identity::load(&config, &key)?;
+    let saver = Saver::default();
+    let lineage =
+        Arc::new(Mutex::new(Lineage::load(&config.data_dir, key.public(), saver.clone())));
+    let mut run_all = || {
+        while !stop.requested() {
+            let own = (identity.clone(), &lineage);
+            match answer_as(own, &config, &key, &mut driver, (&waker, &stop), &saver)? {
+                Ended::Stopped => {}
+                Ended::Changed(next) => identity = *next,
+                Ended::IsClone(found) => {
+                    driver.link().reset();
+                    let own = (&identity, was_enrolled_at);
+                    let next = stand_by(*found, own, &config, &mut driver, (&waker, &stop))?;
+                    if let Some(mut next) = next {
+                        next.follow(&identity);
+                        identity = next;
+                    } else if !stop.requested() {
+                        was_enrolled_at = enrolled_at(&config);
+                        key = files::read_key(&config.key_file)?;
+                        identity = identity::load(&config, &key)?;
+                    }
                 }
             }
         }
-    }
-    saver.wait(LAST_WAIT);
-    Ok(())
+        Ok(())
+    };
+    let outcome = run_all();
+    lock(&lineage).finish();
+    outcome
 }
 
 /// One run of the agent.
 fn answer_as(
-    (identity, last_run): (Identity, Leave),
+    (identity, lineage): (Identity, &Arc<Mutex<Lineage>>),
     config: &AgentConfig,
     key: &SecretKey,
     driver: &mut Driver<LanLink>,
@@ -97,7 +103,7 @@ fn answer_as(
     let former_links = identity.former_links();
     let Identity { host, store, region, credentials, .. } = identity;
     let mut machine = Machine::read(&config.facts.root);
-    let notices = Notices::new(config, key, &credentials, &machine, waker.clone());
+    let notices = Notices::new(config, key, &credentials, (&machine, lineage), waker.clone());
     let (no_facts, now) = (Host::new(&host, &store, &region, <_>::default()).into(), driver.now());
     let cache = SweepCache::default();
     let mut agent =
@@ -105,11 +111,13 @@ fn answer_as(
     agent.begin_run(now, notices.run());
     agent.set_former_links(former_links);
     let caller = updater.caller().clone();
-    let is_clone = |sign, agent| Ok(Ended::IsClone(Found { sign, agent, caller }.into()));
+    let is_clone = |sign, agent| {
+        Ok(Ended::IsClone(Found { sign, agent, caller, notices: notices.clone() }.into()))
+    };
     if machine.is_foreign_to(key.public(), config) {
         return is_clone(Sign::OtherHardware, agent);
     }
-    machine.keep(key.public(), config, saver);
+    let hardware_before = machine.keep(key.public(), config, saver);
 
     config.facts.check()?;
     let mut content = ContentKeeper::new(config, &mut agent, waker.clone(), saver.clone());
@@ -134,7 +142,7 @@ fn answer_as(
     let window = WindowFile::open(&config.data_dir, longest, move || on_synced.wake())
         .context("cannot start a thread")?;
     agent.restore_replay_window(driver.now(), window.saved());
-    notices.switch_on(&agent, last_run);
+    notices.switch_on(&machine, hardware_before);
     while let Some(until) = notices.silent_until().filter(|_| !stop.requested()) {
         driver
             .run_once_until(&mut Silent(&mut agent), Some(until))
@@ -160,10 +168,14 @@ fn answer_as(
             looked_at = now;
             match machine.look_at_cards(&config.facts.root) {
                 Cards::Known => {}
-                Cards::Gained => machine.save(key.public(), config, saver),
+                Cards::Gained => {
+                    machine.save(key.public(), config, saver);
+                    notices.note_cards(&machine);
+                }
                 Cards::OfAnotherMachine => {
                     // As a run of its own, since its original still has this one.
-                    agent.begin_run(now, rand::random::<NonZeroU32>().get());
+                    lock(lineage).disown();
+                    agent.begin_run(now, lock(lineage).begin_run(key.public()));
                     return is_clone(Sign::OtherHardware, agent);
                 }
             }
@@ -183,10 +195,10 @@ fn answer_as(
         findings.update(&agent, &watcher, updater.caller());
         why.update(&agent, &watcher, updater.caller());
         if let Some(next) = updater.update(&mut agent, &notices) {
-            return Ok(Ended::Changed(next.into(), notices.leave()));
+            return Ok(Ended::Changed(next.into()));
         }
     }
-    if files::read_key(&config.key_file).is_ok_and(|it| it.public() != key.public()) {
+    if has_other_key(config, key) {
         notices.note_other_key();
     }
     match notices.switch_off() {

@@ -12,12 +12,15 @@ use tallyproof_api::identity::{CheckIn, Identity, READMISSION};
 use tallyproof_api::notice::longest_retry;
 use tallyproof_daemon::background_fetch::{BackgroundFetch, Caller, Fetched, get_or_ask_back_in};
 use tallyproof_daemon::stop::Stop;
+use tallyproof_files as files;
 use tallyproof_net::{Driver, Waker};
 use tallyproof_protocol::{Agent, Leave, Silent};
+use tallyproof_registry::SecretKey;
 
 use crate::config::AgentConfig;
 use crate::lan::LanLink;
 use crate::machine::Machine;
+use crate::notices::Notices;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_secs(REPORT_EVERY_S as u64);
@@ -29,6 +32,7 @@ pub struct Found {
     pub sign: Sign,
     pub agent: Agent,
     pub caller: Caller,
+    pub notices: Notices,
 }
 
 enum News {
@@ -43,7 +47,7 @@ enum News {
 /// the agent that it gave way to has switched off. Also returns the host's identity, if that has
 /// changed.
 pub fn stand_by(
-    Found { sign, mut agent, caller }: Found,
+    Found { sign, mut agent, caller, notices }: Found,
     (identity, was_enrolled_at): (&Identity, Option<SystemTime>),
     config: &AgentConfig,
     driver: &mut Driver<LanLink>,
@@ -108,6 +112,9 @@ pub fn stand_by(
             .run_once_until(&mut Silent(&mut agent), until)
             .context("the agent's socket failed")?;
     }
+    if sign == Sign::HeardElsewhere && has_other_key(config, &fetcher.caller.key) {
+        notices.depart();
+    }
     withdraw(fetcher.caller, report);
     Ok(None)
 }
@@ -115,6 +122,11 @@ pub fn stand_by(
 /// When `tallyproof enrol` last wrote to the agent's directory.
 pub fn enrolled_at(config: &AgentConfig) -> Option<SystemTime> {
     fs::metadata(&config.credentials_file).and_then(|it| it.modified()).ok()
+}
+
+/// Whether this machine has been given an identity of its own since it read `key`.
+pub fn has_other_key(config: &AgentConfig, key: &SecretKey) -> bool {
+    files::read_key(&config.key_file).is_ok_and(|it| it.public() != key.public())
 }
 
 /// If this fails, the report expires.

@@ -134,6 +134,7 @@ impl StoreConfigUpdater {
                 "/v1/card?have={have}&unlinked={unlinked}&routine={routine}&datagrams={VERSION}&{}",
                 own_build()
             );
+            path += &notices.next_turn();
             if was_missed {
                 self.missed.checking_in(self.keys.claim_gap());
             }
@@ -160,7 +161,12 @@ impl StoreConfigUpdater {
         }
         let reply = outcome.inspect_err(|error| tracing::warn!("cannot check in: {error:#}")).ok();
         self.schedule(reply.as_ref());
-        let Some(CheckIn { identity, registered, again_in_s, latest_notice, .. }) = reply else {
+        if reply.as_ref().is_some_and(|it| notices.is_shared(it)) {
+            return Some(self.identity.clone());
+        }
+        let Some(CheckIn { identity, registered, again_in_s, latest_notice, wants_notice, .. }) =
+            reply
+        else {
             self.keys.failed();
             return None;
         };
@@ -173,7 +179,7 @@ impl StoreConfigUpdater {
         let is_current = identity.version() >= self.identity.version();
         let next = is_current.then(|| self.adopt(identity, agent)).flatten();
         if next.is_none() {
-            notices.compare(latest_notice.as_ref(), agent);
+            notices.compare(latest_notice.as_ref(), wants_notice);
         }
         next
     }

@@ -17,9 +17,10 @@ pub enum Sign {
     HeardElsewhere,
     /// The machine was taken to have been reimaged, and is still running.
     Replaced,
-    /// It started from a disk that lacks sweeps which its host has answered. Its network cards do
-    /// not prove that it is the machine that answered those, which may still be there.
-    OlderDisk,
+    /// Another run took this one's place without showing its secret or its physical network cards, as
+    /// one from an older disk does. So this one's machine may still be there.
+    #[serde(rename = "older_disk")]
+    OpenRun,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -57,8 +58,14 @@ pub struct ListedClone {
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
+pub struct Dismissed {
+    /// How many hosts had open runs that were dismissed.
+    pub hosts: usize,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
 pub struct CloneList {
-    /// At most 21 for each host. The next are listed as those are dealt with.
+    /// At most 25 for each host. The next are listed as those are dealt with.
     pub clones: Vec<ListedClone>,
     /// What to do about them.
     pub advice: String,
@@ -66,8 +73,8 @@ pub struct CloneList {
 
 pub const ADVICE: &str = "On each copy, run `tallyproof-agent enrol --new-identity --host NAME \
     --store STORE`. If a machine is the host itself, with new hardware, use `--move` in place of \
-    `--new-identity`. If a virtual host's own disk was rolled back or lost, run `tallyproof host clones \
-    --dismiss HOST`.";
+    `--new-identity`. If a virtual host only lost power or was rolled back, run `tallyproof host clones \
+    --dismiss HOST`, or `--dismiss-open` for many.";
 
 impl Sign {
     pub fn reason(self) -> &'static str {
@@ -75,9 +82,8 @@ impl Sign {
             Self::OtherHardware => "its key was first used on other hardware",
             Self::HeardElsewhere => "another agent is answering with its key",
             Self::Replaced => "another machine was given its name while it was off or away",
-            Self::OlderDisk => {
-                "it started from a disk that is older than its host's last answer, and its network \
-                 cards do not prove that it is the machine that gave that answer"
+            Self::OpenRun => {
+                "an earlier run of its agent never handed over, so that machine may still exist"
             }
         }
     }

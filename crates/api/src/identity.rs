@@ -73,6 +73,13 @@ pub struct CheckIn {
     pub registered: u32,
     /// The host's latest notice, from which an agent learns that another has started with its key.
     pub latest_notice: Option<Notice>,
+    /// The latest turn that was saved for the caller's run, before this check-in.
+    #[serde(default)]
+    #[schema(value_type = u64)]
+    pub latest_turn: crate::handover::Turn,
+    /// Whether the caller should give notice again, since its secrets may end a doubt about its host.
+    #[serde(default)]
+    pub wants_notice: bool,
 }
 
 impl Identity {

@@ -5,7 +5,8 @@
 //! clock nor a disk.
 //!
 //! A notice also names the *run* of the agent that gave it, by a random number. The run of a host's
-//! latest notice has *leave*: it alone can say no for the host. See [`crate::clones`].
+//! latest notice has *leave*: it alone can say no for the host. See [`crate::clones`], and
+//! [`crate::handover`] for what becomes of the run before.
 
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
@@ -17,6 +18,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::client::{Client, Reply};
 use crate::enrolment::Member;
+use crate::handover::{Secrets, Turn};
 
 /// One try to learn the serial, one to use it, and two more in case the agent's own requests race.
 const MAX_TRIES: usize = 4;
@@ -48,7 +50,7 @@ pub struct Notice {
     /// One more than the serial of this host's last notice. The first is 1.
     #[schema(maximum = 4294967295u32)]
     pub serial: u32,
-    /// A random number, which the agent draws when it starts.
+    /// The hash of a secret, which the agent draws when it starts.
     #[schema(maximum = 4294967295u32)]
     pub run: u32,
 }
@@ -60,27 +62,27 @@ pub struct Claim {
     /// Whether the caller has yet to be given leave. It cannot then switch off for another run.
     #[serde(default)]
     pub lacks_leave: bool,
-    /// When the last sweep began that the caller's disk has answered with leave, in Unix seconds by
-    /// that sweep's own clock. 0 if there is none, and not given if the disk does not say.
-    #[param(maximum = 4294967295u32)]
-    pub swept_s: Option<u32>,
-    /// Whether the disk has answered only under release 0.2.0, which kept no dates.
-    #[serde(default)]
-    pub is_undated: bool,
-    /// A run that has since answered from that disk, and never heard that it had leave.
-    #[param(maximum = 4294967295u32)]
-    pub unsure_run: Option<u32>,
-    /// What `swept_s` would be if that run had heard.
-    #[param(maximum = 4294967295u32)]
-    pub unsure_s: Option<u32>,
-    /// Whether the caller's process had leave until its host got another ID, or another run's notice.
+    /// Whether it follows, in the same boot, a run that had leave until it ended.
     #[serde(default)]
     pub had_leave: bool,
+    /// Whether any run with this key has been given leave on the caller's disk.
+    #[serde(default)]
+    pub has_run_before: bool,
+    /// The secrets of the runs that came before the caller on its machine, and its own.
+    #[serde(default)]
+    #[param(value_type = Option<String>)]
+    pub secrets: Secrets,
+    /// The latest turn that any of those has drawn.
+    #[serde(default)]
+    #[param(value_type = Option<u64>)]
+    pub turn: Turn,
     /// Another run that has shown the caller that it has the same key.
     #[param(maximum = 4294967295u32)]
     pub twin: Option<u32>,
     /// The fingerprint of the caller's network cards, as it would be given to enrol.
     pub hardware: Option<String>,
+    /// What that was before the machine gained a card.
+    pub hardware_before: Option<String>,
     /// Whether one of those cards has its maker's address, which no copy of a machine shares.
     #[serde(default)]
     pub is_physical: bool,
@@ -91,19 +93,18 @@ pub struct Claim {
 
 impl Claim {
     fn query(self) -> String {
-        let Self { lacks_leave, had_leave, is_physical, has_other_key, is_undated, .. } = self;
-        let numbers = [
-            ("swept_s", self.swept_s),
-            ("unsure_run", self.unsure_run),
-            ("unsure_s", self.unsure_s),
-            ("twin", self.twin),
+        let Self { lacks_leave, had_leave, has_run_before, is_physical, has_other_key, .. } = self;
+        let (secrets, Turn(turn)) = (self.secrets, self.turn);
+        let given = [
+            ("twin", self.twin.map(|it| it.to_string())),
+            ("hardware", self.hardware),
+            ("hardware_before", self.hardware_before),
         ];
-        let numbers = numbers.map(|(name, it)| (name, it.map(|it| it.to_string())));
-        let given = numbers.into_iter().chain([("hardware", self.hardware)]);
-        let given = given.filter_map(|(name, it)| Some(format!("&{name}={}", it?)));
+        let given = given.into_iter().filter_map(|(name, it)| Some(format!("&{name}={}", it?)));
         format!(
-            "lacks_leave={lacks_leave}&had_leave={had_leave}&is_physical={is_physical}\
-             &has_other_key={has_other_key}&is_undated={is_undated}{}",
+            "lacks_leave={lacks_leave}&had_leave={had_leave}&has_run_before={has_run_before}\
+             &secrets={secrets}&turn={turn}&is_physical={is_physical}\
+             &has_other_key={has_other_key}{}",
             String::from_iter(given)
         )
     }
@@ -135,7 +136,7 @@ struct State {
 }
 
 impl Notifier {
-    /// For a new run. No run is 0, which stands for a host that has given no notice.
+    /// For a new run that has no secret. No run is 0, which stands for a host that has given no notice.
     pub fn new(agent: AgentId, key: SecretKey) -> Self {
         Self::of_run(agent, key, rand::random_range(1..=u32::MAX))
     }
@@ -172,7 +173,7 @@ impl Notifier {
         let State { taken, claim, .. } = &mut *self.state();
         let is_displaced = latest.run != self.run && taken.is_some_and(|own| latest.serial >= own);
         if is_displaced {
-            (claim.lacks_leave, claim.had_leave) = (true, true);
+            (claim.lacks_leave, claim.had_leave) = (true, false);
         }
         is_displaced
     }
@@ -192,6 +193,7 @@ impl Notifier {
                 state.serial = reply.json::<NextSerial>()?.next_serial;
                 if reply.status == 200 {
                     (state.taken, state.claim.lacks_leave) = (Some(serial), false);
+                    state.claim.has_run_before = true;
                 }
             }
             if reply.status != 409 {
@@ -210,13 +212,14 @@ impl Notifier {
 mod tests {
     use super::*;
 
-    /// Or restored queriers would doubt its disk.
+    /// Or restored queriers would take it for its host's latest.
     #[test]
-    fn a_run_that_is_displaced_says_that_it_had_leave() {
+    fn a_run_that_is_displaced_no_longer_claims_the_leave_of_the_run_before() {
         let notifier = Notifier::of_run(AgentId(0), SecretKey::from_seed([1; 32]), 7);
         notifier.state().taken = Some(1);
+        notifier.claim(|it| it.had_leave = true);
         assert!(notifier.yields_to(&Notice { power: Power::On, serial: 3, run: 5 }));
-        assert!(!notifier.has_leave() && notifier.state().claim.had_leave);
+        assert!(!notifier.has_leave() && !notifier.state().claim.had_leave);
     }
 
     /// See journal/bugs/r3-j46-slow-to-get-leave.md.

@@ -16,23 +16,9 @@ const CHECKED_BYTES: usize = 25;
 /// Takes the first slot. Release 0.2.0 reads it as an empty list.
 const HEADER: &[u8; SLOT_BYTES] = b"\0tallyproof replay window 2\0\0\0\0\0";
 
-/// The slot with this querier, which no fleet has, holds the date of the last sweep as its number.
-const DATE: QuerierId = QuerierId(u8::MAX);
-
-/// The slot with this one says that another machine has the key whose first bytes are its `boot`.
+/// The slot with this querier, which no fleet has, says that another machine has the key whose first
+/// bytes are its `boot`.
 const TWIN: QuerierId = QuerierId(u8::MAX - 1);
-
-/// The slot with this one holds a run as its `boot`, and the date of its last sweep without leave.
-const DATE_WITHOUT_LEAVE: QuerierId = QuerierId(u8::MAX - 2);
-
-/// The queriers' clocks differ by less than this, unless one has been set.
-pub const CLOCKS_APART_S: u32 = 60;
-
-/// The date that a host has once it has answered a sweep that began at `began_s`. It only grows,
-/// unless a clock has been set back.
-pub fn next_date(known_s: Option<u32>, began_s: u32) -> u32 {
-    known_s.filter(|it| it.wrapping_sub(began_s) <= CLOCKS_APART_S).unwrap_or(began_s)
-}
 
 /// Records which sweeps have been seen, without trusting any clock. There is one sliding window, as
 /// in IPsec (RFC 4303, section 3.4.3), for each querier run. A run lasts from a querier's start to
@@ -40,22 +26,12 @@ pub fn next_date(known_s: Option<u32>, began_s: u32) -> u32 {
 ///
 /// No run is ever forgotten, which costs little since only a querier can start one. To refuse runs
 /// by their age instead would take an order that a restore or a wrong clock could upset.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct ReplayWindow {
     /// In the order in which the runs were first seen.
     windows: SmallVec<[Window; 1]>,
-    /// See [`Self::date`]. It is 0 on an empty disk, and `None` on one of an earlier release.
-    swept_s: Option<u32>,
-    /// The last run that answered without leave, and when. It may have been given leave and never heard so.
-    pub without_leave: Option<(u32, u32)>,
     /// The start of the key that had a twin when this was saved.
     twin_of: Option<Bytes<4>>,
-}
-
-impl Default for ReplayWindow {
-    fn default() -> Self {
-        Self { windows: SmallVec::new(), swept_s: Some(0), without_leave: None, twin_of: None }
-    }
 }
 
 #[derive(Clone, Deserialize)]
@@ -75,16 +51,9 @@ impl ReplayWindow {
     pub fn to_bytes_with(&self, twin_of: Option<PublicKey>) -> Vec<u8> {
         let twin = |key| Serial { querier: TWIN, boot: start_of(key), number: 0 };
         let twin = twin_of.map(|it| Window { newest: twin(it), seen: 0 });
-        let without_leave = self.without_leave.map(|(run, number)| {
-            let newest =
-                Serial { querier: DATE_WITHOUT_LEAVE, boot: Bytes(run.to_be_bytes()), number };
-            Window { newest, seen: 0 }
-        });
         let mut bytes = HEADER.to_vec();
-        let date = |number| Serial { querier: DATE, boot: Bytes([0; 4]), number };
-        let date = self.swept_s.map(|it| Window { newest: date(it), seen: 0 });
         for Window { newest: Serial { querier, boot, number }, seen } in
-            date.iter().chain(&self.windows).chain(&twin).chain(&without_leave)
+            self.windows.iter().chain(&twin)
         {
             bytes.extend([querier.0].into_iter().chain(boot.0).chain(number.to_be_bytes()));
             bytes.extend(seen.to_be_bytes());
@@ -96,7 +65,10 @@ impl ReplayWindow {
     /// Also reads what 0.2.0 saved. Zeros may follow.
     pub fn from_bytes(bytes: &[u8]) -> Self {
         let Some(slots) = bytes.strip_prefix(HEADER) else {
-            return Self::from_windows(postcard::from_bytes(bytes).unwrap_or_default());
+            return Self {
+                windows: postcard::from_bytes(bytes).unwrap_or_default(),
+                twin_of: None,
+            };
         };
         let window = |slot: &[u8; SLOT_BYTES]| {
             (slot[CHECKED_BYTES..] == check(&slot[..CHECKED_BYTES])).then_some(())?;
@@ -106,41 +78,14 @@ impl ReplayWindow {
             Some(Window { newest, seen: u128::from_be_bytes(*rest.first_chunk()?) })
         };
         let windows = slots.as_chunks().0.iter().filter_map(window);
-        let slot = |querier| windows.clone().map(|it| it.newest).find(|it| it.querier == querier);
-        let twin_of = slot(TWIN).map(|it| it.boot);
-        let without_leave =
-            slot(DATE_WITHOUT_LEAVE).map(|it| (u32::from_be_bytes(it.boot.0), it.number));
-        let windows = windows.filter(|it| it.seen != 0 || it.newest.querier == DATE);
-        Self { twin_of, without_leave, ..Self::from_windows(windows.collect()) }
+        let twin = windows.clone().map(|it| it.newest).find(|it| it.querier == TWIN);
+        // This also drops the slots in which earlier releases kept dates.
+        let windows = windows.filter(|it| it.seen != 0).collect();
+        Self { windows, twin_of: twin.map(|it| it.boot) }
     }
 
     pub fn had_a_twin(&self, key: PublicKey) -> bool {
         self.twin_of == Some(start_of(key))
-    }
-
-    fn from_windows(mut windows: SmallVec<[Window; 1]>) -> Self {
-        let date = windows.iter().position(|it| it.newest.querier == DATE);
-        let swept_s = date.map(|at| windows.remove(at).newest.number);
-        Self { swept_s: swept_s.or(windows.is_empty().then_some(0)), windows, ..Self::default() }
-    }
-
-    /// Records when a sweep began that is about to be marked. The date only grows, unless a querier's
-    /// newest sweep shows that its clock has been set back.
-    pub fn date(&mut self, serial: Serial, began_s: u32) {
-        self.without_leave = None;
-        let is_later = |it: &Window| it.is_for(serial) && it.newest.number > serial.number;
-        if self.swept_s <= Some(began_s) || !self.windows.iter().any(is_later) {
-            self.swept_s = Some(next_date(self.swept_s, began_s));
-        }
-    }
-
-    pub fn date_without_leave(&mut self, run: u32, began_s: u32) {
-        let known_s = self.without_leave.filter(|it| it.0 == run).map(|it| it.1);
-        self.without_leave = Some((run, next_date(known_s, began_s)));
-    }
-
-    pub fn swept_s(&self) -> Option<u32> {
-        self.swept_s
     }
 
     pub fn is_new(&self, serial: Serial) -> bool {
@@ -233,16 +178,15 @@ mod tests {
     }
 
     #[test]
-    fn the_date_is_that_of_the_latest_sweep_even_after_a_clock_is_set_back() {
-        let mut window = ReplayWindow::from_bytes(&[0; 99]);
-        assert_eq!(window.swept_s(), Some(0));
-        let sweeps = [(1, 50, 9000), (1, 1, 2000), (2, 0, 8990), (1, 51, 5000), (1, 52, 5001)];
-        let dates = sweeps.map(|(boot, number, began_s)| {
-            window.date(serial(boot, number), began_s);
-            window.mark(serial(boot, number));
-            ReplayWindow::from_bytes(&window.to_bytes()).swept_s().unwrap()
-        });
-        assert_eq!(dates, [9000, 9000, 9000, 5000, 5001]);
+    fn the_dates_that_an_earlier_release_saved_are_dropped_and_its_sweeps_are_kept() {
+        let date = |querier| Window {
+            newest: Serial { querier: QuerierId(querier), boot: Bytes([0; 4]), number: 9000 },
+            seen: 0,
+        };
+        let sweeps = Window { newest: serial(1, 500), seen: 1 };
+        let windows = [date(u8::MAX), sweeps, date(u8::MAX - 2)].into_iter().collect();
+        let window = ReplayWindow::from_bytes(&ReplayWindow { windows, twin_of: None }.to_bytes());
+        assert!(window.windows.len() == 1 && !window.is_new(serial(1, 500)));
     }
 
     #[test]
@@ -265,7 +209,7 @@ mod tests {
         let mut window = ReplayWindow::from_bytes(&[old, vec![0; 99]].concat());
         (1..=255).for_each(|boot| window.mark(serial(boot, 500)));
         let window = ReplayWindow::from_bytes(&[window.to_bytes(), vec![0; 99]].concat());
-        assert_eq!((window.windows.len(), window.swept_s()), (256, None));
+        assert_eq!(window.windows.len(), 256);
         assert!(!window.is_new(serial(0, 498)));
         for boot in 0..=255 {
             assert!(!window.is_new(serial(boot, 500)) && window.is_new(serial(boot, 499)));

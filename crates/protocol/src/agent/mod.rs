@@ -558,11 +558,6 @@ impl Agent {
             return None;
         };
         self.keyring.note_use(now, &opened.signed_by);
-        let began_s = opened.signed.sweep.began_s();
-        match self.run.leave {
-            Leave::Held => self.evaluated.date(serial, began_s),
-            Leave::Lacking => self.evaluated.date_without_leave(self.run.id, began_s),
-        }
         self.evaluated.mark(serial);
         (self.swept_version, self.swept_by) = (registry_version, Some(opened.signed_by));
         // A sweep that came round the relays does not show that they work.

@@ -98,18 +98,8 @@ impl Agent {
         self.run.twins.as_ref()?.twin(now)
     }
 
-    /// When the last sweep began that this disk answered with leave: see [`Self::replay_window`].
-    pub fn swept_s(&self) -> Option<u32> {
-        self.evaluated.swept_s()
-    }
-
-    /// The last run that answered from this disk without leave, and when, unless one has since with leave.
-    pub fn swept_without_leave(&self) -> Option<(u32, u32)> {
-        self.evaluated.without_leave
-    }
-
-    /// The record of which sweeps have been evaluated, of the last one's date, and of any twin. Save it
-    /// across restarts, so that old sweeps cost nothing, and a restart can be told from an older copy.
+    /// The record of which sweeps have been evaluated, and of any twin. Save it across restarts, so
+    /// that old sweeps cost nothing.
     pub fn replay_window(&self) -> Vec<u8> {
         self.evaluated.to_bytes_with(self.may_have_a_twin().then(|| self.key.public()))
     }

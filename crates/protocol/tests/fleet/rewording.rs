@@ -141,7 +141,7 @@ fn one_clock_that_is_days_ahead_makes_no_match_expire() {
     const TWO_DAYS_MS: u64 = 48 * 3600 * 1000;
     for (agreed_ms, status) in [(0, Status::Suspect), (TWO_DAYS_MS, Status::Verified)] {
         let mut world = hiding(12, 6, 0);
-        world.querier.set_agreed_time(world.now, agreed_ms);
+        world.querier.set_agreed_time(agreed_ms);
         world.querier.ask_with(world.now, TWO_DAYS_MS, "n == 77", <_>::default(), BUDGET).unwrap();
         world.wait(3);
         assert_eq!(world.ask("n == 5000").status, status);

@@ -286,61 +286,21 @@ fn a_host_that_starts_beside_a_copy_that_it_has_never_met_does_not_wait_to_be_gr
 }
 
 #[test]
-fn a_disk_has_the_date_of_the_last_sweep_that_heard_it_with_leave() {
-    let mut world = World::new(24, 3, 3, 5);
-    let dates = |world: &mut World| {
-        world.wait(5);
-        world.time("true", 24);
-        (world.agents[0].swept_s().unwrap(), world.querier.take_dates()[0])
-    };
-    let ((first_s, _), old_disk) = (dates(&mut world), world.agents[0].replay_window());
-    let (last_s, heard_s) = dates(&mut world);
-    assert!(Some(last_s) == heard_s && first_s + 5 <= last_s);
-
-    restart(&mut world, &[0], 7);
-    world.agents[0].restore_replay_window(world.now, &old_disk);
-    assert_eq!(dates(&mut world), (first_s, None));
-}
-
-#[test]
-fn a_receipt_dates_its_host_however_late_it_comes_and_nothing_else_does() {
+fn a_run_without_leave_is_reported_once_a_sweep_however_late_it_is_heard() {
     for late_ms in [100, 2000, 5000, 10_000] {
         let mut world = World::new(24, 3, 3, 6);
         world.warm_up();
+        restart(&mut world, &[1, 2], 7);
+        world.querier.set_runs(vec![0, 0, 7].into());
         world.wait(20);
-        world.querier.take_dates();
-        world.unplug(|n| n == 0);
-        world.querier.set_dormant(Arc::new(vec![AgentId(0)]));
+        world.querier.take_strays();
         let late = world.agent_port(1);
         world.hold_back(move |port| port == late, late_ms);
-        assert_eq!(world.ask("true").dormant, 1);
+        world.ask("true");
         world.wait(20);
-        let swept_s = world.agents[2].swept_s();
-        assert_eq!(world.querier.take_dates()[..3], [None, swept_s, swept_s], "{late_ms}");
+        assert_eq!(world.querier.take_strays(), [(AgentId(1), 7)].into(), "{late_ms}");
+        assert_eq!(world.querier.take_strays(), [].into());
     }
-}
-
-#[test]
-fn a_disk_keeps_the_date_of_a_run_that_never_heard_that_it_had_leave() {
-    let mut world = World::new(24, 3, 3, 7);
-    restart(&mut world, &[0], 5);
-    world.querier.set_runs(Arc::new(vec![5]));
-    world.wait(20);
-    assert_exactly(&world.ask("true"), 24);
-    let mut next = new_run(&world, 0, 6);
-    next.restore_replay_window(world.now, &world.agents[0].replay_window());
-    let dated_s = world.querier.take_dates()[0].unwrap();
-    assert_eq!((next.swept_s(), next.swept_without_leave()), (Some(0), Some((5, dated_s))));
-}
-
-/// See journal/bugs/r3-k08-copy-of-the-memory.md.
-#[test]
-#[should_panic(expected = "the copy is ruled out")]
-fn a_copy_of_an_agents_memory_keeps_its_host_from_saying_no() {
-    let mut world = World::new(24, 3, 3, 4);
-    let mut copy = new_run(&world, 0, world.agents[0].run());
-    run_beside(&mut world, &mut copy, 30);
-    assert_ne!(nobody(&mut world).0, Some([0, 0]), "the copy is ruled out");
 }
 
 /// A copy of its disk has been renamed, and runs at the port of host 1.
@@ -369,21 +329,4 @@ fn a_run_that_never_heard_of_its_hosts_move_is_greeted_under_its_old_id() {
     world.relays.iter_mut().for_each(|it| it.restore_departed(departed.clone()));
     world.wait(200);
     assert_eq!(world.agents[1].twin(world.now), Some(0));
-}
-
-/// See journal/bugs/r3-new-resumed-machine-dates-its-own-disk.md.
-#[test]
-#[should_panic(expected = "its disk passes for new")]
-fn a_run_that_was_displaced_while_it_was_paused_claims_the_date_from_before_its_pause() {
-    let mut world = World::new(24, 3, 3, 9);
-    world.loss = 0.0;
-    let ask_at = |world: &mut World, unix_s: u64| {
-        world.querier.set_agreed_time(world.now, 1000 * unix_s);
-        world.ask("n < 0");
-        world.agents[0].swept_s()
-    };
-    let before = ask_at(&mut world, 1_800_000_000);
-    assert_eq!(before, Some(1_800_000_000));
-    world.querier.set_runs(vec![7].into());
-    assert_eq!(ask_at(&mut world, 1_800_000_030), before, "its disk passes for new");
 }

@@ -292,6 +292,8 @@ impl LoadedRegistry {
             again_in_s: None,
             registered: self.registered,
             latest_notice: None,
+            latest_turn: <_>::default(),
+            wants_notice: false,
         })
     }
 

@@ -637,8 +637,6 @@ fn replace_a_match_by_an_older_copy(rig: &mut Rig) {
     rig.set_facts("h0", json!({ "patch": "infected" }));
     thread::sleep(Duration::from_secs(2));
     eventually("the original matches", || rig.ask(QUESTION).1["count"] == 1);
-    // So that the other queriers learn of it from a saved answer too.
-    thread::sleep(Duration::from_secs(2));
     assert_eq!(rig.ask("true").1["count"], HOSTS);
     rig.signal("h0", Signal::STOP);
 }
@@ -676,14 +674,16 @@ fn fleet_with_cards(maker: &str) -> Rig {
 #[test]
 fn physical_hosts_whose_disks_are_rolled_back_or_emptied_say_no_again_by_themselves() {
     let mut rig = fleet_with_cards("3c:52:82");
-    let window = |rig: &Rig, host: &str| rig.path(host).join("data/replay-window");
-    let old = ["h0", "h1"].map(|host| (host, fs::read(window(&rig, host)).unwrap()));
+    let secrets = |rig: &Rig, host: &str| rig.path(host).join("data/handover.json");
+    eventually("they have saved it", || ["h0", "h1"].iter().all(|it| secrets(&rig, it).exists()));
+    let old = ["h0", "h1"].map(|host| (host, fs::read(secrets(&rig, host)).unwrap()));
     for signal in [Signal::KILL, Signal::TERM] {
-        thread::sleep(Duration::from_secs(3));
         rig.await_hosts(0, HOSTS);
         let hosts = ["h0", "h1", "h2", "h3"];
         hosts.iter().for_each(|host| _ = rig.stop(host, signal));
-        old.iter().for_each(|(host, saved)| fs::write(window(&rig, host), saved).unwrap());
+        // As at a boot.
+        fs::remove_dir_all(rig.path("run")).ok();
+        old.iter().for_each(|(host, saved)| fs::write(secrets(&rig, host), saved).unwrap());
         ["h2/data", "h3/data"].iter().for_each(|it| fs::remove_dir_all(rig.path(it)).unwrap());
         hosts.iter().for_each(|host| rig.launch(host));
         eventually("every host says no", || is_clean(&rig, QUESTION));
@@ -700,7 +700,7 @@ fn an_emptied_disk_in_another_machine_or_a_virtual_one_fails_and_makes_no_answer
         install(&rig, "copy", card);
         rig.launch("copy");
         await_the_copys_answer(&rig);
-        assert_eq!(await_clone(&rig)["machine"], "a disk with no record of any answer");
+        assert_eq!(await_clone(&rig)["sign"], "older_disk");
         assert_only_h0_is_in_doubt(&rig, &answer_where(&rig, 0, |it| it["status"] == "verified"));
     }
 }
@@ -732,7 +732,9 @@ fn an_older_copy_never_says_no_for_a_frozen_host_however_it_is_restarted() {
     let answer = rig.ask(QUESTION).1;
     assert_only_h0_is_in_doubt(&rig, &answer);
 
+    rig.run(&enrol_copy("till", &["--new-identity"]));
     rig.stop("copy", Signal::TERM);
+    rig.run(&["host", "revoke", "till"]);
     rig.signal("h0", Signal::CONT);
     eventually("the original is back", || rig.ask(QUESTION).1["count"] == 1);
     rig.set_facts("h0", json!({ "patch": "7.2" }));
@@ -743,7 +745,6 @@ fn an_older_copy_never_says_no_for_a_frozen_host_however_it_is_restarted() {
 fn a_new_leader_finds_an_older_disk_and_an_admin_can_say_that_it_is_the_hosts_own() {
     let mut rig = fleet_with_cards("52:54:00");
     replace_a_match_by_an_older_copy(&mut rig);
-    thread::sleep(Duration::from_secs(2));
     let leader = rig.get("/v1/status")["leader"].as_str().unwrap().to_owned();
     rig.stop(&leader, Signal::KILL);
     rig.launch(&leader);
@@ -774,7 +775,6 @@ fn hosts_that_crash_among_questions_say_no_again_by_themselves() {
     assert!(!audit.contains("host.clone") && !audit.contains("host.older-disk"), "{audit}");
 }
 
-/// A restore has the same effect.
 #[test]
 fn a_host_whose_run_the_ledger_does_not_name_is_heard_and_gets_leave_again() {
     let mut rig = Rig::start(3, 3, 0);
@@ -789,6 +789,10 @@ fn a_host_whose_run_the_ledger_does_not_name_is_heard_and_gets_leave_again() {
         eventually("it is taken", || other.send(&rig.client, 0).is_ok_and(|it| it.status == 200));
     }
     eventually("its match counts", || rig.ask("true").1["count"] == HOSTS);
+    eventually("it has leave", || crate::virtual_machines::latest_run(&rig, "h0") != other.run());
+    // The other run has not handed over.
+    assert!(!is_clean(&rig, QUESTION));
+    rig.run(&["host", "clones", "--dismiss", "h0"]);
     eventually("it says no", || is_clean(&rig, QUESTION));
 }
 

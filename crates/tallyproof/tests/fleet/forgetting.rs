@@ -1,8 +1,7 @@
 //! Each reason to doubt that a host is clean, against each way in which the queriers could forget it.
 
+use std::fs;
 use std::process::Command;
-use std::time::Duration;
-use std::{fs, thread};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -118,8 +117,6 @@ fn fleet_in_doubt(back_up: impl FnOnce(&Rig)) -> Rig {
         rig.ask("false");
         rig.run(&["host", "expire", "--unseen-for", "30s"]).contains(Dormant.host())
     });
-    // Sweeps are dated in whole seconds, and a disk may be behind by one.
-    thread::sleep(Duration::from_secs(2));
     for (doubt, signal) in [(OlderDiskThatStartsLater, Signal::TERM), (OlderDisk, Signal::KILL)] {
         await_match(&rig, doubt.host(), INFECTED);
         rig.stop(doubt.host(), signal);
@@ -205,7 +202,7 @@ fn an_agents_restart_forgets_no_doubt() {
     });
 }
 
-/// It does forget when the honest host last answered, and so doubts that one's disk for a lease.
+/// It does forget which run of the honest host was the last, and so doubts that one too.
 #[test]
 fn a_restore_forgets_no_doubt() {
     let mut rig = fleet_in_doubt(|rig| ledger(rig, "backup"));
@@ -231,7 +228,7 @@ fn a_restore_forgets_no_match_that_was_first_heard_since_its_backup() {
 }
 
 #[test]
-fn a_match_without_leave_does_not_age_its_hosts_disk_under_the_next_leader() {
+fn a_run_that_matched_without_leave_hands_over_under_the_next_leader() {
     let mut rig = Rig::start(3, 3, 2);
     eventually("every host says no", || rig.ask(INFECTED).1["certain"] == true);
     rig.stop("h0", Signal::TERM);
@@ -259,21 +256,25 @@ fn a_notice_that_is_sent_again_does_not_undo_a_dismissal() {
     eventually("the host says no", || rig.ask(INFECTED).1["certain"] == true);
     rig.stop("h0", Signal::TERM);
     let agent = rig.identity("h0/credentials.json").credentials.agent;
-    let run_on = |cards: u32| {
-        let run = Notifier::new(agent, rig.key("h0/agent.key"));
-        run.claim(|it| (it.lacks_leave, it.hardware) = (true, Some(cards.to_string())));
-        run.set(Power::Off);
-        run
+    let run = Notifier::new(agent, rig.key("h0/agent.key"));
+    run.set(Power::Off);
+    let on_cards = |cards: u32| {
+        run.claim(|it| (it.lacks_leave, it.hardware) = (false, Some(cards.to_string())));
+        &run
     };
     let mut config = ClientConfig::load(&rig.path("fleet/client.toml")).unwrap();
     config.url.truncate(1);
     let client = Client::new(&config).unwrap();
     let is_taken = |run: &Notifier| run.send(&client, 0).is_ok_and(|it| it.status == 200);
 
-    // New cards use up the key's changes. Its next lists the disk, and leaves none for the notice.
-    let refused = (0..100).find(|&cards| !is_taken(&run_on(cards))).unwrap();
-    let older = run_on(refused);
-    older.claim(|it| it.swept_s = Some(1));
+    eventually("a first run is taken", || is_taken(on_cards(0)));
+    rig.run(&["host", "clones", "--dismiss", "h0"]);
+
+    // New cards use up the key's changes. Its next lists the run, and leaves none for the notice.
+    let refused = (1..100).find(|&cards| !is_taken(on_cards(cards))).unwrap();
+    let older = Notifier::new(agent, rig.key("h0/agent.key"));
+    older.set(Power::Off);
+    older.claim(|it| (it.lacks_leave, it.hardware) = (true, Some(refused.to_string())));
     let is_listed = || rig.run(&["host", "clones", "--json"]).contains("older_disk");
     eventually("the disk is listed", || {
         assert!(!is_taken(&older));
@@ -284,29 +285,4 @@ fn a_notice_that_is_sent_again_does_not_undo_a_dismissal() {
     older.claim(|it| it.hardware = Some((refused - 1).to_string()));
     eventually("its notice is taken", || is_taken(&older));
     assert!(!is_listed());
-}
-
-#[test]
-fn the_run_that_an_older_disk_replaced_is_not_itself_doubted_when_it_turns_up() {
-    let mut rig = Rig::start(3, 1, 1);
-    eventually("the host says no", || rig.ask(INFECTED).1["certain"] == true);
-    rig.stop("h0", Signal::TERM);
-    let agent = rig.identity("h0/credentials.json").credentials.agent;
-    let original = Notifier::new(agent, rig.key("h0/agent.key"));
-    let await_leave = |rig: &Rig| {
-        eventually("the original has leave", || {
-            original.send(&rig.client, 0).is_ok_and(|it| it.status == 200)
-        });
-    };
-    await_leave(&rig);
-    fs::remove_dir_all(rig.path("h0/data")).unwrap();
-    rig.launch("h0");
-    await_match(&rig, "h0", "true");
-    await_clones(&rig, 1);
-    rig.stop("h0", Signal::TERM);
-
-    // It wakes, and asks before any sweep has reached it.
-    original.claim(|it| (it.swept_s, it.lacks_leave) = (Some(1), true));
-    await_leave(&rig);
-    eventually("no disk is listed", || rig.get("/v1/clones")["clones"] == json!([]));
 }

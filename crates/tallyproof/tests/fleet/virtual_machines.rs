@@ -1,11 +1,13 @@
 //! Copies of a virtual machine that look much like their original.
 
 use std::net::{TcpListener, TcpStream};
-use std::time::Duration;
 use std::{fs, thread};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tallyproof_api::handover::Turn;
+use tallyproof_api::identity::CheckIn;
+use tallyproof_api::notice::{Notifier, Power};
 
 use crate::clones::{configure, install};
 use crate::forgetting::copy_of;
@@ -53,12 +55,34 @@ fn with_an_older_copy(rig: Rig) -> Rig {
 }
 
 fn with_a_later_match(mut rig: Rig) -> Rig {
-    // Sweeps are dated in whole seconds, and a disk may be behind by one.
-    thread::sleep(Duration::from_secs(3));
-    rig.set_facts("h2", json!({ "patch": "7.2" }));
-    eventually("it matches", || saved(&rig, json!({ "where": QUESTION }))["count"] == 1);
+    await_a_match(&rig, "h2");
     rig.stop("h2", Signal::TERM);
     rig
+}
+
+fn await_a_match(rig: &Rig, machine: &str) {
+    rig.set_facts(machine, json!({ "patch": "7.2" }));
+    eventually("it matches", || saved(rig, json!({ "where": QUESTION }))["count"] == 1);
+}
+
+/// For these machines, and any other that is not running.
+fn cut_the_power(rig: &mut Rig, machines: &[&str]) {
+    machines.iter().for_each(|it| _ = rig.stop(it, Signal::KILL));
+    fs::remove_dir_all(rig.path("run")).unwrap();
+}
+
+fn check_in(rig: &Rig, host: &str, query: &str) -> CheckIn {
+    let mut reply = None;
+    eventually("a check-in is answered", || {
+        let sent = rig.client_as(host).get(&format!("/v1/card?{query}"));
+        reply = sent.and_then(|it| it.success()?.json()).ok();
+        reply.is_some()
+    });
+    reply.unwrap()
+}
+
+pub fn latest_run(rig: &Rig, host: &str) -> u32 {
+    check_in(rig, host, "").latest_notice.map_or(0, |it| it.run)
 }
 
 fn assert_it_may_match(rig: &Rig) -> Value {
@@ -189,15 +213,16 @@ fn a_copy_that_was_made_while_the_leaders_clock_was_fast_is_older_all_the_same()
     start_the_copy(&mut with_a_later_match(rig));
 }
 
-/// Its calls to the queriers wait at a proxy until every querier has had the time to read the answer.
+/// Its calls to the queriers wait at a proxy.
 #[test]
 fn a_guest_is_not_made_older_by_its_own_match_from_before_it_had_leave() {
     let mut rig = guest();
     rig.stop("h2", Signal::TERM);
     let (proxy, querier) = match_without_leave(&mut rig);
-    thread::sleep(Duration::from_secs(3));
+    eventually("its run is on record", || check_in(&rig, "h2", "").wants_notice);
     thread::spawn(move || proxy.incoming().flatten().for_each(|it| pass_on(it, &querier)));
     await_its_no(&rig);
+    eventually("that record is gone", || !check_in(&rig, "h2", "").wants_notice);
 }
 
 #[test]
@@ -211,7 +236,7 @@ fn a_copy_that_lacks_only_answers_without_leave_is_older() {
 }
 
 #[test]
-fn so_is_one_of_a_host_that_has_never_given_notice() {
+fn a_copy_is_doubted_although_its_original_has_never_given_notice() {
     let mut rig = enrolled_with("fpu hypervisor avx");
     copy_of(&rig, "h2", "copy");
     match_without_leave(&mut rig);
@@ -220,7 +245,7 @@ fn so_is_one_of_a_host_that_has_never_given_notice() {
 }
 
 #[test]
-fn such_a_host_is_believed_on_its_own_disk() {
+fn a_guest_that_crashed_before_it_ever_had_leave_is_believed_on_its_own_disk() {
     let mut rig = enrolled_with("fpu hypervisor avx");
     let (_port, querier) = match_without_leave(&mut rig);
     rig.stop("h2", Signal::KILL);
@@ -229,14 +254,32 @@ fn such_a_host_is_believed_on_its_own_disk() {
     await_its_no(&rig);
 }
 
+/// Gives the notices of an agent of an earlier release, which has no secret.
+fn run_an_earlier_release(rig: &Rig) {
+    let agent = rig.identity("h2/credentials.json").credentials.agent;
+    let run = Notifier::new(agent, rig.key("h2/agent.key"));
+    run.claim(|it| it.lacks_leave = true);
+    for power in [Power::On, Power::Off] {
+        run.set(power);
+        eventually("it is taken", || run.send(&rig.client, 0).is_ok_and(|it| it.status == 200));
+    }
+}
+
 #[test]
-fn a_copy_from_before_disks_had_dates_is_older_once_its_host_has_dated_one() {
+fn a_guest_is_believed_once_at_its_upgrade_and_a_copy_from_before_that_is_not() {
     let rig = enrolled_with("fpu hypervisor avx");
-    // As 0.2.0 saved it: a list of one window, with its querier, boot, newest sweep and those seen.
-    fs::create_dir_all(rig.path("h2/data")).unwrap();
-    fs::write(rig.path("h2/data/replay-window"), [1, 0, 9, 9, 9, 9, 5, 1]).unwrap();
+    run_an_earlier_release(&rig);
     copy_of(&rig, "h2", "copy");
     start_the_copy(&mut with_a_later_match(started(rig)));
+}
+
+#[test]
+fn a_guest_whose_agent_has_no_secret_leaves_its_run_open_when_it_restarts() {
+    let rig = enrolled_with("fpu hypervisor avx");
+    run_an_earlier_release(&rig);
+    assert_eq!(clones(&rig), json!([]));
+    run_an_earlier_release(&rig);
+    eventually("it is listed", || clones(&rig)[0]["sign"] == "older_disk");
 }
 
 fn enrol(rig: &Rig, dir: &str, (host, store): (&str, &str), flag: &str) {
@@ -272,7 +315,6 @@ fn the_next_older_copy_is_doubted_too_and_the_original_is_believed_once_both_hav
     copy_of(&rig, "h2", "second");
     let mut rig = with_an_older_copy(rig);
     run_until_it_has_its_own_identity(&mut rig, "copy");
-    rig.run(&["host", "clones", "--dismiss", "h2"]);
     run_until_it_has_its_own_identity(&mut rig, "second");
     assert_ne!(clones(&rig), json!([]));
     rig.set_facts("h2", json!({ "patch": "7.3" }));
@@ -285,9 +327,6 @@ fn the_next_older_copy_is_doubted_too_and_the_original_is_believed_once_both_hav
 fn a_copy_of_the_older_copy_does_not_pass_for_the_original() {
     let mut rig = with_an_older_copy(guest());
     start_the_copy(&mut rig);
-    // Until it has an answer that is plainly later than its start.
-    thread::sleep(Duration::from_secs(3));
-    eventually("it answers", || assert_it_may_match(&rig)["failed_count"] == 1);
     copy_of(&rig, "copy", "second");
     enrol(&rig, "copy", ("copy", "s0"), "--new-identity");
     rig.stop("copy", Signal::TERM);
@@ -297,24 +336,190 @@ fn a_copy_of_the_older_copy_does_not_pass_for_the_original() {
     assert_ne!(clones(&rig), json!([]));
 }
 
-/// See journal/bugs/r3-k05-copy-that-is-as-new-as-its-original.md.
+/// Until it starts, a stopped disk whose exact copy has taken over is like any backup.
 #[test]
-#[should_panic(expected = "the original is ruled out")]
-fn a_copy_that_has_every_answer_does_not_say_no_for_its_original() {
+fn a_stopped_disk_whose_exact_copy_took_over_is_found_when_it_starts() {
     let mut rig = guest();
     rig.stop("h2", Signal::TERM);
     copy_of(&rig, "h2", "copy");
-    rig.set_facts("h2", json!({ "patch": "7.2" }));
     rig.launch("copy");
-    eventually("the copy is listed", || {
-        assert_ne!(rig.ask(QUESTION).1["certain"], true, "the original is ruled out");
-        clones(&rig) != json!([])
-    });
+    await_a_match(&rig, "copy");
+    rig.stop("copy", Signal::TERM);
+    start_as_an_older_disk(&mut rig, "h2");
 }
 
-/// See journal/bugs/r3-k07-guest-with-a-makers-address.md.
+/// With a maker's card and nothing that shows a hypervisor, a copy sends what a write filter does.
 #[test]
-#[should_panic(expected = "the original is ruled out")]
-fn an_older_copy_of_a_guest_is_doubted_although_its_hypervisor_is_hidden() {
-    start_the_copy(&mut with_an_older_copy(guest_with("fpu avx")));
+fn a_guest_whose_hypervisor_is_hidden_is_found_once_it_runs_beside_its_copy() {
+    let mut rig = guest_with("fpu avx");
+    copy_of(&rig, "h2", "copy");
+    rig.launch("copy");
+    eventually("the copy is listed", || clones(&rig)[0]["sign"] == "heard_elsewhere");
+    assert_it_may_match(&rig);
+}
+
+#[test]
+fn an_older_copy_is_doubted_if_only_its_firmware_shows_a_guest() {
+    let rig = enrolled_with("fpu avx");
+    let firmware = rig.path("h2/root/sys/class/dmi/id");
+    fs::create_dir_all(&firmware).unwrap();
+    fs::write(firmware.join("sys_vendor"), "Microsoft Corporation\n").unwrap();
+    fs::write(firmware.join("product_name"), "Virtual Machine\n").unwrap();
+    start_the_copy(&mut with_an_older_copy(started(rig)));
+}
+
+#[test]
+fn a_copy_that_has_the_last_answer_of_a_guest_that_lost_power_is_doubted() {
+    let mut rig = guest();
+    await_a_match(&rig, "h2");
+    cut_the_power(&mut rig, &["h2"]);
+    copy_of(&rig, "h2", "copy");
+    rig.set_facts("copy", json!({ "patch": "7.3" }));
+    start_the_copy(&mut rig);
+}
+
+#[test]
+fn a_paused_guest_does_not_say_no_for_a_copy_that_matched_meanwhile_and_is_off() {
+    let mut rig = guest();
+    let paused = latest_run(&rig, "h2");
+    rig.signal("h2", Signal::STOP);
+    copy_of(&rig, "h2", "copy");
+    rig.launch("copy");
+    await_a_match(&rig, "copy");
+    rig.stop("copy", Signal::TERM);
+    rig.signal("h2", Signal::CONT);
+    eventually("it has leave again, and is heard", || {
+        let has_leave = latest_run(&rig, "h2") == paused;
+        assert_it_may_match(&rig)["failed_count"] == 1 && has_leave
+    });
+    eventually("only the copy's run is open", || clones(&rig).as_array().unwrap().len() == 1);
+    assert_it_may_match(&rig);
+
+    // The copy is the one that is kept, and the other is given an identity of its own.
+    enrol(&rig, "h2", ("other", "s0"), "--new-identity");
+    rig.stop("h2", Signal::TERM);
+    rig.run(&["host", "revoke", "other"]);
+    rig.set_facts("copy", json!({ "patch": "7.3" }));
+    rig.launch("copy");
+    eventually("it says no, with nothing dismissed", || rig.ask(QUESTION).1["certain"] == true);
+}
+
+#[test]
+fn a_paused_guest_that_is_shut_down_as_it_wakes_leaves_its_copys_run_open() {
+    let mut rig = guest();
+    let agent = rig.identity("h2/credentials.json").credentials.agent;
+    let paused = Notifier::of_run(agent, rig.key("h2/agent.key"), latest_run(&rig, "h2"));
+    rig.stop("h2", Signal::KILL);
+    copy_of(&rig, "h2", "copy");
+    rig.launch("copy");
+    await_a_match(&rig, "copy");
+    rig.stop("copy", Signal::KILL);
+    paused.set(Power::Off);
+    eventually("it is taken", || paused.send(&rig.client, 0).is_ok_and(|it| it.status == 200));
+    rig.launch("h2");
+    eventually("it is heard", || assert_it_may_match(&rig)["failed_count"] == 1);
+    eventually("it has leave", || ![0, paused.run()].contains(&latest_run(&rig, "h2")));
+    assert_it_may_match(&rig);
+}
+
+/// The other machine is played by a check-in, with this run's number and a turn of its own.
+#[test]
+fn a_copy_of_an_agents_memory_is_found_at_the_next_check_in() {
+    let rig = enrolled_with("fpu hypervisor avx");
+    rig.run(&["settings", "--check-in-s", "10"]);
+    let rig = started(rig);
+    let run = latest_run(&rig, "h2");
+    let latest_turn = || check_in(&rig, "h2", &format!("run={run}&turn=0")).latest_turn;
+    eventually("its own turns change nothing", || latest_turn().count() >= 2);
+    assert_eq!((latest_run(&rig, "h2"), clones(&rig)), (run, json!([])));
+
+    let Turn(other) = latest_turn().next().next().next();
+    check_in(&rig, "h2", &format!("run={run}&turn={other}"));
+    eventually("the shared run is open", || clones(&rig)[0]["sign"] == "older_disk");
+    eventually("it is heard", || assert_it_may_match(&rig)["failed_count"] == 1);
+}
+
+#[test]
+fn a_copy_of_an_agents_memory_that_restarts_before_it_checks_in_is_doubted() {
+    let mut rig = guest();
+    rig.stop("h2", Signal::KILL);
+    let run = latest_run(&rig, "h2");
+    let query = format!("run={run}&turn={}", 100_u64 << 32);
+    check_in(&rig, "h2", &query);
+    eventually("every querier has the other machine's turn", || {
+        let (client, path) = (rig.client_as("h2"), format!("/v1/card?run={run}&turn=0"));
+        let latest = |at| client.get_at(at, &path).and_then(|it| it.json::<CheckIn>());
+        (0..3).all(|at| latest(at).is_ok_and(|it| it.latest_turn.count() == 100))
+    });
+    rig.launch("h2");
+    eventually("a run is open", || clones(&rig)[0]["sign"] == "older_disk");
+}
+
+#[test]
+fn a_stopped_copy_from_after_the_backup_is_doubted_after_a_restore() {
+    let mut rig = guest();
+    ledger(&rig, "backup");
+    rig.stop("h2", Signal::TERM);
+    copy_of(&rig, "h2", "copy");
+    rig.launch("h2");
+    let mut rig = with_a_later_match(rig);
+    restore_whole(&mut rig);
+    start_the_copy(&mut rig);
+}
+
+#[test]
+fn a_physical_host_that_gains_cards_says_no_by_itself_after_each_power_cut() {
+    let mut rig = guest_with("fpu avx");
+    let gain = |rig: &Rig, name: &str, address: &str| {
+        let (draft, card) = (rig.path("card"), rig.path("h2/root/sys/class/net").join(name));
+        fs::create_dir_all(draft.join("device")).unwrap();
+        fs::write(draft.join("addr_assign_type"), "0\n").unwrap();
+        fs::write(draft.join("address"), address).unwrap();
+        fs::rename(draft, card).unwrap();
+    };
+    let serial = |rig: &Rig| check_in(rig, "h2", "").latest_notice.map(|it| it.serial);
+    let before = serial(&rig);
+    gain(&rig, "eth1", "3c:52:82:4e:10:9c");
+    eventually("it has saved the card, and given notice of it", || {
+        let known = fs::read_to_string(rig.path("h2/data/machine.json")).unwrap();
+        known.contains("10:9c") && serial(&rig) > before
+    });
+    cut_the_power(&mut rig, &["h2"]);
+    gain(&rig, "eth2", "3c:52:82:4e:10:9d");
+    rig.launch("h2");
+    await_its_no(&rig);
+}
+
+#[test]
+fn guests_that_lose_power_are_listed_a_few_times_at_most_and_are_dismissed_together() {
+    let mut rig = Rig::start(3, 1, 4);
+    let hosts = ["h0", "h1", "h2", "h3"];
+    eventually("every host says no", || rig.ask("false").1["certain"] == true);
+    for _ in 0..5 {
+        let before = hosts.map(|it| latest_run(&rig, it));
+        cut_the_power(&mut rig, &hosts);
+        hosts.iter().for_each(|it| rig.launch(it));
+        eventually("each has leave again", || {
+            rig.ask("false");
+            hosts.iter().zip(before).all(|(it, before)| latest_run(&rig, it) != before)
+        });
+    }
+    let listed = |rig: &Rig| clones(rig).as_array().unwrap().len();
+    eventually("each has four rows", || listed(&rig) == 16);
+    assert_eq!(rig.ask("false").1["interval"], json!([0, 4]));
+
+    let analyst = rig.client_with(&rig.run(&["token", "create", "ann", "--role", "analyst"]));
+    assert_eq!(analyst.delete("/v1/clones?until=2100-01-01T00:00:00Z").unwrap().status, 403);
+    assert_eq!(rig.client.delete("/v1/clones").unwrap().status, 400);
+    let dismiss = |flags: &[&'static str]| [&["host", "clones", "--dismiss-open"], flags].concat();
+    assert!(rig.refusal(&dismiss(&["--store", "s9"])).contains("s9"));
+    rig.run(&dismiss(&["--since", "2100-01-01T00:00:00Z"]));
+    rig.client.delete("/v1/clones?until=2020-01-01T00:00:00Z").unwrap().success().unwrap();
+    assert_eq!(listed(&rig), 16);
+
+    rig.run(&dismiss(&["--store", "s0"]));
+    eventually("the other store is left", || rig.ask("false").1["interval"] == json!([0, 2]));
+    rig.run(&dismiss(&[]));
+    eventually("every host says no", || rig.ask("false").1["certain"] == true);
+    assert!(rig.run(&["audit"]).contains("host.dismiss-open-runs"));
 }

@@ -28,6 +28,12 @@ pub fn reports_a_hypervisor(root: &Path) -> bool {
             .any(|it| root.join(it).exists())
 }
 
+/// The maker and the model that its firmware gives, if any.
+pub fn firmware_names(root: &Path) -> String {
+    let name = |file| line(root.join("sys/class/dmi/id").join(file)).unwrap_or_default();
+    ["sys_vendor", "product_name"].map(name).join(" ")
+}
+
 /// See machine-id(5).
 pub fn machine_id(root: &Path) -> Option<String> {
     line(root.join("etc/machine-id")).filter(|id| id.len() == 32)

@@ -21,9 +21,24 @@ pub fn network_cards(_root: &Path) -> BTreeSet<String> {
     permanent.map(|address| address.to_string()).collect()
 }
 
-/// Physical machines have one too, for virtualisation-based security, so it would show nothing.
-pub fn reports_a_hypervisor(_root: &Path) -> bool {
-    false
+/// The processor reports one on physical machines too, for virtualisation-based security. So this goes
+/// only by whether the firmware is nameless, as that of some guests is.
+pub fn reports_a_hypervisor(root: &Path) -> bool {
+    firmware_names(root).trim().is_empty()
+}
+
+/// The maker and the model that its firmware gives, if any. Windows reads them anew at each boot.
+pub fn firmware_names(_root: &Path) -> String {
+    let names = |path| {
+        let key = HKLM.open_subkey(path).ok()?;
+        let name = |value| key.get_value::<String, _>(value).ok();
+        Some([name("SystemManufacturer")?, name("SystemProductName")?].join(" "))
+    };
+    let places = [
+        r"HARDWARE\DESCRIPTION\System\BIOS",
+        r"SYSTEM\CurrentControlSet\Control\SystemInformation",
+    ];
+    places.into_iter().find_map(names).unwrap_or_default()
 }
 
 /// Setup and Sysprep each make a new one.

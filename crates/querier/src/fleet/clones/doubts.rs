@@ -11,24 +11,34 @@ const NAMED_IN_A_WARNING: usize = 5;
 
 /// The hosts that have clones, or may have, just now.
 pub struct Doubts {
-    pub(super) reported: BTreeSet<AgentId>,
+    pub(super) listed: Arc<ListedHosts>,
     /// Those with a newcomer that was waiting all through the question.
     pub(super) newcomers: BTreeSet<AgentId>,
-    pub(super) older_disks: BTreeSet<AgentId>,
+    /// Those with a run that was heard without leave, and has not handed over.
+    pub(super) strays: BTreeSet<AgentId>,
     pub(super) registry: Arc<Registry>,
+}
+
+#[derive(Default)]
+pub struct ListedHosts {
+    pub cloned: BTreeSet<AgentId>,
+    pub open: BTreeSet<AgentId>,
 }
 
 impl Doubts {
     /// Why this host's no cannot be believed. Its yes always can.
     pub fn about(&self, agent: AgentId) -> Option<Doubt> {
-        let is_cloned = self.reported.contains(&agent) || self.newcomers.contains(&agent);
-        (is_cloned.then_some(Doubt::Clones))
-            .or(self.older_disks.contains(&agent).then_some(Doubt::OlderDisk))
+        let is_cloned = self.listed.cloned.contains(&agent) || self.newcomers.contains(&agent);
+        let is_open = self.listed.open.contains(&agent) || self.strays.contains(&agent);
+        is_cloned.then_some(Doubt::Clones).or(is_open.then_some(Doubt::OpenRun))
     }
 
     /// Every host for which [`Self::about`] has a doubt.
     pub fn hosts(&self) -> impl Iterator<Item = AgentId> {
-        self.reported.iter().chain(&self.newcomers).chain(&self.older_disks).copied()
+        [&self.listed.cloned, &self.newcomers, &self.listed.open, &self.strays]
+            .into_iter()
+            .flatten()
+            .copied()
     }
 
     /// Keeps these hosts from passing for clean in an answer, and warns of those that the question is
@@ -44,14 +54,14 @@ impl Doubts {
                 "There are clones of {names}. A clone is not asked, and may match. {ADVICE}"
             ))
         });
-        let older = collected.take_no_denial_from(&with(Doubt::OlderDisk));
-        let older = names(&older, &self.registry).map(|names| {
-            Doubt::OlderDisk.saying(format!(
-                "A disk that is older than its host's last answer is running as {names}. It may be \
-                 a copy, so its no counts as a failure. {ADVICE}"
+        let open = collected.take_no_denial_from(&with(Doubt::OpenRun));
+        let open = names(&open, &self.registry).map(|names| {
+            Doubt::OpenRun.saying(format!(
+                "An agent is running as {names} that an earlier run never handed over to. It may be \
+                 on a copy of the disk, so its no counts as a failure. {ADVICE}"
             ))
         });
-        cloned.into_iter().chain(older).collect()
+        cloned.into_iter().chain(open).collect()
     }
 }
 

@@ -1,17 +1,16 @@
 //! Hosts whose key is on more than one machine. See [`tallyproof_api::clones`].
 //!
 //! A clone's report is a lease in the ledger. While a host has one, its "no" speaks for only one of
-//! the machines, so answers treat it as unheard, and as a likely match. A host that has started from
-//! an [older disk](older_disks) may have left a machine behind.
+//! the machines, so answers treat it as unheard, and as a likely match. A host with an
+//! [open run](open_runs) may have left a machine behind.
 
-mod dates;
 mod doubts;
 mod listening;
-mod older_disks;
+mod open_runs;
+mod strays;
 mod unjudged;
 
-use std::collections::BTreeSet;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -21,12 +20,14 @@ use tallyproof_api::clones::{CloneReport, ListedClone, REPORT_EVERY_S, Sign};
 use tallyproof_api::notice::{LISTENING_LAPSES, longest_retry};
 use tallyproof_ledger::{Change, Changed, Ledger, Revision, Scan};
 use tallyproof_protocol::crowd_delay;
-use tallyproof_registry::{AgentEntry, AgentId, PublicKey};
+use tallyproof_registry::{AgentEntry, AgentId, PublicKey, Registry};
 
-use self::dates::Dates;
 pub use self::doubts::Doubts;
+use self::doubts::ListedHosts;
 use self::listening::Listening;
 pub use self::listening::{Finding, Newcomer};
+pub use self::open_runs::Judged;
+use self::strays::Strays;
 use self::unjudged::Unjudged;
 use super::leases::Leases;
 use super::registry::Fleet;
@@ -53,7 +54,7 @@ pub struct Clones {
     overlay: Arc<Overlay>,
     own_name: String,
     notices: Arc<Leases>,
-    pub dates: Arc<Dates>,
+    pub strays: Arc<Strays>,
     listening: Mutex<Listening>,
     unjudged: Mutex<Unjudged>,
     /// How many of the changes to `listening` the ledger has, and the revision of its row.
@@ -64,10 +65,13 @@ pub struct Clones {
     unrenewed: Mutex<HashMap<(String, Revision), Instant>>,
     /// The table, as it was at this revision.
     leases: Mutex<(Revision, Table)>,
+    /// The hosts that these rows are about, in this version of the registry.
+    listed_hosts: Mutex<(Rows, u32, Arc<ListedHosts>)>,
 }
 
-/// Each row's key and revision, and its lease, in order of key.
-type Table = (Arc<Vec<(String, Revision)>>, Arc<Vec<Lease>>);
+/// Each row's key and revision, in order of key.
+type Rows = Arc<Vec<(String, Revision)>>;
+type Table = (Rows, Arc<Vec<Lease>>);
 
 /// What the leader's sweeps have shown of the run that a newcomer would replace.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -83,9 +87,13 @@ struct Lease {
     address: String,
     since: Timestamp,
     renewed: Timestamp,
-    /// Whether it lasts until it is dismissed, or its run turns up.
-    #[serde(default)]
-    is_lasting: bool,
+}
+
+impl Lease {
+    /// Such a row never runs out.
+    fn is_open_run(&self) -> bool {
+        self.report.sign == Sign::OpenRun
+    }
 }
 
 impl Clones {
@@ -98,7 +106,7 @@ impl Clones {
     ) -> Self {
         let (listening, unjudged, saved, listed, unrenewed, leases) = Default::default();
         Self {
-            dates: Dates::start(ledger.clone(), fleet.clone(), overlay.clone()),
+            strays: Strays::start(ledger.clone(), fleet.clone(), overlay.clone(), notices.clone()),
             ledger,
             fleet,
             overlay,
@@ -110,6 +118,7 @@ impl Clones {
             listed,
             unrenewed,
             leases,
+            listed_hosts: Mutex::default(),
         }
     }
 
@@ -168,6 +177,12 @@ impl Clones {
         newcomers.into_iter().for_each(|(it, left)| unjudged.note(it, None, now + left));
     }
 
+    /// Whether a run with this host's key was heard without leave, and no notice has dealt with that.
+    pub fn has_a_stray(&self, agent: AgentId) -> bool {
+        let agents = Vec::from_iter(self.every_id(&self.fleet.registry(), [agent].into()));
+        self.strays.of(&agents).is_ok_and(|it| !it.is_empty())
+    }
+
     /// Whether the host's latest notice is that another run is on.
     pub fn has_a_rival(&self, newcomer: &Newcomer) -> bool {
         let running = self.notices.latest(newcomer.agent).and_then(|it| it.running());
@@ -204,7 +219,7 @@ impl Clones {
         let (rows, leases) = self.leases();
         let expired = expire(
             &mut self.unrenewed.lock().expect("nothing panics while holding this"),
-            rows.iter().zip(&*leases).filter(|it| !it.1.is_lasting).map(|it| it.0.clone()),
+            rows.iter().zip(&*leases).filter(|it| !it.1.is_open_run()).map(|it| it.0.clone()),
             Instant::now(),
         );
         if expired.is_empty() {
@@ -252,7 +267,8 @@ impl Clones {
             // A lease that another querier has just written may not be in our copy yet.
             self.ledger.sync(ledger_deadline()).await?;
         }
-        let held = self.rows_of(key)?;
+        let mut held = self.rows_of(key)?;
+        held.retain(|it| !it.1.is_open_run());
         let find = |row_key: &str| held.iter().find(|(key, _)| key == row_key).map(|it| &it.1);
         // All that find no room share one more lease, which none of them can end for the others.
         let is_crowded = report.running && held.len() >= MAX_PER_HOST && find(&row_key).is_none();
@@ -264,7 +280,7 @@ impl Clones {
                 callers::count_change()?;
                 (Change::new(), now)
             }
-            Some(own) if own.report.sign != Sign::OlderDisk => {
+            Some(own) => {
                 if now.duration_since(own.renewed).abs() < RENEW_AFTER {
                     return Ok(());
                 }
@@ -278,18 +294,20 @@ impl Clones {
                 (tables::audited(&self.own_name, "host.clone", &subject), now)
             }
         };
-        let lease = Lease { key: *key, report, address, since, renewed: now, is_lasting: false };
+        let lease = Lease { key: *key, report, address, since, renewed: now };
         self.ledger
             .change(change.put(CLONES, &row_key, tables::encode(&lease)), ledger_deadline())
             .await?;
         Ok(())
     }
 
-    /// Ends the leases of a host's clones. Any that is still running reports itself again.
+    /// Ends a host's open runs, and the leases of its clones. Any that is still running reports itself again.
     pub async fn dismiss(&self, host: &AgentEntry, by: &str) -> Result<(), Refusal> {
         let change = tables::audited(by, "host.dismiss-clones", &host.host);
         let rows = self.rows_of(&host.key)?;
         let change = rows.iter().fold(change, |change, (key, _)| change.delete(CLONES, key));
+        let agents = self.fleet.agents_with_key(&self.fleet.registry(), &host.key);
+        self.strays.settle(self.strays.of(&agents)?).await?;
         tables::commit(&self.ledger, change, "try again").await
     }
 
@@ -310,8 +328,13 @@ impl Clones {
             };
             Some((id, clone))
         };
-        let mut clones: Vec<_> =
-            leases.iter().filter(|it| it.report.running).filter_map(listed).collect();
+        // An open run that has turned up and reports itself is listed once.
+        let running = || leases.iter().filter(|it| it.report.running);
+        let reports = running().filter(|it| !it.is_open_run());
+        let reports: HashSet<_> = reports.map(|it| (it.key, it.report.run)).collect();
+        let is_shown =
+            |it: &&Lease| !it.is_open_run() || !reports.contains(&(it.key, it.report.run));
+        let mut clones: Vec<_> = running().filter(is_shown).filter_map(listed).collect();
         clones.sort_by_key(|(id, clone)| (*id, clone.since));
         clones
     }
@@ -319,17 +342,7 @@ impl Clones {
     /// For a question that was put to the fleet at `asked`. A doubt is about a key, and the sweep may know
     /// a host that has just moved by an earlier ID.
     pub fn doubts(&self, asked: Instant) -> Doubts {
-        let Doubts { reported, newcomers, older_disks, registry } =
-            self.doubts_by_present_id(asked);
-        let every_id = |agents: BTreeSet<AgentId>| {
-            let entries = agents.iter().filter_map(|it| registry.agents.get(it.index()));
-            entries.flat_map(|it| self.fleet.agents_with_key(&registry, &it.key)).collect()
-        };
-        let [reported, newcomers, older_disks] = [reported, newcomers, older_disks].map(every_id);
-        Doubts { reported, newcomers, older_disks, registry }
-    }
-
-    fn doubts_by_present_id(&self, asked: Instant) -> Doubts {
+        let registry = self.fleet.registry();
         // The newcomers come first, since one that is found to be a clone goes on to report itself.
         let (mut listed, listening) = (self.listed(), self.listening());
         // No leader has let these in. One that has started all the same is beside the other agent.
@@ -341,11 +354,34 @@ impl Clones {
         drop(listening);
         let unjudged = Vec::from_iter(self.unjudged().before(asked).map(|(it, _)| it));
         newcomers.extend(unjudged.iter().filter(|it| self.has_a_rival(it)).map(|it| it.agent));
-        let (older, reported): (Vec<_>, _) =
-            self.list().into_iter().partition(|it| it.1.sign == Sign::OlderDisk);
-        let [older_disks, reported] =
-            [older, reported].map(|all| all.iter().map(|it| it.0).collect());
-        Doubts { reported, newcomers, older_disks, registry: self.fleet.registry() }
+        let newcomers = self.every_id(&registry, newcomers);
+        // A stray is listed before it is forgotten, so those come first too.
+        let strays = self.every_id(&registry, self.strays.hosts());
+        Doubts { newcomers, strays, listed: self.listed_hosts(&registry), registry }
+    }
+
+    fn every_id(&self, registry: &Registry, agents: BTreeSet<AgentId>) -> BTreeSet<AgentId> {
+        let entries = agents.iter().filter_map(|it| registry.agents.get(it.index()));
+        entries.flat_map(|it| self.fleet.agents_with_key(registry, &it.key)).collect()
+    }
+
+    /// Every question needs these, and a power cut can list thousands. So they are kept until they change.
+    fn listed_hosts(&self, registry: &Registry) -> Arc<ListedHosts> {
+        let (rows, leases) = self.leases();
+        let mut cached = self.listed_hosts.lock().expect("nothing panics while holding the hosts");
+        if !Arc::ptr_eq(&cached.0, &rows) || cached.1 != registry.version {
+            let mut hosts = ListedHosts::default();
+            for lease in leases.iter().filter(|it| it.report.running) {
+                let ids = self.fleet.agents_with_key(registry, &lease.key);
+                if ids.last().is_some_and(|it| registry.agents[it.index()].until.is_none()) {
+                    let kind =
+                        if lease.is_open_run() { &mut hosts.open } else { &mut hosts.cloned };
+                    kind.extend(ids);
+                }
+            }
+            *cached = (rows, registry.version, hosts.into());
+        }
+        cached.2.clone()
     }
 
     fn has_started(&self, newcomer: &Newcomer) -> bool {
@@ -405,7 +441,7 @@ impl Clones {
 }
 
 fn row_key(key: &PublicKey, run: u32) -> String {
-    format!("{}/{run}", key.0)
+    format!("{}/{run}/report", key.0)
 }
 
 /// Between an agent's notices while they fail, with its jitter.
@@ -426,6 +462,19 @@ fn expire(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_older_disk_that_an_earlier_release_listed_for_ten_minutes_is_an_open_run() {
+        let row = serde_json::json!({
+            "key": tallyproof_registry::SecretKey::from_seed([1; 32]).public(),
+            "report": { "run": 7, "sign": "older_disk", "machine": "a disk that is 9s behind", "running": true },
+            "address": "192.0.2.1",
+            "since": "2027-01-01T00:00:00Z",
+            "renewed": "2027-01-01T00:00:00Z",
+            "is_lasting": false,
+        });
+        assert!(serde_json::from_value::<Lease>(row).unwrap().is_open_run());
+    }
 
     #[test]
     fn a_lease_runs_out_only_once_the_leader_has_watched_it_for_its_whole_length() {

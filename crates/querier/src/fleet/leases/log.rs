@@ -3,14 +3,14 @@
 use serde::{Deserialize, Serialize};
 use tallyproof_ledger::{Change, Row};
 
-use super::table::{Entry, Table};
+use super::table::{Entry, Handover, Table};
 use crate::refusal::Refusal;
 use crate::tables::NOTICES;
 
 /// A row this old is rewritten without its superseded entries. So the log holds one entry for each
 /// host, and an hour's notices.
 const COMPACT_AFTER_S: i64 = 3600;
-/// About 300 KB, which is small enough not to delay an answer that is saved behind it.
+/// About 500 KB, which is small enough not to delay an answer that is saved behind it.
 pub const MAX_ENTRIES_PER_ROW: usize = 16_384;
 
 #[derive(Serialize, Deserialize)]
@@ -27,8 +27,10 @@ pub fn decode(row: &Row) -> Result<Batch, Refusal> {
     let (mut batch, rest): (Batch, _) = postcard::take_from_bytes(&row.value).map_err(|error| {
         Refusal::unavailable(format!("cannot read notices ({error}): upgrade this querier"))
     })?;
-    let runs: Vec<u32> = postcard::from_bytes(rest).unwrap_or_default();
+    let (runs, rest): (Vec<u32>, _) = postcard::take_from_bytes(rest).unwrap_or_default();
     batch.entries.iter_mut().zip(runs).for_each(|(entry, run)| entry.run = run);
+    let handovers: Vec<Handover> = postcard::from_bytes(rest).unwrap_or_default();
+    batch.entries.iter_mut().zip(handovers).for_each(|(entry, it)| entry.handover = it);
     Ok(batch)
 }
 
@@ -68,10 +70,12 @@ impl Compaction {
     }
 }
 
-/// The runs follow the batch, since rows from earlier releases have none.
+/// The runs follow the batch, and the handovers follow those, since rows of earlier releases end sooner.
 fn encode(entries: Vec<Entry>, written_s: i64) -> Vec<u8> {
-    let runs: Vec<_> = entries.iter().map(|entry| entry.run).collect();
-    postcard::to_stdvec(&(Batch { written_s, entries }, runs)).expect("a batch always encodes")
+    let (runs, handovers): (Vec<_>, Vec<_>) =
+        entries.iter().map(|it| (it.run, it.handover)).unzip();
+    let row = (Batch { written_s, entries }, runs, handovers);
+    postcard::to_stdvec(&row).expect("a batch always encodes")
 }
 
 #[cfg(test)]
@@ -83,6 +87,15 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_notice_that_an_earlier_release_saved_has_its_run_and_no_secret() {
+        // Written at 1 s: agent 3, serial 2, at 1 s, with a lease of 60 s. Then its run.
+        let row = Row { key: "a".into(), value: vec![2, 1, 3, 2, 2, 60, 1, 7].into(), revision: 1 };
+        let (agent, handover) = (AgentId(3), Handover::NoSecret);
+        let entry = Entry { agent, serial: 2, at_s: 1, lease_s: 60, run: 7, handover };
+        assert_eq!(decode(&row).unwrap().entries, [entry]);
+    }
+
+    #[test]
     fn compaction_drops_only_superseded_entries_of_old_rows() {
         let entry = |agent, serial| Entry {
             agent: AgentId(agent),
@@ -90,6 +103,7 @@ mod tests {
             at_s: 0,
             lease_s: 9,
             run: agent,
+            handover: Handover::Due { run: agent, turn: <_>::default() },
         };
         let row = |key: &str, written_s, entries| Row {
             key: key.into(),

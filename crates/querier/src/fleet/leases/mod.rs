@@ -6,19 +6,21 @@ mod log;
 mod table;
 mod writer;
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use jiff::Timestamp;
+use tallyproof_api::handover::Turn;
 use tallyproof_api::notice::Notice;
 use tallyproof_ledger::{Ledger, Revision, Scan};
 use tallyproof_presence::{Closures, Overdue};
 use tallyproof_registry::{AgentId, Registry};
 use tokio::sync::{mpsc, oneshot, watch};
 
-pub use self::table::Entry;
 use self::table::Table;
+pub use self::table::{Entry, Handover};
 use super::registry::Fleet;
 use crate::blocking::{run_blocking, run_queued};
 use crate::deadlines::ledger_deadline;
@@ -47,11 +49,21 @@ pub struct Leases {
     /// By agent ID, the run that has leave, as soon as its notice has been read.
     runs: watch::Sender<Arc<Vec<u32>>>,
     requests: mpsc::Sender<Request>,
+    /// The run and the turn of each check-in that has yet to be saved.
+    turns: Mutex<BTreeMap<AgentId, (u32, Turn)>>,
 }
 
 pub enum Request {
-    Notice { agent: AgentId, notice: Notice, reply: oneshot::Sender<Result<Outcome, Refusal>> },
-    Heard { agents: Vec<AgentId>, sweep_began: Instant },
+    Notice {
+        agent: AgentId,
+        notice: Notice,
+        handover: Handover,
+        reply: oneshot::Sender<Result<Outcome, Refusal>>,
+    },
+    Heard {
+        agents: Vec<AgentId>,
+        sweep_began: Instant,
+    },
 }
 
 /// What became of a notice.
@@ -95,6 +107,7 @@ impl Leases {
                 closures,
                 runs,
                 requests,
+                turns: Mutex::default(),
             },
             inbox,
         )
@@ -156,7 +169,12 @@ impl Leases {
     }
 
     /// Saves a notice whose signature has been checked, if it has the next serial.
-    pub async fn submit(&self, agent: AgentId, notice: Notice) -> Result<Outcome, Refusal> {
+    pub async fn submit(
+        &self,
+        agent: AgentId,
+        notice: Notice,
+        handover: Handover,
+    ) -> Result<Outcome, Refusal> {
         let next_serial = self.table().next_serial(agent);
         // Serials only grow, so even a stale copy of the log is enough to refuse a lower one.
         if notice.serial < next_serial {
@@ -165,7 +183,9 @@ impl Leases {
         let (reply, outcome) = oneshot::channel();
         let busy =
             || Refusal::unavailable("too many notices are waiting here: try another querier");
-        self.requests.try_send(Request::Notice { agent, notice, reply }).map_err(|_| busy())?;
+        self.requests
+            .try_send(Request::Notice { agent, notice, handover, reply })
+            .map_err(|_| busy())?;
         outcome.await.map_err(|_| busy())?
     }
 
@@ -175,10 +195,32 @@ impl Leases {
         Some(self.as_it_stands(entry, &self.fleet.registry()))
     }
 
+    /// See [`Entry::last_run`].
+    pub fn last_run(&self, agent: AgentId) -> Option<u32> {
+        self.table().get(agent).map(|it| it.last_run())
+    }
+
+    /// Takes the turn of a check-in, which is saved with others in a few seconds. Returns the latest
+    /// that this querier knew of for that run.
+    pub fn take_turn(&self, agent: AgentId, run: u32, turn: Turn) -> Option<Turn> {
+        let saved = self.table().get(agent)?.turn_of(run)?;
+        let mut turns = self.turns();
+        let unsaved = turns.get(&agent).filter(|it| it.0 == run).map(|it| it.1);
+        let latest = saved.max(unsaved.unwrap_or_default());
+        turns.insert(agent, (run, latest.max(turn)));
+        Some(latest)
+    }
+
+    /// Whether a restore may have lost later notices of this entry's host.
+    pub fn predates_a_restore(&self, entry: &Entry) -> bool {
+        entry.at_s < self.restored_s.load(SeqCst)
+    }
+
     /// Whether the host's lease would be in force if the ledger had not been restored.
     pub fn is_ended_only_by_a_restore(&self, agent: AgentId) -> bool {
-        let restored_s = self.restored_s.load(SeqCst);
-        self.table().get(agent).is_some_and(|it| it.at_s < restored_s && it.is_off_at(now_s()))
+        self.table()
+            .get(agent)
+            .is_some_and(|it| self.predates_a_restore(&it) && it.is_off_at(now_s()))
     }
 
     /// When the oldest lease in force began.
@@ -326,6 +368,10 @@ impl Leases {
             }
         }
         Ok(())
+    }
+
+    fn turns(&self) -> MutexGuard<'_, BTreeMap<AgentId, (u32, Turn)>> {
+        self.turns.lock().expect("nothing panics while holding the turns")
     }
 
     fn table(&self) -> MutexGuard<'_, Table> {

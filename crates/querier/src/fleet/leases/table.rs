@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
+use tallyproof_api::handover::Turn;
 use tallyproof_api::notice::{Notice, Power};
 use tallyproof_registry::AgentId;
 
@@ -21,6 +22,21 @@ pub struct Entry {
     /// It is 0 for the end of a lease, which gives no run leave.
     #[serde(skip)]
     pub run: u32,
+    /// The log keeps these apart too.
+    #[serde(skip)]
+    pub handover: Handover,
+}
+
+/// What the next run must show to end the run of a notice. Postcard numbers the variants by position.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Handover {
+    /// The run is of a release that drew none.
+    #[default]
+    NoSecret,
+    /// This run's secret, from no earlier than this turn.
+    Due { run: u32, turn: Turn },
+    /// Nothing, since its machine is now asked under a key of its own.
+    Departed,
 }
 
 /// Keeps each host's entry of highest precedence, so neither the order of merging nor duplicates
@@ -43,6 +59,19 @@ impl Entry {
         Some(self.run).filter(|&run| self.lease_s == 0 && run != 0)
     }
 
+    /// The last run that was given leave, even if it has that no more. 0 if it is not known.
+    pub fn last_run(&self) -> u32 {
+        if let Handover::Due { run, .. } = self.handover { run } else { self.run }
+    }
+
+    /// The latest turn of this run, if it is the last.
+    pub fn turn_of(&self, wanted: u32) -> Option<Turn> {
+        match self.handover {
+            Handover::Due { run, turn } if run == wanted => Some(turn),
+            _ => None,
+        }
+    }
+
     pub fn notice(&self) -> Notice {
         let power = if self.lease_s > 0 { Power::Off } else { Power::On };
         Notice { power, serial: self.serial, run: self.run }
@@ -57,6 +86,12 @@ impl Entry {
     /// querier does not extend the lease. Of equal entries, the first in the log stands.
     fn precedence(&self) -> impl Ord + use<> {
         (self.serial, self.lease_s == 0, Reverse((self.at_s, self.lease_s)))
+    }
+
+    /// Whether this is the `held` entry again, with a later turn.
+    fn is_later_turn_of(&self, held: &Self) -> bool {
+        let run = held.last_run();
+        self.precedence() == held.precedence() && self.turn_of(run) > held.turn_of(run)
     }
 }
 
@@ -86,15 +121,29 @@ impl Table {
             self.hosts.resize(index + 1, None);
             Arc::make_mut(&mut self.runs).resize(index + 1, 0);
         }
-        if self.hosts[index].is_none_or(|(held, _)| held.precedence() < entry.precedence()) {
-            self.hosts[index] = Some((entry, now));
-            Arc::make_mut(&mut self.runs)[index] = entry.run;
+        match &mut self.hosts[index] {
+            Some((held, _)) if entry.is_later_turn_of(held) => held.handover = entry.handover,
+            Some((held, _)) if held.precedence() >= entry.precedence() => {}
+            slot => {
+                *slot = Some((entry, now));
+                Arc::make_mut(&mut self.runs)[index] = entry.run;
+            }
         }
     }
 
     pub fn is_superseded(&self, entry: &Entry) -> bool {
-        self.get(entry.agent)
-            .is_some_and(|held| held != *entry && held.precedence() >= entry.precedence())
+        self.get(entry.agent).is_some_and(|held| {
+            held != *entry
+                && held.precedence() >= entry.precedence()
+                && !entry.is_later_turn_of(&held)
+        })
+    }
+
+    /// The entry that records a turn, if that is news of the host's last run.
+    pub fn turning(&self, agent: AgentId, run: u32, turn: Turn) -> Option<Entry> {
+        let held = self.get(agent)?;
+        (held.turn_of(run)? < turn)
+            .then_some(Entry { handover: Handover::Due { run, turn }, ..held })
     }
 
     /// The leases that nothing has ended, however old, in order of agent ID.
@@ -129,7 +178,7 @@ mod tests {
     }
 
     fn entry(serial: u32, at_s: i64, lease_s: u32) -> Entry {
-        Entry { agent: AGENT, serial, at_s, lease_s, run: 0 }
+        Entry { agent: AGENT, serial, at_s, lease_s, run: 0, handover: Handover::NoSecret }
     }
 
     #[test]
@@ -143,6 +192,26 @@ mod tests {
             assert_eq!(table.get(AGENT), Some(entry(2, 10, 60)));
             assert_eq!((in_force(&table, 69), in_force(&table, 70)), (1, 0));
         }
+    }
+
+    #[test]
+    fn a_turn_changes_nothing_else_of_a_notice_and_outlasts_the_end_of_its_lease() {
+        let (mut table, seen, second) = (Table::default(), Instant::now(), Duration::from_secs(1));
+        let due = |run, turn| Entry {
+            run,
+            handover: Handover::Due { run, turn: Turn(turn) },
+            ..entry(1, 10, 60)
+        };
+        table.merge(due(7, 1), seen);
+        assert_eq!([(8, 5), (7, 1)].map(|it| table.turning(AGENT, it.0, Turn(it.1))), [None; 2]);
+        for later in [table.turning(AGENT, 7, Turn(3)).unwrap(), due(7, 2), due(8, 9)] {
+            table.merge(later, seen + second);
+        }
+        assert_eq!((table.get(AGENT), table.seen(AGENT)), (Some(due(7, 3)), Some(seen)));
+        assert_eq!([2, 3, 4].map(|it| table.is_superseded(&due(7, it))), [true, false, false]);
+
+        let ending = table.ending(AGENT, seen + second, 20).unwrap();
+        assert_eq!((ending.run, ending.last_run(), ending.turn_of(7)), (0, 7, Some(Turn(3))));
     }
 
     #[test]

@@ -19,12 +19,40 @@ use crate::tables::NOTICES;
 
 /// However many hosts give notice, a querier adds at most ten entries a second to Raft's log.
 const BETWEEN_BATCHES: Duration = Duration::from_millis(100);
+/// Nothing waits for a turn, so those of all check-ins in this time share one write.
+const SAVE_TURNS_EVERY: Duration = Duration::from_secs(5);
 const COMPACT_EVERY: Duration = Duration::from_secs(10);
 /// Twice the rows that five queriers can write between two compactions.
 const ROWS_PER_COMPACTION: usize = 1000;
 
 impl Leases {
-    pub async fn write(self: Arc<Self>, mut inbox: mpsc::Receiver<Request>) {
+    pub async fn write(self: Arc<Self>, inbox: mpsc::Receiver<Request>) {
+        tokio::select! {
+            () = self.write_notices(inbox) => {}
+            () = self.write_turns() => {}
+        }
+    }
+
+    async fn write_turns(&self) {
+        loop {
+            tokio::time::sleep(SAVE_TURNS_EVERY).await;
+            let mut entries = Vec::new();
+            // Each stays until it has been read back, or another run has taken over.
+            self.turns().retain(|&agent, &mut (run, turn)| {
+                self.table().turning(agent, run, turn).map(|it| entries.push(it)).is_some()
+            });
+            self.append(&entries, ledger_deadline()).await.ok();
+        }
+    }
+
+    async fn append(&self, entries: &[Entry], deadline: Instant) -> Result<(), Refusal> {
+        for row in entries.chunks(MAX_ENTRIES_PER_ROW) {
+            self.ledger.change(log::append(Change::new(), row.into(), now_s()), deadline).await?;
+        }
+        Ok(())
+    }
+
+    async fn write_notices(self: &Arc<Self>, mut inbox: mpsc::Receiver<Request>) {
         // The latest time at which each host was shown to be running, until the ledger has that.
         let (mut requests, mut running) = (Vec::new(), BTreeMap::new());
         loop {
@@ -43,7 +71,7 @@ impl Leases {
                 running.clear();
             }
             for request in requests.drain(..) {
-                let Request::Notice { agent, notice, reply } = request else { continue };
+                let Request::Notice { agent, notice, reply, .. } = request else { continue };
                 let says_the_same = |entry: Option<Entry>| {
                     let is_off = notice.power == Power::Off;
                     let says = (notice.serial, is_off, notice.run);
@@ -82,11 +110,8 @@ impl Leases {
         let deadline = ledger_deadline();
         self.ledger.sync(deadline).await?;
         self.read_new().await?;
-        let (entries, now_s) = (self.entries(requests, running), now_s());
-        let all: Vec<_> = entries.values().copied().collect();
-        for row in all.chunks(MAX_ENTRIES_PER_ROW) {
-            self.ledger.change(log::append(Change::new(), row.into(), now_s), deadline).await?;
-        }
+        let entries = self.entries(requests, running);
+        self.append(&Vec::from_iter(entries.values().copied()), deadline).await?;
         self.read_new().await?;
         Ok(entries)
     }
@@ -102,11 +127,13 @@ impl Leases {
         let endings = running.iter().filter_map(|(&agent, &at)| table.ending(agent, at, at_s));
         let mut entries: BTreeMap<_, _> = endings.map(|entry| (entry.agent, entry)).collect();
         for request in requests {
-            if let Request::Notice { agent, notice: Notice { power, serial, run }, .. } = *request
+            if let Request::Notice {
+                agent, notice: Notice { power, serial, run }, handover, ..
+            } = *request
                 && serial == table.next_serial(agent)
             {
                 let lease_s = if power == Power::Off { self.off_lease_s } else { 0 };
-                entries.insert(agent, Entry { agent, serial, at_s, lease_s, run });
+                entries.insert(agent, Entry { agent, serial, at_s, lease_s, run, handover });
             }
         }
         entries

@@ -7,6 +7,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use tallyproof_api::enrolment::{Member, RelayViewUpdate};
+use tallyproof_api::handover::Turn;
 use tallyproof_api::identity::CheckIn;
 use tallyproof_api::signed_request::ENCRYPTED;
 use tallyproof_ledger::Ledger;
@@ -76,6 +77,11 @@ pub struct AgentState {
     /// from another address.
     #[param(maximum = 4294967295u32)]
     missed_run: Option<u32>,
+    /// The agent's run and its latest turn, if it is on a virtual machine.
+    #[param(maximum = 4294967295u32)]
+    run: Option<u32>,
+    #[param(value_type = Option<u64>)]
+    turn: Option<Turn>,
     /// The IDs of the relays that it had before, with `-` between. The reply says which have been removed.
     #[serde(default)]
     former_relays: String,
@@ -160,6 +166,8 @@ pub async fn store_config(
         version,
         platform,
         missed_run,
+        run,
+        turn,
         former_relays,
     } = state;
     let is_outdated = have > 0 && datagrams != Some(wire::VERSION);
@@ -196,6 +204,9 @@ pub async fn store_config(
     };
     let latest_notice = leases.latest(agent).map(|entry| entry.notice());
     let mut reply = CheckIn { recorded, again_in_s, latest_notice, ..newest.check_in(agent)? };
+    let latest_turn = run.zip(turn).and_then(|(run, turn)| leases.take_turn(agent, run, turn));
+    reply.latest_turn = latest_turn.unwrap_or_default();
+    reply.wants_notice = clones.has_a_stray(agent);
     let is_removed =
         |relay: &RelayId| newest.registry.relays.get(relay.index()).is_some_and(|it| it.removed);
     let former = former_relays.split('-').filter_map(|it| it.parse().ok()).map(RelayId);

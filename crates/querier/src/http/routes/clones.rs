@@ -6,10 +6,12 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use jiff::Timestamp;
-use tallyproof_api::clones::{ADVICE, CloneList, CloneNoted, CloneReport, Sign};
+use serde::Deserialize;
+use tallyproof_api::clones::{ADVICE, CloneList, CloneNoted, CloneReport, Dismissed, Sign};
 use tallyproof_api::enrolment::Member;
+use utoipa::IntoParams;
 
-use super::extract::{Admin, Body, Path, Reader};
+use super::extract::{Admin, Body, Path, Query, Reader};
 use super::signed::EnrolledOrReplaced;
 use crate::blocking::run_blocking;
 use crate::fleet::clones::{Clones, Newcomer};
@@ -49,8 +51,8 @@ pub async fn report(
     let Member::Agent(agent) = member else {
         return Err(Refusal::new(StatusCode::FORBIDDEN, "only agents have clones"));
     };
-    if report.sign == Sign::OlderDisk {
-        return Err(Refusal::bad_request("only the queriers can tell that a disk is older"));
+    if report.sign == Sign::OpenRun {
+        return Err(Refusal::bad_request("only the queriers can tell that a run is open"));
     }
     if is_replaced {
         report.sign = Sign::Replaced;
@@ -74,8 +76,8 @@ pub async fn report(
 
 /// Forget a host's clones
 ///
-/// For clones that were unplugged, whose reports would otherwise last ten minutes, and for a host
-/// whose own disk was rolled back. A clone that is still running reports itself again. Needs the
+/// For clones that were unplugged, whose reports would otherwise last ten minutes, and for a virtual
+/// machine that lost power or was rolled back. A clone that is still running reports itself again. Needs the
 /// admin role.
 #[utoipa::path(delete, path = "/v1/clones/{host}", tag = "fleet", operation_id = "dismiss_clones",
     params(("host" = String, Path)), responses((status = 204, description = "Forgotten.")))]
@@ -89,4 +91,40 @@ pub async fn dismiss(
     let id = known.agents.last().ok_or_else(|| super::members::unknown("host", &host))?;
     clones.dismiss(&known.registry.agents[id.index()], &admin.name).await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Dismissal {
+    /// Only runs that were listed at this time or later.
+    #[param(value_type = Option<String>, format = DateTime)]
+    since: Option<Timestamp>,
+    /// Only runs that were listed by this time. So a request that is late or repeated ends no later one.
+    #[param(value_type = String, format = DateTime)]
+    until: Timestamp,
+    /// Only those of this store's hosts.
+    store: Option<String>,
+}
+
+/// Dismiss many open runs
+///
+/// For virtual machines that lost power or were rolled back together. It ends what is listed with the
+/// sign `older_disk`, and leaves clones that are running. Needs the admin role.
+#[utoipa::path(delete, path = "/v1/clones", tag = "fleet", operation_id = "dismiss_open_runs",
+    params(Dismissal), responses((status = 200, description = "Dismissed.", body = Dismissed)))]
+pub async fn dismiss_open_runs(
+    State(fleet): State<Arc<Fleet>>,
+    State(clones): State<Arc<Clones>>,
+    Admin(admin): Admin,
+    Query(Dismissal { since, until, store }): Query<Dismissal>,
+) -> Result<Json<Dismissed>, Refusal> {
+    if let Some(store) = &store
+        && !fleet.registry().stores.iter().any(|it| it.name == *store)
+    {
+        return Err(super::members::unknown("store", store));
+    }
+    let period = since.unwrap_or(Timestamp::UNIX_EPOCH)..=until;
+    let hosts = clones.dismiss_open_runs(period, store.as_deref(), &admin.name).await?;
+    Ok(Json(Dismissed { hosts }))
 }

@@ -16,8 +16,8 @@ use super::extract::{Body, Query, check_name};
 use super::replies::pending;
 use super::signed::Enrolled;
 use crate::asking::sweeper::{Running, Sweeper};
-use crate::fleet::clones::{Clones, Finding, Listened, Newcomer};
-use crate::fleet::leases::{Leases, Outcome};
+use crate::fleet::clones::{Clones, Finding, Judged, Listened, Newcomer};
+use crate::fleet::leases::{Handover, Leases, Outcome};
 use crate::fleet::presence::Presence;
 use crate::fleet::registry::Fleet;
 use crate::http::connections::Connection;
@@ -53,55 +53,59 @@ pub async fn notice(
     let Member::Agent(agent) = member else {
         return Err(Refusal::new(StatusCode::FORBIDDEN, "only agents give notice"));
     };
-    claim.hardware.iter().try_for_each(|it| check_name("a fingerprint", it))?;
+    let mut fingerprints = claim.hardware.iter().chain(&claim.hardware_before);
+    fingerprints.try_for_each(|it| check_name("a fingerprint", it))?;
     let (newcomer, is_on) = (Newcomer { agent, run: notice.run }, notice.power == Power::On);
     match is_on {
         true => clones.note_unjudged(newcomer),
         false => clones.forget_unjudged(newcomer),
     }
-    if is_on || claim.lacks_leave {
-        if clones.has_a_rival(&newcomer) {
-            // It may just have given notice of switching off, at another querier.
-            leases.sync().await?;
+    let next_serial = || leases.latest(agent).map_or(1, |latest| latest.serial.saturating_add(1));
+    if clones.has_a_rival(&newcomer) || notice.serial > next_serial() {
+        // The latest notice may just have been given, at another querier.
+        leases.sync().await?;
+    }
+    // What follows is decided on this querier's copy of the log, so insist on the serial that
+    // follows from that copy. If the copy is stale, the notice is then refused.
+    if notice.serial != next_serial() {
+        return Ok(wrong_serial(next_serial()));
+    }
+    let registry = fleet.registry();
+    let host = &registry.agents[agent.index()];
+    let is_departing = !is_on && claim.has_other_key;
+    match leases.latest(agent).and_then(|it| it.running()).filter(|&run| run != notice.run) {
+        _ if is_departing && claim.lacks_leave => {
+            clones.close_runs(&host.key, Judged::departing(notice.run, &claim)).await?;
+            return Ok(pending());
         }
-        let latest = leases.latest(agent);
-        // What follows is decided on this querier's copy of the log, so insist on the serial that
-        // follows from that copy. If the copy is stale, the notice is then refused.
-        let next_serial = latest.map_or(1, |latest| latest.serial.saturating_add(1));
-        if notice.serial != next_serial {
-            return Ok(wrong_serial(next_serial));
-        }
-        let registry = fleet.registry();
-        let host = &registry.agents[agent.index()];
-        match latest.and_then(|it| it.running()).filter(|&run| run != notice.run) {
-            None => {}
-            // Or the next run would have leave without being listened for.
-            Some(_) if !is_on => return Ok(pending()),
-            Some(rival) => {
-                let Listened { finding } = sweeper.listen(newcomer).await?;
-                clones.forget_unjudged(newcomer);
-                match if claim.twin == Some(rival) { Finding::HeardElsewhere } else { finding } {
-                    Finding::Alone => {}
-                    Finding::NotYetKnown => return Ok(pending()),
-                    Finding::HeardElsewhere => {
-                        return Err(Refusal::new(
-                            StatusCode::LOCKED,
-                            Sign::HeardElsewhere.reason(),
-                        ));
-                    }
+        None => {}
+        // Or the next run would have leave without being listened for.
+        Some(_) if !is_on && claim.lacks_leave => return Ok(pending()),
+        Some(_) if !is_on => {}
+        Some(rival) => {
+            let Listened { finding } = sweeper.listen(newcomer).await?;
+            clones.forget_unjudged(newcomer);
+            match if claim.twin == Some(rival) { Finding::HeardElsewhere } else { finding } {
+                Finding::Alone => {}
+                Finding::NotYetKnown => return Ok(pending()),
+                Finding::HeardElsewhere => {
+                    return Err(Refusal::new(StatusCode::LOCKED, Sign::HeardElsewhere.reason()));
                 }
             }
         }
-        clones.judge_disk(host, notice.run, &claim, connection.source.to_string()).await?;
-        clones.account_for(&host.key, notice.run).await?;
     }
-    if !is_on && claim.has_other_key && !claim.lacks_leave {
-        clones.note_departure(&fleet.registry().agents[agent.index()].key, notice.run).await?;
-    }
-    let Outcome { taken, next_serial } = leases.submit(agent, notice).await?;
+    let judged =
+        clones.judge_notice(host, (&notice, &claim), connection.source.to_string()).await?;
+    let handover = match claim.secrets.runs().any(|it| it == notice.run) {
+        _ if is_departing => Handover::Departed,
+        true => Handover::Due { run: notice.run, turn: claim.turn },
+        false => Handover::NoSecret,
+    };
+    let Outcome { taken, next_serial } = leases.submit(agent, notice, handover).await?;
     if !taken {
         return Ok(wrong_serial(next_serial));
     }
+    clones.close_runs(&host.key, judged).await?;
     clones.forget_unjudged(newcomer);
     if is_on && presence.is_a_return(agent, connection.source) {
         sweeper.expect(Running { agent, displaced_run: None }).await;

@@ -1,0 +1,170 @@
+//! *Strays*: runs that a sweep has heard although they had no leave.
+//!
+//! Their matches count, so each puts its host in doubt until the host's next notice. That ends it, by
+//! showing its secret, or else lists it as an [open run](super::open_runs). Most are only waiting for
+//! leave, and an outage can make one of every host, so they are written in batches and are not listed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan};
+use tallyproof_registry::AgentId;
+use tokio::sync::oneshot;
+
+use super::open_runs::UNKNOWN_RUN;
+use crate::blocking::run_blocking;
+use crate::deadlines::ledger_deadline;
+use crate::fleet::leases::Leases;
+use crate::fleet::registry::Fleet;
+use crate::overlay::Overlay;
+use crate::refusal::Refusal;
+use crate::tables::STRAYS;
+use crate::write_behind::WriteBehind;
+
+/// For idle sweeps and late receipts, which no answer waits for.
+const SAVE_EVERY: Duration = Duration::from_secs(1);
+const ROWS_PER_CHANGE: usize = 4096;
+/// A stolen agent can make up any number. Further ones share a row, which no secret ends.
+const MAX_PER_HOST: usize = 16;
+
+/// A host, and a run of its agent.
+pub type Stray = (AgentId, u32);
+
+#[derive(Clone, Copy, PartialEq)]
+enum News {
+    Heard,
+    Settled,
+}
+
+pub struct Strays {
+    ledger: Ledger,
+    overlay: Arc<Overlay>,
+    notices: Arc<Leases>,
+    unsaved: Mutex<BTreeMap<Stray, News>>,
+    /// The table, as it was at this revision.
+    saved: Mutex<(Revision, Arc<BTreeSet<Stray>>)>,
+    pub saves: WriteBehind,
+}
+
+impl Strays {
+    pub fn start(
+        ledger: Ledger,
+        fleet: Arc<Fleet>,
+        overlay: Arc<Overlay>,
+        notices: Arc<Leases>,
+    ) -> Arc<Self> {
+        let (unsaved, saved, saves) = Default::default();
+        let strays = Arc::new(Self { ledger, overlay, notices, unsaved, saved, saves });
+        let shared = strays.clone();
+        tokio::spawn(async move {
+            fleet.settled().await;
+            shared.saves.run("the runs without leave", SAVE_EVERY, || shared.save()).await
+        });
+        strays
+    }
+
+    /// The hosts that have one, other than the run that has since been given leave.
+    pub fn hosts(&self) -> BTreeSet<AgentId> {
+        // In this order, so that none is missed on its way from the one to the other.
+        let unsaved = self.unsaved().clone().into_iter().filter(|it| it.1 == News::Heard);
+        let saved = self.saved();
+        let all = unsaved.map(|it| it.0).chain(saved.iter().copied());
+        all.filter(|it| !self.has_had_leave(it)).map(|it| it.0).collect()
+    }
+
+    /// Those of these hosts, in this querier's copy of the ledger.
+    pub fn of(&self, agents: &[AgentId]) -> Result<Vec<Stray>, Refusal> {
+        let mut strays = Vec::new();
+        for agent in agents {
+            let own = Scan { prefix: format!("{}/", agent.0), ..Scan::default() };
+            strays.extend(self.ledger.scan(STRAYS, own)?.iter().filter_map(from_row));
+        }
+        Ok(strays)
+    }
+
+    /// Forgets these. One that is still running is heard again.
+    pub async fn settle(&self, strays: Vec<Stray>) -> Result<(), Refusal> {
+        if strays.is_empty() {
+            return Ok(());
+        }
+        self.unsaved().extend(strays.into_iter().map(|it| (it, News::Settled)));
+        let saved = tokio::time::timeout_at(ledger_deadline().into(), self.saves.flush()).await;
+        saved.map_err(|_| Refusal::unavailable("the ledger is slow: try again"))
+    }
+
+    async fn save(self: &Arc<Self>) -> Result<(), Refusal> {
+        let (reply, heard) = oneshot::channel();
+        self.overlay.tell(|querier, _, _| _ = reply.send(querier.take_strays())).await;
+        if let Some(heard) = heard.await.ok().filter(|it| !it.is_empty()) {
+            let shared = self.clone();
+            run_blocking(move || shared.note(heard)).await;
+        }
+        let mut unsaved = Vec::from_iter(self.unsaved().clone());
+        while !unsaved.is_empty() {
+            let batch = unsaved.split_off(unsaved.len().saturating_sub(ROWS_PER_CHANGE));
+            let change = batch.iter().fold(Change::new(), |change, (stray, news)| match news {
+                News::Heard if !self.has_had_leave(stray) => {
+                    change.put(STRAYS, &row_key(stray), Vec::new())
+                }
+                _ => change.delete(STRAYS, &row_key(stray)),
+            });
+            self.ledger.change(change, ledger_deadline()).await?;
+            let mut left = self.unsaved();
+            for (stray, news) in batch {
+                if left.get(&stray) == Some(&news) {
+                    left.remove(&stray);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn note(&self, heard: BTreeSet<Stray>) {
+        let (saved, mut unsaved) = (self.saved(), self.unsaved());
+        for (agent, run) in heard {
+            if saved.contains(&(agent, run)) || self.has_had_leave(&(agent, run)) {
+                continue;
+            }
+            let own = (agent, 0)..=(agent, u32::MAX);
+            let has_room =
+                saved.range(own.clone()).count() + unsaved.range(own).count() < MAX_PER_HOST;
+            let is_known =
+                |run| unsaved.contains_key(&(agent, run)) || saved.contains(&(agent, run));
+            let run = if has_room || is_known(run) { run } else { UNKNOWN_RUN };
+            if !is_known(run) {
+                unsaved.insert((agent, run), News::Heard);
+            }
+        }
+    }
+
+    /// The next notice judges that run in any case.
+    fn has_had_leave(&self, &(agent, run): &Stray) -> bool {
+        run != UNKNOWN_RUN && self.notices.last_run(agent) == Some(run)
+    }
+
+    /// While the disk cannot be read, these are the ones that were last read.
+    fn saved(&self) -> Arc<BTreeSet<Stray>> {
+        let mut cached = self.saved.lock().expect("nothing panics while holding the strays");
+        let revision = *self.ledger.watch(STRAYS).borrow();
+        if cached.0 != revision
+            && let Ok(rows) = self.ledger.scan(STRAYS, Scan::default())
+        {
+            *cached = (revision, Arc::new(rows.iter().filter_map(from_row).collect()));
+        }
+        cached.1.clone()
+    }
+
+    fn unsaved(&self) -> MutexGuard<'_, BTreeMap<Stray, News>> {
+        self.unsaved.lock().expect("nothing panics while holding the strays")
+    }
+}
+
+fn row_key((agent, run): &Stray) -> String {
+    format!("{}/{run}", agent.0)
+}
+
+fn from_row(row: &Row) -> Option<Stray> {
+    let (agent, run) = row.key.split_once('/')?;
+    Some((AgentId(agent.parse().ok()?), run.parse().ok()?))
+}
