@@ -46,6 +46,8 @@ A run without leave greets its relays, which pass that on to the key's other add
 
 ## How an older disk is found
 
+[The handover](handover.md) has since replaced these dates.
+
 Each sweep is dated by its querier, in four bytes of its nonce, and an agent with leave keeps the latest date with its replay window. The leader knows the date of the last sweep that heard such a run.
 Both dates come from the same sweeps, so no host's clock matters. Serial numbers were the first idea, since the disk has them already. But two sweeps are 0.4 s apart under load and 28 s in an idle fleet, and no allowance in sweeps suits both.
 

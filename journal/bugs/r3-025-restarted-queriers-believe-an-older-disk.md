@@ -23,3 +23,5 @@ A row for each host would have meant 400,000 writes whenever the leader lost its
 Only the dates would tell, and they change with every sweep, while each keeper fetches its whole keepsake at every change.
 
 **Expected failure.** `a_copy_that_is_newer_than_the_backup_stays_doubted_after_a_restore`.
+
+**Since then,** [the handover](../handover.md) has replaced dates on disks. It says what is left of this, and which tests took the place of these.

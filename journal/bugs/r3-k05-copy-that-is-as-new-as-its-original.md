@@ -13,3 +13,5 @@
 **Test.** `a_copy_that_has_every_answer_does_not_say_no_for_its_original` in `crates/tallyproof/tests/fleet/virtual_machines.rs`, which is expected to fail.
 
 **Cost.** None.
+
+**Since then,** [the handover](../handover.md) has replaced dates on disks. It says what is left of this, and which tests took the place of these.

@@ -1,6 +1,6 @@
 # A copy that is under a minute older is believed after ten minutes
 
-**State:** partly fixed
+**State:** fixed, by [the handover](../handover.md), which replaced all that follows
 
 **Found by** a model working on [runs](../runs.md).
 

@@ -17,3 +17,5 @@
 **Still open.** Windows reports a hypervisor on physical machines too, so there the address still decides. A hypervisor that hides itself gives the same bytes as none.
 
 **Expected failure.** `an_older_copy_of_a_guest_is_doubted_although_its_hypervisor_is_hidden`.
+
+**Since then,** [the handover](../handover.md) has replaced dates on disks. It says what is left of this, and which tests took the place of these.

@@ -17,3 +17,5 @@
 **Still open.** The copy can answer until it has looked. One that keeps the cards' addresses is never found.
 
 **Expected failure.** `a_copy_of_an_agents_memory_keeps_its_host_from_saying_no`.
+
+**Since then,** [the handover](../handover.md) has replaced dates on disks. It says what is left of this, and which tests took the place of these.

@@ -17,3 +17,5 @@
 **Limits.** While over 1,000 runs lack leave, only each one's first answer is dated.
 
 **A host that had never given notice** was not judged at all, since its empty disk says nothing about answers with leave. It is now held against those without. `so_is_one_of_a_host_that_has_never_given_notice` shows that, and `such_a_host_is_believed_on_its_own_disk` is its control. A virtual machine's first notice now costs one read of the ledger, as its later ones do. An agent of `9816bd34` does not date such answers, so its own disk is listed if it gave some and was restarted before it ever had leave.
+
+**Since then,** [the handover](../handover.md) has replaced dates on disks. It says what is left of this, and which tests took the place of these.

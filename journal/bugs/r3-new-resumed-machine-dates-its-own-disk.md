@@ -1,6 +1,6 @@
 # A machine that is resumed dates its own disk before it is judged
 
-**State:** open
+**State:** fixed, by [the handover](../handover.md), which replaced all that follows
 
 **Found by** a model testing the fixes to counts. `9816bd34` has it too.
 

@@ -15,3 +15,5 @@
 **Cost.** One more row and write for each host that is upgraded from that release. A host whose agent goes back to it, and is upgraded again, is listed until an admin dismisses that.
 
 **Limits.** If a template is the first of the two to start after the upgrade, nothing shows its age. The same goes for the first template of a host that an earlier release upgraded, since nothing was noted then. Going by whether the host's last notice named a run was tried for that, and doubted every upgraded host: `23f36eb5` named them too.
+
+**Since then,** [the handover](../handover.md) has replaced dates on disks. It says what is left of this, and which tests took the place of these.

@@ -90,7 +90,7 @@ mod tests {
         let read = |text: &str| Secrets::try_from(text.to_owned());
         let secrets = read("1-ffffffffffffffff").unwrap();
         assert_eq!(secrets.to_string(), "1-ffffffffffffffff");
-        assert_eq!(Vec::from_iter(secrets.runs()), [0, 0]);
+        assert_eq!(Vec::from_iter(secrets.runs()), [2_614_669_175, 874_782_458]);
         assert!(read("").unwrap().0.is_empty());
         for bad in ["x", "1--2", "10000000000000000", &"1-".repeat(MAX_SECRETS + 1)] {
             assert!(read(bad).is_err(), "{bad}");

@@ -16,6 +16,7 @@ use crate::regaining::restore_whole;
 use crate::restore::{fake_clocks, ledger, set_clock};
 use crate::rig::{QUESTION, Rig, eventually};
 
+const NOBODY: &str = "patch == 'infected'";
 const A_MAKERS_ADDRESS: &str = "3c:52:82:4e:10:9b";
 
 /// `h2` is a guest that enrolled after a backup, and says no.
@@ -458,6 +459,7 @@ fn a_copy_of_an_agents_memory_that_restarts_before_it_checks_in_is_doubted() {
 #[test]
 fn a_stopped_copy_from_after_the_backup_is_doubted_after_a_restore() {
     let mut rig = guest();
+    fs::remove_file(rig.path("backup")).unwrap();
     ledger(&rig, "backup");
     rig.stop("h2", Signal::TERM);
     copy_of(&rig, "h2", "copy");
@@ -494,19 +496,19 @@ fn a_physical_host_that_gains_cards_says_no_by_itself_after_each_power_cut() {
 fn guests_that_lose_power_are_listed_a_few_times_at_most_and_are_dismissed_together() {
     let mut rig = Rig::start(3, 1, 4);
     let hosts = ["h0", "h1", "h2", "h3"];
-    eventually("every host says no", || rig.ask("false").1["certain"] == true);
+    eventually("every host says no", || rig.ask(NOBODY).1["certain"] == true);
     for _ in 0..5 {
         let before = hosts.map(|it| latest_run(&rig, it));
         cut_the_power(&mut rig, &hosts);
         hosts.iter().for_each(|it| rig.launch(it));
         eventually("each has leave again", || {
-            rig.ask("false");
+            rig.ask(NOBODY);
             hosts.iter().zip(before).all(|(it, before)| latest_run(&rig, it) != before)
         });
     }
     let listed = |rig: &Rig| clones(rig).as_array().unwrap().len();
     eventually("each has four rows", || listed(&rig) == 16);
-    assert_eq!(rig.ask("false").1["interval"], json!([0, 4]));
+    assert_eq!(rig.ask(NOBODY).1["interval"], json!([0, 4]));
 
     let analyst = rig.client_with(&rig.run(&["token", "create", "ann", "--role", "analyst"]));
     assert_eq!(analyst.delete("/v1/clones?until=2100-01-01T00:00:00Z").unwrap().status, 403);
@@ -518,8 +520,8 @@ fn guests_that_lose_power_are_listed_a_few_times_at_most_and_are_dismissed_toget
     assert_eq!(listed(&rig), 16);
 
     rig.run(&dismiss(&["--store", "s0"]));
-    eventually("the other store is left", || rig.ask("false").1["interval"] == json!([0, 2]));
+    eventually("the other store is left", || rig.ask(NOBODY).1["interval"] == json!([0, 2]));
     rig.run(&dismiss(&[]));
-    eventually("every host says no", || rig.ask("false").1["certain"] == true);
+    eventually("every host says no", || rig.ask(NOBODY).1["certain"] == true);
     assert!(rig.run(&["audit"]).contains("host.dismiss-open-runs"));
 }

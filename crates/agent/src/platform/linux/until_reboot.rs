@@ -12,12 +12,13 @@ use tallyproof_files as files;
 pub struct UntilReboot(PathBuf);
 
 impl UntilReboot {
-    /// The one that belongs to this very directory, and to no copy that takes its path.
+    /// The one that belongs to this very directory, and to no copy that is put in its place. An empty
+    /// file there marks it, by what no copy of a file keeps.
     pub fn of(data_dir: &Path) -> Result<Self> {
         fs::create_dir_all(data_dir)?;
-        let directory = fs::metadata(data_dir)?;
-        let identity =
-            format!("{:?}", (directory.dev(), directory.ino(), directory.created().ok()));
+        let mark = data_dir.join("handover.mark");
+        let mark = fs::metadata(&mark).or_else(|_| super::open_private(&mark)?.metadata())?;
+        let identity = format!("{:?}", (mark.dev(), mark.ino(), mark.created().ok()));
         let name = &blake3::hash(identity.as_bytes()).to_hex()[..32];
         // See systemd.exec(5). The unit keeps it from one run to the next.
         let place = match std::env::var("RUNTIME_DIRECTORY") {
