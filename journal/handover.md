@@ -62,7 +62,7 @@ The Windows code was compiled and never run. The copy of memory in the tests is 
 
 ## Cost
 
-COSTS
+A physical host pays nothing, whatever happens to its power or its disk. A virtual machine needs a dismissal after a power cut, after a restore during which it was off, and after each restart until its agent is upgraded. It has at most four rows.
 
 ## Tests that were replaced
 
@@ -82,5 +82,6 @@ COSTS
 | `a_running_host_is_not_made_older_by_its_own_answers_but_a_copy_is` | `a_run_that_outlasts_a_restore_ends_the_backups_run_but_a_copy_that_wakes_later_leaves_it_open` | The same two claims, with no dates to wait for. |
 | `a_run_that_is_displaced_says_that_it_had_leave` | `a_run_that_is_displaced_no_longer_claims_the_leave_of_the_run_before` | That claim now means leave all along. |
 
-Four kept their names and changed. `an_older_copy_never_says_no_for_a_frozen_host_however_it_is_restarted` gives the copy an identity before it expects a no, and `a_host_whose_run_the_ledger_does_not_name_is_heard_and_gets_leave_again` checks that there is none before a dismissal: both had the other run forgotten.
+The tests of earlier releases' backups now expect the hosts of the two earliest to be doubted too, and `an_agent_that_slept_while_its_name_was_taken_is_a_clone_until_that_name_is_revoked` gives its notice under the sleeper's own run.
+Four others kept their names and changed. `an_older_copy_never_says_no_for_a_frozen_host_however_it_is_restarted` gives the copy an identity before it expects a no, and `a_host_whose_run_the_ledger_does_not_name_is_heard_and_gets_leave_again` checks that there is none before a dismissal: both had the other run forgotten.
 `the_next_older_copy_is_doubted_too_and_the_original_is_believed_once_both_have_other_keys` no longer dismisses the original half way, since a dismissal now holds. `physical_hosts_whose_disks_are_rolled_back_or_emptied_say_no_again_by_themselves` rolls back the secrets in place of the dates.

@@ -266,10 +266,12 @@ fn an_agent_that_slept_while_its_name_was_taken_is_a_clone_until_that_name_is_re
     let mut rig = Rig::start(3, 1, 2);
     // It takes minutes for a host to be away, so notice is given on its behalf.
     rig.signal("h0", Signal::STOP);
-    let notifier = Notifier::new(
+    let notifier = Notifier::of_run(
         rig.identity("h0/credentials.json").credentials.agent,
         rig.key("h0/agent.key"),
+        crate::virtual_machines::latest_run(&rig, "h0"),
     );
+    notifier.claim(|it| it.turn.0 = u64::MAX);
     notifier.set(Power::Off);
     eventually("it is off", || notifier.send(&rig.client, 0).is_ok_and(|it| it.status == 200));
     eventually("it is not heard", || rig.ask("true").1["switched_off"] == 1);

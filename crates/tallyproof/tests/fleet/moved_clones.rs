@@ -48,7 +48,8 @@ fn a_renamed_host_does_not_say_no_while_a_copy_from_before_runs() {
 }
 
 #[test]
-fn a_host_that_was_moved_twice_while_off_does_not_say_no_beside_its_copy_although_its_relay_has_restarted() {
+fn a_host_that_was_moved_twice_while_off_does_not_say_no_beside_its_copy_although_its_relay_has_restarted()
+ {
     let mut rig = Rig::start(3, 1, 1);
     copy(&rig);
     rig.stop("h0", Signal::TERM);
@@ -62,7 +63,8 @@ fn a_host_that_was_moved_twice_while_off_does_not_say_no_beside_its_copy_althoug
 }
 
 #[test]
-fn a_host_does_not_say_no_beside_its_copy_although_its_store_has_left_the_relays_that_the_copy_knows() {
+fn a_host_does_not_say_no_beside_its_copy_although_its_store_has_left_the_relays_that_the_copy_knows()
+ {
     let mut rig = Rig::start(3, 6, 1);
     copy(&rig);
     let relays = |rig: &Rig, file| rig.identity(file).credentials.store_config.relays;

@@ -17,7 +17,7 @@ impl UntilReboot {
     pub fn of(data_dir: &Path) -> Result<Self> {
         fs::create_dir_all(data_dir)?;
         let mark = data_dir.join("handover.mark");
-        let mark = fs::metadata(&mark).or_else(|_| super::open_private(&mark)?.metadata())?;
+        let mark = fs::metadata(&mark).or_else(|_| super::file::open_private(&mark)?.metadata())?;
         let identity = format!("{:?}", (mark.dev(), mark.ino(), mark.created().ok()));
         let name = &blake3::hash(identity.as_bytes()).to_hex()[..32];
         // See systemd.exec(5). The unit keeps it from one run to the next.

@@ -110,7 +110,8 @@ impl Clones {
         let (left, cards) = (left.left_open(), hardware::last_run_on(&self.ledger, host.key)?);
         let has_same_cards =
             cards.is_some() && [&claim.hardware, &claim.hardware_before].contains(&&cards);
-        if !left.is_empty() && !(has_same_cards && claim.is_physical) {
+        let is_same_machine = has_same_cards && claim.is_physical;
+        if !left.is_empty() && !is_same_machine {
             let case = (last.map(|it| (it.agent, it.serial)), notice.run, &left);
             self.list_as_open(host, (&left, &open), tables::encode(&case), address).await?;
         }
