@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 /// The most secrets that an agent keeps and shows.
 pub const MAX_SECRETS: usize = 20;
 
+/// Stands for runs of which there is no record. It has no secret, so only a dismissal ends it.
+pub const UNKNOWN_RUN: u32 = 0;
+
 /// A run's number is the hash of this, so whatever names a run also registers its secret.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Secret(u64);
@@ -29,9 +32,8 @@ pub struct Secrets(pub Vec<Secret>);
 pub struct Turn(pub u64);
 
 impl Secret {
-    /// Its run is never 0, which stands for no run in particular.
     pub fn draw() -> Self {
-        std::iter::repeat_with(|| Self(fresh())).find(|it| it.run() != 0).expect("it is endless")
+        std::iter::repeat_with(|| Self(fresh())).find(|it| it.run() != UNKNOWN_RUN).expect("it is endless")
     }
 
     pub fn run(self) -> u32 {

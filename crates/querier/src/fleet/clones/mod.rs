@@ -6,7 +6,7 @@
 
 mod doubts;
 mod listening;
-mod open_runs;
+pub mod open_runs;
 mod strays;
 mod unjudged;
 
@@ -26,7 +26,6 @@ pub use self::doubts::Doubts;
 use self::doubts::ListedHosts;
 use self::listening::Listening;
 pub use self::listening::{Finding, Newcomer};
-pub use self::open_runs::Judged;
 use self::strays::Strays;
 use self::unjudged::Unjudged;
 use super::leases::Leases;

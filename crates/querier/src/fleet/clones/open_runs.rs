@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 
 use jiff::Timestamp;
 use tallyproof_api::clones::{CloneReport, Sign};
+use tallyproof_api::handover::UNKNOWN_RUN;
 use tallyproof_api::notice::{Claim, Notice, Power};
 use tallyproof_ledger::{Change, Changed};
 use tallyproof_registry::{AgentEntry, PublicKey};
@@ -21,8 +22,6 @@ use crate::fleet::leases::{Entry, Handover};
 use crate::refusal::Refusal;
 use crate::tables::{self, CLONES, HARDWARE};
 
-/// Stands for runs of which there is no record. It has no secret, so only a dismissal ends it.
-pub const UNKNOWN_RUN: u32 = 0;
 /// A virtual machine may lose power every night. Further runs are listed as [`UNKNOWN_RUN`].
 const MAX_PER_HOST: usize = 3;
 const ROWS_PER_CHANGE: usize = 4096;

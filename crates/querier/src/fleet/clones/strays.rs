@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use tallyproof_api::handover::UNKNOWN_RUN;
 use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan};
 use tallyproof_registry::AgentId;
 use tokio::sync::oneshot;
 
-use super::open_runs::UNKNOWN_RUN;
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::fleet::leases::Leases;
