@@ -33,7 +33,9 @@ pub struct Turn(pub u64);
 
 impl Secret {
     pub fn draw() -> Self {
-        std::iter::repeat_with(|| Self(fresh())).find(|it| it.run() != UNKNOWN_RUN).expect("it is endless")
+        std::iter::repeat_with(|| Self(fresh()))
+            .find(|it| it.run() != UNKNOWN_RUN)
+            .expect("it is endless")
     }
 
     pub fn run(self) -> u32 {
