@@ -109,6 +109,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [connections](connections.md) | Four bounded pools, over quotas by address | 10,000 stalled connections take 62 MiB, against 4,120. |
 | [rotating-keys](rotating-keys.md) | One rotation for every secret, and a sweep that says when to switch | 258 of 258 verified through a rotation at 400,000 hosts. |
 | [clones](clones.md) | Listening for a twin before answering, over a token on disk | False `verified` zeros about a copy: 51 of 80, then 0. |
+| [handover](handover.md) | A run ends by showing a secret, over dates on disks | A no needs proof that no earlier machine is left. |
 | [runs](runs.md) | A key for each run of an agent, over roll calls | Only the run that the ledger names can say no. |
 | [enrolment](enrolment.md) | A store from a list of subnets, and a token's uses counted with the registry's version | 10,000 hosts enrolled in 22 to 31 s, with every answer `verified`. In two more runs on a busy machine, a quarter were not. |
 | [signed-requests](signed-requests.md) | A challenge for each request, and replies encrypted to the agent | Replays that fetched the secrets after a querier was shut out: 6 of 6, then 0. |

@@ -489,13 +489,10 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | K26 | Tokens and webhooks that a revoked admin made still work. | `revoking_a_stolen_admin_token_ends_the_tokens_that_it_made` | Nothing built. A theft and a retirement are the same requests, and 9816bd34 promises that the tokens work on: r3-k26. |
 | console 7 | An answer does not say which question its earlier matches matched, and its signed reason says "probably match". | `silent_matches_of_another_question_are_not_said_to_probably_match` | Reworded only (r3-console-07). |
 | K2 | If every keeper is cut off and no other relay shows that, a restore finishes without that time's revocations, unless a host or relay that enrolled then calls. | `a_revocation_that_no_keeper_has_taken_warns_that_a_restore_would_lose_it` | A later certificate now reopens the restore; r3-k02-every-keeper-is-cut-off.md says why the rest cannot be found. |
-| K5 | A copy of a virtual machine that has every answer, and its cards' addresses, says no for an original that is off. | a_copy_that_has_every_answer_does_not_say_no_for_its_original | Same bytes as a restart: r3-k05. |
-| K6 | A copy under a minute older than a host that gave no notice is believed after ten minutes. | `a_copy_that_is_under_a_minute_older_than_a_crashed_host_stays_doubted` | Same bytes as a power cut: r3-k06. |
-| K7 | On Windows, or under a hidden hypervisor, a guest with a maker's address passes for physical. | `an_older_copy_of_a_guest_is_doubted_although_its_hypervisor_is_hidden` | r3-k07 |
-| K8 | A copy of an agent's memory that keeps its cards' addresses is never found. | `a_copy_of_an_agents_memory_keeps_its_host_from_saying_no` | r3-k08 |
+| K5 | A copy of a disk that was shut down cleanly says no for its original, until that starts. | `a_stopped_disk_whose_exact_copy_took_over_is_found_when_it_starts` | Same bytes as a restart: ../handover.md |
+| K7 | Under a hidden hypervisor, a guest with a maker's address passes for physical. | `a_guest_whose_hypervisor_is_hidden_is_found_once_it_runs_beside_its_copy` | Same bytes as a write filter: ../handover.md |
+| K8 | A copy of an agent's memory that keeps its cards' addresses is not found before its next check-in. | `a_copy_of_an_agents_memory_is_found_at_the_next_check_in` | ../handover.md |
 | K24 | With no keepsakes, or over 16,384 changed hosts, a later host is outside every answer after `restore confirm` until it calls. | a_confirmed_restore_names_what_it_may_lack_and_takes_back_an_unrecorded_host_that_calls, `a_keepsake_that_has_no_room_for_a_host_does_not_claim_to_reach_back_to_it` | The first is impossible (r3-k24). Keepsakes in pieces: not built. |
-| 25 | After a restore, a copy of a disk that is newer than the backup is doubted for ten minutes only. One from before a later host's first answer is not doubted. | `a_copy_that_is_newer_than_the_backup_stays_doubted_after_a_restore` | Same bytes as a host that was off: r3-025. |
-| new | What a lone querier heard counts only once it has rejoined with its disk. | `they_count_while_that_querier_is_still_down` | r3-new-heard-without-a-majority.md |
 | 62 | A pattern for any depth does not follow a link below the fourth level. | `so_does_one_that_lies_deep` | Built and undone: a link in a container's image then blinded the host. |
 | new | An excluded mount is still read through a copy that is nearer the root. | `so_is_all_of_it_in_a_copy_that_is_nearer_the_root` | Other copies are now excluded. |
 | J9 | A bare fact of your own, with no `name` beside it, has no product's numbering. | `a_bare_fact_is_numbered_as_its_products_advisories_are` | Records are fixed. Azul's and IBM's numbers fail against an update. |
@@ -535,9 +532,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | new | An `x_domains` that an earlier release published apart is still replaced or ended with `x`. | `an_old_list_that_was_published_apart_stays_apart` | Settling it at its next publication broke old feeds, and was undone: r3-new-list-published-apart.md. (Also for the README.) |
 | K25 | Monitors with no idle time saved, as at a new leader, still rest through a silence. | `they_do_so_even_if_nothing_shows_a_silence_that_begins_in_their_rest` | r3-k25 |
 | new | After a restore, a webhook that heard `suspect` or `stopped` since the backup may get no `resumed`. | `trouble_that_began_since_the_backup_is_said_to_be_over_after_a_restore` | Not built: r3-new-restore-owes-no-resumed.md |
-| new | While over 1,000 runs lack leave, only each one's first answer ages its host's other disks. | none | r3-new-answers-without-leave-age-no-disk.md |
-| new | A leader that has read only one other querier's clock dates sweeps by the later of the two. | `one_fast_clock_moves_nothing_even_if_only_two_have_been_read` | Nothing shows which is wrong: r3-new-slow-clock-ages-a-disk.md |
-| new | A template from `23f36eb5` is believed if it is its host's first undated disk to start under this release. After a copy that had every answer takes a new identity, the next disk is not judged (K5). | none | r3-new-undated-disk-is-never-older.md, r3-new-new-identity-forgets-the-original.md |
+| new | A copy is believed if it is its host's first run with a secret. | `a_guest_is_believed_once_at_its_upgrade_and_a_copy_from_before_that_is_not` | ../handover.md |
 | new | A move in a late record's last few seconds can leave it `complete` without its late host. | none | r3-new-record-is-complete-after-a-move.md |
 | new | A paused virtual machine whose copy matched and was switched off meanwhile gives a certain 0, if it answers a sweep before it checks in. | `a_run_that_was_displaced_while_it_was_paused_claims_the_date_from_before_its_pause` | Not built: the small fix would list running hosts after a restore (by reading). |
 | new | A source's bare link at a line's start is taken with no remark. | `a_sources_bare_link_at_the_start_of_a_line_is_left_out_or_named` | It looks like a plain list. |
@@ -549,7 +544,6 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | new | For 75 s after a querier starts without the hosts' addresses, a small count is `incomplete` while a host is unheard, and its reason says that time ran out. | none | The cost of K9's fix. It breaks the audit's D1: [its runs](../audit-of-0.2.1.md). |
 | new | A late record can say that it is not complete when no querier failed, as at a rotation of the keys. | none | Seen twice by the audit's A21, and not traced: [its runs](../audit-of-0.2.1.md). |
 | new | At 400,000 honest agents, 3 of 921 answers were `suspect`, after a restart and while hosts switched off and on. One rolling restart refused 2 of 20, and one fleet of 20,000 gave 10 `suspect` in its first 50. | none | Not traced: [the runs](../full-size-after-the-fixes.md#a-days-events). |
-| new | An honest host is listed as an older disk, until it is dismissed, if one of two copies was stopped before its `--new-identity`. So is an agent of `9816bd34` that answered before its first leave, and then restarted. | none | Both came with fixes of false no's: r3-new-new-identity-forgets-the-original.md, r3-new-answers-without-leave-age-no-disk.md |
 | new | After a restore, a host that switched off since the backup can become away. A new alarm then excuses it, and can recover without its no. | `a_host_that_has_switched_off_since_the_backup_is_still_taken_to_be_off` shows the lost notice | Nothing records its notice: r3-new-restore-revives-ended-notices.md |
 
 | | Older bug | Expected failure | What was tried |

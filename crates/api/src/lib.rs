@@ -10,6 +10,7 @@ pub mod enrolment;
 pub mod explain;
 pub mod figures;
 pub mod findings;
+pub mod handover;
 pub mod holidays;
 pub mod host_matches;
 pub mod hosts;

@@ -25,5 +25,5 @@ pub use querier::{
     Scope, Scoping, Terms, Ticket, TooCostly, Topology,
 };
 pub use relay::{Contact, Relay};
-pub use replay_window::{CLOCKS_APART_S, is_same_run};
+pub use replay_window::is_same_run;
 pub use wire::{Errand, Prompt, addressee};

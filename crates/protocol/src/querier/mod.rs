@@ -614,12 +614,12 @@ impl Node for Querier {
                 if sweep.wake_at() > now || self.advance(now, &mut sweep, out) {
                     self.sweeps.push(sweep);
                 } else {
-                    self.fleet.runs.date(&mut sweep);
+                    self.fleet.runs.note_strays(&mut sweep);
                     self.closed.extend(sweep.close());
                 }
             }
             for mut over in self.closed.extract_if(.., |it| it.listens_until() <= now) {
-                self.fleet.runs.date(&mut over);
+                self.fleet.runs.note_strays(&mut over);
                 self.events.extend(over.close_records(now, &self.fleet, &self.topology));
             }
         }

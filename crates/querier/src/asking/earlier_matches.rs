@@ -75,7 +75,7 @@ pub async fn note_asker(overlay: &Overlay, prompt: &Prompt, asker: String) {
 /// Tells the protocol the time by most queriers' clocks, and returns that.
 async fn tell_the_time(ledger: &Ledger, overlay: &Overlay) -> u64 {
     let now_ms = ledger.agreed_time_ms();
-    overlay.tell(move |querier, now, _| querier.set_agreed_time(now, now_ms)).await;
+    overlay.tell(move |querier, _, _| querier.set_agreed_time(now_ms)).await;
     now_ms
 }
 

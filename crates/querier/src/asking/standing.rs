@@ -28,7 +28,7 @@ use crate::fleet::restore::mark::Mark;
 use crate::fleet::rollout::Rollout;
 use crate::overlay::{Overlay, unix_ms};
 use crate::refusal::Refusal;
-use crate::tables::{self, ANSWER_DATES, HANDED_IN_MATCHES, RESTORES, SETTLING};
+use crate::tables::{self, HANDED_IN_MATCHES, RESTORES, SETTLING};
 
 const JUST_BACK: &str = "The queriers have just come back from an outage. Hosts may have switched \
     on during it, so those that were off before it count as unheard for up to 80 seconds.";
@@ -203,16 +203,15 @@ impl Standing {
     ) -> impl Future<Output = ()> + use<> {
         let handed_in = (known.is_out_of_touch || self.term_led().is_none())
             .then(|| tokio::spawn(self.clone().hand_in(prompt.clone())));
-        let saved = join(self.clones.dates.saves.flush(), self.matches.saves.flush());
+        let saved = join(self.clones.strays.saves.flush(), self.matches.saves.flush());
         let both = join(saved, OptionFuture::from(handed_in));
         timeout_at(by.min(Instant::now() + PASSED_ON_WITHIN).into(), both).map(drop)
     }
 
     async fn hand_in(self: Arc<Self>, prompt: Prompt) {
-        let dates = self.clones.dates.unsaved_row().await.map(|row| (ANSWER_DATES, row));
-        let matches = self.matches.to_hand_in(prompt).await.map(|row| (HANDED_IN_MATCHES, row));
-        for (table, row) in dates.into_iter().chain(matches) {
-            self.ledger.change(Change::new().append(table, row), ledger_deadline()).await.ok();
+        if let Some(row) = self.matches.to_hand_in(prompt).await {
+            let change = Change::new().append(HANDED_IN_MATCHES, row);
+            self.ledger.change(change, ledger_deadline()).await.ok();
         }
     }
 

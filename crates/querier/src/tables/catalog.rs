@@ -107,11 +107,9 @@ tables! {
     NOTICES = "notices", Relearned, Dropped;
     /// One row, with the time until which notices from before the last outage are set aside.
     SETTLING = "settling", Relearned, Dropped;
-    /// When sweeps heard each host, packed, in the order of writing. See [`crate::fleet::clones`].
-    ANSWER_DATES = "answer-dates", Lost, Dropped;
-    /// The restore since which those have been kept, and its time.
-    ANSWER_DATES_SINCE = "answer-dates-since", Remade, Dropped;
-    /// Clones' reports of themselves, by their key and run. See [`crate::fleet::clones`].
+    /// An empty row for each run that was heard without leave, by its host's ID and its number.
+    STRAYS = "stray-runs", Lost, ByItself;
+    /// Clones' reports of themselves, and open runs, by their key and run. See [`crate::fleet::clones`].
     CLONES = "clones", Kept, Dropped;
     /// One packed row, with the agents that are silent until it is known whether they are clones.
     NEWCOMERS = "newcomers", Relearned, Dropped;

@@ -48,8 +48,8 @@ pub enum Doubt {
     HostsUnregistered,
     /// Several machines have one host's key, and at most one of them was asked.
     Clones,
-    /// A host runs from a disk that is older than its last answer.
-    OlderDisk,
+    /// An earlier run of a host's agent never handed over, so its machine may still exist.
+    OpenRun,
 
     // These explain a warning.
     /// Relays could have hidden any host that was not heard.

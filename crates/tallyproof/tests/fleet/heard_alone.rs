@@ -1,8 +1,5 @@
 //! What a querier hears while it has no majority.
 
-use std::thread;
-use std::time::Duration;
-
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -25,8 +22,6 @@ fn after_a_lone_match(mut rig: Rig) -> Rig {
     };
     await_count(&rig, 0);
     copy_of(&rig, "h0", "copy");
-    // Sweeps are dated in whole seconds, and a disk may be behind by one.
-    thread::sleep(Duration::from_secs(3));
     rig.set_facts("h0", json!({ "patch": "infected" }));
     await_count(&rig, 1);
     rig.stop("h0", Signal::KILL);
@@ -39,9 +34,7 @@ fn after_a_lone_match(mut rig: Rig) -> Rig {
     rig
 }
 
-/// See journal/bugs/r3-new-heard-without-a-majority.md.
 #[test]
-#[should_panic(expected = "the original is ruled out")]
 fn a_copy_does_not_rule_out_a_match_that_only_a_lone_querier_heard() {
     let mut rig = Rig::start(3, 3, 3);
     // A leader's last writes could still reach the others.

@@ -186,15 +186,14 @@ fn assert_opens_whole(release: &str, source: Source) {
     eventually("the old agents are heard", || matches(r#"patch == "7.2""#) == json!(["h0", "h1"]));
     eventually("the indicator is found", || matches(r#"indicators["skimmer"]"#) == json!(["h0"]));
     let clones = || rig.get("/v1/clones")["clones"].take();
-    // A backup cannot show that its hosts gave no later answer, so each is doubted, once and for that alone.
-    // The early releases' disks have no record of any answer.
-    if matches!(source, Source::Backup) && !is_early {
+    // A backup cannot show that its hosts had no later run, so each is doubted, once and for that alone.
+    if matches!(source, Source::Backup) {
         eventually("both disks are judged", || clones()[1].is_object());
         let describe = |it: &Value| format!("{} {}", it["host"], it["machine"]);
         let mut listed = Vec::from_iter(clones().as_array().unwrap().iter().map(describe));
         listed.sort();
-        let undated = |host| format!(r#""{host}" "a disk whose host's last answer is not known""#);
-        assert_eq!(listed, ["h0", "h1"].map(undated));
+        let open = |host| format!(r#""{host}" "a disk that lacks an earlier run's secret""#);
+        assert_eq!(listed, ["h0", "h1"].map(open));
         ["h0", "h1"].iter().for_each(|host| _ = rig.run(&["host", "clones", "--dismiss", host]));
     }
     eventually("both are believed", || rig.ask("patch == 'none'").1["complement"] == 2);

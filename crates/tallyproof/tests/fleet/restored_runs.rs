@@ -1,90 +1,43 @@
 //! Agents that have started since the backup, which therefore lacks their notices.
 
-use std::net::TcpListener;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::thread;
-
 use rustix::process::Signal;
 use serde_json::json;
-use tallyproof_api::identity::CheckIn;
-use tallyproof_api::notice::{Notifier, Power};
+use tallyproof_api::notice::Notifier;
 
-use crate::clones::configure;
 use crate::population::saved;
 use crate::regaining::restore_whole;
 use crate::restore::ledger;
 use crate::rig::{Rig, eventually};
-use crate::virtual_machines::pass_on;
-
-/// Queriers date a host by a saved answer only if no date is within 10 s of that.
-const LONGER_THAN_THE_SLACK_S: i64 = 16;
+use crate::virtual_machines::latest_run;
 
 fn await_its_no(rig: &Rig) {
-    eventually("it says no", || saved(rig, json!({ "where": "false" }))["certain"] == true);
+    eventually("it says no", || saved(rig, json!({ "where": "patch == ''" }))["certain"] == true);
 }
 
-/// Restarts `h0` behind a proxy, and returns its run once the proxy has stopped taking calls.
-fn restart_and_cut_off(rig: &mut Rig) -> u32 {
-    rig.stop("h0", Signal::TERM);
-    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
-    let mut urls = vec![format!("https://{}", proxy.local_addr().unwrap())];
-    configure(rig, "h0", |it| std::mem::swap(&mut it.queriers, &mut urls));
-    let is_open = Arc::new(AtomicBool::new(true));
-    let shared = is_open.clone();
-    thread::spawn(move || {
-        let calls = proxy.incoming().flatten().filter(|_| shared.load(SeqCst));
-        calls.for_each(|it| pass_on(it, urls[0].trim_start_matches("https://")))
-    });
-    rig.launch("h0");
-    await_its_no(rig);
-    is_open.store(false, SeqCst);
-    let mut notice = None;
-    eventually("its notice is known", || {
-        let reply = rig.client_as("h0").get("/v1/card").and_then(|it| it.json::<CheckIn>());
-        notice = reply.ok().and_then(|it| it.latest_notice).filter(|it| it.power == Power::On);
-        notice.is_some()
-    });
-    notice.unwrap().run
-}
-
-/// Gives notice as a run that takes itself to have leave.
-fn regain_leave(rig: &Rig, run: u32, swept_s: i64) -> Notifier {
-    let agent = rig.identity("h0/credentials.json").credentials.agent;
-    let notifier = Notifier::of_run(agent, rig.key("h0/agent.key"), run);
-    notifier.claim(|it| it.swept_s = Some(swept_s as u32));
-    await_taken(rig, &notifier);
-    notifier
-}
-
-fn await_taken(rig: &Rig, notifier: &Notifier) {
-    eventually("the notice is taken", || {
-        notifier.send(&rig.client, 0).is_ok_and(|it| it.status == 200)
-    });
-}
-
-/// An agent goes on answering while it repeats its notice, which has the date of the first attempt.
 #[test]
-fn a_running_host_is_not_made_older_by_its_own_answers_but_a_copy_is() {
+fn a_run_that_outlasts_a_restore_ends_the_backups_run_but_a_copy_that_wakes_later_leaves_it_open() {
     let mut rig = Rig::start(3, 1, 1);
+    await_its_no(&rig);
     ledger(&rig, "backup");
-    let run = restart_and_cut_off(&mut rig);
+    rig.stop("h0", Signal::TERM);
+    rig.launch("h0");
+    await_its_no(&rig);
+    let run = latest_run(&rig, "h0");
     restore_whole(&mut rig);
-    let now_s = || jiff::Timestamp::now().as_second();
-    let asked_s = now_s();
-    eventually("it has gone on answering", || {
-        await_its_no(&rig);
-        now_s() > asked_s + LONGER_THAN_THE_SLACK_S
+    eventually("it has given notice again", || {
+        rig.ask("false");
+        latest_run(&rig, "h0") == run
     });
-    let notifier = regain_leave(&rig, run, asked_s);
     await_its_no(&rig);
     assert_eq!(rig.get("/v1/clones")["clones"], json!([]));
 
     // A copy that had leave before it, and has been frozen since, wakes up.
-    rig.stop("h0", Signal::KILL);
-    notifier.set(Power::Off);
-    await_taken(&rig, &notifier);
-    regain_leave(&rig, run ^ 1, asked_s);
+    rig.stop("h0", Signal::TERM);
+    let agent = rig.identity("h0/credentials.json").credentials.agent;
+    let copy = Notifier::of_run(agent, rig.key("h0/agent.key"), run ^ 1);
+    eventually("its notice is taken", || {
+        copy.send(&rig.client, 0).is_ok_and(|it| it.status == 200)
+    });
     eventually("the copy is listed", || rig.get("/v1/clones").to_string().contains("older_disk"));
 }
 

@@ -103,6 +103,8 @@ impl Rig {
             command.current_dir(&self.dir).args(options);
             command.arg(wrapped.get_program()).args(wrapped.get_args());
         }
+        // Or each agent that is killed would leave its secrets in /dev/shm.
+        command.env("RUNTIME_DIRECTORY", self.path("run"));
         let child = command.stdout(Stdio::null()).stderr(log.unwrap()).spawn().unwrap();
         self.processes.insert(name.into(), child);
     }

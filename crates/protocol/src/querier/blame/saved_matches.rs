@@ -8,7 +8,7 @@ use super::{
     Terms,
     earlier_matches::{Asked, EarlierMatches, REMEMBERED_MS},
 };
-use crate::{Querier, Time};
+use crate::Querier;
 
 impl Querier {
     pub fn earlier_matches(&self) -> &EarlierMatches {
@@ -16,8 +16,8 @@ impl Querier {
     }
 
     /// Takes the Unix time by most queriers' clocks. Call it every few seconds.
-    pub fn set_agreed_time(&mut self, now: Time, unix_ms: u64) {
-        (self.earlier.agreed_ms, self.fleet.runs.agreed) = (Some(unix_ms), Some((now, unix_ms)));
+    pub fn set_agreed_time(&mut self, unix_ms: u64) {
+        self.earlier.agreed_ms = Some(unix_ms);
     }
 
     /// Takes the matches of a late record, whose question was asked at `unix_ms`.

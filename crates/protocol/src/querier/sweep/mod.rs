@@ -50,7 +50,7 @@ use super::{
 use crate::{
     Outbox, Time,
     tuning::TUNING,
-    wire::{Contents, Extent, Mac, PartId, Seats, SignedSweep, Sweep},
+    wire::{Contents, Extent, Mac, PartId, SignedSweep, Sweep},
 };
 
 /// Orders that fall due within this time leave together, and share datagrams.
@@ -80,8 +80,8 @@ pub struct OpenSweep {
     /// The number of the latest ping when it began.
     pub first_ping: u64,
     pub receipts: Arc<Receipts>,
-    /// The hosts whose receipts have been given their date, by part.
-    pub dated: Vec<Seats>,
+    /// The hosts whose run has been looked at for [`crate::Querier::take_strays`].
+    pub runs_noted: std::collections::BTreeSet<AgentId>,
     pub queries: Vec<OpenQuery>,
     /// The senders and MACs of the datagrams that have been taken, so that their copies are dropped
     /// cheaply. A copy is not authenticated, so it counts only for the relay that sent the first.
@@ -170,7 +170,7 @@ impl OpenSweep {
         let contents =
             Contents { prompts, hint: fleet.indicators, definitions: &fleet.definitions };
         let unix_ms = requests.first().map_or(0, |it| it.unix_ms_at(now));
-        let nonce = Sweep::nonce(fleet.runs.date_s(now, unix_ms), rng.random());
+        let nonce = Sweep::nonce(rng.random());
         let sweep = Sweep {
             term: fleet.term,
             open_behind,
@@ -197,7 +197,7 @@ impl OpenSweep {
             direct: Direct::new(now, spread, &receipts),
             listeners: Vec::new(),
             receipts: Arc::new(receipts),
-            dated: Vec::new(),
+            runs_noted: <_>::default(),
             queries,
             seen: HashSet::new(),
             spare_copies: SpareCopies::default(),

@@ -204,7 +204,7 @@ impl Receipts {
     }
 
     /// Whether the ledger was restored, and has had no notice from this host since.
-    fn may_have_lost_leave_of(&self, agent: AgentId) -> bool {
+    pub fn may_have_lost_leave_of(&self, agent: AgentId) -> bool {
         let of_backup = |runs: &Arc<Vec<_>>| runs.get(agent.index()).copied().unwrap_or(Some(0));
         self.runs_of_backup.as_ref().and_then(of_backup) == Some(self.run_with_leave(agent))
     }

@@ -134,7 +134,7 @@ impl LateRecords {
         })
         .await;
         if record.heard > 0 {
-            timeout(LONGEST_PAUSE, self.clones.dates.saves.flush()).await.ok();
+            timeout(LONGEST_PAUSE, self.clones.strays.saves.flush()).await.ok();
             self.verdicts.send(verdicts.into()).ok();
         }
         if let Some(matches) = matches.clone() {
@@ -174,7 +174,7 @@ impl LateRecords {
                 let draft =
                     move || (answer.record(&mut late), answer.to_remember(late.matched, now_ms));
                 let (record, matches) = run_blocking(draft).await;
-                timeout(LONGEST_PAUSE, self.clones.dates.saves.flush()).await.ok();
+                timeout(LONGEST_PAUSE, self.clones.strays.saves.flush()).await.ok();
                 let record = LateRecord { reason: Some(LOST.into()), ..record };
                 if self.rows.save(Closed::draft(&record, matches)).await.is_ok() {
                     saved = count;

@@ -145,7 +145,7 @@ fn documented() -> OpenApiRouter<AppState> {
         .routes(routes!(members::remove_relay))
         .routes(routes!(hosts::list, enrol::agent))
         .routes(routes!(notices::notice))
-        .routes(routes!(clones::list, clones::report))
+        .routes(routes!(clones::list, clones::report, clones::dismiss_open_runs))
         .routes(routes!(clones::dismiss))
         .routes(routes!(members::host, members::revoke_host))
         .routes(routes!(one_host::matches))
