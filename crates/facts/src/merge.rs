@@ -31,6 +31,11 @@ pub fn merge(parts: &[Part]) -> Facts {
             if !may_give || !is_whole {
                 continue;
             }
+            debug_assert!(
+                part.owns.is_empty() || fact.undeclared(name).is_none(),
+                "declare {:?} of `{name}` in the question crate's `shapes`",
+                fact.undeclared(name)
+            );
             merged
                 .entry(name.clone())
                 .and_modify(|all| *all = union(all, fact))

@@ -133,3 +133,18 @@ fn an_empty_folder_is_a_snap_only_while_its_image_is_there() {
     write(root.path(), &[("var/lib/snapd/snaps/lxd_27.snap", "")]);
     assert!(!facts_in(root.path()).contains_key("packages"));
 }
+
+#[test]
+fn each_package_is_listed_under_its_source_too() {
+    let package = |name, more| format!("Package: {name}\nStatus: install ok installed\n{more}\n\n");
+    let status = package("libc6", "Source: glibc\nVersion: 2.36-9")
+        + &package("libc-bin", "Source: glibc\nVersion: 2.36-10")
+        + &package("bsdutils", "Source: util-linux (2.38.1-5)\nVersion: 1:2.38.1-5+b1")
+        + CURL;
+    let facts = facts_of(&[(STATUS, &status), (APK, "P:libcrypto3\nV:3.1.4-r5\no:openssl\n\n")]);
+    assert_eq!(
+        facts["source_packages"],
+        json!({"glibc": "2.36-9", "util-linux": "2.38.1-5", "curl": "7.88.1-10", "openssl": "3.1.4-r5"})
+    );
+    assert_eq!(facts["newer_source_packages"], json!({"glibc": ["2.36-10"]}));
+}

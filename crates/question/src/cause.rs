@@ -42,6 +42,10 @@ pub fn of(error: EvalError, plan: &Node, host: &Host) -> Cause {
             let what = "a key that the question looks up is missing; test for it with `KEY in MAP`";
             (what.into(), Some(format!("that key is `{key}`")))
         }),
+        // The name may be from a list, and then tells what the host has.
+        EvalError::SourcePackage(names) => {
+            (EvalError::SourcePackage("NAME".into()).to_string(), Some(format!("that is `{names}`")))
+        }
         EvalError::OverBudget => {
             let what = format!(
                 "the question needs more than the limit of {MAX_STEPS} steps on this host; look \

@@ -49,8 +49,15 @@ pub enum EvalError {
     NotBoolean(&'static str),
     #[error("the question costs too much on this host's facts; look keys up instead of looping")]
     OverBudget,
-    #[error("it is true only of a newer version that is installed too; see `newer_packages`")]
+    #[error(
+        "it is true only of a newer version that is installed too; see `newer_packages` or `newer_source_packages`"
+    )]
     SeveralVersions,
+    #[error(
+        "it depends on whether `{0}` names a source package or one that was built from it; ask \
+         `source_packages` for the first, or `string(\"NAME\") in packages` for the second"
+    )]
+    SourcePackage(String),
     /// The result depends on what a list may lack.
     #[error("this host cannot tell: {0}")]
     Incomplete(String),

@@ -20,7 +20,7 @@ use crate::version::without_epoch;
 
 pub fn verdict<'a>(
     plan: &'a Node,
-    reads_packages: bool,
+    reads_versions: bool,
     given: Given<'a>,
     gaps: Option<&'a Gaps<'a>>,
     meter: &'a Meter,
@@ -33,7 +33,7 @@ pub fn verdict<'a>(
         return Ok(true);
     }
     // A no must hold for every combination of the installed versions that it depends on.
-    let Some(choices) = &Choices::of(given.facts).filter(|_| reads_packages) else {
+    let Some(choices) = &Choices::of(given.facts).filter(|_| reads_versions) else {
         return Ok(false);
     };
     let gaps = gaps.map(Gaps::afresh);

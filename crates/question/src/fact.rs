@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde_json::Value as Json;
 
-use crate::packed;
+use crate::{packed, shapes};
 
 /// The fact that names the incomplete lists, as `ports` or `osquery.users`, each with its reason.
 pub const FACT_GAPS: &str = "fact_gaps";
@@ -18,6 +18,11 @@ pub struct Fact(Arc<[u8]>);
 impl Fact {
     pub fn to_json(&self) -> Json {
         packed::unpack(&self.0)
+    }
+
+    /// What it holds that questions about the built-in fact of this name would be refused for.
+    pub fn undeclared(&self, name: &str) -> Option<String> {
+        shapes::undeclared(shapes::of(name), packed::read_value(&self.0))
     }
 
     pub(crate) fn packed(&self) -> &[u8] {

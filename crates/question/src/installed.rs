@@ -11,16 +11,21 @@ use crate::operators::look_up;
 use crate::packed::PackedMap;
 use crate::value::{Map, Value};
 
+/// The facts that give the oldest version under each name, each with the one that gives the others.
+pub const VERSIONS: [[&str; 2]; 2] =
+    [["packages", "newer_packages"], ["source_packages", "newer_source_packages"]];
+
 pub struct Choices<'a> {
-    oldest: PackedMap<'a>,
-    newer: PackedMap<'a>,
+    /// Those of [`VERSIONS`] in which a name has several.
+    maps: [Option<(PackedMap<'a>, PackedMap<'a>)>; 2],
     made: RefCell<Vec<Choice>>,
     reads: Cell<usize>,
 }
 
 #[derive(Clone)]
 struct Choice {
-    package: Vec<u8>,
+    /// Its map's address, and its name.
+    package: (usize, Vec<u8>),
     /// 0 is the oldest, which `packages` holds. The others are in `newer_packages`.
     version: usize,
     newest: usize,
@@ -29,12 +34,14 @@ struct Choice {
 impl<'a> Choices<'a> {
     /// `None` if there is nothing to choose.
     pub fn of(facts: PackedMap<'a>) -> Option<Self> {
-        let map = |name: &[u8]| match facts.get(name)? {
+        let map = |name: &str| match facts.get(name.as_bytes())? {
             Value::Map(Map::Packed(map)) if map.len() > 0 => Some(map),
             _ => None,
         };
-        let (newer, (made, reads)) = (map(b"newer_packages")?, Default::default());
-        Some(Self { oldest: map(b"packages")?, newer, made, reads })
+        let maps =
+            VERSIONS.map(|[oldest, newer]| map(newer).and_then(|it| Some((map(oldest)?, it))));
+        let (made, reads) = Default::default();
+        maps.iter().any(Option::is_some).then_some(Self { maps, made, reads })
     }
 
     pub fn len(&self) -> usize {
@@ -64,19 +71,26 @@ impl<'a> Choices<'a> {
         key: Value<'a>,
         meter: &'a Meter,
     ) -> Outcome<'a, Option<Value<'a>>> {
-        if !matches!(map, Value::Map(Map::Packed(map)) if map.is(self.oldest)) {
+        let Value::Map(Map::Packed(map)) = map else { return Ok(None) };
+        let Some(&(_, newer)) = self.maps.iter().flatten().find(|it| it.0.is(map)) else {
             return Ok(None);
-        }
+        };
         let (Some(name), Some(Value::List(newer))) =
-            (key.text(), look_up(Map::Packed(self.newer), key, meter)?)
+            (key.text(), look_up(Map::Packed(newer), key, meter)?)
         else {
             return Ok(None);
         };
         self.reads.update(|it| it + 1);
         let mut made = self.made.borrow_mut();
         meter.spend(made.len() + newer.len())?;
-        let Some(choice) = made.iter().find(|it| it.package == name) else {
-            made.push(Choice { package: name.into(), version: 0, newest: newer.len() });
+        let Some(choice) =
+            made.iter().find(|it| it.package.0 == map.address() && it.package.1 == name)
+        else {
+            made.push(Choice {
+                package: (map.address(), name.into()),
+                version: 0,
+                newest: newer.len(),
+            });
             return Ok(None);
         };
         Ok(newer.items().take(choice.version).last())

@@ -48,7 +48,9 @@ mod pattern;
 mod plan;
 mod reach;
 mod seen;
+mod shapes;
 mod signature_sources;
+mod source_names;
 mod spelled;
 pub mod spelling;
 mod suggest;
@@ -80,7 +82,9 @@ pub type KnownLists = Vec<(String, std::sync::Arc<[u8]>)>;
 pub struct Question {
     plan: plan::Node,
     names: Vec<String>,
-    reads_packages: bool,
+    reads_versions: bool,
+    /// What could be a source package's name, if it reads `packages`.
+    package_names: Option<Vec<Vec<u8>>>,
     /// In order, each once.
     lists: Vec<String>,
     reads_history: bool,
@@ -97,13 +101,16 @@ impl Question {
         let tree = parse::parse(expression)?;
         let (plan, names) = lower::lower(&tree).map_err(|it| parse::locate(expression, it))?;
         cost::check(&plan).map_err(|message| QuestionError::at(expression, 0, message))?;
-        let reads_packages = names.iter().any(|it| it == "packages");
+        let reads = |fact| names.iter().any(|it| it == fact);
+        let reads_versions = installed::VERSIONS.iter().any(|it| reads(it[0]));
+        let package_names = reads("packages").then(|| source_names::spelled_in(&plan));
         let reads_history = names.iter().any(|it| it == SEEN || it == FACT_GAPS);
         Ok(Self {
             lists: list::uses::names(&plan),
             plan,
             names,
-            reads_packages,
+            reads_versions,
+            package_names,
             reads_history,
             known_lists: Vec::new(),
             shared: Default::default(),
@@ -118,13 +125,31 @@ impl Question {
 
     /// Like [`Self::evaluate`]. A host that lacks one of the question's lists never says no.
     pub fn evaluate_with(&self, host: &Host, lists: Lists<'_>) -> Result<bool, EvalError> {
-        let ((given, meter), gaps) = (begin(host, lists), self.gaps(host, lists));
-        let verdict =
-            evaluate::verdict(&self.plan, self.reads_packages, given, gaps.as_ref(), &meter);
+        let meter = meter::Meter::for_host(host);
+        let mut verdict = self.verdict(host, lists, &meter);
+        if let Some(names) = &self.package_names
+            && matches!(verdict, Ok(false) | Err(EvalError::MissingKey(_)))
+            && let Some((other, names)) = source_names::other_reading(host, names, lists, &meter)?
+            && self.verdict(&other, lists, &meter) != verdict
+        {
+            verdict = Err(EvalError::SourcePackage(names.join("`, `")));
+        }
         match self.lists.iter().find(|name| lists.iter().all(|it| it.0 != *name)) {
             Some(name) if verdict != Ok(true) => Err(EvalError::MissingList(name.clone())),
             _ => verdict,
         }
+    }
+
+    #[inline(always)]
+    fn verdict(
+        &self,
+        host: &Host,
+        lists: Lists<'_>,
+        meter: &meter::Meter,
+    ) -> Result<bool, EvalError> {
+        let (given, gaps) =
+            (evaluate::Given { facts: host.facts(), lists }, self.gaps(host, lists));
+        evaluate::verdict(&self.plan, self.reads_versions, given, gaps.as_ref(), meter)
     }
 
     /// The entries of lists that make the host match, in order: all that the budget allows to find.

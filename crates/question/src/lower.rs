@@ -24,8 +24,15 @@ const ONLY_WITH_IN: &str = "a list can only be searched: write `VALUE in lists.N
 const MAX_DEPTH: usize = 100;
 
 /// The facts whose keys are names that somebody chose, however much one looks like a domain or a CVE.
-pub const NAMED: [&str; 5] =
-    ["packages", "newer_packages", "osquery", "indicators", "indicator_scans"];
+const NAMED: [&str; 7] = [
+    "packages",
+    "newer_packages",
+    "source_packages",
+    "newer_source_packages",
+    "osquery",
+    "indicators",
+    "indicator_scans",
+];
 
 /// What is wrong with one node of the syntax tree.
 pub struct Mistake {
@@ -233,7 +240,7 @@ impl<'a> Lowering<'a> {
                 let it = Spelled::new(text.inner());
                 let is_version =
                     self.calls_version && version::as_version(it.text.as_bytes()).is_some();
-                match it.meaning.is_some() || !it.parts.is_empty() || is_version {
+                match it.has_other_spellings() || !it.parts.is_empty() || is_version {
                     true => Literal::Spelled(Box::new(it)),
                     false => Literal::Text(it.text),
                 }

@@ -4,8 +4,9 @@
 //! They are marked once, in the packed facts. So a mark follows its text through any loop or list,
 //! and other texts cost nothing more.
 
+use crate::installed::VERSIONS;
 use crate::packed::{Edits, PackedMap};
-use crate::spelling::has_real_ending;
+use crate::spelling::could_be_a_domain;
 use crate::value::{List, Map, Value};
 use crate::version::{Product, Rules, Scheme};
 
@@ -28,8 +29,16 @@ const DOMAIN_WORDS: [&str; 11] = [
 /// These leave it to the words before them to say what a text is.
 const PLAIN_WORDS: [&str; 4] = ["name", "names", "query", "queries"];
 /// The agent's long facts, which have none.
-const WITHOUT_DOMAINS: [&str; 6] =
-    ["processes", "sockets", "connections", "packages", "newer_packages", "other_packages"];
+const WITHOUT_DOMAINS: [&str; 8] = [
+    "processes",
+    "sockets",
+    "connections",
+    "packages",
+    "newer_packages",
+    "other_packages",
+    "source_packages",
+    "newer_source_packages",
+];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mark {
@@ -86,7 +95,9 @@ pub fn mark(packed: &mut [u8]) {
     let facts = Value::Map(Map::Packed(PackedMap::new(packed)));
     let os = member(facts, "os").unwrap_or(Value::Null);
     let is_windows = text(os, "id") == Some("windows");
-    edits.mark(member(os, "version"), Mark::Version(Rules::of(Scheme::Plain)));
+    let release = Rules { scheme: Scheme::Plain, product: Product::System };
+    edits.mark(member(os, "version"), Mark::Version(release));
+    edits.mark(member(os, "id"), Mark::AnyCase);
     edits.mark(member(facts, "hostname"), Mark::AnyCase);
     let [upstream, revision] =
         ["kernel_upstream", "kernel_revision"].map(|it| text(facts, it).unwrap_or_default());
@@ -111,6 +122,13 @@ pub fn mark(packed: &mut [u8]) {
             mark_process(row, is_windows, is_cut, &mut edits);
         }
     }
+    edits.apply(packed);
+}
+
+/// Marks the packages that have been added to facts that are marked already.
+pub fn mark_packages_again(packed: &mut [u8]) {
+    let mut edits = Edits::of(packed);
+    mark_packages(Value::Map(Map::Packed(PackedMap::new(packed))), false, &mut edits);
     edits.apply(packed);
 }
 
@@ -160,11 +178,6 @@ fn mark_by_names(value: Value<'_>, named: Named, edits: &mut Edits) {
     }
 }
 
-fn could_be_a_domain(text: &[u8]) -> bool {
-    text.iter().all(|it| it.is_ascii_alphanumeric() || b".-_".contains(it))
-        && has_real_ending(String::from_utf8_lossy(text).to_lowercase().trim_end_matches('.'))
-}
-
 fn mark_processes(list: Option<Value<'_>>, is_windows: bool, edits: &mut Edits) {
     for process in items(list) {
         let is_cut = matches!(member(process, "name_is_cut"), Some(Value::Bool(true)));
@@ -177,9 +190,9 @@ fn mark_packages(facts: Value<'_>, is_windows: bool, edits: &mut Edits) {
         let scheme = Scheme::of_manager(manager.unwrap_or_default());
         Mark::Version(Rules { scheme, product: Product::of_package(name.unwrap_or_default()) })
     };
-    let (oldest, newer) = (member(facts, "packages"), member(facts, "newer_packages"));
+    let maps = VERSIONS.map(|names| names.map(|it| member(facts, it)));
     let usual = text(facts, "package_manager");
-    for all in [oldest, newer] {
+    for &all in maps.as_flattened() {
         let Some(Value::Map(Map::Packed(all))) = all else { continue };
         for (name, versions) in (0..all.len()).map(|index| all.entry(index)) {
             let mark = by(usual, str::from_utf8(name).ok());
@@ -189,11 +202,14 @@ fn mark_packages(facts: Value<'_>, is_windows: bool, edits: &mut Edits) {
     for package in items(member(facts, "other_packages")) {
         let of = |all: Option<_>| member(all?, text(package, "name")?);
         let wanted = text(package, "version").map(str::as_bytes);
-        let version = of(oldest).into_iter().chain(items(of(newer))).find(|it| it.text() == wanted);
-        edits.mark(version, by(text(package, "manager"), text(package, "name")));
+        for [oldest, newer] in maps {
+            let version =
+                of(oldest).into_iter().chain(items(of(newer))).find(|it| it.text() == wanted);
+            edits.mark(version, by(text(package, "manager"), text(package, "name")));
+        }
     }
     if is_windows {
-        [oldest, newer].into_iter().for_each(|map| edits.ignore_case_of_keys(map));
+        maps.into_iter().flatten().for_each(|map| edits.ignore_case_of_keys(map));
     }
 }
 

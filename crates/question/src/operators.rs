@@ -62,8 +62,14 @@ impl Operator {
         right: Value<'a>,
         meter: &'a Meter,
     ) -> Outcome<'a, Value<'a>> {
-        let ordered = |wanted: fn(Ordering) -> bool| {
-            Ok(Bool(self.order(left, right, meter)?.is_some_and(wanted)))
+        let ordered = |wanted: fn(Ordering) -> bool| match (left, right) {
+            (Version(..) | Marked(_, Mark::Version(_)), other)
+            | (other, Version(..) | Marked(_, Mark::Version(_)))
+                if may_be_version(other) =>
+            {
+                version::are(wanted, left, right, meter).map(Bool)
+            }
+            _ => Ok(Bool(self.order(left, right, meter)?.is_some_and(wanted))),
         };
         match self {
             Self::Equal => Ok(Bool(equal(left, right, meter)?)),
@@ -101,12 +107,6 @@ impl Operator {
             (Text(left), Text(right)) | (Bytes(left), Bytes(right)) => {
                 meter.spend_bulk(left.len().min(right.len()))?;
                 Some(left.cmp(right))
-            }
-            (Version(..) | Marked(_, Mark::Version(_)), other)
-            | (other, Version(..) | Marked(_, Mark::Version(_)))
-                if may_be_version(other) =>
-            {
-                Some(version::order(left, right, meter)?)
             }
             _ if left.text().and(right.text()).is_some() => {
                 self.order(left.plain(), right.plain(), meter)?
@@ -279,7 +279,7 @@ pub fn equal<'a>(left: Value<'a>, right: Value<'a>, meter: &Meter) -> Outcome<'a
         (Timestamp(left), Timestamp(right)) => left == right,
         (Duration(left), Duration(right)) => left == right,
         (Version(..), other) | (other, Version(..)) if may_be_version(other) => {
-            version::order(left, right, meter)?.is_eq()
+            version::are(Ordering::is_eq, left, right, meter)?
         }
         (Text(_) | Marked(..) | Value::Spelled(_), _) => texts::equal(left, right, meter)?,
         (Value::List(left), Value::List(right)) if left.len() == right.len() => {

@@ -40,6 +40,8 @@ const WORD: usize = 4;
 pub struct PackedMap<'a>(&'a [u8]);
 
 impl<'a> PackedMap<'a> {
+    pub const EMPTY: Self = Self(&[0; WORD]);
+
     pub fn new(packed: &'a [u8]) -> Self {
         Self(packed)
     }
@@ -196,6 +198,12 @@ pub fn write_entries<'a, V: 'a>(
     extend::write_sorted(entries.into_iter().map(|(key, value)| (&**key, value)), write, out);
 }
 
+/// Writes a map that has been packed without its tag.
+pub fn write_packed_map(map: &[u8], out: &mut Vec<u8>) {
+    out.push(MAP);
+    out.extend(map);
+}
+
 /// The JSON that [`write_value`] was given.
 pub fn unpack(packed: &[u8]) -> Json {
     to_json(read_value(packed))
@@ -218,7 +226,7 @@ fn to_json(value: Value<'_>) -> Json {
 }
 
 #[inline(always)]
-fn read_value(bytes: &[u8]) -> Value<'_> {
+pub fn read_value(bytes: &[u8]) -> Value<'_> {
     let rest = &bytes[1..];
     match bytes[0] {
         NULL => Value::Null,

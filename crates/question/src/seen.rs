@@ -13,7 +13,7 @@ use crate::operators::Operator;
 use crate::packed::extend::{Cell, Extended, ListWriter, write_map};
 use crate::plan::Node;
 use crate::value::{Map, Value};
-use crate::{FACT_GAPS, Host, Question, marks, packed};
+use crate::{FACT_GAPS, Host, Question, marks, packed, shapes};
 
 pub const SEEN: &str = "seen";
 /// The members of `seen`, in order.
@@ -134,6 +134,11 @@ impl Question {
         write_map(SEEN_LISTS.into_iter().map(|it| (it, it)), write, out);
         // A step for each byte is about 50 for a short member, and more for a long text.
         let more_steps = out.len() - start;
+        debug_assert_eq!(
+            shapes::undeclared(shapes::of(SEEN), packed::read_value(&out[start..])),
+            None,
+            "declare it in `shapes`"
+        );
         if has_record == Some(false) {
             facts.remove(SEEN);
         }

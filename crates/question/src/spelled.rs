@@ -8,6 +8,8 @@ pub struct Spelled {
     pub text: Box<str>,
     /// What it stands for, if it is a whole value.
     pub meaning: Option<Meaning>,
+    /// Whether it may be a domain, whose case does not matter, or a file's name, whose case does.
+    pub may_be_a_domain: bool,
     /// What else to look for when it is a part of a text.
     pub parts: Vec<Part>,
     /// What must come before those and after them, in place of the edges that `meaning` drops.
@@ -94,12 +96,13 @@ impl Spelled {
             parts.push(Part::Refanged(plain.into()));
         }
         let edges = meaning.as_ref().map_or([Edge::Any; 2], |it| Edge::both_of(text, it));
-        Self { text: text.into(), meaning, parts, edges }
+        let may_be_a_domain = meaning.is_none() && spelling::could_be_a_domain(text.as_bytes());
+        Self { text: text.into(), may_be_a_domain, meaning, parts, edges }
     }
 
     /// Whether it can equal any text but its own.
     pub fn has_other_spellings(&self) -> bool {
-        self.meaning.is_some() || self.refanged().is_some()
+        self.meaning.is_some() || self.may_be_a_domain || self.refanged().is_some()
     }
 
     pub fn refanged(&self) -> Option<&str> {

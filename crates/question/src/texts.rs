@@ -22,6 +22,10 @@ const HALF_A_LETTER: &[u8] = "\u{fffd}".as_bytes();
 pub const CUT_NAME: Failure<'static> =
     Failure::Incomplete(b"Linux cut a process's name, and the rest of it might match");
 
+const DOMAIN_OR_FILE: Failure<'static> = Failure::Incomplete(
+    b"two texts differ only in case, and may be domains or files; use `.lowerAscii()` or `string(...)`",
+);
+
 /// Where in a text a part is looked for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Place {
@@ -39,7 +43,7 @@ pub fn equal<'a>(left: Value<'a>, right: Value<'a>, meter: &Meter) -> Outcome<'a
     match (left, right) {
         _ if ours == theirs => Ok(true),
         (Value::Spelled(it), Value::Text(text)) | (Value::Text(text), Value::Spelled(it)) => {
-            covers(it, text, meter)
+            Ok(covers(it, text, meter)? || differs_in_case(it, text, Place::Whole, meter)?)
         }
         _ => Ok(is_also_known_as(left, right, meter)? || is_also_known_as(right, left, meter)?),
     }
@@ -70,8 +74,24 @@ pub fn has<'a>(
         (Marked(_, mark), _) if has_in_other_form(text, mark, wanted, place, meter)? => true,
         (_, Value::Spelled(literal)) if has_other_spelling(text, literal, place, meter)? => true,
         (Marked(_, Mark::CutName), _) if place != Place::Start => return Err(CUT_NAME),
+        (Value::Text(_), Value::Spelled(literal)) => differs_in_case(literal, text, place, meter)?,
         _ => false,
     }))
+}
+
+/// Fails if only its case keeps `literal` from being found, and both may be domains. Else it is false.
+#[inline]
+fn differs_in_case(
+    literal: &Spelled,
+    text: &[u8],
+    place: Place,
+    meter: &Meter,
+) -> Outcome<'static, bool> {
+    let is_in_doubt = literal.may_be_a_domain
+        && text.len() <= spelling::MAX_BYTES
+        && find_in_any_case(text, literal.text.as_bytes(), place, meter)?
+        && spelling::could_be_a_domain(pay_for_reading(text, meter)?.as_bytes());
+    if is_in_doubt { Err(DOMAIN_OR_FILE) } else { Ok(false) }
 }
 
 pub fn pay_for_search(text: &[u8], part: &[u8], meter: &Meter) -> Outcome<'static, ()> {

@@ -30,14 +30,32 @@ fn a_slip_is_refused_or_warned_of_in_every_list_and_behind_filter_and_map() {
         "sockets.exists(s, s['remote_address'] == 'bad.example')",
         "connections.filter(c, true).exists(c, c.remote_address == '203.0.113.1-20')",
         "'bad.example' in connections.map(c, c.remote_address)",
+        "'22' in ports",
+        "'4443' in connections.map(c, c.remote_port)",
+        "sockets.exists(s, s.remote_port == '4443')",
+        "local_users.exists(u, u.uid == '0')",
+        "processes.exists(p, p.uid in [1, '0'])",
+        "os.version == 12",
+        "packages.systemd in [252]",
+        "store == 7",
+        "os == 'debian'",
+        "autostarts.exists(a, a.enabled == 'true')",
+        "local_users.exists(u, u.groups == 'sudo')",
+        "processes.exists(p, p.sha256 == '0cc175b9c0f1b6a831c399e269772661')",
+        "sockets.exists(s, s.protocol == 'TCP')",
+        "sockets.exists(s, s.state != 'LISTEN')",
+        "seen.connections.exists(c, c.direction in ['inbound', 'outgoing'])",
+        "seen.connections.exists(c, c.protocol == 'gre')",
+        "'crontab' in autostarts.map(a, a.kind)",
+        "arch == 'amd64' || package_manager == 'dpkg'",
+        "other_packages.exists(p, p.manager == 'npm')",
+        "indicator_scans.exists(n, indicator_scans[n].state == 'matched')",
     ] {
         assert!(refuse_slips(refused).unwrap_err().message.contains("never equals"), "{refused}");
     }
     for (question, warnings) in [
-        ("'4443' in connections.map(c, c.remote_port)", 1),
-        ("sockets.exists(s, s.remote_port == '4443')", 1),
-        ("local_users.exists(u, u.uid == '0')", 1),
-        ("os.version == 12 || packages.systemd in [252] || store == 7", 3),
+        ("patch == 7.2 || osquery.q.exists(r, r.uid == 0)", 2),
+        ("processes.exists(p, p.uid in [0, 'S-1-5-18'] || p.sha256 == '' || p.name == '0')", 0),
         ("'users' in osquery && processes.exists(p, 'sha256' in p)", 0),
         ("local_users.exists(u, 'sudo' in u.groups) && kernel_upstream < '6.1.80'", 0),
         ("osquery.q.exists(r, r.uid == '0' && r.address == 'any') && lanes == 2", 0),
@@ -267,13 +285,119 @@ fn a_host_with_no_gaps_denies_having_one() {
 }
 
 #[test]
-#[should_panic(expected = "Bad.zip")]
-fn a_domain_that_ends_like_a_file_has_no_case_in_any_fact() {
-    check(json!({"peer": "bad.zip"}), &[("peer == 'Bad.zip'", YES)]);
+fn a_member_that_no_built_in_fact_has_is_refused_however_it_is_reached() {
+    for (question, hint) in [
+        (
+            "seen.connections.exists(c, c.remote_port == 1 && c.remote_adress == '')",
+            "remote_address",
+        ),
+        ("processes.exists(p, has(p.nmae))", "did you mean `name`"),
+        ("processes.exists(p, 'cmdline' in p)", "it has `name`"),
+        ("processes.filter(p, true).map(q, q)[0]['sha265'] == ''", "sha256"),
+        ("(processes + processes).exists(p, p.exists(key, key == 'nmae'))", "`name`"),
+        ("has(seen.proceses) || true", "`processes`"),
+        ("os.versoin == '9'", "`version`"),
+        ("indicator_scans['a.b'].status == ''", "`state`"),
+        ("has(processes.name)", "it is a list"),
+        ("has(packages.curl.version)", "single value"),
+        ("autostarts.exists(a, a.kind.startsWith('Cron'))", "`cron`"),
+    ] {
+        let refusal = refuse_slips(question).expect_err(question).message;
+        assert!(refusal.contains(hint), "{question}: {refusal}");
+        assert!(Question::compile(question).is_ok(), "stored answers to {question} must open");
+    }
+    for question in [
+        "till.exists(processes, processes.nmae == 1) && till.os.versoin == 1",
+        "osquery.processes.exists(p, p.cmdline == '') && has(packages.anything)",
+    ] {
+        assert_eq!(refuse_slips(question), Ok(()), "{question}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "1.8.0_401")]
-fn a_bare_fact_is_numbered_as_its_products_advisories_are() {
-    check(json!({"runtime": "8u392"}), &[("version(runtime) < '1.8.0_401'", YES)]);
+fn a_systems_release_covers_its_point_releases() {
+    check(
+        json!({"os": {"id": "rhel", "version": "9.4"}}),
+        &[
+            ("os.id == 'RHEL' && os.version == '9' && '9' == os.version", YES),
+            ("os.version in ['8', '9'] && os.version <= '9' && os.version >= '9'", YES),
+            ("version(os.version) == version('9') && {'9': true}[os.version]", YES),
+            ("os.version != '9' || os.version > '9' || os.version < '9'", NO),
+            ("os.version in ['9.0', '9.40', '94', '8']", NO),
+        ],
+    );
+    check(
+        json!({"os": {"version": "12"}}),
+        &[
+            ("os.version == '12.5'", FAILS),
+            ("os.version < '12.5'", FAILS),
+            ("os.version == '12.0' && os.version < '13.1' && os.version > '11.9'", YES),
+        ],
+    );
+}
+
+#[test]
+fn a_short_version_is_not_denied_of_a_release_in_its_series() {
+    check(
+        json!({"kernel": "5.15.9-91-generic", "packages": {"openssl": "1:3.0.11-1", "a": "3.0.0-1"}}),
+        &[
+            ("packages.openssl == '3.0'", FAILS),
+            ("packages.openssl in ['1', '3']", FAILS),
+            ("'3.0' >= packages.openssl", FAILS),
+            ("kernel == '5.15'", FAILS),
+            ("packages.openssl == '3.0.x' && packages.openssl > '3.0' && packages.a == '3.0'", YES),
+            ("packages.openssl in ['3.0.0', '3.1', '30'] || packages.openssl < '3.0'", NO),
+        ],
+    );
+}
+
+#[test]
+fn a_sources_name_is_not_denied_where_a_package_built_from_it_would_match() {
+    check(
+        json!({
+            "package_manager": "dpkg", "newer_packages": {},
+            "packages": {"libc6": "2.36-9", "openssl": "3.0.15-1", "libssl3": "3.0.11-1"},
+            "source_packages": {"glibc": "2.36-9", "openssl": "3.0.11-1"},
+            "newer_source_packages": {"openssl": ["3.0.15-1"]},
+        }),
+        &[
+            ("'glibc' in packages && packages['glibc'] < '2.36-10'", FAILS),
+            ("has(packages.glibc) && 'libssl3' in packages", FAILS),
+            ("packages.exists(p, p in ['a', 'glibc'])", FAILS),
+            ("packages.openssl < '3.0.13'", FAILS),
+            ("source_packages.openssl == '3.0.15'", FAILS),
+            ("source_packages.glibc < '2.36-10' && source_packages.openssl < '3.0.13'", YES),
+            ("'glibc' in packages && packages['glibc'] < '2.36-9'", NO),
+            ("string('glibc') in packages && packages.glibc < '3'", NO),
+            ("'nginx' in packages || size(packages) > 3 || packages.openssl < '3.0.2'", NO),
+        ],
+    );
+}
+
+#[test]
+fn texts_that_differ_only_in_case_and_may_be_domains_are_not_unequal() {
+    check(
+        json!({"peer": "bad.zip", "peers": ["a.Bad.zip"], "seen_at": {"bad.zip": 1}, "path": "/bad.zip"}),
+        &[
+            ("peer == 'Bad.zip'", FAILS),
+            ("peers.exists(p, p.endsWith('bad.zip'))", FAILS),
+            ("'BAD.zip' in seen_at", FAILS),
+            ("peer == 'bad.zip' && peer == 'Bad[.]zip'", YES),
+            ("peer == string('Bad.zip') || peer == 'Sad.zip' || path.endsWith('Bad.zip')", NO),
+        ],
+    );
+}
+
+#[test]
+fn a_bare_version_fails_where_its_order_depends_on_its_product() {
+    check(
+        json!({"java": "8u392", "magick": "7.1.1.29", "ssh": "9.7p1", "patch": "7.2.1"}),
+        &[
+            ("version(java) < '1.8.0_401'", FAILS),
+            ("version(java) > '1.8.0_401'", FAILS),
+            ("version(magick) < '7.1.1-36'", FAILS),
+            ("version(ssh) <= '9.7'", FAILS),
+            ("version(java) < '8u401' && version(ssh) < '9.8' && version(patch) > '7.2'", YES),
+        ],
+    );
 }

@@ -1,7 +1,7 @@
 //! Questions that run, but do not mean what they seem to.
 
 mod never_equal;
-mod paths;
+mod parts;
 
 use std::collections::BTreeSet;
 
@@ -9,6 +9,7 @@ use cel::IdedExpr;
 use cel::common::ast::{EntryExpr, Expr, LiteralValue};
 
 use crate::error::QuestionError;
+use crate::installed::VERSIONS;
 use crate::operators::Operator::{self, Greater, GreaterOrEqual, Less, LessOrEqual};
 use crate::{parse, version};
 
@@ -29,11 +30,11 @@ pub fn lint(expression: &str) -> Lint {
     lint
 }
 
-/// Fails on a comparison that is false on every host. This is for what a person has just written, and
-/// no part of compiling, since all that any release has stored must still compile.
+/// Fails on a test that no host could pass, such as one of a member that no built-in fact has. It is
+/// no part of compiling, since every answer that any release has stored must still open.
 pub fn refuse_slips(expression: &str) -> Result<(), QuestionError> {
     let Ok(tree) = parse::parse(expression) else { return Ok(()) };
-    never_equal::check_addresses(&tree).map_err(|it| parse::locate(expression, it))
+    never_equal::refuse(&tree).map_err(|it| parse::locate(expression, it))
 }
 
 fn versions_as_text(expression: &str, tree: &IdedExpr) -> Lint {
@@ -122,7 +123,7 @@ fn is_installed_version(tree: &IdedExpr) -> bool {
         }
         _ => return false,
     };
-    matches!(&whole.expr, Expr::Ident(name) if name == "packages" || name == "newer_packages")
+    matches!(&whole.expr, Expr::Ident(name) if VERSIONS.as_flattened().contains(&&**name))
         || is_installed_version(whole)
 }
 

@@ -26,7 +26,7 @@ pub type Lists<'a> = &'a [(&'a str, List<'a>)];
 
 #[derive(Clone, Copy, Debug)]
 pub struct List<'a> {
-    kind: ListKind,
+    pub(crate) kind: ListKind,
     /// What a host needs, to rule out that its signatures are in the list.
     pub(crate) sought: Sought,
     searched: Table<'a>,

@@ -38,6 +38,11 @@ pub fn has_real_ending(domain: &str) -> bool {
     })
 }
 
+pub(crate) fn could_be_a_domain(text: &[u8]) -> bool {
+    text.iter().all(|it| it.is_ascii_alphanumeric() || b".-_".contains(it))
+        && has_real_ending(String::from_utf8_lossy(text).to_lowercase().trim_end_matches('.'))
+}
+
 pub(super) fn domain(text: &str) -> Option<String> {
     let plain = refang(text);
     let name = domain_in_ascii(&plain).to_ascii_lowercase();

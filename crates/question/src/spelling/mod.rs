@@ -12,8 +12,8 @@ pub use self::address::Addresses;
 pub(crate) use self::cve::cve;
 pub use self::cve::{cves_in, cves_in_field};
 use self::domain::domain;
+pub(crate) use self::domain::{could_be_a_domain, domain_in_own_alphabet, may_be_a_foreign_domain};
 pub use self::domain::{domain_in_ascii, has_real_ending};
-pub(crate) use self::domain::{domain_in_own_alphabet, may_be_a_foreign_domain};
 
 /// No hash, CVE or domain is longer.
 pub(crate) const MAX_BYTES: usize = 512;

@@ -21,6 +21,12 @@ use crate::meter::Meter;
 use crate::value::Value;
 
 pub const UNREADABLE: Failure<'static> = Failure::OutOfRange("version");
+const SERIES: Failure<'static> = Failure::Incomplete(
+    b"a short version may mean one release or a whole series; end it with `.0` or with `.x`",
+);
+const NO_PRODUCT: Failure<'static> = Failure::Incomplete(
+    b"the order of these versions depends on their product; ask in the form that the fact has",
+);
 const SETUP_STEPS: usize = 16;
 const BYTES_PER_STEP: usize = 2;
 
@@ -63,8 +69,14 @@ pub fn parse<'a>(value: Value<'a>, meter: &Meter) -> Outcome<'a, Value<'a>> {
     read(value, meter).map(|(text, origin)| Value::Version(text, origin))
 }
 
+/// Whether two versions are in the `wanted` order. It fails if that depends on how they are read.
 /// Text next to a version is read as one, so that `version(patch) < "7.10"` is right.
-pub fn order<'a>(left: Value<'a>, right: Value<'a>, meter: &Meter) -> Outcome<'a, Ordering> {
+pub fn are<'a>(
+    wanted: fn(Ordering) -> bool,
+    left: Value<'a>,
+    right: Value<'a>,
+    meter: &Meter,
+) -> Outcome<'a, bool> {
     let (left, right) = (read(left, meter)?, read(right, meter)?);
     meter.spend(SETUP_STEPS + (left.0.len() + right.0.len()) / BYTES_PER_STEP)?;
     let (left, right) = (without_full_stop(left, right), without_full_stop(right, left));
@@ -75,7 +87,34 @@ pub fn order<'a>(left: Value<'a>, right: Value<'a>, meter: &Meter) -> Outcome<'a
     }
     let by_product = products::order(left, right)
         .or_else(|| Some(products::order(right, left)?.map(Ordering::reverse)));
-    by_product.unwrap_or_else(|| Ok(compare(left, right)))
+    let order = by_product.unwrap_or_else(|| Ok(compare(left, right)))?;
+    let holds = wanted(order);
+    for (ours, asked, is_reversed) in [(left, right, false), (right, left, true)] {
+        let differs = |it: Ordering| wanted(if is_reversed { it.reverse() } else { it }) != holds;
+        match ours.1 {
+            Origin::Installed(_) if !holds && by_product.is_none() && asked.1.may_omit(ours.1) => {
+                let is_newer = order.is_gt() != is_reversed;
+                if is_newer && differs(Ordering::Equal) && could_be_its_series(asked.0, ours.0) {
+                    return Err(SERIES);
+                }
+            }
+            Origin::Fact if asked.1 == Origin::Question => {
+                if products::readings(ours.0, asked.0).any(differs) {
+                    return Err(NO_PRODUCT);
+                }
+            }
+            _ => {}
+        }
+    }
+    Ok(holds)
+}
+
+/// As `3.0` could be that of 3.0.11, and not just the release 3.0.0.
+fn could_be_its_series(asked: &str, installed: &str) -> bool {
+    let (series, rest) = products::numbers(asked, ".");
+    let installed = really(installed).unwrap_or(installed);
+    let own = products::numbers(installed.split_once(':').map_or(installed, |it| it.1), ".").0;
+    rest.is_empty() && series.len() < own.len().min(3) && own.starts_with(&series)
 }
 
 /// Whether an installed version is one that is written otherwise. A text with no digit, such as
@@ -89,13 +128,14 @@ pub fn equal<'a>(
     if !may_be_equal(installed, text, meter)? && as_version(text).is_some_and(is_one_version) {
         return Ok(false);
     }
-    match order(Value::Marked(installed.0, Mark::Version(installed.1)), asked, meter) {
+    match are(Ordering::is_eq, Value::Marked(installed.0, Mark::Version(installed.1)), asked, meter)
+    {
         Err(Failure::OutOfRange(_))
             if as_version(installed.0).is_none() || !text.iter().any(u8::is_ascii_digit) =>
         {
             Ok(false)
         }
-        order => order.map(Ordering::is_eq),
+        is_equal => is_equal,
     }
 }
 

@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 use smallvec::{SmallVec, smallvec};
 
 use super::kernel::Build;
-use super::{Origin, without_epoch};
+use super::{Origin, Rules, Scheme, without_epoch};
 use crate::error::{Failure, Outcome};
 
 type Numbers = SmallVec<[u64; 6]>;
@@ -16,6 +16,9 @@ type Numbers = SmallVec<[u64; 6]>;
 const VENDORS_NUMBER: Failure<'static> = Failure::Incomplete(
     b"its Java's vendor numbers it otherwise; ask with the version from that vendor's advisory",
 );
+
+const POINT_RELEASE: Failure<'static> =
+    Failure::Incomplete(b"its os-release names no point release; ask about the whole release");
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Product {
@@ -32,12 +35,14 @@ pub enum Product {
     VendorsJava,
     /// Docker's own packages, whose `20.10.24~3` and `18.06.1~ce~3` are releases.
     Docker,
+    /// An operating system, whose release `9` covers `9.4`.
+    System,
     /// A running kernel.
     Linux(Build),
 }
 
 impl Product {
-    const NAMED: [Self; 7] = [
+    const NAMED: [Self; 8] = [
         Self::Other,
         Self::ImageMagick,
         Self::Portable,
@@ -45,6 +50,7 @@ impl Product {
         Self::Java,
         Self::JavaInTenths,
         Self::VendorsJava,
+        Self::System,
     ];
 
     pub fn of_package(name: &str) -> Self {
@@ -128,9 +134,32 @@ pub fn order(
             let is_release = ["~3-", "~ce-", "~ce~3-"].iter().any(|it| suffix.starts_with(it));
             (is_release && numbers(asked, ".") == (ours, "")).then_some(Ordering::Equal)
         }
+        Product::System => match (numbers(installed, "."), numbers(asked, ".")) {
+            ((ours, _), (theirs, "")) if ours.starts_with(&theirs) => Some(Ordering::Equal),
+            ((ours, ""), (theirs, "" | ".x" | ".X" | ".*"))
+                if theirs.strip_prefix(&ours[..]).is_some_and(|it| it.iter().any(|it| *it > 0)) =>
+            {
+                return Some(Err(POINT_RELEASE));
+            }
+            _ => by_date(installed, asked),
+        },
         Product::Linux(build) => return build.order(installed, asked),
     };
     order.map(Ok)
+}
+
+/// How a version that names no product would order under each numbering that its shape could be of.
+pub fn readings(ours: &str, asked: &str) -> impl Iterator<Item = Ordering> {
+    let has_joint = |joints| move |it: &&str| numbers(it, joints).1 != numbers(it, ".").1;
+    let shapes = [
+        (Product::Java, [ours, asked].iter().any(has_joint("._u"))),
+        (Product::ImageMagick, has_joint(".-")(&asked) && !ours.contains('-')),
+        (Product::Portable, true),
+    ];
+    shapes.into_iter().filter(|it| it.1).filter_map(move |(product, _)| {
+        let rules = Rules { scheme: Scheme::Plain, product };
+        order((ours, Origin::Installed(rules)), (asked, Origin::Question))?.ok()
+    })
 }
 
 fn by_java_release(installed: &str, asked: &str, product: Product) -> Option<Ordering> {

@@ -73,7 +73,7 @@ pub async fn check(
     Body(draft): Body<Draft>,
 ) -> Result<Json<Checked>, Refusal> {
     let question = Question::compile(&draft.expression)?;
-    super::slips::refuse(&names.ledger, &draft.expression, None)?;
+    super::slips::refuse(&draft.expression, None)?;
     period::check(draft.since_s, std::slice::from_ref(&question)).map_err(Refusal::bad_request)?;
     indicators::check(&names.ledger, &question).await?;
     let unknown = names.unknown_among(question.names()).await;

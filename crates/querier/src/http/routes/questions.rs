@@ -67,7 +67,7 @@ pub async fn name(
 ) -> Result<Json<NamedQuestion>, Refusal> {
     check_name("a question's name", &name)?;
     let question = Question::compile(&expression)?;
-    super::slips::refuse(&ledger, &expression, None)?;
+    super::slips::refuse(&expression, None)?;
     indicators::check(&ledger, &question).await?;
     lists::check(&ledger, &question).await?;
     let (_, change) = change_by(&ledger, &token, "question.name", &name).await?;

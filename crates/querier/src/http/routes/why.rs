@@ -40,7 +40,7 @@ pub async fn ask_why(
     Body(AskWhy { expression, since_s }): Body<AskWhy>,
 ) -> Result<Json<Why>, Refusal> {
     let question = Question::compile(&expression)?;
-    super::slips::refuse(&ledger, &expression, None)?;
+    super::slips::refuse(&expression, None)?;
     period::check(since_s, std::slice::from_ref(&question)).map_err(Refusal::bad_request)?;
     ledger.sync(ledger_deadline()).await?;
     sensitive::check_question(&ledger, &token, &question)?;

@@ -45,6 +45,8 @@ fn has_had_packages(status: &Path) -> io::Result<bool> {
 struct Record {
     architecture: String,
     version: String,
+    /// `NAME` or `NAME (VERSION)`, as far as they differ from the package's own.
+    source: String,
     /// Whether any of its programs may be on disk, as those of a half-installed package are.
     is_on_disk: bool,
     allows_other_architectures: bool,
@@ -75,8 +77,16 @@ fn read_as(manager: &'static str, files: &[PathBuf], installed: &mut Installed) 
         bail!("{manager}'s database {} has been emptied", files[0].display());
     }
     for (name, records) in all {
-        let on_disk = records.iter().filter(|it| it.is_on_disk);
-        on_disk.for_each(|it| installed.add(manager, &name, &it.version));
+        for Record { version, source, .. } in records.iter().filter(|it| it.is_on_disk) {
+            let mut words = source.split([' ', '(', ')']).filter(|it| !it.is_empty());
+            // opkg gives the directory of its source.
+            let source = words.next().and_then(|it| it.rsplit('/').next()).unwrap_or(&name);
+            installed.add_built(
+                manager,
+                (&name, version),
+                (source, words.next().unwrap_or(version)),
+            );
+        }
     }
     Ok(())
 }
@@ -113,6 +123,7 @@ fn records_in(path: &Path) -> io::Result<Vec<(String, Record)>> {
                 "package" => name = Some(value.to_owned()),
                 "architecture" => record.architecture = value.into(),
                 "version" => record.version = value.into(),
+                "source" => record.source = value.into(),
                 "multi-arch" => record.allows_other_architectures = value == "same",
                 "status" => {
                     has_status = true;

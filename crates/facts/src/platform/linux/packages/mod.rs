@@ -131,7 +131,7 @@ fn read_apk(files: &[PathBuf], installed: &mut Installed) -> Result<()> {
     for record in text.split("\n\n").filter(|it| !it.trim().is_empty()) {
         let field = |key| record.lines().find_map(|line| line.strip_prefix(key));
         let (name, version) = field("P:").zip(field("V:")).with_context(damaged)?;
-        installed.add("apk", name, version);
+        installed.add_built("apk", (name, version), (field("o:").unwrap_or(name), version));
     }
     Ok(())
 }

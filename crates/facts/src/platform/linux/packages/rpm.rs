@@ -1,5 +1,6 @@
 //! rpm's database. It has had three formats, so the host's own `rpm` is run to read it.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io;
 use std::path::{self, Path, PathBuf};
@@ -16,7 +17,7 @@ use crate::stamp::Stamp;
 /// The main file of each format: SQLite, ndb and Berkeley DB.
 const DATABASES: [&str; 3] = ["rpmdb.sqlite", "Packages.db", "Packages"];
 const RECENT_CHANGES: &str = "rpmdb.sqlite-wal";
-const FORMAT: &str = r"%{NAME} %|EPOCH?{%{EPOCH}:}:{}|%{VERSION}-%{RELEASE}\n";
+const FORMAT: &str = r"%{NAME} %|EPOCH?{%{EPOCH}:}:{}|%{VERSION}-%{RELEASE} %{SOURCERPM}\n";
 const COPY_ATTEMPTS: usize = 3;
 
 /// Those that are not empty. Even a read touches SQLite's empty log, which must not look like a change.
@@ -34,13 +35,38 @@ pub fn read(database: &[PathBuf], installed: &mut Installed) -> Result<()> {
     let directory = database[0].parent().context("rpm's database is in no directory")?;
     let listing = list_without_writing(directory)
         .with_context(|| format!("cannot read rpm's database {}", database[0].display()))?;
-    for (name, version) in listing.lines().filter_map(|line| line.split_once(' ')) {
-        // Trusted keys are stored as if they were packages.
-        if name != "gpg-pubkey" {
-            installed.add("rpm", name, version);
+    add_all(&listing, installed);
+    Ok(())
+}
+
+fn add_all(listing: &str, installed: &mut Installed) {
+    let packages = listing.lines().filter_map(|line| {
+        let mut words = line.split(' ');
+        Some(((words.next()?, words.next()?), words.next().and_then(source_in)))
+    });
+    // Trusted keys are stored as if they were packages.
+    let packages = packages.filter(|it| it.0.0 != "gpg-pubkey");
+    // A source's file shows no epoch. The packages that have kept its version do.
+    let mut with_epochs = BTreeMap::new();
+    for ((name, version), source) in packages.clone() {
+        let plain = version.split_once(':').map_or(version, |it| it.1);
+        if let Some(source) = source.filter(|it| it.1 == plain)
+            && (name == source.0 || !with_epochs.contains_key(&source))
+        {
+            with_epochs.insert(source, version);
         }
     }
-    Ok(())
+    for (own, source) in packages {
+        let source = source.map_or(own, |it| (it.0, with_epochs.get(&it).copied().unwrap_or(it.1)));
+        installed.add_built("rpm", own, source);
+    }
+}
+
+/// The name and version in `NAME-VERSION-RELEASE.src.rpm`.
+fn source_in(file: &str) -> Option<(&str, &str)> {
+    let whole = file.strip_suffix(".src.rpm").or(file.strip_suffix(".nosrc.rpm"))?;
+    let at = whole.rmatch_indices('-').nth(1)?.0;
+    Some((&whole[..at], &whole[at + 1..]))
 }
 
 /// Even to answer a query, rpm makes locks, indexes and whole databases wherever it may. So an agent
@@ -79,4 +105,27 @@ fn list(directory: &Path) -> Result<String> {
     let formats = files(directory)?.iter().filter(|it| !it.ends_with(RECENT_CHANGES)).count();
     ensure!(formats == 1 || !output.stdout.is_empty(), "this host's rpm does not know its format");
     Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_source_rpm_gets_the_epoch_of_the_packages_that_have_its_version() {
+        let mut installed = Installed::default();
+        let listing = "perl-Errno 0:1.30-481.el9 perl-5.32.1-481.el9.src.rpm\n\
+            perl-libs 4:5.32.1-481.el9 perl-5.32.1-481.el9.src.rpm\n\
+            libuuid 2.37.4-18.el9 util-linux-2.37.4-18.el9.src.rpm\n\
+            vendor-tool 1.0-1 (none)\ngpg-pubkey fd431d51-4ae0493b (none)\n";
+        add_all(listing, &mut installed);
+        let facts = installed.into_facts().unwrap();
+        assert_eq!(
+            facts["source_packages"].to_json(),
+            json!({"perl": "4:5.32.1-481.el9", "util-linux": "2.37.4-18.el9", "vendor-tool": "1.0-1"})
+        );
+        assert_eq!(facts["newer_source_packages"].to_json(), json!({}));
+    }
 }

@@ -1,0 +1,103 @@
+//! Advisories name a package by its source, and `packages` by what was built from that.
+//!
+//! A name alone does not say which is meant: `samba` is a server, and also the source of a library
+//! that many desktops have. So a no stands only if it holds under both readings.
+
+use std::collections::BTreeSet;
+
+use crate::error::{EvalError, Outcome};
+use crate::installed::VERSIONS;
+use crate::list::{ListKind, Lists};
+use crate::meter::Meter;
+use crate::packed::extend::{Cell, Extended, ListWriter};
+use crate::packed::{self, PackedMap};
+use crate::plan::Node;
+use crate::value::{Literal, Map, Value};
+use crate::{Host, marks};
+
+/// The texts and members that a question spells, but for those that it makes plain with `string`.
+pub fn spelled_in(plan: &Node) -> Vec<Vec<u8>> {
+    fn visit<'a>(node: &'a Node, is_plain: bool, found: &mut [BTreeSet<&'a [u8]>; 2]) {
+        let texts = |all: &'a [Literal]| all.iter().filter_map(|it| it.value().text());
+        let own = &mut found[usize::from(is_plain)];
+        match node {
+            Node::Literal(one) => own.extend(texts(std::slice::from_ref(one))),
+            Node::Literals(all) => own.extend(texts(all)),
+            Node::Field(_, name) | Node::Has(_, name) => _ = own.insert(name),
+            _ => {}
+        }
+        let is_plain = matches!(node, Node::Call(function, _) if function.name == "string");
+        node.children().into_iter().for_each(|it| visit(it, is_plain, found));
+    }
+    let mut found = Default::default();
+    visit(plan, false, &mut found);
+    found[0].difference(&found[1]).map(|it| it.to_vec()).collect()
+}
+
+/// The host with the names that are `spelled` or listed read as sources, and those for which that
+/// makes a difference. `None` if there are none.
+pub fn other_reading(
+    host: &Host,
+    spelled: &[Vec<u8>],
+    lists: Lists<'_>,
+    meter: &Meter,
+) -> Result<Option<(Host, Vec<String>)>, EvalError> {
+    let facts = host.facts();
+    let [built, sources] = VERSIONS.map(|names| names.map(|it| map(facts, it)));
+    let (Some(_), Some(all)) = (built[0], sources[0]) else { return Ok(None) };
+    let differs =
+        |name: &&[u8]| all.get(name).is_some() && versions(built, name) != versions(sources, name);
+    let mut names = BTreeSet::from_iter(spelled.iter().map(Vec::as_slice).filter(differs));
+    for name in (0..all.len()).take_while(|_| !lists.is_empty()).map(|at| all.entry(at).0) {
+        if differs(&name) && is_listed(name, lists, meter)? {
+            names.insert(name);
+        }
+    }
+    let names = Vec::from_iter(names.into_iter().filter_map(|it| str::from_utf8(it).ok()));
+    if names.is_empty() {
+        return Ok(None);
+    }
+    let mut maps = built.map(|it| Extended::new(it.unwrap_or(PackedMap::EMPTY), names.len()));
+    for &name in &names {
+        let all = versions(sources, name.as_bytes());
+        let mut all = all.iter().map(|it| Cell::Text(str::from_utf8(it).unwrap_or_default()));
+        all.next().unwrap_or(Cell::Text("")).write(maps[0].insert(name));
+        if all.len() == 0 {
+            maps[1].remove(name);
+            continue;
+        }
+        let mut newer = ListWriter::new(maps[1].insert(name));
+        all.for_each(|it| it.write(newer.item()));
+        newer.finish();
+    }
+    let mut facts = Extended::new(facts, maps.len());
+    for (name, map) in VERSIONS[0].into_iter().zip(maps) {
+        packed::write_packed_map(&map.finish(), facts.insert(name));
+    }
+    let mut packed = facts.finish();
+    marks::mark_packages_again(&mut packed);
+    let names = names.into_iter().map(String::from).collect();
+    Ok(Some((Host::with_more_steps(packed, host.more_steps()), names)))
+}
+
+fn is_listed<'a>(name: &'a [u8], lists: Lists<'a>, meter: &'a Meter) -> Outcome<'a, bool> {
+    for (_, list) in lists.iter().filter(|it| it.1.kind == ListKind::Text) {
+        if list.find(Value::Text(name), meter)?.is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn map<'a>(facts: PackedMap<'a>, name: &str) -> Option<PackedMap<'a>> {
+    let Value::Map(Map::Packed(map)) = facts.get(name.as_bytes())? else { return None };
+    Some(map)
+}
+
+/// Oldest first.
+fn versions<'a>(maps: [Option<PackedMap<'a>>; 2], name: &[u8]) -> Vec<&'a [u8]> {
+    let [oldest, newer] = maps.map(|it| it?.get(name));
+    let newer =
+        newer.and_then(|it| if let Value::List(all) = it { Some(all.items()) } else { None });
+    oldest.into_iter().chain(newer.into_iter().flatten()).filter_map(Value::text).collect()
+}
