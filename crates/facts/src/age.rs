@@ -33,6 +33,7 @@ pub fn bound_s(fact: &str) -> u32 {
     match fact {
         "processes" | "ports" | "listeners" => 5,
         "packages" | "newer_packages" | "package_manager" | "other_packages" => 60,
+        "source_packages" | "newer_source_packages" => 60,
         "connections" | "sockets" | "local_sockets" => 60,
         "local_users" | "autostarts" => 120,
         "seen" => tallyproof_history::MAX_AGE_S,

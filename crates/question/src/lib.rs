@@ -67,6 +67,7 @@ pub use list::Lists;
 pub use packed::extend::Cell;
 pub use partial::Prospect;
 pub use seen::{Covered, Record, Rows, SEEN, SEEN_LISTS};
+pub use shapes::LOCAL_PROTOCOLS;
 pub use signature_sources::SIGNATURE_SOURCES;
 pub use suggest::nearest;
 pub use version::{Scheme, compare_versions};

@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use crate::operators::Operator;
 use crate::packed::extend::{Cell, Extended, ListWriter, write_map};
 use crate::plan::Node;
+use crate::shapes::Shape;
 use crate::value::{Map, Value};
 use crate::{FACT_GAPS, Host, Question, marks, packed, shapes};
 
@@ -48,6 +49,8 @@ pub struct Rows<'a> {
     is_needed: &'a dyn Fn(&str) -> bool,
     /// Which members [`Self::push`] keeps.
     needed: Vec<bool>,
+    /// That of one entry.
+    shape: Shape,
 }
 
 impl Rows<'_> {
@@ -59,8 +62,12 @@ impl Rows<'_> {
         }
         let kept = members.iter().zip(&self.needed).filter(|it| *it.1);
         let kept = SmallVec::<[_; 8]>::from_iter(kept.filter_map(|(it, _)| Some((it.0, it.1?))));
+        let shape = self.shape;
         if let Some(out) = self.next() {
+            let start = out.len();
             write_map(kept.into_iter(), Cell::write, out);
+            let undeclared = || shapes::undeclared(shape, packed::read_value(&out[start..]));
+            debug_assert_eq!(undeclared(), None, "declare it in `shapes`");
         }
     }
 
@@ -114,8 +121,12 @@ impl Question {
                 self.reads(&format!("{SEEN}.{name}.{member}")) || may_notice(&self.plan, member)
             };
             let mut list = Some(ListWriter::new(out));
+            let shape = match shapes::of(SEEN).member(name) {
+                Some(Shape::List(&entry)) => entry,
+                _ => Shape::Any,
+            };
             let mut rows =
-                Rows { list: list.take_if(|_| is_read(name)), is_needed, needed: vec![] };
+                Rows { list: list.take_if(|_| is_read(name)), is_needed, needed: vec![], shape };
             if is_read(name) || reads_gaps {
                 let covered = record.read(name, since_s, &mut rows);
                 has_record = has_record.max(Some(covered != Covered::Nothing));
@@ -134,11 +145,6 @@ impl Question {
         write_map(SEEN_LISTS.into_iter().map(|it| (it, it)), write, out);
         // A step for each byte is about 50 for a short member, and more for a long text.
         let more_steps = out.len() - start;
-        debug_assert_eq!(
-            shapes::undeclared(shapes::of(SEEN), packed::read_value(&out[start..])),
-            None,
-            "declare it in `shapes`"
-        );
         if has_record == Some(false) {
             facts.remove(SEEN);
         }

@@ -39,10 +39,14 @@ const SHA256: Shape = Such(
     |it| it.is_empty() || matches!(Meaning::of(it), Some(Meaning::Hex(it)) if it.len() == 64),
     "not a SHA-256 of 64 hex digits; to look for an MD5 or a SHA-1, publish it as an indicator",
 );
+/// The protocols that reach only the host itself. Nearly every process has such a socket, so in
+/// `sockets` they would drown the rest.
+pub const LOCAL_PROTOCOLS: [&str; 4] = ["unix", "netlink", "alg", "key"];
 /// The kernel may name any.
 const PROTOCOL: Shape = Such(
-    |it| it.bytes().all(|it| it.is_ascii_lowercase() || it.is_ascii_digit() || b"_-".contains(&it)),
-    "not a protocol's name in lower case, such as `tcp`",
+    |it| !it.contains(char::is_uppercase) && !LOCAL_PROTOCOLS.contains(&it),
+    "not a network protocol in lower case, such as `tcp`; Unix and netlink sockets are in \
+     `local_sockets`",
 );
 const SEEN_PROTOCOL: Shape = Such(
     |it| ["tcp", "udp", "icmp"].contains(&it) || it.parse::<u8>().is_ok(),
@@ -93,6 +97,14 @@ const SOCKET: Members = &[
     ("name_is_cut", Bool),
     ("path", Text),
 ];
+const LOCAL_SOCKET: Members = &[
+    ("name", Text),
+    ("name_is_cut", Bool),
+    ("protocol", OneOf(&LOCAL_PROTOCOLS)),
+    ("pid", Number),
+    ("uid", Shape::Account),
+    ("path", Text),
+];
 const USER: Members = &[
     ("name", Text),
     ("uid", Shape::Account),
@@ -103,7 +115,20 @@ const USER: Members = &[
 ];
 const AUTOSTART: Members = &[
     ("name", Text),
-    ("kind", OneOf(&["unit", "cron", "init", "desktop", "service", "driver", "run_key"])),
+    (
+        "kind",
+        OneOf(&[
+            "unit",
+            "cron",
+            "init",
+            "desktop",
+            "generator",
+            "environment",
+            "service",
+            "driver",
+            "run_key",
+        ]),
+    ),
     ("source", Text),
     ("command", Text),
     ("user", Text),
@@ -157,6 +182,7 @@ pub fn of(name: &str) -> Shape {
         "listeners" => List(&Record(LISTENER)),
         "connections" => List(&Record(CONNECTION)),
         "sockets" => List(&Record(SOCKET)),
+        "local_sockets" => List(&Record(LOCAL_SOCKET)),
         "local_users" => List(&Record(USER)),
         "autostarts" => List(&Record(AUTOSTART)),
         "seen" => Record(SEEN),

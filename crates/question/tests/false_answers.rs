@@ -43,6 +43,7 @@ fn a_slip_is_refused_or_warned_of_in_every_list_and_behind_filter_and_map() {
         "local_users.exists(u, u.groups == 'sudo')",
         "processes.exists(p, p.sha256 == '0cc175b9c0f1b6a831c399e269772661')",
         "sockets.exists(s, s.protocol == 'TCP')",
+        "sockets.exists(s, s.protocol == 'unix')",
         "sockets.exists(s, s.state != 'LISTEN')",
         "seen.connections.exists(c, c.direction in ['inbound', 'outgoing'])",
         "seen.connections.exists(c, c.protocol == 'gre')",

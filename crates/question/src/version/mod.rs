@@ -98,10 +98,11 @@ pub fn are<'a>(
                     return Err(SERIES);
                 }
             }
-            Origin::Fact if asked.1 == Origin::Question => {
-                if products::readings(ours.0, asked.0).any(differs) {
-                    return Err(NO_PRODUCT);
-                }
+            Origin::Fact
+                if asked.1 == Origin::Question
+                    && products::readings(ours.0, asked.0).any(differs) =>
+            {
+                return Err(NO_PRODUCT);
             }
             _ => {}
         }
