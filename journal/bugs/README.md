@@ -481,7 +481,6 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | 78 | On a host with any `exclude`, an overlay with relative layers is not hashed, as before. | `an_exclusion_elsewhere_hides_no_overlay_with_relative_layers` | Undone, since a layer may be excluded. |
 | 87, 96 | Before Linux 6.8, a partition that is rewritten with an image of fixed times, and mounted again within one boot, may keep its old hashes. | `a_rewritten_image_gets_new_stamps_on_a_kernel_that_reuses_mounts_ids` | The boot's ID, the mount's ID and the disk's sequence number are used, but the mount's ID is not unique there. |
 | 83 | On Windows, a program that is changed with its size and time kept keeps its old `sha256`. From reading the code. | none | Not tried: it needs real Windows. |
-| 82 | In a fact whose name does not speak of domains or hosts, `Bad.zip` still differs from `bad.zip`. | `a_domain_that_ends_like_a_file_has_no_case_in_any_fact` | It may be a file's name. |
 | 62 | On Windows, `exclude` is not followed through junctions: name the real directory. | none | The scanner cannot tell a junction's owner, and following a user's would let it blind the scan. |
 | 2 | A request from a program that sends no change ID can still land after a later one, and a repeated `DELETE /v1/hosts/NAME` with neither an ID nor `repeat=true` is a new revocation. | `a_repeat_with_no_id_undoes_no_later_change_either` | It cannot be told from a new command: see r3-001 and r3-002. |
 | 49 | After a day of clearing, a monitor may recover on no's to an earlier version of a list, and its event says so. | `even_after_a_day_no_alarm_ends_on_a_no_to_an_earlier_version` | Chosen, so that a busy feed can recover. |
@@ -498,7 +497,6 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | new | What a lone querier heard counts only once it has rejoined with its disk. | `they_count_while_that_querier_is_still_down` | r3-new-heard-without-a-majority.md |
 | 62 | A pattern for any depth does not follow a link below the fourth level. | `so_does_one_that_lies_deep` | Built and undone: a link in a container's image then blinded the host. |
 | new | An excluded mount is still read through a copy that is nearer the root. | `so_is_all_of_it_in_a_copy_that_is_nearer_the_root` | Other copies are now excluded. |
-| J9 | A bare fact of your own, with no `name` beside it, has no product's numbering. | `a_bare_fact_is_numbered_as_its_products_advisories_are` | Records are fixed. Azul's and IBM's numbers fail against an update. |
 | J11 | `seen` has no gap for early boot, a boot that wrote to neither the journal nor wtmp, or a clock that is never set right. | none | ../missed-boots.md |
 | new | A program other than Firefox that gives itself a name of 15 bytes or more still fails `name.contains(...)`. | `a_name_of_just_15_bytes_that_a_program_gives_itself_is_whole` | Nothing shows the rest. |
 | K30 | A flood can keep a fifth of the fleet switched off for the first 15 to 30 minutes of the day, and on holidays. Unless hours are listed, also on a fleet's first day and weekend, and for 90 minutes in a week after clocks go back or after two flagged weeks of short floods. The interval holds them. | `it_is_flagged_on_a_fleets_first_saturday` | A closed store sends the same: r3-k30. |

@@ -33,7 +33,7 @@ pub use watch::{Watcher, watch};
 pub type Facts = BTreeMap<String, Fact>;
 
 /// The facts that an agent gathers by itself, and what each holds.
-pub const KNOWN: [(&str, &str); 27] = [
+pub const KNOWN: [(&str, &str); 29] = [
     ("os", "the operating system: os.id, os.version, os.name"),
     ("kernel", "the running kernel's release"),
     ("kernel_upstream", "the upstream release that it was built from, such as 6.1.76"),
@@ -43,6 +43,8 @@ pub const KNOWN: [(&str, &str); 27] = [
     ("booted_at", "when it started, for timestamp(booted_at)"),
     ("packages", "installed packages, from name to version"),
     ("newer_packages", "packages installed in several versions, from name to the newer ones"),
+    ("source_packages", "their sources, as advisories name them, from name to version"),
+    ("newer_source_packages", "sources installed in several versions, from name to the newer ones"),
     ("package_manager", "what installed most packages: dpkg, rpm, apk, opkg, snap or windows"),
     ("other_packages", "the packages of any other manager, each with name, version and manager"),
     ("processes", "running processes, each with pid, parent, uid, name, command, path and sha256"),

@@ -56,10 +56,10 @@ struct Labels {
 impl ShowFacts {
     pub fn run(self) -> Result<()> {
         logging::init(false);
-        let question = self.test.as_deref().map(compile).transpose()?;
         for warning in self.test.iter().flat_map(|expression| lint(expression).warnings) {
             eprintln!("warning: {warning}");
         }
+        let question = self.test.as_deref().map(compile).transpose()?;
         let settings = Settings::discover(self.config.as_deref())?;
         let facts = tallyproof_facts::collect(&settings.facts);
         let text = match question {

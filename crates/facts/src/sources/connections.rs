@@ -6,7 +6,7 @@ use std::net::{IpAddr, Ipv4Addr};
 
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
-use tallyproof_question::Fact;
+use tallyproof_question::{Fact, LOCAL_PROTOCOLS};
 
 use super::sockets::{Kind, Owners, Socket, State};
 use super::{Reader, gaps};
@@ -19,9 +19,6 @@ pub const NAMES: &[&str] = &["connections", "sockets", "local_sockets"];
 const MAX_CONNECTIONS: usize = 10_000;
 const MAX_SOCKET_BYTES: usize = 2 << 20;
 const TOO_MANY: &str = "its processes hold more sockets than the agent lists";
-/// These reach only the host's own processes and kernel. Nearly every process has one, so in
-/// `sockets` they would drown the rest.
-const LOCAL: [&str; 4] = ["unix", "netlink", "alg", "key"];
 /// These have IP addresses and ports, which the agent does not read.
 const WITH_UNREAD_ENDS: [&str; 3] = ["sctp", "dccp", "l2tp_ip"];
 const NOWHERE: End = (IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
@@ -88,7 +85,8 @@ fn listed(lists: &[Vec<Socket>], owners: &Owners) -> impl Iterator<Item = Value>
 
 /// An item for each process and each protocol of which it holds a socket that is in no table.
 fn unlisted(owners: &Owners, are_local: bool) -> impl Iterator<Item = Value> {
-    let wanted = owners.unlisted.iter().filter(move |it| LOCAL.contains(&&*it.0) == are_local);
+    let wanted =
+        owners.unlisted.iter().filter(move |it| LOCAL_PROTOCOLS.contains(&&*it.0) == are_local);
     wanted.map(move |(protocol, pid)| {
         let mut item = json!({});
         if !are_local && !WITH_UNREAD_ENDS.contains(&&**protocol) {

@@ -186,7 +186,7 @@ async fn begin(
 ) -> Result<JoinHandle<Result<Bytes, Refusal>>, Refusal> {
     let deadline = ask.deadline(received);
     if !ask.only_if_saved {
-        super::slips::refuse(&ledger, &ask.expression, ask.group_by.as_deref())?;
+        super::slips::refuse(&ask.expression, ask.group_by.as_deref())?;
     }
     if let Some(host) = &ask.host {
         Question::compile(&ask.expression)?;
