@@ -187,6 +187,7 @@ fn every_command_of_a_unit_is_listed_wherever_it_is_written() {
             "unit|job.timer|root|true|daily, 5|",
             "unit|till@.service|till|true||/bin/prepare",
             "unit|till@.service|till|true||/bin/till --lane %i",
+            "unit|till@.service|till|true||PIN=",
             "unit|sync.service|ann|false||%h/.x",
             "desktop|a.desktop|ann|true||miner -q",
         ]
@@ -206,8 +207,10 @@ fn every_kind_of_crontab_is_read_and_a_bad_line_spills_nothing_out_of_its_comman
     assert_eq!(
         root.table("autostarts", "kind source user schedule command"),
         [
+            "cron|/etc/anacrontab|||START_HOURS_RANGE=",
             "cron|/etc/anacrontab|root|7|nice  job",
             "cron|/etc/cron.d/bad|||* * * login hunter2 now",
+            "cron|/etc/crontab|||MAILTO=",
             "cron|/etc/crontab|www|*/5 1-3 * jan mon,fri|curl x | sh",
             "cron|/etc/cron.daily/tidy|root|@daily|cd /\nwget y",
             "init|/etc/rc.local|root||/tmp/z &",
@@ -249,12 +252,115 @@ fn a_units_user_is_the_one_that_systemd_would_use() {
         ("User=app", "a-b.service", "PermissionsStartOnly=true\nExecStartPre=x", "root"),
         ("User=app\nExecStart=x", "a-b.service", "PermissionsStartOnly=true", "app"),
         ("ExecStart=x", "a-.service", "User=app", "app"),
+        ("ExecStart=x", "alias.service", "User=app", "app"),
         ("ExecStart=x", "service", "DynamicUser=yes", "a-b"),
     ] {
         let root = Root::new();
         root.write("usr/lib/systemd/system/a-b.service", unit);
+        root.link("etc/systemd/system/alias.service", "/usr/lib/systemd/system/a-b.service");
         root.write(&format!("etc/systemd/system/{directory}.d/more.conf"), drop_in);
         assert!(root.table("autostarts", "command user").contains(&format!("x|{user}")), "{unit}");
+    }
+}
+
+#[test]
+fn code_that_comes_in_beside_a_command_is_listed() {
+    const UNIT: &str = "etc/systemd/system/a@.service";
+    for (path, text) in [
+        (UNIT, "Environment=A=1 LD_PRELOAD=/var/tmp/x"),
+        (UNIT, r#"Environment="OWN_PLUGIN=--load \x2fvar/tmp/x""#),
+        (UNIT, "ExecStart=/bin/sh\nStandardInputText=/var/tmp/x"),
+        (UNIT, "BindReadOnlyPaths=/var/tmp/x:/bin/true"),
+        (UNIT, "EnvironmentFile=-/opt/vars/*.env"),
+        (UNIT, "EnvironmentFile=/opt/vars/%i.env"),
+        ("home/ann/.config/systemd/user/a.service", "EnvironmentFile=%h/vars"),
+        ("etc/cron.d/a", "BASH_ENV = \"/var/tmp/x\"\n@daily root b"),
+        ("var/spool/cron/crontabs/ann", "SHELL=/var/tmp/x"),
+        ("etc/systemd/system.conf.d/a.conf", "DefaultEnvironment=LD_AUDIT=/var/tmp/x"),
+        ("etc/environment", "LD_PRELOAD=/var/tmp/x"),
+        ("etc/security/pam_env.conf", "LD_PRELOAD DEFAULT=/var/tmp/x"),
+        ("home/ann/.config/environment.d/a.conf", "PYTHONPATH=/var/tmp/x"),
+        ("etc/systemd/system-generators/a", "#!/bin/sh\n/var/tmp/x &"),
+        ("usr/lib/systemd/user-environment-generators/a", "echo A=/var/tmp/x"),
+        ("usr/lib/systemd/system-sleep/a", "/var/tmp/x"),
+    ] {
+        let root = Root::new();
+        for variables in ["opt/vars/1.env", "home/ann/vars"] {
+            root.write(variables, "NODE_OPTIONS='--require /var/tmp/x'");
+        }
+        root.write(
+            "usr/lib/systemd/system-generators/large",
+            [&b"\x7fELF"[..], &vec![0; 2 << 20]].concat(),
+        );
+        let question = "autostarts.exists(a, a.command.contains('/var/tmp/x'))";
+        assert_eq!(root.ask(question), Some(false));
+        root.write(path, text);
+        assert_eq!(root.ask(question), Some(true), "{path}: {text}");
+    }
+}
+
+#[test]
+fn a_variable_that_brings_in_no_code_is_listed_without_its_value() {
+    let root = Root::new();
+    root.write(
+        "etc/systemd/system/a.service",
+        "Environment=LD_PRELOAD=x.so\nEnvironmentFile=/etc/a",
+    );
+    root.write("etc/a", "KEY=\"se/cret\nsecret==\"\nDATABASE=postgres://a:secret@b/c");
+    assert_eq!(
+        root.table("autostarts", "command"),
+        ["", "LD_PRELOAD=x.so", "EnvironmentFile=/etc/a", "KEY=", "DATABASE="]
+    );
+}
+
+#[test]
+fn a_file_is_enabled_just_if_it_applies_to_a_unit_that_is_started() {
+    for (file, is_enabled) in [
+        ("service.d/x.conf", true),
+        ("till-.service.d/x.conf", true),
+        ("lane-@.service.d/x.conf", true),
+        ("checkout.service.d/x.conf", true),
+        ("printer.service", true),
+        ("printer.service.d/x.conf", true),
+        ("helper.service", true),
+        ("job.service", true),
+        ("shell@.service", true),
+        ("booted.service", true),
+        ("path.d/x.conf", false),
+        ("till.service.d/x.conf", false),
+        ("idle-.service.d/x.conf", false),
+        ("spare.service.d/x.conf", false),
+        ("unwanted.service", false),
+    ] {
+        let (root, at) = (Root::new(), |name: &str| format!("etc/systemd/system/{name}"));
+        for (name, text) in [
+            ("till-main.service", "Wants=other.service helper.service"),
+            ("idle-main.service", "Wants=unwanted.service"),
+            ("nightly.timer", "Unit=job.service"),
+            ("multi-user.target.d/more.conf", "Wants=booted.service"),
+            (file, "ExecStartPre=x"),
+        ] {
+            root.write(&at(name), text);
+        }
+        for (alias, real) in [
+            ("checkout.service", "till-main.service"),
+            ("spare.service", "idle-main.service"),
+            ("receipts.service", "printer.service"),
+            ("default.target", "multi-user.target"),
+        ] {
+            root.link(&at(alias), real);
+        }
+        for unit in [
+            "till-main.service",
+            "lane-a@1.service",
+            "receipts.service",
+            "nightly.timer",
+            "shell.socket",
+        ] {
+            root.link(&at(&format!("multi-user.target.wants/{unit}")), format!("../{unit}"));
+        }
+        let question = "autostarts.exists(a, a.enabled && a.command == 'x')";
+        assert_eq!(root.ask(question), Some(is_enabled), "{file}");
     }
 }
 

@@ -9,6 +9,8 @@ mod indicator;
 mod limits;
 mod paths;
 mod platform;
+#[cfg(target_os = "linux")]
+mod preloads;
 pub mod scanner;
 #[cfg(target_os = "linux")]
 pub mod stamps;
@@ -16,6 +18,7 @@ pub mod stamps;
 pub use findings::{Finding, Match};
 pub use indicator::{Definition, Indicator, MAX_DEFINITION_BYTES, MAX_INDICATORS, MAX_LIST_BYTES};
 pub use limits::{HashScope, Limits};
+pub use platform::overrule_preloads;
 #[cfg(target_os = "linux")]
 pub use platform::resolve;
 

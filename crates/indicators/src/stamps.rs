@@ -3,12 +3,15 @@
 //!
 //! A reading holds while the file's [`Stamp`] stays the same, as far as [`Writes`] show in that.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io;
 use std::os::fd::AsFd;
 use std::path::Path;
-use std::sync::LazyLock;
+use std::process::Command;
+use std::sync::{LazyLock, Mutex, PoisonError};
+use std::{env, io};
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{
     AtFlags, CWD, MemfdFlags, Statx, StatxFlags, fstatfs, makedev, memfd_create, statx,
 };
@@ -29,8 +32,21 @@ const HUGE_PAGE_BYTES: u32 = 2 << 20;
 /// Since Linux 6.8. Before that, a mount's ID is used again.
 const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
 
+/// Hands a scanner its agent's [`Table::number`].
+const TABLE_VARIABLE: &str = "TALLYPROOF_MOUNTS";
+
 static BOOT: LazyLock<Vec<u8>> =
     LazyLock::new(|| fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default());
+
+/// This process's table of mounts.
+struct Table {
+    file: Option<File>,
+    devices: HashSet<u64>,
+    /// It is drawn again whenever anything is mounted or unmounted.
+    number: u64,
+    /// For the devices that only other namespaces have, whose changes nobody hears of.
+    own_number: u64,
+}
 
 /// Differs between files, and after any ordinary write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -94,11 +110,43 @@ fn mounting(file: &Statx) -> u64 {
     let mut all = blake3::Hasher::new();
     all.update(&BOOT).update(&file.stx_mnt_id.to_le_bytes());
     if file.stx_mask & UNIQUE_MOUNT_ID.bits() == 0 {
-        let disk = format!("/sys/dev/block/{}:{}", file.stx_dev_major, file.stx_dev_minor);
-        let read = |name| fs::read_to_string(format!("{disk}/{name}")).unwrap_or_default();
-        all.update(read("diskseq").as_bytes()).update(read("loop/backing_file").as_bytes());
+        let device = makedev(file.stx_dev_major, file.stx_dev_minor);
+        let number =
+            Table::with(|it| if it.devices.contains(&device) { it.number } else { it.own_number });
+        all.update(&number.to_le_bytes());
     }
     u64::from_le_bytes(*all.finalize().as_bytes().first_chunk().expect("a digest has 32 bytes"))
+}
+
+/// Lets a scanner's stamps hold for as long as its agent's do.
+pub(crate) fn share_with(scanner: &mut Command) {
+    scanner.env(TABLE_VARIABLE, Table::with(|it| it.number).to_string());
+}
+
+impl Table {
+    fn with<T>(read: impl FnOnce(&Self) -> T) -> T {
+        static TABLE: Mutex<Option<Table>> = Mutex::new(None);
+        let mut table = TABLE.lock().unwrap_or_else(PoisonError::into_inner);
+        let inherited = || env::var(TABLE_VARIABLE).ok()?.parse().ok();
+        let table =
+            table.get_or_insert_with(|| Self::new(inherited().unwrap_or_else(rand::random)));
+        if table.has_changed() {
+            *table = Self::new(rand::random());
+        }
+        read(table)
+    }
+
+    fn new(number: u64) -> Self {
+        let file = File::open("/proc/self/mountinfo").ok();
+        let mounts = crate::platform::mounts().into_iter().flatten();
+        let devices = mounts.filter_map(|it| it.device()).collect();
+        Self { file, devices, number, own_number: rand::random() }
+    }
+
+    fn has_changed(&self) -> bool {
+        let news = |it| poll(&mut [PollFd::new(it, PollFlags::PRI)], Some(&Timespec::default()));
+        self.file.as_ref().map(news) != Some(Ok(0))
+    }
 }
 
 /// An overlay does not say which kind of layer has a file, but passes `statx` on to it. A disk's file
@@ -139,15 +187,27 @@ mod tests {
     /// The kernel is a stand-in: it tells of an image's file as one before 6.8 does, which gives the
     /// next mounting of a partition the last one's ID.
     #[test]
-    #[should_panic(expected = "the old hash is kept")]
     fn a_rewritten_image_gets_new_stamps_on_a_kernel_that_reuses_mounts_ids() {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        let [old, new] = ["old", "new"].map(|contents| {
-            fs::write(&file, contents).unwrap();
+        const IS_APART: &str = "HAS_ITS_OWN_MOUNTS";
+        let succeeds = |it: &mut Command| it.status().is_ok_and(|it| it.success());
+        if env::var_os(IS_APART).is_none() {
+            if !succeeds(Command::new("unshare").args(["-rm", "true"])) {
+                return eprintln!("skipped: it takes a mount namespace");
+            }
+            let mut again = Command::new("unshare");
+            again.arg("-rm").arg(env::current_exe().unwrap()).env(IS_APART, "");
+            return assert!(succeeds(again.arg(std::thread::current().name().unwrap())));
+        }
+        let (file, place) = (tempfile::NamedTempFile::new().unwrap(), tempfile::tempdir().unwrap());
+        let stamp = || {
             let mut told = statx(&file, "", AtFlags::EMPTY_PATH, StatxFlags::BASIC_STATS).unwrap();
             (told.stx_ctime.tv_sec, told.stx_ctime.tv_nsec, told.stx_mnt_id) = (0, 0, 31);
             Stamp::told_by(told)
-        });
-        assert_ne!(old, new, "the old hash is kept");
+        };
+        let old = stamp();
+        assert_eq!(old, stamp(), "an image is read again for nothing");
+        let remount = r#"mount -t tmpfs x "$0"; umount "$0""#;
+        assert!(succeeds(Command::new("sh").args(["-ec", remount]).arg(place.path())));
+        assert_ne!(old, stamp(), "the old hash is kept");
     }
 }

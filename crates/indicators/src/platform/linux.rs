@@ -20,6 +20,7 @@ use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
+pub use crate::preloads::overrule as overrule_preloads;
 use crate::scanner::mounts::{Kind, Mount};
 use crate::scanner::moves::{Change, Place};
 use crate::scanner::times::{FileSystem, Stamp};
@@ -72,7 +73,8 @@ pub fn system_drive() -> String {
 pub fn own_program(name: &str) -> io::Result<Command> {
     // This link still leads to the running program after an upgrade has replaced its file.
     let mut command = Command::new("/proc/self/exe");
-    command.arg0(name).env_clear();
+    crate::preloads::overrule_in(command.arg0(name).env_clear());
+    stamps::share_with(&mut command);
     Ok(command)
 }
 

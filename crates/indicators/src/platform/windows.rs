@@ -64,6 +64,11 @@ pub fn own_program(name: &str) -> io::Result<Command> {
     Ok(command)
 }
 
+/// Only Linux has those.
+pub fn overrule_preloads() -> Result<()> {
+    Ok(())
+}
+
 pub fn is_called(name: &str) -> bool {
     env::args_os().nth(1).is_some_and(|it| it == name)
 }

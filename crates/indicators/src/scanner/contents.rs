@@ -7,13 +7,15 @@ use std::time::Duration;
 use anyhow::Result;
 
 use super::cleared::{Cleared, is_settled};
+use super::parts::walk_containers;
 use super::programs::{self, Reach, Wanted};
 use super::rules::{Matches, Rules};
 use super::search::{Progress, Search};
+use super::skips::Skip;
 use super::walk::{Entry, Visitor, walk};
 use super::{Gap, Outcome, Scan, Scanned, files};
-use crate::Match;
 use crate::platform::watch_for_writes;
+use crate::{HashScope, Match};
 
 /// The time limit for the rules, on a file that is read at once or for each piece of a larger one.
 const MAX_TIME_PER_PIECE: Duration = Duration::from_secs(10);
@@ -28,13 +30,19 @@ struct RuleSearch<'a> {
 pub fn search(scan: &Scan, mut progress: Progress) -> Result<Scanned> {
     let Scan { definition, limits, .. } = scan;
     let rules = Rules::published(&definition.yara)?.within(MAX_TIME_PER_PIECE);
-    let (paths, scope) = (progress.locate(&limits.paths), progress.scope);
+    let (paths, scope) = (progress.locate(&limits.paths), progress.scope.clone());
     let cleared = Cleared::load(scan.cleared());
     let mut search = RuleSearch { progress, max_file_bytes: limits.max_file_bytes, rules, cleared };
     let absent = walk(&paths, limits.max_file_bytes, &mut search);
     search.progress.note_absent(&paths, &absent);
     if limits.running_programs {
-        programs::visit(scope, Wanted::ForRules(&paths), Reach::Everywhere, &mut search);
+        walk_containers(
+            HashScope::Under(&limits.paths),
+            &paths,
+            limits.max_file_bytes,
+            &mut search,
+        );
+        programs::visit(&scope, Wanted::ForRules(&paths), Reach::Everywhere, &mut search);
     }
     let age_s = search.read_aged_files();
     search.cleared.save(scan.cleared(), !search.progress.has_stopped);
@@ -42,8 +50,8 @@ pub fn search(scan: &Scan, mut progress: Progress) -> Result<Scanned> {
 }
 
 impl Visitor for RuleSearch<'_> {
-    fn excludes(&self, path: &Path) -> bool {
-        self.progress.scope.excludes(path)
+    fn leaves_out(&self, path: &Path) -> Option<Skip> {
+        self.progress.scope.leaves_out(path)
     }
 
     fn hangs(&self, path: &Path) -> bool {
@@ -59,8 +67,8 @@ impl Visitor for RuleSearch<'_> {
         Ok(())
     }
 
-    fn cannot_read(&mut self, path: &Path, _: io::Error) {
-        self.progress.cannot_read(path);
+    fn skip(&mut self, path: &Path, skip: Skip) {
+        self.progress.skip(path, skip);
     }
 
     fn may_go_on(&mut self) -> bool {
@@ -74,7 +82,7 @@ impl<'a> Search<'a> for RuleSearch<'a> {
     }
 
     fn examine(&mut self, entry: &Entry) -> io::Result<Outcome> {
-        let Progress { scope, budget, collector, .. } = self.progress;
+        let Progress { ref scope, budget, collector, .. } = self.progress;
         let ((file, metadata), now_s) = (entry.open()?, self.cleared.started_s);
         let shows_writes =
             is_settled(&metadata, now_s) && watch_for_writes(&file, &metadata, now_s);

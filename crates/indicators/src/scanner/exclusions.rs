@@ -1,6 +1,6 @@
 //! What a host's `exclude` covers, by whichever name a scan comes to it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Component, Path, PathBuf};
 
@@ -8,14 +8,24 @@ use anyhow::Result;
 use glob::Pattern;
 
 use super::mounts::{Kind, Mount, Mounts};
+use super::skips::Skip;
 use crate::paths::{Account, MATCHING, with_start_filled_in};
 use crate::platform;
 
 const ANY_DEPTH: &str = "**";
-/// How far down a pattern for any depth is searched for among links. Every scan pays for this.
+/// Down to here, root's links are the host's own. One that lies deeper may be in a container's image,
+/// where it means another place.
 const LINK_LEVELS: usize = 4;
 
-pub struct Exclusions(Vec<Pattern>);
+#[derive(Default)]
+pub struct Exclusions {
+    sure: Patterns,
+    /// Places that a pattern may mean. They are not read, and they leave a gap.
+    doubtful: Patterns,
+}
+
+#[derive(Default)]
+struct Patterns(Vec<Pattern>);
 
 /// Follows patterns through the host's directories, and writes each again wherever a link or a mount
 /// gives a directory another name.
@@ -23,6 +33,8 @@ struct Tracer<'a> {
     root: &'a Path,
     mounts: &'a Mounts,
     patterns: BTreeSet<PathBuf>,
+    /// Each directory [`LINK_LEVELS`] below the start of a pattern for any depth, with the rest of that.
+    deep: Vec<(PathBuf, PathBuf)>,
 }
 
 impl Exclusions {
@@ -31,8 +43,9 @@ impl Exclusions {
         mounts: &Mounts,
         written: &[String],
         accounts: &[Account],
+        seeks_links: bool,
     ) -> Result<Self> {
-        let mut tracer = Tracer { root, mounts, patterns: BTreeSet::new() };
+        let mut tracer = Tracer::new(root, mounts);
         let people = Vec::from_iter(accounts.iter().filter(|it| !it.is_a_services).cloned());
         let filled_in = |written: &String| {
             let pattern = format!("{written}/");
@@ -45,17 +58,20 @@ impl Exclusions {
                 Some(top) => tracer.add(&platform::locate(root, top), pattern.strip_prefix(top)?),
                 None if pattern.as_os_str().is_empty() => {}
                 None => {
-                    let mut links = Tracer { root, mounts, patterns: BTreeSet::new() };
-                    links.trace_below(root, &pattern, LINK_LEVELS);
+                    let mut links = Tracer::new(root, mounts);
+                    if seeks_links {
+                        links.trace_below(root, &pattern, LINK_LEVELS);
+                    }
                     let own = BTreeSet::from([Path::new(ANY_DEPTH).join(pattern)]);
                     // Every path is held against every pattern, and most of these add nothing.
-                    let covered = Self::of(&own)?;
+                    let covered = Patterns::of(&own)?;
                     links.patterns.retain(|it| !covered.cover(it));
+                    tracer.deep.append(&mut links.deep);
                     tracer.patterns.extend(own.into_iter().chain(links.patterns));
                 }
             }
         }
-        let named = Self::of(&tracer.patterns)?;
+        let (named, mut doubts) = (Patterns::of(&tracer.patterns)?, Tracer::new(root, mounts));
         let is_named = |it: &PathBuf| named.cover(&platform::on_host(root, it));
         for mount in
             mounts.all().filter(|it| !named.is_empty() && it.path != root && !is_named(&it.path))
@@ -67,23 +83,50 @@ impl Exclusions {
                 || mounts.original_of(mount).is_some_and(is_named)
             {
                 tracer.add(&mount.path, "".as_ref());
+            } else if (mounts.sources_of(&mount.path).iter())
+                .flat_map(|it| mounts.holding(it).filter(|_| is_named(it)))
+                .any(|it| is_named(&it.path) && may_be_real(mounts, it))
+            {
+                doubts.add(&mount.path, "".as_ref());
             }
         }
-        Self::of(&tracer.patterns)
+        let sure = Patterns::of(&tracer.patterns)?;
+        if seeks_links {
+            doubts.trace_deep(tracer.deep, &sure);
+        }
+        doubts.patterns.retain(|it| !sure.cover(it));
+        Ok(Self { sure, doubtful: Patterns::of(&doubts.patterns)? })
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.sure.is_empty()
+    }
+
+    pub fn judge(&self, path: &Path) -> Option<Skip> {
+        (self.sure.cover(path).then_some(Skip::Excluded))
+            .or_else(|| self.doubtful.cover(path).then_some(Skip::MayBeExcluded))
+    }
+}
+
+/// Whether a directory with several mounts may have had this one first.
+fn may_be_real(mounts: &Mounts, mount: &Mount) -> bool {
+    let (copies, all) = (mounts.of_directory(&mount.path), mounts.sources_of(&mount.path));
+    !copies.is_empty() && copies == all && !copies.iter().any(|it| mounts.is_older(it, &mount.path))
+}
+
+impl Patterns {
     fn of(patterns: &BTreeSet<PathBuf>) -> Result<Self> {
         let with_contents = patterns.iter().flat_map(|it| [it.join(ANY_DEPTH), it.clone()]);
         let patterns = with_contents.map(|it| Pattern::new(&it.to_string_lossy()));
         Ok(Self(patterns.collect::<Result<_, _>>()?))
     }
 
-    pub fn is_empty(&self) -> bool {
+    fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
     /// Whether the host's `path`, or a directory above it, is excluded.
-    pub fn cover(&self, path: &Path) -> bool {
+    fn cover(&self, path: &Path) -> bool {
         let path = path.to_string_lossy();
         self.0.iter().any(|it| it.matches_with(&path, MATCHING))
     }
@@ -107,7 +150,11 @@ fn is_everything(rest: &Path) -> bool {
     rest.iter().all(|it| it == "*" || it == ANY_DEPTH)
 }
 
-impl Tracer<'_> {
+impl<'a> Tracer<'a> {
+    fn new(root: &'a Path, mounts: &'a Mounts) -> Self {
+        Self { root, mounts, patterns: BTreeSet::new(), deep: Vec::new() }
+    }
+
     /// Excludes the pattern `rest` under the real path `place`.
     fn add(&mut self, place: &Path, rest: &Path) {
         let start = Pattern::escape(&platform::on_host(self.root, place).to_string_lossy());
@@ -118,16 +165,49 @@ impl Tracer<'_> {
 
     /// Traces `rest` from each of root's local directories in the top `levels` of `place`.
     fn trace_below(&mut self, place: &Path, rest: &Path, levels: usize) {
-        let is_local = self.mounts.holding(place).is_some_and(|it| it.kind == Kind::Local);
-        let is_admins = || place.symlink_metadata().is_ok_and(|it| platform::is_admins(&it));
-        if rest.as_os_str().is_empty() || !is_local || !is_admins() {
+        if rest.as_os_str().is_empty() || !self.is_roots_own(place) {
             return;
         }
+        if levels == 0 {
+            return self.deep.push((place.into(), rest.into()));
+        }
         self.trace(place, rest);
-        let entries = (levels > 1).then(|| fs::read_dir(place).ok()).flatten();
-        for entry in entries.into_iter().flatten().flatten() {
+        for entry in fs::read_dir(place).into_iter().flatten().flatten() {
             if entry.file_type().is_ok_and(|it| it.is_dir()) {
                 self.trace_below(&entry.path(), rest, levels - 1);
+            }
+        }
+    }
+
+    fn is_roots_own(&self, place: &Path) -> bool {
+        self.mounts.holding(place).is_some_and(|it| it.kind == Kind::Local)
+            && place.symlink_metadata().is_ok_and(|it| platform::is_admins(&it))
+    }
+
+    /// Goes on from there to any depth, listing each directory once for all patterns.
+    fn trace_deep(&mut self, starts: Vec<(PathBuf, PathBuf)>, sure: &Patterns) {
+        let mut rests = BTreeMap::<_, Vec<_>>::new();
+        for (place, rest) in starts {
+            let first = rest.iter().next().and_then(|it| Pattern::new(it.to_str()?).ok());
+            rests.entry(place).or_default().extend(first.map(|it| (it, rest)));
+        }
+        for (start, rests) in rests {
+            let mut directories = vec![start];
+            while let Some(place) = directories.pop() {
+                if sure.cover(&platform::on_host(self.root, &place)) || !self.is_roots_own(&place) {
+                    continue;
+                }
+                for entry in fs::read_dir(&place).into_iter().flatten().flatten() {
+                    let (name, Ok(kind)) = (entry.file_name(), entry.file_type()) else { continue };
+                    let fits =
+                        |it: &&(Pattern, _)| it.0.matches_with(&name.to_string_lossy(), MATCHING);
+                    for (_, rest) in rests.iter().filter(|_| !kind.is_file()).filter(fits) {
+                        if !is_everything(rest) {
+                            self.follow(&entry.path(), &PathBuf::from_iter(rest.iter().skip(1)));
+                        }
+                    }
+                    directories.extend(kind.is_dir().then(|| entry.path()));
+                }
             }
         }
     }
@@ -158,20 +238,22 @@ impl Tracer<'_> {
             false if name == "*" && rest.as_os_str().is_empty() => Vec::new(),
             false => matching(place, name),
         };
-        for path in paths {
-            match (!self.mounts.is_shared(&path)).then(|| path.symlink_metadata()) {
-                Some(Ok(link)) if link.is_symlink() => {
-                    // Or any user could blind the scanner with a link to `/`.
-                    if platform::is_admins(&link)
-                        && let Ok(target) = self.mounts.resolve_locally(&path)
-                        && !(target == self.root && is_everything(rest))
-                    {
-                        self.add(&target, rest);
-                    }
+        paths.iter().for_each(|path| self.follow(path, rest));
+    }
+
+    fn follow(&mut self, path: &Path, rest: &Path) {
+        match (!self.mounts.is_shared(path)).then(|| path.symlink_metadata()) {
+            Some(Ok(link)) if link.is_symlink() => {
+                // Or any user could blind the scanner with a link to `/`.
+                if platform::is_admins(&link)
+                    && let Ok(target) = self.mounts.resolve_locally(path)
+                    && !(target == self.root && is_everything(rest))
+                {
+                    self.add(&target, rest);
                 }
-                Some(Err(_)) => {}
-                _ => self.trace(&path, rest),
             }
+            Some(Err(_)) => {}
+            _ => self.trace(path, rest),
         }
     }
 }

@@ -13,8 +13,10 @@ use sha2::Digest as _;
 use super::cleared::{is_settled, now_s};
 use super::disks::Disks;
 use super::hash_index::{HashIndex, Holds, Prefixes, Record, WholeWalk, stamp};
+use super::parts::walk_containers;
 use super::programs::{self, Reach, Wanted};
 use super::search::{Progress, Search};
+use super::skips::Skip;
 use super::walk::{Entry, Visitor, walk};
 use super::{Outcome, Scan, Scanned};
 use crate::indicator::HASH_LENGTHS;
@@ -24,8 +26,6 @@ use crate::{HashScope, Match, platform};
 /// unchanged files, which comes to each of them once a week.
 const READ_ANYWAY: f64 = 0.001;
 const BUFFER_BYTES: usize = 256 << 10;
-/// A container's file system is a gap if the way there is lost more often than this.
-const MAX_NEW_WAYS: usize = 20;
 
 struct HashSearch<'a> {
     progress: Progress<'a>,
@@ -50,7 +50,7 @@ struct Wants {
 }
 
 pub fn search(scan: &Scan, mut progress: Progress) -> Result<Scanned> {
-    let (Scan { definition, limits, .. }, scope) = (scan, progress.scope);
+    let (Scan { definition, limits, .. }, scope) = (scan, &progress.scope.clone());
     let (wanted, own_file) =
         (Wants::new(&definition.hashes)?, scan.memory.as_ref().map(|it| &*it.hash_index));
     let (index, started_s) = (HashIndex::open(own_file), now_s());
@@ -66,13 +66,19 @@ pub fn search(scan: &Scan, mut progress: Progress) -> Result<Scanned> {
         HashScope::Under(paths) => (progress.locate(paths), Disks::default(), None),
         HashScope::EveryLocalDisk => {
             let (named, astray) = scope.starts(&limits.paths);
-            astray
-                .iter()
-                .filter(|it| scope.leads_to_hang(it))
-                .for_each(|it| progress.cannot_read(it));
-            (named, Disks::of(scope, limits.running_programs)?, Some(Wanted::All))
+            for path in astray.iter().filter(|it| scope.leads_to_hang(it)) {
+                progress.skip(path, Skip::Unreadable);
+            }
+            (named, Disks::of(scope), Some(Wanted::All))
         }
     };
+    for (path, skip) in disks.all_left_out() {
+        let is_named = named.iter().any(|it| path.starts_with(it));
+        progress.skip(
+            path,
+            scope.leaves_out(path).or(is_named.then_some(Skip::ReadElsewhere)).unwrap_or(*skip),
+        );
+    }
     // The likeliest places come first.
     let paths = [&named[..], &disks.tops].concat();
     let mut search = HashSearch {
@@ -96,7 +102,9 @@ pub fn search(scan: &Scan, mut progress: Progress) -> Result<Scanned> {
     visit_programs(&mut search, Reach::OwnDisks);
     let absent = walk(&paths, limits.max_file_bytes, &mut search);
     search.progress.note_absent(&paths, &absent);
-    search.follow_containers()?;
+    if limits.running_programs {
+        walk_containers(limits.hash_scope(), &named, limits.max_file_bytes, &mut search);
+    }
     visit_programs(&mut search, Reach::Everywhere);
     let age_s = search.read_aged_files();
     let HashSearch { progress: Progress { outcome, has_stopped, .. }, index, .. } = search;
@@ -126,10 +134,10 @@ fn prefix(digest: &[u8]) -> u32 {
 }
 
 impl Visitor for HashSearch<'_> {
-    fn excludes(&self, path: &Path) -> bool {
-        self.progress.scope.excludes(path)
-            || self.own_file == Some(path)
-            || (self.disks.leaves_out(path) && !self.is_named(path))
+    fn leaves_out(&self, path: &Path) -> Option<Skip> {
+        (self.progress.scope.leaves_out(path))
+            .or((self.own_file == Some(path)).then_some(Skip::AgentsOwn))
+            .or_else(|| self.disks.leaves_out(path).filter(|_| !self.is_named(path)))
     }
 
     fn hangs(&self, path: &Path) -> bool {
@@ -150,9 +158,13 @@ impl Visitor for HashSearch<'_> {
         Ok(())
     }
 
+    fn skip(&mut self, path: &Path, skip: Skip) {
+        self.progress.skip(path, skip);
+    }
+
     fn cannot_read(&mut self, path: &Path, error: io::Error) {
         if !platform::is_locked(&error) || self.is_named(path) {
-            self.progress.cannot_read(path);
+            self.skip(path, Skip::Unreadable);
         }
     }
 
@@ -168,10 +180,11 @@ impl<'a> Search<'a> for HashSearch<'a> {
 
     fn examine(&mut self, entry: &Entry) -> io::Result<Outcome> {
         if platform::is_stored_elsewhere(&entry.metadata) && !self.is_named(&entry.path) {
+            self.skip(&entry.path, Skip::NotLocal);
             return Ok(Outcome::Clean);
         }
         let ((file, metadata), began) = (entry.open()?, Instant::now());
-        let (stamp, scope) = (stamp(&entry.path, &metadata), self.progress.scope);
+        let (stamp, scope) = (stamp(&entry.path, &metadata), &self.progress.scope.clone());
         let goes_by_times = platform::DISKS_GO_BY_TIMES && !self.is_named(&entry.path);
         let holds = if !is_settled(&metadata, self.started_s) {
             Holds::ThisScan
@@ -202,20 +215,6 @@ impl<'a> Search<'a> for HashSearch<'a> {
 }
 
 impl HashSearch<'_> {
-    /// Walks a container's file system again whenever the process that led there has ended.
-    fn follow_containers(&mut self) -> Result<()> {
-        for walks in 0..=MAX_NEW_WAYS {
-            self.disks = self.disks.lost_sight_of(self.progress.scope)?;
-            let tops = self.disks.tops.clone();
-            match tops.first().filter(|_| self.may_go_on()) {
-                None => break,
-                Some(top) if walks == MAX_NEW_WAYS => self.progress.cannot_read(top),
-                Some(_) => _ = walk(&tops, self.max_file_bytes, self),
-            }
-        }
-        Ok(())
-    }
-
     fn is_named(&self, path: &Path) -> bool {
         self.named.iter().any(|it| path.starts_with(it))
     }

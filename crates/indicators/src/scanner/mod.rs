@@ -11,6 +11,7 @@ mod as_in_yara;
 mod budget;
 mod cleared;
 mod collector;
+mod containers;
 mod contents;
 mod disks;
 mod exclusions;
@@ -23,6 +24,7 @@ mod hopeful;
 pub(crate) mod mounts;
 pub(crate) mod moves;
 mod names;
+mod parts;
 mod pieces;
 mod piecewise;
 mod programs;
@@ -30,6 +32,7 @@ mod rule_text;
 mod rules;
 mod search;
 mod signatures;
+mod skips;
 pub(crate) mod times;
 mod unsteady;
 pub(crate) mod walk;
@@ -38,6 +41,7 @@ use std::collections::BTreeSet;
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::process::{self, Child, Stdio};
+use std::rc::Rc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -103,7 +107,7 @@ pub enum Outcome {
     Clean,
     /// The first path that could not be read.
     Unreadable(String),
-    /// The first path at which the indicator asks for more than the limits allow.
+    /// The first path at which the indicator asks for more than the limits allow, or may.
     OutsideLimits(String),
     /// The first file that is too large to read at once, and that a rule cannot judge in pieces.
     /// Or one that is too large to hash within the time limit.
@@ -263,7 +267,7 @@ fn work(stuck_on: &mut Avoided) -> Result<serde_json::Value> {
     let look_for = |mut scan: Scan, collector: &Collector| {
         limit_memory(scan.limits.max_memory_bytes)?;
         let budget = Budget::new(scan.limits.cpu_percent)?;
-        let scope = Scope::new(&scan.root, &scan.limits, Probes::avoiding(avoided))?;
+        let scope = Rc::new(Scope::new(&scan.root, &scan.limits, Probes::avoiding(avoided))?);
         scan.memory.take_if(|it| it.hash_index.parent().is_some_and(|it| !scope.probes.makes(it)));
         let scanned = look_for(&scan, &scope, &budget, collector);
         *stuck_on = scope.probes.unanswered();
@@ -287,8 +291,13 @@ fn work(stuck_on: &mut Avoided) -> Result<serde_json::Value> {
 
 /// Searches by name, by rules and by hashes. The outcome is any match, or else the first gap in the
 /// search, or else `Clean`.
-fn look_for(scan: &Scan, scope: &Scope, budget: &Budget, collector: &Collector) -> Result<Scanned> {
-    let mut outcome = names::search(scan, scope, budget, collector)?;
+fn look_for(
+    scan: &Scan,
+    scope: &Rc<Scope>,
+    budget: &Budget,
+    collector: &Collector,
+) -> Result<Scanned> {
+    let mut outcome = names::search(scan, Progress::new(scope, budget, collector));
     let mut age_s = 0;
     type Search = fn(&Scan, Progress) -> Result<Scanned>;
     let searches: [(bool, Search); 2] = [

@@ -2,17 +2,21 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Bound;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 
 use crate::platform;
 
+/// A file system's device, and a path within it.
+pub type Source = (u64, PathBuf);
+
 pub struct Mount {
     pub path: PathBuf,
     pub kind: Kind,
-    /// The file system's device, and the directory in it that is mounted. Windows gives none.
-    pub source: Option<(u64, PathBuf)>,
+    /// The directory that is mounted. Windows gives none.
+    pub source: Option<Source>,
 }
 
 #[derive(PartialEq)]
@@ -36,7 +40,7 @@ pub struct Mounts {
     /// How many mounts came before the first at each path.
     ranks: BTreeMap<PathBuf, usize>,
     /// Where each directory is mounted. A container host has thousands of mounts.
-    by_source: BTreeMap<(u64, PathBuf), Vec<PathBuf>>,
+    by_source: BTreeMap<Source, Vec<PathBuf>>,
 }
 
 impl Mount {
@@ -49,7 +53,9 @@ impl Mounts {
     /// Those of the host whose file system is at `root`.
     pub fn under(root: &Path) -> Result<Self> {
         let mounts = platform::mounts().context("cannot list the host's file systems")?;
-        Ok(Self::among(&platform::locate(root, &platform::top_directory()), mounts))
+        let mut all = Self::among(&platform::locate(root, &platform::top_directory()), mounts);
+        all.by_path.entry(all.root.clone()).and_modify(|it| it.kind = Kind::Local);
+        Ok(all)
     }
 
     /// `mounts` come in the order in which they were made.
@@ -61,7 +67,7 @@ impl Mounts {
         // On Windows, each drive is a root.
         all.by_path
             .retain(|it, _| it.starts_with(root) || (cfg!(windows) && it.parent().is_none()));
-        all.by_path.insert(root.into(), top);
+        all.by_path.entry(root.into()).or_insert(top);
         for Mount { path, source, .. } in all.by_path.values() {
             let Some(source) = source.clone() else { continue };
             all.by_source.entry(source).or_default().push(path.clone());
@@ -71,6 +77,20 @@ impl Mounts {
 
     pub fn all(&self) -> impl Iterator<Item = &Mount> {
         self.by_path.values()
+    }
+
+    pub fn root(&self) -> &Path {
+        &self.root
+    }
+
+    pub fn at(&self, path: &Path) -> Option<&Mount> {
+        self.by_path.get(path)
+    }
+
+    /// Those that lie in the directory, at any depth.
+    pub fn below<'a>(&'a self, directory: &Path) -> impl Iterator<Item = &'a Mount> {
+        let later = self.by_path.range::<Path, _>((Bound::Excluded(directory), Bound::Unbounded));
+        later.map(|it| it.1).take_while(move |it| it.path.starts_with(directory))
     }
 
     pub fn holding(&self, path: &Path) -> Option<&Mount> {
@@ -92,13 +112,21 @@ impl Mounts {
         places.filter(|it| *it != path && **it != self.root).cloned().collect()
     }
 
-    /// Where the very directory of `mount` was mounted first. A new namespace keeps the order only
-    /// among neighbours, so none counts as the first if another is nearer the root.
+    /// Where the very directory of `mount` was mounted first, unless another place is nearer the root.
     pub fn original_of(&self, mount: &Mount) -> Option<&PathBuf> {
-        let places = self.places_of(mount.source.clone()).iter();
-        let mut ranked = places.filter_map(|it| Some((self.ranks.get(it)?, it)));
-        let (_, first) = ranked.clone().min()?;
-        ranked.all(|it| it.1.iter().count() >= first.iter().count()).then_some(first)
+        let places = self.places_of(mount.source.clone());
+        let first = places.iter().min_by_key(|it| self.ranks.get(*it))?;
+        let leads = |it: &PathBuf| {
+            it == first || self.is_older(first, it) && it.iter().count() >= first.iter().count()
+        };
+        places.iter().all(leads).then_some(first)
+    }
+
+    /// A new namespace, such as the packaged agent's, keeps only the order of mounts on one parent.
+    pub fn is_older(&self, mount: &Path, other: &Path) -> bool {
+        let parent = mount.parent().and_then(|it| self.holding(it));
+        self.ranks.get(mount) < self.ranks.get(other)
+            && parent.is_none_or(|it| other.starts_with(&it.path))
     }
 
     /// Whether `path` is a mount of what may have another place for its real one.
@@ -122,21 +150,43 @@ impl Mounts {
         let Some(source) = self.by_path.get(path).and_then(|it| it.source.as_ref()) else {
             return Vec::new();
         };
+        let mut places = self.names_of(source);
+        places.retain(|it| it != path);
+        places
+    }
+
+    /// Every path at which it shows.
+    pub fn names_of(&self, source: &Source) -> Vec<PathBuf> {
         let mut places = Vec::new();
         for top in source.1.ancestors() {
             let rest = source.1.iter().skip(top.iter().count());
             let others = self.places_of(Some((source.0, top.into()))).iter();
             places.extend(others.map(|it| PathBuf::from_iter(it.iter().chain(rest.clone()))));
         }
-        places.retain(|it| it != path && self.source_of(it).as_ref() == Some(source));
+        places.retain(|it| self.source_of(it).as_ref() == Some(source));
         places
     }
 
-    fn places_of(&self, source: Option<(u64, PathBuf)>) -> &[PathBuf] {
+    /// Where the host has the layers of an overlay, here or in a container. The kernel does not say where
+    /// relative ones start. Container engines go to a directory above the overlay or its other layers.
+    pub fn layers_of(&self, overlay: &Mount) -> Option<Vec<PathBuf>> {
+        let Kind::Overlay(layers) = &overlay.kind else { return None };
+        let under = |start: &Path| {
+            let found = layers.iter().map(|it| self.resolve_locally(&start.join(it)).ok());
+            found.collect::<Option<Vec<_>>>()
+        };
+        let absolute = layers.iter().filter(|it| it.is_absolute());
+        let near = self.places_of(overlay.source.clone()).iter().chain(absolute);
+        under(&self.root)
+            .filter(|_| layers.iter().all(|it| it.is_absolute()))
+            .or_else(|| near.flat_map(|it| it.ancestors().skip(1)).find_map(under))
+    }
+
+    fn places_of(&self, source: Option<Source>) -> &[PathBuf] {
         source.and_then(|it| self.by_source.get(&it)).map_or(&[], Vec::as_slice)
     }
 
-    fn source_of(&self, path: &Path) -> Option<(u64, PathBuf)> {
+    pub fn source_of(&self, path: &Path) -> Option<Source> {
         let mount = self.holding(path)?;
         let (device, top) = mount.source.as_ref()?;
         Some((*device, top.join(path.strip_prefix(&mount.path).ok()?)))

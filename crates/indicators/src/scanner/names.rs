@@ -3,18 +3,21 @@
 //! The `glob` crate's own walk treats an unreadable directory as empty, which would make the host
 //! look clean. So only its pattern matching is used.
 
-use std::cell::RefCell;
-use std::collections::{BTreeSet, HashMap};
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use anyhow::Result;
-
 use super::budget::Budget;
 use super::collector::Collector;
-use super::files::{Scope, is_gone};
+use super::containers::{self, Contained};
+use super::files::Scope;
+use super::mounts::Source;
 use super::moves::{Moves, Round};
+use super::parts::is_only_a_mask;
+use super::search::Progress;
+use super::skips::{Skip, is_gone};
 use super::times::Times;
 use super::walk::{MAX_LISTINGS, each_listed, is_listed};
 use super::{Outcome, Scan};
@@ -35,6 +38,26 @@ struct Search<'a> {
     rule: usize,
     /// Unless just one name is looked for, since a match could be moved from one to another.
     watched: Option<&'a RefCell<Watched>>,
+    searched: &'a Searched,
+}
+
+/// The search in one file tree after another.
+struct Trees<'a> {
+    scan: &'a Scan,
+    progress: Progress<'a>,
+    searched: Searched,
+}
+
+/// A place, with an indicator's path and the patterns of it that were left there.
+type Step = (Source, String, Vec<String>);
+
+/// The steps that come out the same in any tree. Most of what a sandboxed service sees is the host's.
+#[derive(Default)]
+struct Searched {
+    in_earlier_trees: HashSet<Step>,
+    in_this_tree: RefCell<Vec<Step>>,
+    /// A link may lead elsewhere in another tree.
+    links_followed: Cell<u64>,
 }
 
 struct Watched {
@@ -44,22 +67,38 @@ struct Watched {
     sought: HashMap<PathBuf, BTreeSet<(usize, usize)>>,
 }
 
-pub fn search(
-    scan: &Scan,
-    scope: &Scope,
-    budget: &Budget,
-    collector: &Collector,
-) -> Result<Outcome> {
-    search_with(Times::new, scan, scope, budget, collector)
+pub fn search<'a>(scan: &'a Scan, progress: Progress<'a>) -> Outcome {
+    let mut trees = Trees { scan, progress, searched: Searched::default() };
+    trees.search_inside();
+    trees.leave(true);
+    if scan.limits.running_programs && !scan.definition.paths.is_empty() {
+        containers::search_each(&mut trees);
+    }
+    trees.progress.outcome
+}
+
+impl<'a> Contained<'a> for Trees<'a> {
+    fn progress(&mut self) -> &mut Progress<'a> {
+        &mut self.progress
+    }
+
+    fn search_inside(&mut self) {
+        let outcome = search_with(Times::new, self.scan, &self.progress, &self.searched);
+        self.progress.note(outcome);
+    }
+
+    fn leave(&mut self, was_in_reach: bool) {
+        let steps = self.searched.in_this_tree.take().into_iter();
+        self.searched.in_earlier_trees.extend(steps.filter(|_| was_in_reach));
+    }
 }
 
 fn search_with(
     new_times: fn(&[PathBuf]) -> Times,
     scan: &Scan,
-    scope: &Scope,
-    budget: &Budget,
-    collector: &Collector,
-) -> Result<Outcome> {
+    Progress { scope, budget, collector, .. }: &Progress,
+    searched: &Searched,
+) -> Outcome {
     let resolve = |path: &PathBuf| {
         let path = scope.locate(path);
         scope.resolve(&path).unwrap_or(path)
@@ -90,6 +129,7 @@ fn search_with(
         rules: &rules,
         rule: 0,
         watched: watched.as_ref(),
+        searched,
     };
     let outcome = rules.iter().enumerate().fold(unclear, |outcome, (rule, (_, sought))| {
         outcome.then(Search { rule, ..search }.under(&scope.locate(&sought.top), &sought.names))
@@ -99,9 +139,9 @@ fn search_with(
             let mut directories = watched.borrow().times.spot_checks();
             directories.try_for_each(|it| search.again(watched, &it, None).map(drop))
         }),
-        _ => return Ok(outcome),
+        _ => return outcome,
     };
-    Ok(followed.err().unwrap_or(Outcome::Clean))
+    followed.err().unwrap_or(Outcome::Clean)
 }
 
 impl Search<'_> {
@@ -210,10 +250,34 @@ impl Search<'_> {
     /// `directory` must be canonical, so that a symbolic link cannot lead outside the allowed
     /// paths.
     fn under(&self, directory: &Path, patterns: &[Name]) -> Outcome {
+        let search = || self.list(directory, patterns);
+        match self.scope.mounts.below(directory).next() {
+            None if patterns.iter().any(Name::is_wild) => self.once(directory, patterns, search),
+            _ => search(),
+        }
+    }
+
+    /// Takes a step unless an earlier tree had the very same.
+    fn once(&self, place: &Path, patterns: &[Name], take: impl FnOnce() -> Outcome) -> Outcome {
+        let Searched { in_earlier_trees, in_this_tree, links_followed } = self.searched;
+        let (rule, left) = (self.rules[self.rule].0, patterns.iter().map(|it| it.text.clone()));
+        let step = self.scope.mounts.source_of(place).map(|it| (it, rule.into(), left.collect()));
+        if step.as_ref().is_some_and(|it| in_earlier_trees.contains(it)) {
+            return self.skip(place, Skip::ReadElsewhere);
+        }
+        let (links, outcome) = (links_followed.get(), take());
+        in_this_tree.borrow_mut().extend(step.filter(|_| links == links_followed.get()));
+        outcome
+    }
+
+    fn list(&self, directory: &Path, patterns: &[Name]) -> Outcome {
         let Some((pattern, rest)) = patterns.split_first() else { return Outcome::Clean };
         let metadata = match fs::metadata(directory) {
             Ok(it) if platform::is_masked(directory, &it) => {
-                return Outcome::Unreadable(self.scope.shown(directory));
+                // The agent's own mask hides the host's files. A container has nothing there.
+                let is_empty = self.scope.is_contained() && is_only_a_mask(directory);
+                return self
+                    .skip(directory, if is_empty { Skip::NoContents } else { Skip::Unreadable });
             }
             metadata => metadata.ok(),
         };
@@ -236,7 +300,7 @@ impl Search<'_> {
             return self.at(&directory.join(&pattern.text), rest);
         }
         if !self.allows(directory) {
-            return Outcome::OutsideLimits(self.scope.shown(directory));
+            return self.outside(directory);
         }
         let (mut outcome, mut has_stopped) = (Outcome::Clean, false);
         let list = || platform::list(directory, metadata.as_ref().and_then(platform::id));
@@ -267,39 +331,55 @@ impl Search<'_> {
             rest.is_empty() || (is_there(before) && is_there(self.scope.metadata(&path)))
         });
         let stop = if has_stopped { Outcome::OutOfTime } else { Outcome::Clean };
-        outcome.then(listed.map_or_else(|error| self.failed(directory, &error), |()| stop))
+        outcome.then(listed.map_or_else(|error| self.failed(directory, error), |()| stop))
     }
 
     fn at(&self, path: &Path, rest: &[Name]) -> Outcome {
-        let outside = || Outcome::OutsideLimits(self.scope.shown(path));
+        let outside = || self.outside(path);
         if !rest.is_empty() {
             // Outside the allowed paths, the outcome must not even reveal whether a directory
             // exists.
             let leads_inside = self.allowed.iter().any(|allowed| allowed.starts_with(path));
             return match self.scope.resolve(path) {
                 _ if !self.allows(path) && !leads_inside => outside(),
-                Ok(directory) => self.under(&directory, rest),
-                Err(error) => self.failed(path, &error),
+                resolved => {
+                    let is_link = self.scope.metadata(path).is_ok_and(|it| it.is_symlink());
+                    self.searched.links_followed.update(|it| it + u64::from(is_link));
+                    resolved.map_or_else(|it| self.failed(path, it), |it| self.under(&it, rest))
+                }
             };
         }
         match self.allows(path).then(|| self.scope.metadata(path)) {
             None => outside(),
             Some(Ok(_)) => self.found(path),
-            Some(Err(error)) => self.failed(path, &error),
+            Some(Err(error)) => self.failed(path, error),
         }
     }
 
     fn found(&self, path: &Path) -> Outcome {
-        self.collector
-            .add(Match { path: self.scope.shown(path), rule: self.rules[self.rule].0.into() })
+        let rule = self.rules[self.rule].0.into();
+        self.once(path, &[], || self.collector.add(Match { path: self.scope.shown(path), rule }))
+    }
+
+    /// An indicator has not asked for what a host excludes under another name than a container's.
+    fn outside(&self, path: &Path) -> Outcome {
+        let skip = self.scope.left_out_by_host(path);
+        skip.map_or_else(
+            || Outcome::OutsideLimits(self.scope.shown(path)),
+            |it| self.skip(path, it),
+        )
     }
 
     fn allows(&self, path: &Path) -> bool {
         self.allowed.iter().any(|allowed| path.starts_with(allowed)) && !self.scope.excludes(path)
     }
 
-    fn failed(&self, path: &Path, error: &io::Error) -> Outcome {
-        if is_gone(error) { Outcome::Clean } else { Outcome::Unreadable(self.scope.shown(path)) }
+    fn failed(&self, path: &Path, error: io::Error) -> Outcome {
+        self.skip(path, error.into())
+    }
+
+    fn skip(&self, path: &Path, skip: Skip) -> Outcome {
+        skip.gap().map_or(Outcome::Clean, |gap| gap(self.scope.shown(path)))
     }
 }
 
@@ -315,7 +395,9 @@ mod tests {
         let definition = Definition { paths: vec![path.into()], ..<_>::default() };
         let scan = Scan { definition, limits: Limits::default(), root: root.into(), memory: None };
         let scope = Scope::new(&scan.root, &scan.limits, <_>::default()).unwrap();
-        search_with(new_times, &scan, &scope, &Budget::endless(), &Collector::of(1)).unwrap()
+        let (budget, collector) = (Budget::endless(), Collector::of(1));
+        let progress = Progress::new(&scope.into(), &budget, &collector);
+        search_with(new_times, &scan, &progress, &Searched::default())
     }
 
     /// Another client of the file server moves it, which neither a watch nor the times show.

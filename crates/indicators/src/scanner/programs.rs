@@ -9,8 +9,9 @@ use std::fs;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use super::files::{Scope, is_gone};
+use super::files::Scope;
 use super::mounts::Kind;
+use super::skips::{Skip, has_ended};
 use super::times::FileSystem;
 use super::walk::{Entry, FileId, Visitor};
 use crate::platform;
@@ -22,8 +23,6 @@ const IN_MEMORY: &str = "/memfd:";
 const MEMORY: &str = "/dev/shm";
 /// A larger file that does not start as a program does is taken for data.
 const MAX_SCRIPT_BYTES: u64 = 64 << 20;
-/// What reading a process's files gives once it has ended.
-const NO_SUCH_PROCESS: i32 = 3;
 
 #[derive(Clone, Copy)]
 pub enum Wanted<'a> {
@@ -53,10 +52,6 @@ struct Programs<'a, V> {
 }
 
 pub fn visit(scope: &Scope, wanted: Wanted, reach: Reach, visitor: &mut impl Visitor) {
-    let proc = scope.locate("/proc".as_ref());
-    if !platform::is_kernel_state(&proc) {
-        return;
-    }
     let places = match wanted {
         Wanted::All => Vec::new(),
         Wanted::ForHashes(paths) | Wanted::ForRules(paths) => {
@@ -64,36 +59,42 @@ pub fn visit(scope: &Scope, wanted: Wanted, reach: Reach, visitor: &mut impl Vis
         }
     };
     let mut programs = Programs { reach, scope, wanted, places, visitor, visited: HashSet::new() };
-    // With `hidepid`, the processes of other users are not even listed.
-    let first = proc.join("1");
-    match fs::metadata(&first).and_then(|_| numbers_in(&proc)) {
-        Err(error) => programs.visitor.cannot_read(&first, error),
-        Ok(processes) => {
-            for process in processes.iter().map(|it| proc.join(it)) {
-                if !programs.visitor.may_go_on() {
-                    return;
-                }
-                match programs.process(&process) {
-                    // Sandboxes hide their first process even from root. It started the agent, and
-                    // could make it say anything. Without the right to trace, others are hidden too.
-                    Err(error) if !has_ended(&error) && process != first => {
-                        programs.visitor.cannot_read(&process.join("exe"), error);
-                    }
-                    _ => {}
-                }
+    let first = scope.locate("/proc/1".as_ref());
+    let all = processes(scope).unwrap_or_else(|error| {
+        programs.visitor.cannot_read(&first, error);
+        Vec::new()
+    });
+    for process in all {
+        if !programs.visitor.may_go_on() {
+            return;
+        }
+        match programs.process(&process).map_err(Skip::from) {
+            // Sandboxes hide their first process even from root. Without the right to trace, others
+            // are hidden too.
+            Err(Skip::Unreadable) if process == first => {
+                programs.visitor.skip(&first, Skip::AgentsOwn)
             }
+            Err(skip) => programs.visitor.skip(&process.join("exe"), skip),
+            Ok(()) => {}
         }
     }
+}
+
+/// The directory of each in `/proc`.
+pub fn processes(host: &Scope) -> io::Result<Vec<PathBuf>> {
+    let proc = host.locate("/proc".as_ref());
+    if !platform::is_kernel_state(&proc) {
+        return Ok(Vec::new());
+    }
+    // With `hidepid`, the processes of other users are not even listed.
+    fs::metadata(proc.join("1"))?;
+    Ok(numbers_in(&proc)?.iter().map(|it| proc.join(it)).collect())
 }
 
 pub fn numbers_in(directory: &Path) -> io::Result<Vec<String>> {
     let names =
         platform::list(directory, None)?.into_iter().filter_map(|it| it.name.into_string().ok());
     Ok(names.filter(|it| it.parse::<u32>().is_ok()).collect())
-}
-
-fn has_ended(error: &io::Error) -> bool {
-    is_gone(error) || error.raw_os_error() == Some(NO_SUCH_PROCESS)
 }
 
 impl<V: Visitor> Programs<'_, V> {

@@ -2,15 +2,18 @@
 
 use std::mem;
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
 
 use super::Outcome;
 use super::budget::Budget;
 use super::collector::Collector;
 use super::files::Scope;
+use super::skips::Skip;
 use super::walk::Entry;
 
 pub struct Progress<'a> {
-    pub scope: &'a Scope,
+    /// The host's, or that of the container which is being searched.
+    pub scope: Rc<Scope>,
     pub budget: &'a Budget,
     pub collector: &'a Collector,
     pub outcome: Outcome,
@@ -45,9 +48,9 @@ pub trait Search<'a> {
 }
 
 impl<'a> Progress<'a> {
-    pub fn new(scope: &'a Scope, budget: &'a Budget, collector: &'a Collector) -> Self {
+    pub fn new(scope: &Rc<Scope>, budget: &'a Budget, collector: &'a Collector) -> Self {
         Self {
-            scope,
+            scope: scope.clone(),
             budget,
             collector,
             outcome: Outcome::Clean,
@@ -60,8 +63,10 @@ impl<'a> Progress<'a> {
         self.outcome = mem::replace(&mut self.outcome, Outcome::Clean).then(next);
     }
 
-    pub fn cannot_read(&mut self, path: &Path) {
-        self.note(Outcome::Unreadable(self.scope.shown(path)));
+    pub fn skip(&mut self, path: &Path, skip: Skip) {
+        if let Some(gap) = skip.gap() {
+            self.note(gap(self.scope.shown(path)));
+        }
     }
 
     pub fn may_go_on(&mut self) -> bool {
@@ -76,11 +81,17 @@ impl<'a> Progress<'a> {
     pub fn locate(&mut self, paths: &[PathBuf]) -> Vec<PathBuf> {
         let (paths, astray) = self.scope.starts(paths);
         match astray.first() {
-            Some(path) if self.scope.leads_to_hang(path) => self.cannot_read(path),
+            Some(path) if self.scope.leads_to_hang(path) => self.skip(path, Skip::Unreadable),
             Some(path) => self.note(Outcome::OutsideLimits(self.scope.shown(path))),
             None => {}
         }
         paths
+    }
+
+    /// The same in a container.
+    pub fn locate_inside(&mut self, paths: &[PathBuf]) -> Vec<PathBuf> {
+        let starts = self.scope.starts_inside(paths).into_iter();
+        starts.filter_map(|(path, real)| real.map_err(|it| self.skip(&path, it)).ok()).collect()
     }
 
     /// If none of the paths could be visited, the host must not be reported clean.

@@ -9,6 +9,7 @@ use anyhow::{Result, anyhow, bail};
 
 use super::budget::Budget;
 use super::rules::{Matches, Rules};
+use super::skips::Skip;
 use super::walk::{Entry, Visitor, walk};
 use super::{OwnMatches, Signatures, files};
 use crate::Match;
@@ -38,8 +39,8 @@ pub fn scan(job: &Signatures, budget: &Budget) -> Result<OwnMatches> {
 }
 
 impl Visitor for Search<'_> {
-    fn excludes(&self, _: &Path) -> bool {
-        false
+    fn leaves_out(&self, _: &Path) -> Option<Skip> {
+        None
     }
 
     fn visit(&mut self, entry: &Entry) -> io::Result<()> {
@@ -65,6 +66,12 @@ impl Visitor for Search<'_> {
             }
         }
         Ok(())
+    }
+
+    fn skip(&mut self, path: &Path, skip: Skip) {
+        if skip.gap().is_some() && self.found.is_ok() {
+            self.found = Err(anyhow!("cannot scan {path:?}"));
+        }
     }
 
     fn cannot_read(&mut self, path: &Path, error: io::Error) {

@@ -14,8 +14,9 @@ use std::io::{self, ErrorKind};
 use std::iter::repeat_n;
 use std::path::{Path, PathBuf};
 
-use super::files::{Scope, is_gone};
+use super::files::Scope;
 use super::moves::{Moves, Round};
+use super::skips::{Skip, is_gone};
 use super::times::Times;
 use crate::platform;
 
@@ -51,15 +52,25 @@ pub struct Entry {
 }
 
 pub trait Visitor {
-    fn excludes(&self, path: &Path) -> bool;
+    fn leaves_out(&self, path: &Path) -> Option<Skip>;
     /// Whether touching it would hold up the walk.
     fn hangs(&self, _path: &Path) -> bool {
         false
     }
     fn visit(&mut self, file: &Entry) -> io::Result<()>;
-    fn cannot_read(&mut self, path: &Path, error: io::Error);
+    /// Hears of everything that is not visited.
+    fn skip(&mut self, path: &Path, skip: Skip);
+    fn cannot_read(&mut self, path: &Path, _error: io::Error) {
+        self.skip(path, Skip::Unreadable);
+    }
     /// Called between files.
     fn may_go_on(&mut self) -> bool;
+}
+
+/// What a name leads to, unless it is skipped.
+enum ToRead {
+    Directory(Metadata),
+    File(FileId, Entry),
 }
 
 struct Walk<'a, V> {
@@ -176,56 +187,75 @@ impl Entry {
 impl<V: Visitor> Walk<'_, V> {
     /// This and the next two return false if what was listed at the path has gone from there.
     fn at(&mut self, path: &Path, id: Option<FileId>, is_named: bool) -> bool {
+        match self.look_at(path, id, is_named) {
+            Ok(ToRead::Directory(metadata)) => self.enter(path, id, metadata),
+            Ok(ToRead::File(key, file)) => match &mut self.large {
+                Some(large) if file.metadata.len() > self.max_bytes => {
+                    large.push((key, file));
+                    true
+                }
+                _ => self.visit(key, &file),
+            },
+            Err(skip) => {
+                self.visitor.skip(path, skip);
+                skip != Skip::Gone
+            }
+        }
+    }
+
+    fn look_at(&mut self, path: &Path, id: Option<FileId>, is_named: bool) -> Result<ToRead, Skip> {
         let is_known = || {
             id.is_some_and(|it| self.visited.contains(&it))
                 || self.directories.get(path) == Some(&id)
         };
-        if (self.large.is_none() && is_known()) || self.visitor.excludes(path) {
-            return true;
+        if self.large.is_none() && is_known() {
+            return Err(Skip::ReadElsewhere);
         }
+        self.visitor.leaves_out(path).map_or(Ok(()), Err)?;
         if !self.visitor.may_go_on() {
-            return true;
+            return Err(Skip::Stopped);
         }
         if self.visitor.hangs(path) {
-            return self.failed(path, ErrorKind::TimedOut.into());
+            return Err(Skip::Unreadable);
         }
         self.moves.iter_mut().for_each(Moves::hear);
-        let metadata = match if is_named { fs::metadata(path) } else { fs::symlink_metadata(path) }
-        {
-            Ok(metadata) if is_listed(id, path, &metadata) => metadata,
-            Ok(_) => return false,
-            Err(error) => return self.failed(path, error),
-        };
-        if metadata.is_dir() || metadata.is_file() {
-            match platform::streams(path) {
-                Ok(streams) => streams.iter().for_each(|stream| _ = self.at_stream(stream)),
-                Err(error) => _ = self.failed(path, error),
-            }
+        let metadata = if is_named { fs::metadata(path) } else { fs::symlink_metadata(path) }?;
+        if !is_listed(id, path, &metadata) {
+            return Err(Skip::Gone);
+        }
+        if !(metadata.is_dir() || metadata.is_file()) {
+            return Err(Skip::NoContents);
+        }
+        match platform::streams(path) {
+            Ok(streams) => streams.iter().for_each(|stream| _ = self.at_stream(stream)),
+            Err(error) => _ = self.failed(path, error),
         }
         if metadata.is_dir() {
             // Every file system but the kernel's own is entered, since a file could be planted there.
-            return (!is_named && platform::is_kernel_state(path))
-                || self.enter(path, id, metadata);
-        }
-        if !metadata.is_file() {
-            return true;
+            let is_made_up = !is_named && platform::is_kernel_state(path);
+            return if is_made_up {
+                Err(Skip::NoContents)
+            } else {
+                Ok(ToRead::Directory(metadata))
+            };
         }
         let (file_id, target) = (platform::id_at(path, &metadata), None);
         let file = Entry { path: path.into(), id: file_id, metadata, is_named, target };
         // Not by its name alone, which another file may take once this one has been read.
         let key = id.unwrap_or_else(|| made_up_id((path, file.id)));
-        match &mut self.large {
-            None if self.visited.contains(&key) => {}
-            Some(large) if file.metadata.len() > self.max_bytes => large.push((key, file)),
-            _ => return self.visit(key, &file),
+        match self.large.is_none() && self.visited.contains(&key) {
+            true => Err(Skip::ReadElsewhere),
+            false => Ok(ToRead::File(key, file)),
         }
-        true
     }
 
     /// A file or a directory on Windows may hold other files, as its alternate data streams.
     fn at_stream(&mut self, path: &Path) -> bool {
         match fs::metadata(path) {
-            _ if self.visitor.excludes(path) => true,
+            _ if let Some(skip) = self.visitor.leaves_out(path) => {
+                self.visitor.skip(path, skip);
+                true
+            }
             Ok(metadata) => {
                 let file =
                     Entry { path: path.into(), metadata, id: None, is_named: true, target: None };
@@ -334,7 +364,9 @@ impl<V: Visitor> Walk<'_, V> {
                 }
                 match fs::symlink_metadata(path) {
                     Ok(metadata) => self.at(path, platform::id(&metadata), false),
-                    Err(error) => self.visitor.excludes(path) || self.failed(path, error),
+                    Err(error) => {
+                        self.visitor.leaves_out(path).is_some() || self.failed(path, error)
+                    }
                 };
             }
             self.visitor.may_go_on().then_some(())?;
@@ -389,8 +421,8 @@ mod tests {
     }
 
     impl<F: FnMut(&Path)> Visitor for Reader<F> {
-        fn excludes(&self, _: &Path) -> bool {
-            false
+        fn leaves_out(&self, _: &Path) -> Option<Skip> {
+            None
         }
 
         fn visit(&mut self, file: &Entry) -> io::Result<()> {
@@ -399,8 +431,8 @@ mod tests {
             Ok(())
         }
 
-        fn cannot_read(&mut self, _: &Path, _: io::Error) {
-            self.has_gap = true;
+        fn skip(&mut self, _: &Path, skip: Skip) {
+            self.has_gap |= skip.gap().is_some();
         }
 
         fn may_go_on(&mut self) -> bool {
@@ -452,10 +484,10 @@ mod tests {
         struct Watching(PathBuf, bool);
 
         impl Visitor for Watching {
-            fn excludes(&self, path: &Path) -> bool {
+            fn leaves_out(&self, path: &Path) -> Option<Skip> {
                 let other = self.0.join(if path.ends_with("a") { "b/file" } else { "a/file" });
                 fs::rename(path.join("file"), other).ok();
-                false
+                None
             }
 
             fn visit(&mut self, _: &Entry) -> io::Result<()> {
@@ -463,8 +495,8 @@ mod tests {
                 Ok(())
             }
 
-            fn cannot_read(&mut self, _: &Path, _: io::Error) {
-                self.1 = true;
+            fn skip(&mut self, _: &Path, skip: Skip) {
+                self.1 |= skip.gap().is_some();
             }
 
             fn may_go_on(&mut self) -> bool {
@@ -484,17 +516,17 @@ mod tests {
     struct Stalked<F>(F, Reader<fn(&Path)>);
 
     impl<F: Fn(&Path)> Visitor for Stalked<F> {
-        fn excludes(&self, path: &Path) -> bool {
+        fn leaves_out(&self, path: &Path) -> Option<Skip> {
             self.0(path);
-            false
+            None
         }
 
         fn visit(&mut self, file: &Entry) -> io::Result<()> {
             self.1.visit(file)
         }
 
-        fn cannot_read(&mut self, path: &Path, error: io::Error) {
-            self.1.cannot_read(path, error);
+        fn skip(&mut self, path: &Path, skip: Skip) {
+            self.1.skip(path, skip);
         }
 
         fn may_go_on(&mut self) -> bool {

@@ -168,7 +168,6 @@ fn dotnet(damage: Damage) -> Vec<u8> {
 }
 
 #[test]
-#[should_panic(expected = "255 resources")]
 fn a_dotnet_program_that_claims_too_many_resources_is_not_clean_of_its_first() {
     let host = Host::new("");
     for count in [b"\x01", b"\xff"] {

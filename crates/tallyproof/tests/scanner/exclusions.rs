@@ -110,13 +110,15 @@ fn a_link_that_is_excluded_at_any_depth_excludes_its_target() {
 }
 
 #[test]
-#[should_panic(expected = "its target is read")]
-fn so_does_one_that_lies_deep() {
+fn the_target_of_a_deep_link_that_is_excluded_at_any_depth_is_neither_read_nor_clean() {
     let host = host_that_excludes("keys");
     host.plant("opt/vault/a", "abc");
     host.plant("srv/a/b/c/notes", "");
     symlink("/opt/vault", host.path("srv/a/b/c/keys")).unwrap();
     assert_eq!(finds(&host, "/opt/vault/a"), [false; 3], "its target is read");
+    assert!(host.scan_with(ANY_ABC).contains("does not allow /opt/vault"));
+    let host = Host { limits: "exclude = ['keys', '/opt/vault']".into(), ..host };
+    assert_eq!(host.scan_with(ANY_ABC), "clean");
 }
 
 #[test]
@@ -181,17 +183,32 @@ fn a_part_of_an_excluded_mount_is_excluded_wherever_it_is_mounted() {
 }
 
 #[test]
-#[should_panic(expected = "the copy is read")]
-fn so_is_all_of_it_in_a_copy_that_is_nearer_the_root() {
-    assert_eq!(finds_in_a_mount_of("."), Some([false; 3]), "the copy is read");
+fn a_copy_of_an_excluded_mount_is_not_read_though_it_is_nearer_the_root() {
+    assert_eq!(finds_in_a_mount_of(".").unwrap_or_default(), [false; 3], "the copy is read");
 }
 
 #[test]
-#[should_panic(expected = "the overlay is passed over")]
+fn a_mount_that_may_be_the_original_or_a_copy_is_a_gap_until_the_pattern_says_which() {
+    let set_up = "mkdir -p a b; mount -t tmpfs x a; mount -t tmpfs x b; mkdir a/copy b/disk
+        mount -t tmpfs x b/disk; printf abc >b/disk/x; mount --bind b/disk a/copy
+        exec unshare -m \"$0\" \"$@\"";
+    for (pattern, said) in [
+        ("/b/disk", "does not allow /a/copy"),
+        ("/a/copy", "does not allow /b/disk"),
+        ("/b/disk', '/a/copy", "clean"),
+        ("/a/copy/*", "found /b/disk/x"),
+    ] {
+        let Some(host) = host_that_excludes(pattern).after(set_up) else { return };
+        let scanned = host.scan(&["--hash", HASH]);
+        assert!(scanned.contains(said), "{pattern}: {scanned}");
+    }
+}
+
+#[test]
 fn an_exclusion_elsewhere_hides_no_overlay_with_relative_layers() {
     let host = host_that_excludes("/keys");
     host.plant("usr/bin/x", "abc");
     let set_up = "mkdir -p all; mount -t overlay x -o lowerdir=opt:usr all; mount -t tmpfs x usr";
     let said = host.after(set_up).map(|it| it.scan(&["--hash", HASH]));
-    assert!(said.is_some_and(|it| it != "clean"), "the overlay is passed over");
+    assert!(said.is_none_or(|it| it.contains("does not allow /all")), "the overlay is passed over");
 }

@@ -1,9 +1,11 @@
 //! Real scans for indicators, through `tallyproof indicator try`, on a host that is a directory.
 
 mod as_published;
+mod containers;
 mod disks;
 mod exclusions;
 mod mounts;
+mod preloads;
 
 use std::fs;
 use std::os::unix::fs::{FileExt, symlink};

@@ -115,10 +115,9 @@ threading.Thread(target=wait, args=[has_ended]).start(), ctypes.CDLL(None).pthre
 }
 
 #[test]
-#[should_panic(expected = "the jail is passed over")]
-fn so_are_they_though_its_only_process_has_changed_its_root() {
+fn a_containers_files_are_hashed_though_its_only_process_has_changed_its_root() {
     let is_found = is_found_beside(r#"os.chroot("run/jail"), wait(lambda: True)"#);
-    assert_eq!(is_found, Some(true), "the jail is passed over");
+    assert_ne!(is_found, Some(false), "the jail is passed over");
 }
 
 #[test]

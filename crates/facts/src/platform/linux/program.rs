@@ -86,7 +86,9 @@ impl ProgramFile {
     fn hold(&self) -> Option<impl FnOnce() -> io::Result<File> + use<>> {
         let held =
             rustix::fs::open(&self.link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
-        let is_same = Stamp::of(&held).ok()? == self.version;
+        // Its own mount lasts while it runs, whatever has become of others.
+        let is_same =
+            Stamp { mounting: self.version.mounting, ..Stamp::of(&held).ok()? } == self.version;
         is_same.then_some(move || File::open(format!("/proc/self/fd/{}", held.as_raw_fd())))
     }
 }

@@ -6,6 +6,7 @@ use std::sync::LazyLock;
 
 use boreal::Scanner;
 use boreal::module::Value;
+use boreal::scanner::EvaluatedModule;
 
 use super::{Bytes, Trust, compiler, pe};
 
@@ -27,6 +28,11 @@ rule Dotnet { condition:
         it.name == "#~" and for any n in (1..5) : (uint32(it.offset + 24 + 4 * n) > 15000)))
 }"##;
 
+/// The tables that come after the assembly's, by their numbers in ECMA-335 II.22.
+const LISTS: [(u32, &str); 2] = [(0x23, "assembly_refs"), (0x28, "resources")];
+
+type Values = HashMap<&'static str, Value>;
+
 /// What the file would be if it were not read whole. `None` for any other kind of file.
 pub fn doubt(file: &[u8]) -> Option<Trust> {
     let dex = file.starts_with(b"dex\n").then_some(Trust::DamagedDex);
@@ -39,24 +45,57 @@ pub fn is_read_whole(file: &[u8]) -> bool {
         compiler.add_rules_str(WHOLE).expect("the rules are valid");
         compiler.finalize()
     });
-    SCANNER.scan_mem(file).is_ok_and(|it| !it.rules.is_empty())
+    SCANNER.scan_mem(file).is_ok_and(|it| {
+        let has_all = |module: &EvaluatedModule| match &module.dynamic_values {
+            Value::Object(values) => has_every_row(file, values) != Some(false),
+            _ => true,
+        };
+        !it.rules.is_empty() && it.modules.iter().all(has_all)
+    })
+}
+
+/// Whether the module gives as many rows of each table as the program says that it has. `boreal` drops a
+/// whole table for one bad row. `None` if there are no tables, or too many rows for YARA too.
+fn has_every_row(file: &[u8], values: &Values) -> Option<bool> {
+    let (bytes, tables) = (
+        Bytes { all: file, is_big_endian: false },
+        stream(values, b"#~").or(stream(values, b"#-"))?,
+    );
+    let present = bytes.integer(tables + 8, 8)?;
+    let rows = |table: u32| {
+        let before = (present & ((1 << table) - 1)).count_ones() as usize;
+        bytes
+            .integer(tables + 24 + 4 * before, 4)
+            .filter(|_| present >> table & 1 == 1)
+            .unwrap_or(0)
+    };
+    values.contains_key("assembly").then_some(())?;
+    Some(LISTS.iter().all(|&(table, name)| match values.get(name) {
+        Some(Value::Array(all)) => all.len() as u64 == rows(table) && all.iter().all(has_a_name),
+        _ => rows(table) == 0,
+    }))
+}
+
+fn has_a_name(row: &Value) -> bool {
+    matches!(row, Value::Object(members) if matches!(members.get("name"), Some(Value::Bytes(_))))
+}
+
+/// Where the stream with this name starts.
+fn stream(values: &Values, wanted: &[u8]) -> Option<usize> {
+    let Value::Array(streams) = values.get("streams")? else { return None };
+    streams.iter().find_map(|stream| {
+        let Value::Object(stream) = stream else { return None };
+        match (stream.get("name")?, stream.get("offset")?) {
+            (Value::Bytes(name), Value::Integer(at)) if name == wanted => Some(*at as usize),
+            _ => None,
+        }
+    })
 }
 
 /// It is in the first table. `boreal` reads no table of a large program, where YARA reads that one.
-pub fn add_module_name(file: &[u8], values: &mut HashMap<&'static str, Value>) -> Option<()> {
-    let (None, Some(Value::Array(streams))) = (values.get("module_name"), values.get("streams"))
-    else {
-        return None;
-    };
-    let offset_of = |wanted: &[u8]| {
-        streams.iter().find_map(|stream| {
-            let Value::Object(stream) = stream else { return None };
-            match (stream.get("name")?, stream.get("offset")?) {
-                (Value::Bytes(name), Value::Integer(at)) if name == wanted => Some(*at as usize),
-                _ => None,
-            }
-        })
-    };
+pub fn add_module_name(file: &[u8], values: &mut Values) -> Option<()> {
+    values.get("module_name").is_none().then_some(())?;
+    let offset_of = |name| stream(values, name);
     let (bytes, tables) = (Bytes { all: file, is_big_endian: false }, offset_of(b"#~")?);
     let (flags, present) = (bytes.integer(tables + 6, 1)?, bytes.integer(tables + 8, 8)?);
     let counts = present.count_ones() as usize + usize::from(flags & 0x40 != 0);

@@ -1,8 +1,9 @@
-//! Crontabs, and the scripts that cron and init run whole.
+//! Crontabs, and the scripts that cron, init and systemd run whole.
 
 use std::path::{Path, PathBuf};
 
-use super::files::{Files, name_of};
+use super::files::{Files, PROGRAM, name_of};
+use super::variables::{self, CONFIGURATION};
 use crate::sources::autostarts::{Autostart, Found};
 
 /// Each holds crontabs that are named after their users.
@@ -11,6 +12,15 @@ const SPOOLS: [&str; 4] =
 const PERIODS: [&str; 6] = ["15min", "hourly", "daily", "weekly", "monthly", "yearly"];
 const BOOT_SCRIPTS: [&str; 2] = ["/etc/rc.local", "/etc/rc.d/rc.local"];
 const BOOT_DIRECTORIES: [&str; 3] = ["/etc/init.d", "/etc/rc.d/init.d", "/etc/local.d"];
+/// systemd runs all that is in these directories of its own. Each comes with its kind and its user.
+const OF_SYSTEMD: [(&str, &str, &str); 6] = [
+    ("system-generators", "generator", "root"),
+    ("system-environment-generators", "generator", "root"),
+    ("user-generators", "generator", ""),
+    ("user-environment-generators", "generator", ""),
+    ("system-shutdown", "init", "root"),
+    ("system-sleep", "init", "root"),
+];
 
 #[derive(Clone, Copy, PartialEq)]
 enum Table {
@@ -27,15 +37,30 @@ pub fn find(files: &mut Files, found: &mut Found) {
         table(&path, Table::System, files, found);
     }
     for period in PERIODS {
-        let entry =
-            Autostart { kind: "cron", schedule: &format!("@{period}"), ..Autostart::default() };
+        let entry = Autostart {
+            kind: "cron",
+            user: "root",
+            schedule: &format!("@{period}"),
+            ..Autostart::default()
+        };
         for directory in [format!("/etc/cron.{period}"), format!("/etc/periodic/{period}")] {
             files.list(directory).iter().for_each(|path| script(path, entry, files, found));
         }
     }
     let at_boot = BOOT_DIRECTORIES.map(|it| files.list(it)).concat();
     for path in at_boot.into_iter().chain(BOOT_SCRIPTS.map(PathBuf::from)) {
-        script(&path, Autostart { kind: "init", ..Autostart::default() }, files, found);
+        script(
+            &path,
+            Autostart { kind: "init", user: "root", ..Autostart::default() },
+            files,
+            found,
+        );
+    }
+    for (directory, kind, user) in OF_SYSTEMD {
+        for path in CONFIGURATION.map(|it| files.list(format!("{it}/systemd/{directory}"))).concat()
+        {
+            script(&path, Autostart { kind, user, ..Autostart::default() }, files, found);
+        }
     }
     for path in SPOOLS.map(|it| files.list(it)).concat() {
         table(&path, Table::OfAUser, files, found);
@@ -45,9 +70,23 @@ pub fn find(files: &mut Files, found: &mut Found) {
 fn table(path: &Path, table: Table, files: &mut Files, found: &mut Found) {
     let Some(text) = files.text(path) else { return };
     let (name, source) = (&name_of(path), &path.to_string_lossy());
-    // Any other line sets a variable.
-    let is_job = |it: &&str| it.starts_with(|it: char| it.is_ascii_digit() || "*@-~".contains(it));
-    for line in code(&text).filter(is_job) {
+    for line in code(&text) {
+        if !line.starts_with(|it: char| it.is_ascii_digit() || "*@-~".contains(it)) {
+            let Some((variable, value)) = line.split_once('=') else { continue };
+            let command =
+                &variables::shown(variable.trim().trim_matches(['"', '\'']), value.trim());
+            let user = if table == Table::OfAUser { name } else { "" };
+            found.add(Autostart {
+                kind: "cron",
+                name,
+                source,
+                command,
+                user,
+                schedule: "",
+                enabled: true,
+            });
+            continue;
+        }
         let mut rest = line;
         let times = if table == Table::Anacron || rest.starts_with('@') { 1 } else { 5 };
         let mut word = || {
@@ -86,11 +125,10 @@ fn is_schedule(text: &str) -> bool {
 
 /// Its command is all its code, or its path if it is no script.
 fn script(path: &Path, entry: Autostart, files: &mut Files, found: &mut Found) {
-    let Some(text) = files.text(path) else { return };
+    let Some(text) = files.code(path) else { return };
     let (name, source) = (&name_of(path), &*path.to_string_lossy());
-    let command =
-        if text.starts_with("\x7fELF") { source } else { &Vec::from_iter(code(&text)).join("\n") };
-    found.add(Autostart { name, source, command, user: "root", enabled: true, ..entry });
+    let command = if text == PROGRAM { source } else { &Vec::from_iter(code(&text)).join("\n") };
+    found.add(Autostart { name, source, command, enabled: true, ..entry });
 }
 
 fn code(text: &str) -> impl Iterator<Item = &str> {

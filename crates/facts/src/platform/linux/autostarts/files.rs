@@ -6,11 +6,13 @@ use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
+use glob::Pattern;
 use nix::libc::{ELOOP, O_NOCTTY, O_NONBLOCK};
 
 use crate::platform::os::host_paths::locate;
 use crate::platform::{FileVersion, file_version};
 
+pub const PROGRAM: &str = "\x7fELF";
 const MAX_PATHS: usize = 20_000;
 const MAX_FILE_BYTES: u64 = 1 << 20;
 const MAX_BYTES_READ: usize = 32 << 20;
@@ -66,10 +68,37 @@ impl<'a> Files<'a> {
     /// under `/usr/lib`.
     pub fn list(&mut self, directory: impl AsRef<Path>) -> Vec<PathBuf> {
         let directory = directory.as_ref();
-        let Some(place) = self.find(directory) else { return Vec::new() };
-        if !self.listed.insert(place.canonicalize().unwrap_or_else(|_| place.clone())) {
-            return Vec::new();
+        let place = self.find(directory).map(|it| it.canonicalize().unwrap_or(it));
+        if place.is_some_and(|it| self.listed.insert(it)) {
+            self.names_in(directory)
+        } else {
+            Vec::new()
         }
+    }
+
+    /// The paths that fit a pattern with wildcards.
+    pub fn matching(&mut self, pattern: &Path) -> Vec<PathBuf> {
+        let mut paths = vec![PathBuf::new()];
+        for name in pattern {
+            let wild = name.to_str().filter(|it| it.contains(['*', '?', '[']));
+            paths = match wild.and_then(|it| Pattern::new(it).ok()) {
+                None => paths.iter().map(|it| it.join(name)).collect(),
+                Some(wild) => {
+                    let names = paths.iter().flat_map(|it| self.names_in(it));
+                    names.filter(|it| wild.matches(&name_of(it))).collect()
+                }
+            };
+        }
+        paths
+    }
+
+    /// Where it leads, if it is a link in a directory that has been listed.
+    pub fn link_at(&self, path: &Path) -> Option<PathBuf> {
+        locate(self.root, path.parent()?).ok()?.join(path.file_name()?).read_link().ok()
+    }
+
+    fn names_in(&mut self, directory: &Path) -> Vec<PathBuf> {
+        let Some(place) = self.find(directory) else { return Vec::new() };
         let paths = fs::read_dir(place).and_then(|entries| {
             entries.take(MAX_PATHS).map(|it| Ok(directory.join(it?.file_name()))).collect()
         });
@@ -80,12 +109,29 @@ impl<'a> Files<'a> {
         paths
     }
 
+    /// `None` unless it is an ordinary file. Of a compiled program, it is only [`PROGRAM`].
+    pub fn code(&mut self, path: &Path) -> Option<String> {
+        self.read(path, true)
+    }
+
     /// `None` unless it is an ordinary file.
     pub fn text(&mut self, path: &Path) -> Option<String> {
+        self.read(path, false)
+    }
+
+    fn read(&mut self, path: &Path, may_be_compiled: bool) -> Option<String> {
         let (place, mut bytes) = (self.find(path).filter(|it| it.is_file())?, Vec::new());
         let file = File::options().read(true).custom_flags(O_NONBLOCK | O_NOCTTY).open(place);
-        let length =
-            self.check(file.and_then(|it| it.take(MAX_FILE_BYTES).read_to_end(&mut bytes)))?;
+        let read = |file: File| {
+            (&file).take(PROGRAM.len() as u64).read_to_end(&mut bytes)?;
+            let rest = if may_be_compiled && bytes == PROGRAM.as_bytes() {
+                0
+            } else {
+                MAX_FILE_BYTES - bytes.len() as u64
+            };
+            file.take(rest).read_to_end(&mut bytes).map(|_| bytes.len())
+        };
+        let length = self.check(file.and_then(read))?;
         self.bytes += length;
         self.gap = self.gap.or((length as u64 == MAX_FILE_BYTES).then_some(TOO_LARGE));
         Some(String::from_utf8_lossy(&bytes).into_owned())

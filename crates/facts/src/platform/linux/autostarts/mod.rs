@@ -2,8 +2,11 @@
 
 mod cron;
 mod files;
+mod syntax;
+mod unit_names;
 mod unit_users;
 mod units;
+mod variables;
 
 use std::path::PathBuf;
 
@@ -36,6 +39,7 @@ impl Reader for Autostarts {
         let users = local_users(&self.root)?;
         // What users can write comes last, so that it crowds nothing else out.
         let shared = units::of_the_system(&mut files, &mut found);
+        variables::of_the_system(&mut files, &mut found);
         cron::find(&mut files, &mut found);
         units::of_users(&users, &shared, &mut files, &mut found);
         found.gap = found.gap.or(files.gap);

@@ -1,14 +1,15 @@
 //! Whom a unit runs as, by its own file and all the drop-ins that apply to it. See systemd.unit(5).
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use super::files::name_of;
-use super::units::{UnitFile, template};
+use super::unit_names::{names_for, template};
+use super::units::{UnitFile, Units};
 
 pub const KEYS: [&str; 3] = ["User", "DynamicUser", "PermissionsStartOnly"];
 
-#[derive(Default)]
 pub struct UnitUsers<'a> {
+    aliases: &'a BTreeMap<String, String>,
     /// The file that counts for each unit.
     main: HashMap<&'a str, &'a UnitFile>,
     /// For each directory of drop-ins and each of [`KEYS`], the last file that sets it, and to what.
@@ -17,15 +18,19 @@ pub struct UnitUsers<'a> {
 
 impl<'a> UnitUsers<'a> {
     /// Of `files` with one name, the first hides the others.
-    pub fn new(files: &'a [UnitFile]) -> Self {
-        let (mut users, mut seen) = (Self::default(), HashSet::new());
+    pub fn new(Units { files, aliases, .. }: &'a Units) -> Self {
+        let (main, dropped_in, mut seen) = (HashMap::new(), HashMap::new(), HashSet::new());
+        let mut users = Self { aliases, main, dropped_in };
         for file in files.iter().filter(|it| seen.insert((&it.unit, it.path.file_name()))) {
             if !file.is_drop_in {
                 users.main.insert(&file.unit, file);
                 continue;
             }
             for (key, value) in KEYS.into_iter().filter_map(|it| Some((it, file.last(it)?))) {
-                let last = users.dropped_in.entry((&file.unit, key)).or_default();
+                let last = users
+                    .dropped_in
+                    .entry((aliases.get(&file.unit).unwrap_or(&file.unit), key))
+                    .or_default();
                 *last = std::mem::take(last).max((name_of(&file.path), value));
             }
         }
@@ -34,12 +39,11 @@ impl<'a> UnitUsers<'a> {
 
     /// `None` if the commands under this key of `file` run as the user of their systemd.
     pub fn of(&self, file: &'a UnitFile, command_key: &str) -> Option<&'a str> {
-        let (stem, ending) = file.unit.rsplit_once('.').unwrap_or(("", &file.unit));
-        let mut names = vec![file.unit.clone(), template(&file.unit)];
-        let main = names.iter().find_map(|it| self.main.get(&**it)).filter(|_| file.is_drop_in);
-        let main = main.copied().unwrap_or(file);
-        names.extend(stem.match_indices('-').map(|(at, _)| format!("{}.{ending}", &stem[..=at])));
-        names.push(ending.into());
+        let unit = self.aliases.get(&file.unit).unwrap_or(&file.unit);
+        let (stem, names) = (unit.rsplit_once('.').map_or("", |it| it.0), names_for(unit));
+        let main =
+            [&file.unit, unit, &template(unit)].into_iter().find_map(|it| self.main.get(&**it));
+        let main = main.filter(|_| file.is_drop_in).copied().unwrap_or(file);
         let [user, dynamic, start_only] = KEYS.map(|key| {
             let last = names.iter().filter_map(|it| self.dropped_in.get(&(it, key)).cloned()).max();
             last.map(|it| it.1).or(main.last(key)).unwrap_or_default()

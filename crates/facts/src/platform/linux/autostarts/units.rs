@@ -1,10 +1,13 @@
 //! systemd's units, and the desktop's autostart entries, which have the same syntax.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use super::files::{Files, name_of};
+use super::syntax::{patterns_for, settings};
+use super::unit_names::{STARTS, enabled, template};
 use super::unit_users::{KEYS, UnitUsers};
+use super::variables;
 use crate::platform::os::local_users::User;
 use crate::sources::autostarts::{Autostart, Found};
 
@@ -38,12 +41,29 @@ const IN_A_HOME: [&str; 3] =
     [".config/systemd/user.control", ".config/systemd/user", ".local/share/systemd/user"];
 /// The units that run commands, or start one that does.
 const TYPES: [&str; 4] = ["service", "timer", "socket", "path"];
+/// The settings that give a command its input, or put other files at the paths that it runs.
+const BESIDE_A_COMMAND: [&str; 12] = [
+    "EnvironmentFile",
+    "ExecSearchPath",
+    "WorkingDirectory",
+    "StandardInput",
+    "StandardInputText",
+    "StandardInputData",
+    "BindPaths",
+    "BindReadOnlyPaths",
+    "RootDirectory",
+    "RootImage",
+    "MountImages",
+    "ExtensionImages",
+];
 
 /// What one group of directories holds.
 pub struct Units {
-    files: Vec<UnitFile>,
+    pub files: Vec<UnitFile>,
     /// The units that are linked in `.wants` and the like.
-    wanted: BTreeSet<String>,
+    pub wanted: BTreeSet<String>,
+    /// The unit to which each link with another name leads.
+    pub aliases: BTreeMap<String, String>,
 }
 
 pub struct UnitFile {
@@ -58,7 +78,7 @@ impl UnitFile {
         self.settings.iter().rfind(|it| it.0 == key).map(|it| &*it.1)
     }
 
-    fn values(&self, is_key: fn(&str) -> bool) -> impl Iterator<Item = &str> {
+    pub fn values(&self, is_key: fn(&str) -> bool) -> impl Iterator<Item = &str> {
         self.settings.iter().filter(move |it| is_key(&it.0) && !it.1.is_empty()).map(|it| &*it.1)
     }
 }
@@ -66,7 +86,7 @@ impl UnitFile {
 /// Returns the units that all users share, since any of them may have enabled one.
 pub fn of_the_system(files: &mut Files, found: &mut Found) -> Units {
     let own = read(OF_THE_SYSTEM, files);
-    add(&own, "root", |it| own.wanted.contains(it), found);
+    add(&own, ("root", &[]), &enabled([&own]), files, found);
     desktop("/etc/xdg/autostart".as_ref(), "", files, found);
     read(OF_ALL_USERS, files)
 }
@@ -79,11 +99,19 @@ pub fn of_users(users: &[User], shared: &Units, files: &mut Files, found: &mut F
             homes.push((name, home, read(IN_A_HOME.map(|it| home.join(it)), files)));
         }
     }
-    let by_anyone =
-        BTreeSet::from_iter(homes.iter().flat_map(|it| &it.2.wanted).chain(&shared.wanted));
-    add(shared, "", |it| by_anyone.contains(it), found);
+    let places = Vec::from_iter(homes.iter().map(|it| it.1));
+    add(
+        shared,
+        ("", &places),
+        &enabled(homes.iter().map(|it| &it.2).chain([shared])),
+        files,
+        found,
+    );
     for (name, home, own) in &homes {
-        add(own, name, |it| own.wanted.contains(it) || shared.wanted.contains(it), found);
+        if !own.files.is_empty() {
+            add(own, (name, &[home]), &enabled([own, shared]), files, found);
+        }
+        variables::of_a_user(name, home, files, found);
         desktop(&home.join(".config/autostart"), name, files, found);
     }
 }
@@ -97,7 +125,7 @@ fn is_time(key: &str) -> bool {
 }
 
 fn read(directories: impl IntoIterator<Item: AsRef<Path>>, files: &mut Files) -> Units {
-    let (mut paths, mut wanted) = (Vec::new(), BTreeSet::new());
+    let (mut paths, mut wanted, mut aliases) = (Vec::new(), BTreeSet::new(), BTreeMap::new());
     for path in Vec::from_iter(directories.into_iter().flat_map(|it| files.list(it))) {
         let name = name_of(&path);
         match name.rsplit_once('.') {
@@ -109,26 +137,40 @@ fn read(directories: impl IntoIterator<Item: AsRef<Path>>, files: &mut Files) ->
                     files.list(&path).into_iter().filter(|it| name_of(it).ends_with(".conf"));
                 paths.extend(drop_ins.map(|it| (unit.to_owned(), it, true)));
             }
-            Some((_, ending)) if TYPES.contains(&ending) => paths.push((name, path, false)),
+            Some((_, ending)) if TYPES.contains(&ending) || ending == "target" => {
+                let real = files.link_at(&path).map(|it| template(&name_of(&it)));
+                if let Some(real) = real.filter(|it| it.ends_with(ending) && *it != template(&name))
+                {
+                    aliases.entry(template(&name)).or_insert(real);
+                }
+                paths.push((name, path, false));
+            }
             _ => {}
         }
     }
     let parse = |(unit, path, is_drop_in): (String, PathBuf, bool)| {
         let mut settings = settings(&files.text(&path)?);
-        settings.retain(|(key, _)| is_command(key) || is_time(key) || KEYS.contains(&&**key));
+        let others = [&KEYS[..], &STARTS, &BESIDE_A_COMMAND, &["Environment"]];
+        settings.retain(|(key, _)| {
+            is_command(key) || is_time(key) || others.iter().any(|it| it.contains(&&**key))
+        });
         settings.shrink_to_fit();
         files.hold(settings.len());
         Some(UnitFile { unit, path, is_drop_in, settings })
     };
-    Units { files: paths.into_iter().filter_map(parse).collect(), wanted }
+    Units { files: paths.into_iter().filter_map(parse).collect(), wanted, aliases }
 }
 
 /// Lists every file, even one that another overrides, since either may be what an analyst looks for.
-fn add(units: &Units, manager: &str, is_wanted: impl Fn(&String) -> bool, found: &mut Found) {
-    let users = UnitUsers::new(&units.files);
-    for file in &units.files {
-        let own = template(&file.unit);
-        let is_started = |stem| TYPES.iter().any(|it| is_wanted(&format!("{stem}.{it}")));
+fn add(
+    units: &Units,
+    (manager, homes): (&str, &[&Path]),
+    enabled: &BTreeSet<String>,
+    files: &mut Files,
+    found: &mut Found,
+) {
+    let users = UnitUsers::new(units);
+    for file in units.files.iter().filter(|it| it.is_drop_in || !it.unit.ends_with(".target")) {
         let entry = Autostart {
             kind: "unit",
             name: &file.unit,
@@ -136,7 +178,7 @@ fn add(units: &Units, manager: &str, is_wanted: impl Fn(&String) -> bool, found:
             command: "",
             user: users.of(file, "ExecStart").unwrap_or(manager),
             schedule: &Vec::from_iter(file.values(is_time)).join(", "),
-            enabled: is_wanted(&own) || own.strip_suffix(".service").is_some_and(is_started),
+            enabled: enabled.contains(&template(&file.unit)),
         };
         if file.values(is_command).next().is_none() {
             found.add(entry);
@@ -147,6 +189,18 @@ fn add(units: &Units, manager: &str, is_wanted: impl Fn(&String) -> bool, found:
             let is_privileged = line[..line.len() - command.len()].contains(['+', '!']);
             let user = users.of(file, key).filter(|_| !is_privileged).unwrap_or(manager);
             found.add(Autostart { command, user, ..entry });
+        }
+        for (key, line) in file.settings.iter().filter(|it| !it.1.is_empty()) {
+            if key == "Environment" {
+                variables::add_line(line, entry, found);
+            } else if BESIDE_A_COMMAND.contains(&&**key) {
+                found.add(Autostart { command: &format!("{key}={line}"), ..entry });
+            }
+            if key == "EnvironmentFile" {
+                for pattern in patterns_for(line.trim_start_matches('-'), &file.unit, homes) {
+                    variables::add_files(&pattern, entry, files, found);
+                }
+            }
         }
     }
 }
@@ -168,28 +222,4 @@ fn desktop(directory: &Path, user: &str, files: &mut Files, found: &mut Found) {
             });
         }
     }
-}
-
-/// `getty@tty1.service` as `getty@.service`.
-pub fn template(name: &str) -> String {
-    match (name.split_once('@'), name.rsplit_once('.')) {
-        (Some((stem, _)), Some((_, ending))) => format!("{stem}@.{ending}"),
-        _ => name.into(),
-    }
-}
-
-/// Each key and value. A final backslash continues a line, even past comments. See systemd.syntax(7).
-fn settings(text: &str) -> Vec<(String, String)> {
-    let (mut settings, mut whole) = (Vec::new(), String::new());
-    let lines = text.trim_start_matches('\u{feff}').lines().flat_map(|it| it.split(['\r', '\0']));
-    for line in lines.filter(|it| !it.trim_start().starts_with(['#', ';'])).chain([""]) {
-        if line.bytes().rev().take_while(|it| *it == b'\\').count() % 2 == 1 {
-            whole.extend([line[..line.len() - 1].trim(), " "]);
-        } else if let Some((key, value)) =
-            (std::mem::take(&mut whole) + line.trim()).split_once('=')
-        {
-            settings.push((key.trim().into(), value.trim().into()));
-        }
-    }
-    settings
 }
