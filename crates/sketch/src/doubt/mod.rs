@@ -48,8 +48,8 @@ pub enum Doubt {
     HostsUnregistered,
     /// Several machines have one host's key, and at most one of them was asked.
     Clones,
-    /// A host runs from a disk that is older than its last answer.
-    OlderDisk,
+    /// An earlier run of a host's agent never handed over, so its machine may still exist.
+    OpenRun,
 
     // These explain a warning.
     /// Relays could have hidden any host that was not heard.
@@ -122,6 +122,13 @@ impl Answer {
             }
         }
         self.doubts = Some(all);
+    }
+
+    /// Makes it the cause of the status.
+    pub(crate) fn put_first(&mut self, cause: Doubt) {
+        let others = self.all_doubts();
+        self.doubts = Some(vec![cause]);
+        self.note(others);
     }
 
     fn all_doubts(&self) -> Vec<Doubt> {

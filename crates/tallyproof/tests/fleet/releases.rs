@@ -103,6 +103,7 @@ fn a_keepsake_of_fd6e1ac4_gives_back_what_an_earlier_backup_lacks() {
 fn restore_with_keepsake(release: &str) -> (UdpSocket, Rig, String) {
     let (turn, mut rig) = open(release, Some("early-backup"));
     rig.launch("r0");
+    crate::rollbacks::unlock(&rig);
     let state = |host| {
         let reply =
             rig.client.get(&format!("/v1/hosts/{host}")).and_then(|it| it.success()?.json());
@@ -147,6 +148,8 @@ fn assert_opens_whole(release: &str, source: Source) {
     if let Source::Backup = source {
         // The relay is not running yet.
         rig.run(&["restore", "confirm"]);
+    } else if release == "fd6e1ac4" {
+        crate::rollbacks::unlock(&rig);
     }
 
     assert_answers_are_the_same(&rig, is_early);
@@ -183,15 +186,14 @@ fn assert_opens_whole(release: &str, source: Source) {
     eventually("the old agents are heard", || matches(r#"patch == "7.2""#) == json!(["h0", "h1"]));
     eventually("the indicator is found", || matches(r#"indicators["skimmer"]"#) == json!(["h0"]));
     let clones = || rig.get("/v1/clones")["clones"].take();
-    // A backup cannot show that its hosts gave no later answer, so each is doubted, once and for that alone.
-    // The early releases' disks have no record of any answer.
-    if matches!(source, Source::Backup) && !is_early {
+    // A backup cannot show that its hosts had no later run, so each is doubted, once and for that alone.
+    if matches!(source, Source::Backup) {
         eventually("both disks are judged", || clones()[1].is_object());
         let describe = |it: &Value| format!("{} {}", it["host"], it["machine"]);
         let mut listed = Vec::from_iter(clones().as_array().unwrap().iter().map(describe));
         listed.sort();
-        let undated = |host| format!(r#""{host}" "a disk whose host's last answer is not known""#);
-        assert_eq!(listed, ["h0", "h1"].map(undated));
+        let open = |host| format!(r#""{host}" "a disk that lacks an earlier run's secret""#);
+        assert_eq!(listed, ["h0", "h1"].map(open));
         ["h0", "h1"].iter().for_each(|host| _ = rig.run(&["host", "clones", "--dismiss", host]));
     }
     eventually("both are believed", || rig.ask("patch == 'none'").1["complement"] == 2);
