@@ -8,7 +8,7 @@
 
 **Fix.** New processes are described newest first. If one has ended, or a known one has since the listing, `/proc` is listed again, up to 8 times. The program was then in 10 readings of 10. The fact does not fail after that, since a busy build looks the same, and a program that wants to hide can simply change its name.
 
-**Test.** `a_process_that_hands_over_to_a_child_during_a_reading_is_not_passed_over` and `nor_is_one_that_was_already_known` in `crates/facts/src/platform/linux/processes.rs`.
+**Test.** `a_process_that_hands_over_to_a_child_during_a_reading_is_not_passed_over` and `a_known_process_that_hands_over_to_a_child_during_a_reading_is_not_passed_over` in `crates/facts/src/platform/linux/processes.rs`.
 
 **Cost.** Up to 7 more listings in a reading, on a host with many short-lived processes.
 

@@ -17,6 +17,6 @@
 **Checked.** Another model found that `~/` took in services' homes, such as `/bin` and `/dev`, and so blinded the scan there. A bare `~`, a mount of an excluded directory's subdirectory, and a link that a wildcard names were still read. Those are mended: `homes_are_those_of_people_and_of_root` and its neighbours. A pattern for any depth now finds root's links too, in the top four levels: `a_link_that_is_excluded_at_any_depth_excludes_its_target`. Each scan on a host with such a pattern first lists those directories.
 A third model found that `*/secrets` then added a pattern for every link, and slowed a scan twentyfold. Those that the pattern covers anyway are dropped.
 
-**Deep links** are still not followed, so `so_does_one_that_lies_deep` is expected to fail. A fix walked every disk for them after a match, and scanned again if that excluded more. It was undone: a link in a container's image then excluded the host's `/tmp`, which gave a false `clean`, and a match among 40,000 directories took 13 s where it had taken 0.03 s.
+**Deep links'** targets are now neither read nor `clean`. See [what a scan did not read](../what-a-scan-did-not-read.md). An earlier fix walked every disk for them after a match, and scanned again if that excluded more. It was undone: a link in a container's image then excluded the host's `/tmp`, which gave a false `clean`, and a match among 40,000 directories took 13 s where it had taken 0.03 s.
 
 **A false `clean`.** A fourth model found that `/chroot/home/*` excluded `/home`, where `/chroot/home` did not. A pattern that ends in nothing but wildcards now stays with a copy. A link to `/`, or one in `/proc`, excluded the whole host, and is no longer followed: `all_that_is_in_a_copy_or_behind_a_way_to_the_root_can_be_excluded_alone`.

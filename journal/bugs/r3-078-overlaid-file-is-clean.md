@@ -14,4 +14,4 @@
 
 **Cost.** Such an overlay's files are read again in each scan's spare time, as those in memory are.
 
-**Checked.** Another model found that an excluded layer with a relative path was then read. On a host with any `exclude`, such an overlay is left out as before, so a file that only it shows is still `clean` there.
+**Checked.** Another model found that an excluded layer with a relative path was then read. On a host with any `exclude`, such an overlay is now a gap unless its layers are found. See [what a scan did not read](../what-a-scan-did-not-read.md).

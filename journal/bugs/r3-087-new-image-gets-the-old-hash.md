@@ -12,4 +12,4 @@
 
 **Test.** `a_new_images_program_gets_its_own_hash` in `crates/recorder/tests/kernel/hashes.rs`.
 
-**Cost.** Before Linux 6.8 a mount's ID is used again, so a device that is rewritten and mounted again within one boot may still pass for the same. `a_rewritten_image_gets_new_stamps_on_a_kernel_that_reuses_mounts_ids` is expected to fail, with a stand-in for such a kernel.
+**Cost.** Before Linux 6.8 a mount's ID is used again, so any change of mounts drops such hashes. See [what a scan did not read](../what-a-scan-did-not-read.md).

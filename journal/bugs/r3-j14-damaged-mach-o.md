@@ -31,4 +31,4 @@ One more .NET file ends the scanner, which fails the scan. `boreal` also reads n
 
 **Cost.** For a rule that uses its module, such a program is scanned up to three times. A .NET module that is no assembly counts as damaged.
 
-**Still open.** Damage that affects only `typelib`, `assembly_refs` or `resources` looks like a program without them. `a_dotnet_program_that_claims_too_many_resources_is_not_clean_of_its_first` is expected to fail.
+**Later,** damage to `assembly_refs`, `resources` and the heaps came to count too. See [what a scan did not read](../what-a-scan-did-not-read.md).

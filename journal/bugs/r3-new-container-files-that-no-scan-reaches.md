@@ -1,6 +1,6 @@
 # Hashes missed some of a container's own files
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by** a model testing clients and connectors.
 
@@ -16,4 +16,4 @@
 
 **Checked.** Another model found that after `mount --rbind /data /data`, a volume below it and its copy swapped roles, so an excluded file was read, or the volume was `clean` unread. Each mount now keeps the rank of the first at its path: `a_mount_stays_ahead_of_its_copy_when_its_parent_is_bound_over_itself`.
 
-**Still open.** Nothing says which file system a jail is part of, or where in it. Walking it anyway could read an excluded directory under another name, so that was not built. `so_are_they_though_its_only_process_has_changed_its_root` is expected to fail.
+**Jails** are now read too. See [what a scan did not read](../what-a-scan-did-not-read.md).

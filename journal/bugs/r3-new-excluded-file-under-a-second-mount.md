@@ -1,6 +1,6 @@
 # An excluded file was read through a second mount
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by** a model trying to break the fixes to facts and scans.
 
@@ -16,4 +16,4 @@
 
 **A part of it.** A mount of a subdirectory is now excluded with the file system's first mount: `a_part_of_an_excluded_mount_is_excluded_wherever_it_is_mounted`. So excluding a data disk also excludes a `/home` that is bound from it. A view that holds the root itself, as OSTree's `/sysroot` does, excludes nothing else, and a Btrfs subvolume counts as a file system of its own. Btrfs was not tried.
 
-**Still open.** A copy that is nearer the root than the first mount is read. A new mount namespace, such as the packaged agent's, lists mounts by their place and not by their age. So that host looks just like one with `/home` and an excluded `/chroot/home`, which must be scanned. `so_is_all_of_it_in_a_copy_that_is_nearer_the_root` is expected to fail.
+**A copy that is nearer the root** than the first mount is now neither read nor `clean`. See [what a scan did not read](../what-a-scan-did-not-read.md).

@@ -137,7 +137,8 @@ fn enter(thread: &Path, (_, outer_name): &View, host: &Rc<Scope>) -> Result<Scop
     if is_a_jail {
         mounts.insert(0, jail(&root, outer_name, host)?);
     }
-    let inside = host.of_container(Mounts::among(&root, mounts)).map_err(|_| Skip::Unreadable)?;
+    let inside =
+        host.of_container(Mounts::as_listed(&root, mounts)).map_err(|_| Skip::Unreadable)?;
     if is_a_jail {
         inside.judge_as(&root, &platform::locate(&root, outer_name));
     }

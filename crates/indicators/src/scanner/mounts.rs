@@ -53,13 +53,18 @@ impl Mounts {
     /// Those of the host whose file system is at `root`.
     pub fn under(root: &Path) -> Result<Self> {
         let mounts = platform::mounts().context("cannot list the host's file systems")?;
-        let mut all = Self::among(&platform::locate(root, &platform::top_directory()), mounts);
-        all.by_path.entry(all.root.clone()).and_modify(|it| it.kind = Kind::Local);
-        Ok(all)
+        Ok(Self::among(&platform::locate(root, &platform::top_directory()), mounts))
+    }
+
+    /// The host's own root counts as local, whatever it is on.
+    pub fn among(root: &Path, mounts: Vec<Mount>) -> Self {
+        let mut all = Self::as_listed(root, mounts);
+        all.by_path.entry(root.into()).and_modify(|it| it.kind = Kind::Local);
+        all
     }
 
     /// `mounts` come in the order in which they were made.
-    pub fn among(root: &Path, mounts: Vec<Mount>) -> Self {
+    pub fn as_listed(root: &Path, mounts: Vec<Mount>) -> Self {
         let ranks = mounts.iter().enumerate().rev().map(|(at, it)| (it.path.clone(), at)).collect();
         let by_path = mounts.into_iter().map(|it| (it.path.clone(), it)).collect();
         let mut all = Self { root: root.into(), by_path, ranks, by_source: BTreeMap::new() };

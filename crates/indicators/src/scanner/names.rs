@@ -13,7 +13,7 @@ use super::budget::Budget;
 use super::collector::Collector;
 use super::containers::{self, Contained};
 use super::files::Scope;
-use super::mounts::Source;
+use super::mounts::{Kind, Source};
 use super::moves::{Moves, Round};
 use super::parts::is_only_a_mask;
 use super::search::Progress;
@@ -251,7 +251,11 @@ impl Search<'_> {
     /// paths.
     fn under(&self, directory: &Path, patterns: &[Name]) -> Outcome {
         let search = || self.list(directory, patterns);
+        let is_made_up =
+            self.scope.mounts.holding(directory).is_some_and(|it| it.kind == Kind::MadeUp);
         match self.scope.mounts.below(directory).next() {
+            // The host's own `/proc` and `/sys` have shown it all.
+            _ if is_made_up && self.scope.is_contained() => self.skip(directory, Skip::NoContents),
             None if patterns.iter().any(Name::is_wild) => self.once(directory, patterns, search),
             _ => search(),
         }

@@ -630,10 +630,10 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "passed over")]
-    fn a_file_that_leaves_before_every_listing_is_not_passed_over_where_directories_keep_no_times()
-    {
-        assert_ne!(walk_with_frozen_times(|_, _| true), (false, false), "the file was passed over");
+    fn a_file_that_dodges_listings_is_read_once_it_stays_where_directories_keep_no_times() {
+        for dodges in 0..=16 {
+            assert!(walk_with_frozen_times(|_, moves| moves < dodges).0, "{dodges} dodges");
+        }
     }
 
     #[test]
@@ -669,14 +669,21 @@ mod tests {
         assert!(!visitor.1.has_gap);
     }
 
+    /// One that never stays looks just like a busy program's temporary files.
     #[test]
-    #[should_panic(expected = "passed over")]
-    fn a_file_that_is_always_deleted_and_written_again_elsewhere_is_not_passed_over() {
-        let written_again = |file: &Path, other: &Path, _| {
-            fs::remove_file(file).and_then(|()| fs::write(other.join("file"), "hidden")).unwrap();
-            other.join("file")
-        };
-        assert_ne!(walk_after(written_again), (false, false), "the file was passed over");
+    fn a_file_that_is_deleted_and_written_again_elsewhere_is_read_once_it_stays() {
+        for flights in 1..=MAX_ROUNDS {
+            let written_again = |file: &Path, other: &Path, count| {
+                if count > flights {
+                    return file.to_owned();
+                }
+                fs::remove_file(file)
+                    .and_then(|()| fs::write(other.join("file"), "hidden"))
+                    .unwrap();
+                other.join("file")
+            };
+            assert_eq!(walk_after(written_again), (true, false), "{flights} flights");
+        }
     }
 
     #[test]

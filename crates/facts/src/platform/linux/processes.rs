@@ -344,7 +344,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_is_one_that_was_already_known() {
+    fn a_known_process_that_hands_over_to_a_child_during_a_reading_is_not_passed_over() {
         hand_over_during_a_reading(|processes| processes.update().unwrap());
     }
 

@@ -2,6 +2,7 @@
 //! where YARA and the runtime read on. What it should have come to last is then missing.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use boreal::Scanner;
@@ -24,6 +25,8 @@ rule Dotnet { condition:
     and defined dotnet.streams[dotnet.number_of_streams - 1].name
     and for all it in dotnet.streams : (
         it.offset + it.size <= filesize and (it.name != "#US" or defined dotnet.number_of_user_strings))
+    and not for any it in dotnet.resources : (not defined it.length)
+    and (not defined dotnet.typelib or dotnet.typelib matches /^\{?[-0-9a-f]{32,36}\}?$/i)
     and (defined dotnet.assembly.name or for any it in dotnet.streams : (
         it.name == "#~" and for any n in (1..5) : (uint32(it.offset + 24 + 4 * n) > 15000)))
 }"##;
@@ -47,7 +50,9 @@ pub fn is_read_whole(file: &[u8]) -> bool {
     });
     SCANNER.scan_mem(file).is_ok_and(|it| {
         let has_all = |module: &EvaluatedModule| match &module.dynamic_values {
-            Value::Object(values) => has_every_row(file, values) != Some(false),
+            Value::Object(values) => {
+                has_every_row(file, values) != Some(false) && has_sound_heaps(file, values)
+            }
             _ => true,
         };
         !it.rules.is_empty() && it.modules.iter().all(has_all)
@@ -59,7 +64,7 @@ pub fn is_read_whole(file: &[u8]) -> bool {
 fn has_every_row(file: &[u8], values: &Values) -> Option<bool> {
     let (bytes, tables) = (
         Bytes { all: file, is_big_endian: false },
-        stream(values, b"#~").or(stream(values, b"#-"))?,
+        stream(values, b"#~").or(stream(values, b"#-"))?.start,
     );
     let present = bytes.integer(tables + 8, 8)?;
     let rows = |table: u32| {
@@ -76,17 +81,39 @@ fn has_every_row(file: &[u8], values: &Values) -> Option<bool> {
     }))
 }
 
+/// YARA reads past the end of a heap, and `boreal` does not. In a sound one, items follow each other to
+/// just that end. See ECMA-335 II.24.2.4.
+fn has_sound_heaps(file: &[u8], values: &Values) -> bool {
+    let is_sound = |heap: Range<usize>| {
+        let mut rest = file.get(heap).filter(|it| it.len() % 4 == 0 && !it.is_empty())?;
+        while let Some(first) = rest.first() {
+            let (width, bits) = *[(1, 7), (2, 14), (4, 29)].get(first.leading_ones() as usize)?;
+            let length = Bytes { all: rest, is_big_endian: true }.integer(0, width)? % (1 << bits);
+            rest = rest.get(width + length as usize..)?;
+        }
+        Some(())
+    };
+    stream(values, b"#Blob").map_or(!has_blobs(values), |it| is_sound(it).is_some())
+        && stream(values, b"#US").is_none_or(|it| is_sound(it).is_some())
+}
+
+/// Every attribute has one, and so does a reference to another assembly.
+fn has_blobs(values: &Values) -> bool {
+    values.contains_key("typelib") || values.contains_key("assembly_refs")
+}
+
 fn has_a_name(row: &Value) -> bool {
     matches!(row, Value::Object(members) if matches!(members.get("name"), Some(Value::Bytes(_))))
 }
 
-/// Where the stream with this name starts.
-fn stream(values: &Values, wanted: &[u8]) -> Option<usize> {
+fn stream(values: &Values, wanted: &[u8]) -> Option<Range<usize>> {
     let Value::Array(streams) = values.get("streams")? else { return None };
     streams.iter().find_map(|stream| {
         let Value::Object(stream) = stream else { return None };
-        match (stream.get("name")?, stream.get("offset")?) {
-            (Value::Bytes(name), Value::Integer(at)) if name == wanted => Some(*at as usize),
+        match (stream.get("name")?, stream.get("offset")?, stream.get("size")?) {
+            (Value::Bytes(name), Value::Integer(at), Value::Integer(size)) if name == wanted => {
+                Some(*at as usize..(at + size) as usize)
+            }
             _ => None,
         }
     })
@@ -95,7 +122,7 @@ fn stream(values: &Values, wanted: &[u8]) -> Option<usize> {
 /// It is in the first table. `boreal` reads no table of a large program, where YARA reads that one.
 pub fn add_module_name(file: &[u8], values: &mut Values) -> Option<()> {
     values.get("module_name").is_none().then_some(())?;
-    let offset_of = |name| stream(values, name);
+    let offset_of = |name| Some(stream(values, name)?.start);
     let (bytes, tables) = (Bytes { all: file, is_big_endian: false }, offset_of(b"#~")?);
     let (flags, present) = (bytes.integer(tables + 6, 1)?, bytes.integer(tables + 8, 8)?);
     let counts = present.count_ones() as usize + usize::from(flags & 0x40 != 0);

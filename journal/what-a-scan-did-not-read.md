@@ -1,0 +1,49 @@
+# What a scan did not read is a gap
+
+## The problem
+
+A program ran from `/tmp` in a container. `processes` gave `/tmp/miner`, and both that path and a YARA rule were `clean`. Only hashes entered containers, and only file systems that the host lacked. A jail was passed over, and so was an overlay with relative layers on a host with any `exclude`. Each skip was a bare `continue` or `return true`, and nothing listed them.
+
+## The rule
+
+`scanner/skips.rs` has one enum of reasons, and one exhaustive match that says which leave the host `clean`. The functions that decide about a name, a mount and a process return the thing to read or a `Skip`, and an I/O error becomes a gap unless it says that the thing has gone. The manual lists the harmless reasons. The compiler does not stop new code from going round those functions.
+
+Every file tree that a running thread sees is a scope of its own, with its own links, mounts and exclusions. Paths, rules and hashes enter them through one loop, which replaces `Way`, `enough_of`, `lost_sight_of` and `follow_containers`. A place is known by its device and its path in that file system, so what the host or an earlier container has shown is not read again, and the host's exclusions hold under any name.
+
+| Option | Result |
+|---|---|
+| A gap for every container | No host with a container or a sandboxed service would be `clean`. |
+| Only the files of running programs | Misses a script, a library or a dropped file. |
+| Search each tree whole | A sandboxed service sees nearly all of the host, so each would cost one more scan. |
+| Each tree, less what was seen | Chosen. |
+
+## Cost
+
+With 40 containers on overlays and 10 services with a private `/tmp`, every kind of scan was `clean`, with and without exclusions. A rule over 2,000 files on the host and 50 in each container took 0.2 to 0.3 s of CPU (0.1 to 0.3 s before), a plain path 0.05 to 0.06 s (0.04 s), and a hash 0.6 s (0.6 to 0.7 s). Those are single runs on a busy machine.
+
+My first version searched each container's `/proc` for a wildcard. That took 10 s of CPU for `/*/*/*/miner`, where it had taken 0.15 s.
+
+An agent that may not enter other users' processes now needs `running_programs = false` for paths too, if anything on its host has a mount namespace of its own.
+
+## Exclusions with two readings
+
+Refusing the config would stop every scan, and reading the place would leak it. So the place is not read, and the host is `outside_limits` and names it.
+
+- **A deep link.** An earlier fix excluded its target, and a link in a container's image then blinded the host. As a gap it can only cost a verdict. Searching only after a match would be cheaper, but `clean` against a gap would still tell a publisher what the file holds. So the search comes first. Links in containers are no longer sought for a pattern for any depth.
+- **Two mounts of one directory.** A new namespace keeps the order only of mounts on one parent. Where that does not show which came first, the other is a gap.
+- **Relative layers** are looked for from the directories above the overlay and its other layers, where container engines start them. If they are not found, the overlay is a gap.
+
+## Images before Linux 6.8
+
+The stamp had the disk's sequence number and a loop device's file name, and neither changes when a partition is rewritten. It now has a number that is drawn again whenever the kernel reports a change of mounts, and that the agent hands to its scanners. So on such a kernel, a host that starts containers all day reads its snaps again in each scan. No old kernel was run: the test gives the code an old kernel's `statx`. The recorder still cannot tell for an image that only another namespace mounts.
+
+## .NET
+
+A program counts as read whole only if the module gives every row of its references and resources, each with a name, and if its heaps are sound.
+
+## Tests that were replaced
+
+| Old | New | Why |
+|---|---|---|
+| `a_file_that_is_always_deleted_and_written_again_elsewhere_is_not_passed_over` | `a_file_that_is_deleted_and_written_again_elsewhere_is_read_once_it_stays` | A file that never stays gives the same events as temporary files. This is the smaller claim. |
+| `a_file_that_leaves_before_every_listing_is_not_passed_over_where_directories_keep_no_times` | `a_file_that_dodges_listings_is_read_once_it_stays_where_directories_keep_no_times` | Likewise. I first claimed that one listing is enough. That is false of the first listing, when the times are not yet trusted. |
