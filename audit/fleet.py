@@ -149,6 +149,7 @@ class Node:
         return [
             "env",
             f"LD_PRELOAD={self.fleet.faketime}",
+            f"TALLYPROOF_PRELOAD={self.fleet.faketime}",
             f"FAKETIME_TIMESTAMP_FILE={self.clock}",
             "FAKETIME_CACHE_DURATION=1",
             "FAKETIME_DONT_FAKE_MONOTONIC=1",

@@ -140,6 +140,9 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [feeds-and-an-idle-agent](feeds-and-an-idle-agent.md) | Nine publishers' advisories against a separate search, and what the fixes to facts cost | At `482f67fe`, no indicator was lost unsaid in 2,126 files, and a few sources were taken unsaid. An idle agent takes 0.06% of a core more than at `9816bd34`. |
 | [lists](lists.md) | One table for four kinds of list, searched in place, with each answer tied to a version | 200,000 entries, where a question held 44 addresses. |
 | [hash-index](hash-index.md) | One index of every local disk, for all hash indicators | On 209,000 files, 40 s of CPU at first and 3 s a scan. |
+| [what-a-scan-did-not-read](what-a-scan-did-not-read.md) | Searching each container's tree, less what was seen, and one list of reasons to skip | A miner in a container's `/tmp` was `clean`. |
+| [preloaded-libraries](preloaded-libraries.md) | Starting again with the C library first | A `readdir` filter had hidden a process. |
+| [beside-a-command](beside-a-command.md) | Every variable's name, and only some values | `LD_PRELOAD` in a unit was in no fact. |
 | [yara-x](yara-x.md) | `boreal` with mended headers, over `yara-x` | Of 2,451 damaged files, a match was missed in none, against 905. |
 | [large-files](large-files.md) | Scanning in pieces, with rules that admit what they cannot tell | A marker in 65 MiB was called clean. One in 2 GiB is found within 18 MB. |
 | [host-page](host-page.md) | A host sends its files over HTTPS when a question asks, over group values in pieces | Chosen by reasoning. Ten indicators take one question and 0.4 s. |

@@ -492,8 +492,6 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | K7 | Under a hidden hypervisor, a guest with a maker's address passes for physical. | `a_guest_whose_hypervisor_is_hidden_is_found_once_it_runs_beside_its_copy` | Same bytes as a write filter: ../handover.md |
 | K8 | A copy of an agent's memory that keeps its cards' addresses is not found before its next check-in. | `a_copy_of_an_agents_memory_is_found_at_the_next_check_in` | ../handover.md |
 | K24 | With no keepsakes, or over 16,384 changed hosts, a later host is outside every answer after `restore confirm` until it calls. | a_confirmed_restore_names_what_it_may_lack_and_takes_back_an_unrecorded_host_that_calls, `a_keepsake_that_has_no_room_for_a_host_does_not_claim_to_reach_back_to_it` | The first is impossible (r3-k24). Keepsakes in pieces: not built. |
-| 62 | A pattern for any depth does not follow a link below the fourth level. | `so_does_one_that_lies_deep` | Built and undone: a link in a container's image then blinded the host. |
-| new | An excluded mount is still read through a copy that is nearer the root. | `so_is_all_of_it_in_a_copy_that_is_nearer_the_root` | Other copies are now excluded. |
 | J11 | `seen` has no gap for early boot, a boot that wrote to neither the journal nor wtmp, or a clock that is never set right. | none | ../missed-boots.md |
 | new | A program other than Firefox that gives itself a name of 15 bytes or more still fails `name.contains(...)`. | `a_name_of_just_15_bytes_that_a_program_gives_itself_is_whole` | Nothing shows the rest. |
 | K30 | A flood can keep a fifth of the fleet switched off for the first 15 to 30 minutes of the day, and on holidays. Unless hours are listed, also on a fleet's first day and weekend, and for 90 minutes in a week after clocks go back or after two flagged weeks of short floods. The interval holds them. | `it_is_flagged_on_a_fleets_first_saturday` | A closed store sends the same: r3-k30. |
@@ -523,7 +521,6 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | K10 | Where the path with no relay is blocked or flooded, relays can hide some matches from a `verified` count. | `matches_cannot_be_hidden_while_the_path_is_flooded` | Built and undone: honest fleets lost a fifth of their small `verified` counts under bursts of loss. r3-k09 |
 | K12 | There, one relay can hide a host that is 0.2 s late from a large count. | `one_relay_cannot_hide_a_slightly_late_host_where_the_path_is_blocked` | Built and undone: it moved the limit to 0.7 s, and doubled the wait after each crash. r3-k09 |
 | K15 | A flood of questions pushes out an outbreak that only its own token has asked about. | `an_outbreak_outlasts_the_flood_of_its_own_token` | Other tokens' outbreaks are now kept. |
-| J14 | A .NET program with damage only to `typelib`, `assembly_refs` or `resources` is `clean`. | `a_dotnet_program_that_claims_too_many_resources_is_not_clean_of_its_first` | 8 of 76 are left. |
 | K16 | On Windows, outside `paths`, a locked or backdated file is `clean`. | none | Not tried: needs real Windows. |
 | new | Questions about a list that changes faster than it spreads (40 s at 400,000) stay `incomplete`. | `a_list_that_changes_faster_than_it_spreads_is_whole_on_every_host_now_and_then` | The cost of K47. |
 | J41, J42 | Six scenes of timing fail on some seeds. None gives a wrong count. | one for each, in [strict-checks](../strict-checks.md) | The strict checks are back. No fix was tried. |
@@ -535,7 +532,6 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | new | A paused virtual machine whose copy matched and was switched off meanwhile gives a certain 0, if it answers a sweep before it checks in. | `a_run_that_was_displaced_while_it_was_paused_claims_the_date_from_before_its_pause` | Not built: the small fix would list running hosts after a restore (by reading). |
 | new | A source's bare link at a line's start is taken with no remark. | `a_sources_bare_link_at_the_start_of_a_line_is_left_out_or_named` | It looks like a plain list. |
 | new | A flow between near hosts, with no port or protocol beside it, is taken as a range, and named. | `nor_do_two_that_are_near_each_other_in_a_table_with_no_ports` | It looks like a table of ranges. |
-| new | A container's own files are not hashed if its only process has called `chroot`. | `so_are_they_though_its_only_process_has_changed_its_root` | Not built: it could read an excluded directory under another name. |
 | new | A feed's record that has a host and its network in two inner objects lists the network, and names it. | `so_is_one_whose_host_is_in_another_inner_object` | They look like two records. |
 | new | Beyond 256 differential queries in one epoch, dead ones keep new ones out. A dropped snapshot query that runs less often than `max_age_s` can be denied after a new epoch. Before Linux 5.8, a sandbox's bound file leaves hash scans `unreadable`. | none | r3-new-sandbox-fails-hash-scans.md |
 | new | After a restore, hosts that are switched off are unheard until they start, so answers can be `suspect`, and no alarm ends, until then. | `a_host_that_has_switched_off_since_the_backup_is_still_taken_to_be_off` | Keepsakes would change with every notice: r3-new-restore-revives-ended-notices.md |
@@ -549,7 +545,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | 1 | At 400,000 agents on one machine, with loss in bursts and a tenth of the relays dead, a few of 200 questions a minute can be refused, as 5 of 97 were in the latest run, and most can be if other programs share the machine. A sudden load far beyond what a fleet can take can leave it over 15 s behind, with nearly all questions refused and the odd one `suspect`. In a fleet of thousands, a leader whose own link queues the replies, and drops few, refuses questions instead of handing over, and lateness with any other cause is taken for overload too. Relays that make most stores late and hide hosts can keep nine questions in ten refused, at five a second. The answers that are given are `suspect`. | `so_are_those_of_a_fleet_that_is_three_times_slower_still`, `nor_has_a_larger_fleet_that_stays_slow` | [Its entry](01-collapse.md) |
 | K4 | If damage destroys the last copy of a change, no keepsake has it, and an operator accepts that, it may have been a revocation. Monitors that relied on it, and tokens that it may have revoked, must be made again by hand, and a file lists them. | none | [Its entry](../spare-versions.md) |
 | 10 | A host that is late for the first time is left out of one answer if it is over 1.4 s slower than its store, or over 0.3 s if six or more other hosts match, or it is back from a silence and has yet to check in. One that is always over 2.5 s slower is added only to a count of five or less, and one over about 3.4 s to none. It is listed as unheard, and the interval holds it. | `a_host_that_is_late_for_the_first_time_is_in_a_large_count_too` | [Its entry](10-late-host-never-counted.md) |
-| 26 | A running program that watches the scanner can hide a file by deleting it and putting it back elsewhere, or by moving it through directories that it makes during the scan. On a file server that does not keep directories' change times, it need only move the file before each listing, and on a large or slow one a file that moves all the time may escape by luck. | `a_file_that_is_always_deleted_and_written_again_elsewhere_is_not_passed_over`, `a_file_that_leaves_before_every_listing_is_not_passed_over_where_directories_keep_no_times` | [Its entry](26-renamed-file-hides.md) |
+| 26 | A running program that watches the scanner can hide a file by deleting it and putting it back elsewhere, or by moving it through directories that it makes during the scan. On a file server that does not keep directories' change times, it need only move the file before each listing, and on a large or slow one a file that moves all the time may escape by luck. | `a_file_that_is_deleted_and_written_again_elsewhere_is_read_once_it_stays`, `a_file_that_dodges_listings_is_read_once_it_stays_where_directories_keep_no_times` | [Its entry](26-renamed-file-hides.md) |
 | 72 | A store with only one honest, lossy route can still go unheard while over three tenths of the stores are silent, or over a tenth in a fleet that is behind, or if outages on that route meet every try for over 2 s, or for over 1.3 s the first time. It is then listed, in the answer and among the outages until the next sweep, and the interval allows for it. If only its witnesses are lost, it is counted, and the answer can be `suspect`. | `witnesses_outlast_bursts_on_the_only_honest_route`, `a_store_that_has_just_been_left_one_route_outlasts_a_long_burst_of_losses` | [Its entry](72-stores-with-an-honest-route.md) |
 | 74 | A busy leader whose link queues the replies, and drops few, can take that for overload, and refuse questions for 8 s or more before it gives way. Relays that can hide 2% of the fleet, five witnesses, or a store and a top relay from the leader alone can make the lead move again after each sweep that they let through. After any move, a question with under two seconds left can be refused with 503, where it would have been `suspect` or, with more time, `verified`. So can one whose time ends while a trial is ahead only because hosts have come back, if the leader's own sweep needs more than about 0.4 s longer to show that. No wrong answer is given, and the log shows each move. | `nor_is_it_if_the_leaders_sweep_takes_a_second` | [Its entry](74-a-leader-that-hears-less.md) |
 | 79 | A store on a satellite link that loses everything for 3 s is left out of that answer, since its replies would come too late. It is listed as unheard, and the interval holds it. One that comes back for the last second is counted, but has no time to sign. | `a_far_store_is_counted_however_long_its_losses_last` | [Its entry](79-failing-seeds.md) |

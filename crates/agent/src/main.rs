@@ -6,5 +6,8 @@ use tallyproof_daemon::cli::exit_code;
 
 fn main() -> ExitCode {
     tallyproof_indicators::scanner::run_if_called();
-    exit_code(|| Cli::parse().run().map(|()| ExitCode::SUCCESS))
+    exit_code(|| {
+        tallyproof_indicators::overrule_preloads()?;
+        Cli::parse().run().map(|()| ExitCode::SUCCESS)
+    })
 }

@@ -49,6 +49,7 @@ fn main() -> ExitCode {
 }
 
 fn run(Cli { dir, cgroup, log_json }: Cli) -> Result<()> {
+    tallyproof_indicators::overrule_preloads()?;
     logging::init(log_json);
     let is_stopping = Arc::new(AtomicBool::new(false));
     for signal in [SIGTERM, SIGINT] {

@@ -80,6 +80,9 @@ fn main() -> ExitCode {
 }
 
 fn run(command: Command) -> Result<ExitCode> {
+    if matches!(command, Command::Agent(_) | Command::Facts(_)) {
+        tallyproof_indicators::overrule_preloads()?;
+    }
     match command {
         Command::Analyst(command) => return command.run(),
         Command::Follow(follow) => follow.run()?,
