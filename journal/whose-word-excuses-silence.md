@@ -26,7 +26,7 @@ Now each store that lacks a host has a canary of its own, and the sample is gone
 
 That costs three small datagrams each way for each store that lacks a host, where the sample cost 200 in all. With a dead host in 40 of 120 stores and 20% loss, none of 40 answers had the warning. A store that has lost power now always brings it.
 
-The change moved the losses of `hidden_matches_are_counted_though_the_ledger_names_other_runs`, which then missed 2 of 344 hosts, and failed on 4 of 9 other seeds. Such a host's first reply cannot be checked. Renewing the wait at that reply changed nothing. Giving it 500 ms more left 2 failures in 9 seeds, which were not traced.
+The change moved the losses of `hidden_matches_are_counted_though_the_ledger_names_other_runs`, which then missed 2 of 344 hosts, and failed on 4 of 9 other seeds. Such a host's first reply cannot be checked. Renewing the wait at that reply changed nothing. Giving it 500 ms more left 2 failures in 9. A trace then showed the cause, which relays had too: a late reply to an earlier request was taken for the one that names the run, so if that was lost, nobody asked again.
 
 The documented bound was on hosts heard, and a collector brought 183 where it was 91. Dropping true verdicts would help nobody, and the bound is there to limit requests. So the sentence was wrong, and a test now counts the hosts that are asked.
 

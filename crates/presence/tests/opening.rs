@@ -304,7 +304,7 @@ fn a_night_rests_on_notices_alone_only_until_its_hours_are_learned_or_listed_or_
     let mut on_holiday = chain();
     (0..200).for_each(|store| on_holiday.holidays.add(StoreId(store), 0..i64::MAX));
     assert!(!has_doubt(&on_holiday));
-    fleet.learn(night - 7 * DAY..night);
+    fleet.learn(night - 8 * DAY..night);
     assert!(!has_doubt(&fleet));
     let timetable = Timetable::parse("08:20-19:00", "UTC").unwrap();
     let timetables = (0..200).map(|store| (StoreId(store), timetable.clone())).collect();

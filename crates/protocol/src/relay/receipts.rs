@@ -53,7 +53,7 @@ pub struct Receipts {
     /// The hosts that have sent their own receipt, and those that have sent an aggregate.
     direct: Seats,
     collectors: Seats,
-    /// The hosts whose own receipt came before runs were to be named.
+    /// The hosts whose own receipt named no run. It may answer a request from before runs were to be named.
     unnamed: Seats,
     /// The hosts in those aggregates.
     over_lan: Seats,
@@ -121,7 +121,7 @@ impl Receipts {
         let is_news = self.missing().contains(seat);
         if is_news {
             self.direct.insert(seat);
-            if receipt.run.is_none() && self.method != Method::Singly {
+            if receipt.run.is_none() {
                 self.unnamed.insert(seat);
             }
             self.pieces.push(Aggregate::single(seat, receipt));

@@ -164,7 +164,7 @@ fn an_answer_says_that_it_rests_on_notices_alone_until_the_closed_store_has_hour
     await_doubt(true);
     let opens = Timestamp::now() + SignedDuration::from_hours(3);
     let hours = opens.strftime("%H:00-%H:30");
-    let list = format!("store,hours,time_zone\ns0,{hours},UTC\ns1,,\n");
+    let list = format!("store,subnets,hours,time_zone\ns0,,{hours},UTC\ns1,,,\n");
     fs::write(rig.path("stores.csv"), list).unwrap();
     rig.run(&["store", "import", "stores.csv"]);
     await_doubt(false);
