@@ -2111,13 +2111,13 @@ def late_records_are_true(a: Audit) -> Trials:
     )
 
 
-@promise("A21", f"a late record closes within {LATE_RECORD_CLOSES_S} s, and is complete unless a querier failed")
+@promise("A21", f"a late record closes within {LATE_RECORD_CLOSES_S} s, and is complete unless a querier failed or the registry changed")
 def late_records_close(a: Audit) -> Trials:
     for call, answer, record in late_reads(a):
         due = answer.t + LATE_RECORD_CLOSES_S
         if not call["purpose"] and call["t"] > due and a.during(call["t"], call["t1"]).majority_of(call["querier"]):
             yield unless(
-                record.get("closed") and (record["complete"] or not a.during(answer.t, due).queriers_were_calm),
+                record.get("closed") and (record["complete"] or not a.during(answer.t, due).was_undisturbed),
                 answer.t,
                 lambda: f"{call['t'] - answer.t:.1f} s after the question, {a.describe(call)}: {record}",
             )

@@ -373,6 +373,11 @@ class Period:
         harmed = set(self.possible).union(*(cut.victims for cut in self.possible_cuts))
         return not harmed & set(self.world.queriers)
 
+    @property
+    def was_undisturbed(self):
+        """The queriers were calm, and only one version of the registry can have been in force."""
+        return self.queriers_were_calm and len(self._layouts) == 1
+
     # Hosts
 
     @functools.cached_property

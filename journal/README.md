@@ -30,6 +30,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 
 | Entry | What won | By how much |
 |---|---|---|
+| [whose-word-excuses-silence](whose-word-excuses-silence.md) | No grace for a crowd, and a canary in each store | A fifth that is kept closed is `suspect` from its first minute, and honest openings stay `verified`. |
 | [receipts](receipts.md) | Every host answers, over a roll call | Two attacks that left 0 and 1 of 40 matches now end `suspect` or right, 860 times in 860 each. |
 | [exact-count](exact-count.md) | Counting receipts and saving every host's state, over scaling up a sample | 4,081 matches had read as 3,897 to 4,303. A saved answer grew from 64 KB to 72. |
 | [direct-path](direct-path.md) | Asking missing hosts without relays, up to the tolerance | Relays that hid a few matches left a `verified` 0, and now fail. |
@@ -99,6 +100,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 
 | Entry | What won | By how much |
 |---|---|---|
+| [callers-say-what-they-mean](callers-say-what-they-mean.md) | Asking the caller, where two meanings send the same request | Plain scripts change in two rare cases. |
 | [changing-the-registry](changing-the-registry.md) | Batched versions, fetched as signed deltas | 50 of 50 answers right, at 1,000 changes a minute. |
 | [compacting-the-registry](compacting-the-registry.md) | A snapshot, over replaying every change | After a day, a backup of 65 MB against 366, and a start in under 1 s against 4. |
 | [restoring-the-registry](restoring-the-registry.md) | Secrets tied to keys, and versions to the clock | A restore no longer convicts honest relays. |

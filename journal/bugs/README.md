@@ -327,7 +327,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | K19 | [An honest relay is named after a restart, or after it moves](r3-k19-relay-named-after-a-move.md) | fixed | `a_querier_that_starts_just_after_a_move_does_not_name_the_new_relay` |
 | K23 | [The interval of an unfinished restore lacks hosts](r3-k23-interval-of-an-unfinished-restore.md) | fixed | `an_unfinished_restore_allows_for_hosts_that_nothing_records` |
 | K24 | [A confirmed restore lacks a host that nothing records](r3-k24-confirmed-restore-lacks-a-host.md) | open | `a_confirmed_restore_names_what_it_may_lack_and_takes_back_an_unrecorded_host_that_calls` |
-| K26 | [Some access outlasts a revocation or a demotion](r3-k26-access-that-outlasts-its-end.md) | open | `revoking_a_stolen_admin_token_ends_the_tokens_that_it_made` |
+| K26 | [Some access outlasts a revocation or a demotion](r3-k26-access-that-outlasts-its-end.md) | partly fixed | `revoking_a_stolen_admin_token_ends_all_that_came_of_it_and_nothing_else` |
 | K30 | [Most of the fleet is kept switched off under `verified` answers](r3-k30-most-of-the-fleet-is-kept-closed.md) | partly fixed | `a_fifth_of_the_fleet_is_flagged_as_soon_as_the_rest_has_opened_and_is_never_learned` |
 | K32 | [A relay that invents a host in another's name is not named](r3-k32-invented-host-names-nobody.md) | partly fixed | `a_relay_is_named_for_passing_on_an_unknown_host_even_just_after_a_restore` |
 | K33 | [A narrow question is `verified` with a fifth of the fleet hidden](r3-k33-narrow-question-with-a-fifth-hidden.md) | fixed | none |
@@ -482,10 +482,8 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | 87, 96 | Before Linux 6.8, a partition that is rewritten with an image of fixed times, and mounted again within one boot, may keep its old hashes. | `a_rewritten_image_gets_new_stamps_on_a_kernel_that_reuses_mounts_ids` | The boot's ID, the mount's ID and the disk's sequence number are used, but the mount's ID is not unique there. |
 | 83 | On Windows, a program that is changed with its size and time kept keeps its old `sha256`. From reading the code. | none | Not tried: it needs real Windows. |
 | 62 | On Windows, `exclude` is not followed through junctions: name the real directory. | none | The scanner cannot tell a junction's owner, and following a user's would let it blind the scan. |
-| 2 | A request from a program that sends no change ID can still land after a later one, and a repeated `DELETE /v1/hosts/NAME` with neither an ID nor `repeat=true` is a new revocation. | `a_repeat_with_no_id_undoes_no_later_change_either` | It cannot be told from a new command: see r3-001 and r3-002. |
 | 49 | After a day of clearing, a monitor may recover on no's to an earlier version of a list, and its event says so. | `even_after_a_day_no_alarm_ends_on_a_no_to_an_earlier_version` | Chosen, so that a busy feed can recover. |
 | 58, 59 | Queriers that were down for over five minutes call no webhook until they have a leader. `resumed` is lost if every querier that sent `stopped` loses its disk. | `a_querier_that_was_down_for_long_reports_an_outage_too`, `a_webhook_hears_that_an_outage_is_over_although_its_querier_has_lost_its_notes` | The first follows from M13. |
-| K26 | Tokens and webhooks that a revoked admin made still work. | `revoking_a_stolen_admin_token_ends_the_tokens_that_it_made` | Nothing built. A theft and a retirement are the same requests, and 9816bd34 promises that the tokens work on: r3-k26. |
 | console 7 | An answer does not say which question its earlier matches matched, and its signed reason says "probably match". | `silent_matches_of_another_question_are_not_said_to_probably_match` | Reworded only (r3-console-07). |
 | K2 | If every keeper is cut off and no other relay shows that, a restore finishes without that time's revocations, unless a host or relay that enrolled then calls. | `a_revocation_that_no_keeper_has_taken_warns_that_a_restore_would_lose_it` | A later certificate now reopens the restore; r3-k02-every-keeper-is-cut-off.md says why the rest cannot be found. |
 | K5 | A copy of a disk that was shut down cleanly says no for its original, until that starts. | `a_stopped_disk_whose_exact_copy_took_over_is_found_when_it_starts` | Same bytes as a restart: ../handover.md |
@@ -494,7 +492,6 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | K24 | With no keepsakes, or over 16,384 changed hosts, a later host is outside every answer after `restore confirm` until it calls. | a_confirmed_restore_names_what_it_may_lack_and_takes_back_an_unrecorded_host_that_calls, `a_keepsake_that_has_no_room_for_a_host_does_not_claim_to_reach_back_to_it` | The first is impossible (r3-k24). Keepsakes in pieces: not built. |
 | J11 | `seen` has no gap for early boot, a boot that wrote to neither the journal nor wtmp, or a clock that is never set right. | none | ../missed-boots.md |
 | new | A program other than Firefox that gives itself a name of 15 bytes or more still fails `name.contains(...)`. | `a_name_of_just_15_bytes_that_a_program_gives_itself_is_whole` | Nothing shows the rest. |
-| K30 | A flood can keep a fifth of the fleet switched off for the first 15 to 30 minutes of the day, and on holidays. Unless hours are listed, also on a fleet's first day and weekend, and for 90 minutes in a week after clocks go back or after two flagged weeks of short floods. The interval holds them. | `it_is_flagged_on_a_fleets_first_saturday` | A closed store sends the same: r3-k30. |
 | J21 | Relays that keep late receipts coming until the deadline, or hide only from shared sweeps, or hide under a fifth of a late fleet, still get refusals and not `suspect`. Never `verified`. | `nor_does_keeping_late_receipts_coming_until_the_deadline` | r3-k36 |
 | K31 | A relay is not named for forgeries beyond its quota, which reach no querier. | `a_relay_that_forges_only_after_using_up_its_quota_is_named` | Sampling weighed on paper, not built: r3-k32. |
 | K21 | A forgotten, stolen agent whose seat was reused can have a relay with a lost registry version named as an unproven forger. | `a_stolen_agent_that_the_queriers_forgot_cannot_get_its_relay_named` | The same bytes as an unsigned forgery: r3-k32. |
@@ -518,7 +515,6 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | J26, J33, J34 | Lists reach a large store slowly on a slow link, and its knocks may be rarer than a NAT remembers. | none | Not attempted. |
 | K1, J2 | A machine resumed from memory under a hypervisor that advances its raw clock votes as if it had forgotten nothing: changes can be lost, and with two and a third holder down, an answer gives 404. | `what_queriers_forget_in_a_resumption_that_nothing_shows_stays_on_the_other_disks` | Checkpointed processes are now noticed. The rest looks like a pause: r3-k1. |
 | 5 | A rollback of only the last 10 s of answers (minutes in a large fleet) is not noticed. | `an_answer_that_an_unnoticed_rollback_lost_is_missing_and_its_id_goes_to_no_other` | The same bytes as a restart: r3-005. |
-| K10 | Where the path with no relay is blocked or flooded, relays can hide some matches from a `verified` count. | `matches_cannot_be_hidden_while_the_path_is_flooded` | Built and undone: honest fleets lost a fifth of their small `verified` counts under bursts of loss. r3-k09 |
 | K12 | There, one relay can hide a host that is 0.2 s late from a large count. | `one_relay_cannot_hide_a_slightly_late_host_where_the_path_is_blocked` | Built and undone: it moved the limit to 0.7 s, and doubled the wait after each crash. r3-k09 |
 | K15 | A flood of questions pushes out an outbreak that only its own token has asked about. | `an_outbreak_outlasts_the_flood_of_its_own_token` | Other tokens' outbreaks are now kept. |
 | K16 | On Windows, outside `paths`, a locked or backdated file is `clean`. | none | Not tried: needs real Windows. |
@@ -528,7 +524,6 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | K25 | Monitors with no idle time saved, as at a new leader, still rest through a silence. | `they_do_so_even_if_nothing_shows_a_silence_that_begins_in_their_rest` | r3-k25 |
 | new | After a restore, a webhook that heard `suspect` or `stopped` since the backup may get no `resumed`. | `trouble_that_began_since_the_backup_is_said_to_be_over_after_a_restore` | Not built: r3-new-restore-owes-no-resumed.md |
 | new | A copy is believed if it is its host's first run with a secret. | `a_guest_is_believed_once_at_its_upgrade_and_a_copy_from_before_that_is_not` | ../handover.md |
-| new | A move in a late record's last few seconds can leave it `complete` without its late host. | none | r3-new-record-is-complete-after-a-move.md |
 | new | A paused virtual machine whose copy matched and was switched off meanwhile gives a certain 0, if it answers a sweep before it checks in. | `a_run_that_was_displaced_while_it_was_paused_claims_the_date_from_before_its_pause` | Not built: the small fix would list running hosts after a restore (by reading). |
 | new | A source's bare link at a line's start is taken with no remark. | `a_sources_bare_link_at_the_start_of_a_line_is_left_out_or_named` | It looks like a plain list. |
 | new | A flow between near hosts, with no port or protocol beside it, is taken as a range, and named. | `nor_do_two_that_are_near_each_other_in_a_table_with_no_ports` | It looks like a table of ranges. |

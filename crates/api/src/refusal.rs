@@ -22,6 +22,10 @@ pub enum RefusalCode {
     KeyTaken,
     /// Something that the change relied on has changed.
     ChangedMeanwhile,
+    /// The name has just passed to another machine, so the request needs a key or a change ID.
+    NameChangedHands,
+    /// The admin made tokens or webhooks that still work, so the request needs `made`.
+    KeepOrEnd,
     /// Too many questions are in flight.
     Overloaded,
     /// This querier is starting or catching up.
@@ -34,7 +38,7 @@ pub enum RefusalCode {
     LeaderLate,
     /// The leader missed hosts that another querier reaches.
     LeaderOutdone,
-    /// The fleet had too little time.
+    /// The fleet had too little time, or a change was held up until its time had passed.
     OutOfTime,
     /// No answer is known to be saved under the `Idempotency-Key`.
     NotSaved,

@@ -428,7 +428,7 @@ impl Querier {
         if self.fleet.hiding.is_some() && self.queue.len() > 0 {
             self.fleet.pace.lift_limits();
         }
-        self.events.extend(sweep.close_records(now, &self.fleet, &self.topology));
+        self.events.extend(sweep.close_records(now, &self.fleet));
         if !sweep.is_over(now) {
             return true;
         }
@@ -474,7 +474,7 @@ impl Querier {
         (collected.complete, collected.was_interrupted) = (complete, sweep.was_interrupted());
         collected.waited_for = waited_for;
         collected.direct_path =
-            sweep.account_for_direct(now, query, &self.paths, &self.fleet.last_heard);
+            sweep.account_for_direct(query, &self.paths, &self.fleet.last_heard);
         let unsigned = if complete { withheld.len() } else { query.unsigned_matches() };
         // The hosts that have filled the direct path's bound count, wherever they are.
         let is_spared =
@@ -554,7 +554,7 @@ impl Querier {
         sweep.seen.insert((top, frame.mac));
         if is_closed {
             sweep.take_late(now, (top, replies.into_owned()), &mut self.fleet);
-            self.events.extend(sweep.close_records(now, &self.fleet, &self.topology));
+            self.events.extend(sweep.close_records(now, &self.fleet));
             return Some(());
         }
         sweep.take(now, top, replies.into_owned());
@@ -584,7 +584,7 @@ impl Querier {
         sweep.receipts.topology.direct_key(agent).filter(|it| it.verifies(frame))?;
         self.paths.take_reply(agent, from, &sweep.receipts.topology);
         sweep.take_direct(now, agent, &message, &mut self.paths, &mut self.fleet)?;
-        self.events.extend(sweep.close_records(now, &self.fleet, &self.topology));
+        self.events.extend(sweep.close_records(now, &self.fleet));
         Some(())
     }
 }
@@ -620,7 +620,7 @@ impl Node for Querier {
             }
             for mut over in self.closed.extract_if(.., |it| it.listens_until() <= now) {
                 self.fleet.runs.note_strays(&mut over);
-                self.events.extend(over.close_records(now, &self.fleet, &self.topology));
+                self.events.extend(over.close_records(now, &self.fleet));
             }
         }
     }

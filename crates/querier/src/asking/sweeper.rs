@@ -607,7 +607,7 @@ impl Sweeper {
         let (doubts, was_interrupted) = (self.clones.doubts(asked), collected.was_interrupted);
         let fleet = self.fleet.clone();
         let outsiders = known.outsiders.take().unwrap_or(outsiders);
-        let outdated = self.standing.presence.outdated.clone();
+        let presence = self.standing.presence.clone();
         let conclude = move || {
             let doubted = doubts.hosts().collect();
             let mut warnings = Vec::from_iter(known.apply(&mut collected));
@@ -622,7 +622,8 @@ impl Sweeper {
                 answer.warn([out_of_touch()]);
             }
             outsiders.correct(&mut answer);
-            outdated.explain(&mut answer, &evidence.statement.hosts);
+            presence.outdated.explain(&mut answer, &evidence.statement.hosts);
+            answer.warn(presence.warn_of_notices(&evidence.statement));
             if !answer.has_empty_scope() {
                 let misspelt = spelling::warnings(&fleet.registry(), &prompt.expression);
                 answer.warn(misspelt.into_iter().map(|it| Doubt::Wording.saying(it)));

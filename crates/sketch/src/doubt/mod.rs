@@ -54,6 +54,8 @@ pub enum Doubt {
     // These explain a warning.
     /// Relays could have hidden any host that was not heard.
     DirectPathDown,
+    /// About a fifth of the fleet or more is switched off, in stores that no hours say are closed.
+    NoticesAlone,
     /// The question's labels rule out every enrolled host.
     EmptyScope,
     /// The question may not mean what its asker does, as when a name is misspelt.

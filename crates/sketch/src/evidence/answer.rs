@@ -8,6 +8,9 @@ use crate::{
     groups::{Breakdown, Draw},
 };
 
+const NOT_ASKED_YET: &str = "the only hosts that could match have just enrolled or moved, or were \
+    turned away, so none was asked; ask again in a few seconds";
+
 const NO_GROUP_VALUE: &str =
     "What the matches are grouped by failed on all of them. Check its facts' names and types.";
 
@@ -120,6 +123,7 @@ impl Statement {
             Some(Shortfall::OutOfTime) => {
                 format!("time ran out before the fleet had answered, so {effect}; ask again")
             }
+            Some(Shortfall::NotAskedYet) => NOT_ASKED_YET.into(),
             Some(Shortfall::Failure(failure)) => failure.to_string(),
             Some(Shortfall::RegistryIncomplete) => REGISTRY_INCOMPLETE.into(),
             Some(Shortfall::NoneHeardInScope) => ALL_SWITCHED_OFF.into(),

@@ -8,6 +8,7 @@ use crate::{Alarm, Doubt, Failure, Sample};
 pub enum Shortfall {
     Alarm(Alarm),
     OutOfTime,
+    NotAskedYet,
     Failure(Failure),
     RegistryIncomplete,
     NoneHeardInScope,
@@ -19,11 +20,28 @@ impl Statement {
         self.shortfalls(sample).next()
     }
 
+    /// Whether its answer would be `verified`, though no host that could match was asked, or no host
+    /// at all has signed. A querier signs that as not complete. Earlier ones did not, so the status
+    /// of evidence cannot go by it.
+    pub fn rests_on_nobody(&self) -> bool {
+        let is_unsigned = self.coverage.fleet.heard > 0 && self.witnesses.is_empty();
+        (is_unsigned || self.awaits_its_only_hosts()) && self.shortfall(&self.sample()).is_none()
+    }
+
+    fn awaits_its_only_hosts(&self) -> bool {
+        self.coverage.scope.total() == 0 && self.coverage.unregistered > 0
+    }
+
     pub(super) fn shortfalls(&self, sample: &Sample) -> impl Iterator<Item = Shortfall> {
         let (tally, coverage) = (sample.tally(), sample.coverage);
         let hears_none = self.version >= Version::V4 && coverage.hears_none_in_scope();
+        let unfinished = if self.awaits_its_only_hosts() {
+            Shortfall::NotAskedYet
+        } else {
+            Shortfall::OutOfTime
+        };
         (sample.alarms().map(Shortfall::Alarm))
-            .chain((!self.complete).then_some(Shortfall::OutOfTime))
+            .chain((!self.complete).then_some(unfinished))
             .chain(tally.failure.map(Shortfall::Failure))
             .chain(coverage.registry_incomplete.then_some(Shortfall::RegistryIncomplete))
             .chain(hears_none.then_some(Shortfall::NoneHeardInScope))
@@ -45,7 +63,7 @@ impl Shortfall {
             Self::Failure(Lacking { .. } | LackingInStores { .. }) => Doubt::ListNotSpread,
             Self::Failure(NotAwaited { .. }) => Doubt::WitnessesNotAwaited,
             Self::RegistryIncomplete => Doubt::RegistryIncomplete,
-            Self::NoneHeardInScope => Doubt::NoneHeardInScope,
+            Self::NoneHeardInScope | Self::NotAskedYet => Doubt::NoneHeardInScope,
         }
     }
 }

@@ -96,7 +96,7 @@ fn what_was_revoked_since_the_backup_stays_revoked_and_what_was_made_works() {
         (create(&rig, "heir", "admin"), rig.run(&["token", "rotate", "leaked", "--overlap", "0s"]));
     rig.run(&["token", "revoke", "fired"]);
     let admin = rig.client_with(&heir);
-    admin.delete("/v1/tokens/admin").unwrap().success().unwrap();
+    admin.delete("/v1/tokens/admin?made=keep").unwrap().success().unwrap();
     let label = || std::fs::read(rig.path("r0/data/keepsake.json")).unwrap();
     let before = label();
     admin

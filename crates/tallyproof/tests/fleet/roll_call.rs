@@ -216,7 +216,7 @@ fn with_the_first_admin_revoked_after(copy: impl FnOnce(&mut Rig)) -> (Rig, [Str
         .map(|[name, role]| rig.run(&["token", "create", name, "--role", role]));
     (0..2).for_each(|_| pass_all_on(&rig, &["r0"]));
     copy(&mut rig);
-    rig.client_with(&secrets[0]).delete("/v1/tokens/admin").unwrap().success().unwrap();
+    rig.client_with(&secrets[0]).delete("/v1/tokens/admin?made=keep").unwrap().success().unwrap();
     rig.stop("r0", Signal::KILL);
     (rig, secrets)
 }
@@ -254,7 +254,7 @@ fn rolled_back_queriers_let_no_token_vouch_for_them_not_even_the_first_admins() 
     assert!(without_the_key.contains("run this on a querier"), "{without_the_key}");
 
     assert!(run_as(&rig, &heir, &["restore", "unlock"]).status.success());
-    assert!(run_as(&rig, &heir, &["token", "revoke", "admin"]).status.success());
+    assert!(run_as(&rig, &heir, &["token", "revoke", "admin", "--made", "keep"]).status.success());
     assert_ne!(rig.client.get("/v1/whoami").unwrap().status, 200, "a revoked token works");
     assert!(run_as(&rig, &heir, &["restore", "confirm"]).stdout.starts_with(b"No "));
     eventually("it is refused for good", || rig.client.get("/v1/whoami").unwrap().status == 401);

@@ -219,6 +219,7 @@ impl Collected {
             suspected_forgers: std::mem::take(&mut self.suspected_forgers),
         };
         (statement.witnesses, statement.not_awaited) = self.testimony(&statement);
+        statement.complete &= !statement.rests_on_nobody();
         statement.conclude(registry, &topology.members, &topology.key)
     }
 

@@ -18,6 +18,7 @@ mod indicators;
 mod keys;
 mod late;
 mod lists;
+mod made;
 mod members;
 mod monitors;
 mod notices;
@@ -38,13 +39,14 @@ mod settings;
 mod sign_on;
 mod signed;
 mod slips;
+mod stalls;
 mod stores;
 mod streams;
 mod trend;
 mod why;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, MatchedPath, Request, State};
@@ -64,13 +66,11 @@ use self::extract::Received;
 use self::replies::json_bytes;
 use super::state::AppState;
 use super::{console, shares};
-use crate::deadlines::REPLY_WITHIN;
+use crate::deadlines::LAST_RESORT;
 use crate::metrics::Metrics;
 use crate::refusal::Refusal;
 
 const MAX_BODY_BYTES: usize = 16 << 10;
-/// Handlers enforce their own deadlines. This timeout catches a client that stalls in mid-request.
-const LAST_RESORT: Duration = REPLY_WITHIN.saturating_add(Duration::from_millis(200));
 
 pub fn openapi() -> OpenApi {
     schemas::complete(documented().into_openapi())
@@ -79,7 +79,7 @@ pub fn openapi() -> OpenApi {
 pub fn router(state: AppState) -> Router {
     let document = Bytes::from(openapi().to_json().expect("the document always encodes"));
     Router::from(documented())
-        .layer(from_fn_with_state(state.clone(), changes::make_once))
+        .layer(from_fn_with_state((state.clone(), stalls::Stalls::watch()), changes::make_once))
         // It must be on the handler's own task. See `TokenStore::authenticate`.
         .layer(from_fn(async |request: Request, next: Next| {
             with_conditions(next.run(request)).await
