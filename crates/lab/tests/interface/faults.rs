@@ -92,8 +92,11 @@ fn isolation_cuts_the_ledger_too_and_outlasts_a_restart() {
 fn with_two_queriers_up_there_is_a_count_only_on_an_operators_word_and_it_is_incomplete() {
     let rig = Rig::with_inventory(&[]);
     rig.fault(&["kill", "q1", "q2", "q3"]);
-    let (code, refusal) = rig.ask("n < 5");
-    assert_eq!((code, &refusal["code"]), (5, &json!("no_majority")), "{refusal}");
+    eventually("the refusal names the cause", || {
+        let (code, refusal) = rig.ask("n < 5");
+        assert_eq!(code, 5, "{refusal}");
+        refusal["code"] == "no_majority"
+    });
     rig.say_others_are_down(&["q4", "q5"]);
     let (code, answer) = rig.ask("n < 5");
     assert_eq!(

@@ -92,6 +92,11 @@ impl Trust {
         if self.catches_up(received, deadline).await {
             return Ok(Grounds::Majority);
         }
+        if !self.seems_cut_off() {
+            let reason = "the leader was lost, or this querier has just been cut off: ask again, or \
+                ask another querier";
+            return Err(Refusal::unavailable(reason).coded(RefusalCode::LeaderLost));
+        }
         let reason = format!(
             "this querier is out of touch with the others, so it cannot tell which tokens are \
              revoked or which hosts there are: ask another querier. If most are down, an operator \
