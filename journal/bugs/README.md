@@ -327,7 +327,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | K19 | [An honest relay is named after a restart, or after it moves](r3-k19-relay-named-after-a-move.md) | fixed | `a_querier_that_starts_just_after_a_move_does_not_name_the_new_relay` |
 | K23 | [The interval of an unfinished restore lacks hosts](r3-k23-interval-of-an-unfinished-restore.md) | fixed | `an_unfinished_restore_allows_for_hosts_that_nothing_records` |
 | K24 | [A confirmed restore lacks a host that nothing records](r3-k24-confirmed-restore-lacks-a-host.md) | open | `a_confirmed_restore_names_what_it_may_lack_and_takes_back_an_unrecorded_host_that_calls` |
-| K26 | [Some access outlasts a revocation or a demotion](r3-k26-access-that-outlasts-its-end.md) | open | `revoking_a_stolen_admin_token_ends_the_tokens_that_it_made` |
+| K26 | [Some access outlasts a revocation or a demotion](r3-k26-access-that-outlasts-its-end.md) | partly fixed | `revoking_a_stolen_admin_token_ends_all_that_came_of_it_and_nothing_else` |
 | K30 | [Most of the fleet is kept switched off under `verified` answers](r3-k30-most-of-the-fleet-is-kept-closed.md) | partly fixed | `a_fifth_of_the_fleet_is_flagged_as_soon_as_the_rest_has_opened_and_is_never_learned` |
 | K32 | [A relay that invents a host in another's name is not named](r3-k32-invented-host-names-nobody.md) | partly fixed | `a_relay_is_named_for_passing_on_an_unknown_host_even_just_after_a_restore` |
 | K33 | [A narrow question is `verified` with a fifth of the fleet hidden](r3-k33-narrow-question-with-a-fifth-hidden.md) | fixed | none |
@@ -477,31 +477,21 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 |--:|---|---|---|
 | 31 | A restore forgets matches first heard since its backup. They stay in the interval, but their silence makes no answer `suspect`. | `an_answer_says_that_a_restore_has_forgotten_the_matches_since_its_backup` | The rows are large, and name hosts by ID. The table's restore test takes its backup after the match. |
 | new | Most hosts of a store that is over 3 s slow are not asked, so they are in no late record. It says that it is not complete if it lacks most of the store. | `every_host_of_a_slow_store_is_in_the_late_record` | not tried: it touches the relays' guard against overload |
-| K18 | Sockets in a network namespace that only a mount or a socket holds are not seen. | `a_listener_in_a_namespace_that_no_thread_is_in_is_seen` | Threads' namespaces are fixed. The rest needs privileges; not built. |
+| K18 | On a host with no recorder, a socket in a network namespace that no thread is in passes for one that is not bound. | none | `/proc` shows the two alike: ../every-kind-of-socket.md |
 | 78 | On a host with any `exclude`, an overlay with relative layers is not hashed, as before. | `an_exclusion_elsewhere_hides_no_overlay_with_relative_layers` | Undone, since a layer may be excluded. |
 | 87, 96 | Before Linux 6.8, a partition that is rewritten with an image of fixed times, and mounted again within one boot, may keep its old hashes. | `a_rewritten_image_gets_new_stamps_on_a_kernel_that_reuses_mounts_ids` | The boot's ID, the mount's ID and the disk's sequence number are used, but the mount's ID is not unique there. |
 | 83 | On Windows, a program that is changed with its size and time kept keeps its old `sha256`. From reading the code. | none | Not tried: it needs real Windows. |
-| 82 | In a fact whose name does not speak of domains or hosts, `Bad.zip` still differs from `bad.zip`. | `a_domain_that_ends_like_a_file_has_no_case_in_any_fact` | It may be a file's name. |
 | 62 | On Windows, `exclude` is not followed through junctions: name the real directory. | none | The scanner cannot tell a junction's owner, and following a user's would let it blind the scan. |
-| 2 | A request from a program that sends no change ID can still land after a later one, and a repeated `DELETE /v1/hosts/NAME` with neither an ID nor `repeat=true` is a new revocation. | `a_repeat_with_no_id_undoes_no_later_change_either` | It cannot be told from a new command: see r3-001 and r3-002. |
 | 49 | After a day of clearing, a monitor may recover on no's to an earlier version of a list, and its event says so. | `even_after_a_day_no_alarm_ends_on_a_no_to_an_earlier_version` | Chosen, so that a busy feed can recover. |
 | 58, 59 | Queriers that were down for over five minutes call no webhook until they have a leader. `resumed` is lost if every querier that sent `stopped` loses its disk. | `a_querier_that_was_down_for_long_reports_an_outage_too`, `a_webhook_hears_that_an_outage_is_over_although_its_querier_has_lost_its_notes` | The first follows from M13. |
-| K26 | Tokens and webhooks that a revoked admin made still work. | `revoking_a_stolen_admin_token_ends_the_tokens_that_it_made` | Nothing built. A theft and a retirement are the same requests, and 9816bd34 promises that the tokens work on: r3-k26. |
 | console 7 | An answer does not say which question its earlier matches matched, and its signed reason says "probably match". | `silent_matches_of_another_question_are_not_said_to_probably_match` | Reworded only (r3-console-07). |
 | K2 | If every keeper is cut off and no other relay shows that, a restore finishes without that time's revocations, unless a host or relay that enrolled then calls. | `a_revocation_that_no_keeper_has_taken_warns_that_a_restore_would_lose_it` | A later certificate now reopens the restore; r3-k02-every-keeper-is-cut-off.md says why the rest cannot be found. |
-| K5 | A copy of a virtual machine that has every answer, and its cards' addresses, says no for an original that is off. | a_copy_that_has_every_answer_does_not_say_no_for_its_original | Same bytes as a restart: r3-k05. |
-| K6 | A copy under a minute older than a host that gave no notice is believed after ten minutes. | `a_copy_that_is_under_a_minute_older_than_a_crashed_host_stays_doubted` | Same bytes as a power cut: r3-k06. |
-| K7 | On Windows, or under a hidden hypervisor, a guest with a maker's address passes for physical. | `an_older_copy_of_a_guest_is_doubted_although_its_hypervisor_is_hidden` | r3-k07 |
-| K8 | A copy of an agent's memory that keeps its cards' addresses is never found. | `a_copy_of_an_agents_memory_keeps_its_host_from_saying_no` | r3-k08 |
+| K5 | A copy of a disk that was shut down cleanly says no for its original, until that starts. | `a_stopped_disk_whose_exact_copy_took_over_is_found_when_it_starts` | Same bytes as a restart: ../handover.md |
+| K7 | Under a hidden hypervisor, a guest with a maker's address passes for physical. | `a_guest_whose_hypervisor_is_hidden_is_found_once_it_runs_beside_its_copy` | Same bytes as a write filter: ../handover.md |
+| K8 | A copy of an agent's memory that keeps its cards' addresses is not found before its next check-in. | `a_copy_of_an_agents_memory_is_found_at_the_next_check_in` | ../handover.md |
 | K24 | With no keepsakes, or over 16,384 changed hosts, a later host is outside every answer after `restore confirm` until it calls. | a_confirmed_restore_names_what_it_may_lack_and_takes_back_an_unrecorded_host_that_calls, `a_keepsake_that_has_no_room_for_a_host_does_not_claim_to_reach_back_to_it` | The first is impossible (r3-k24). Keepsakes in pieces: not built. |
-| 25 | After a restore, a copy of a disk that is newer than the backup is doubted for ten minutes only. One from before a later host's first answer is not doubted. | `a_copy_that_is_newer_than_the_backup_stays_doubted_after_a_restore` | Same bytes as a host that was off: r3-025. |
-| new | What a lone querier heard counts only once it has rejoined with its disk. | `they_count_while_that_querier_is_still_down` | r3-new-heard-without-a-majority.md |
-| 62 | A pattern for any depth does not follow a link below the fourth level. | `so_does_one_that_lies_deep` | Built and undone: a link in a container's image then blinded the host. |
-| new | An excluded mount is still read through a copy that is nearer the root. | `so_is_all_of_it_in_a_copy_that_is_nearer_the_root` | Other copies are now excluded. |
-| J9 | A bare fact of your own, with no `name` beside it, has no product's numbering. | `a_bare_fact_is_numbered_as_its_products_advisories_are` | Records are fixed. Azul's and IBM's numbers fail against an update. |
-| J11 | `seen` has no gap for early boot, a boot with neither program on a system with no wtmp, or a clock that is never set right. | `so_is_one_that_nothing_noted` |  |
+| J11 | `seen` has no gap for early boot, a boot that wrote to neither the journal nor wtmp, or a clock that is never set right. | none | ../missed-boots.md |
 | new | A program other than Firefox that gives itself a name of 15 bytes or more still fails `name.contains(...)`. | `a_name_of_just_15_bytes_that_a_program_gives_itself_is_whole` | Nothing shows the rest. |
-| K30 | A flood can keep a fifth of the fleet switched off for the first 15 to 30 minutes of the day, and on holidays. Unless hours are listed, also on a fleet's first day and weekend, and for 90 minutes in a week after clocks go back or after two flagged weeks of short floods. The interval holds them. | `it_is_flagged_on_a_fleets_first_saturday` | A closed store sends the same: r3-k30. |
 | J21 | Relays that keep late receipts coming until the deadline, or hide only from shared sweeps, or hide under a fifth of a late fleet, still get refusals and not `suspect`. Never `verified`. | `nor_does_keeping_late_receipts_coming_until_the_deadline` | r3-k36 |
 | K31 | A relay is not named for forgeries beyond its quota, which reach no querier. | `a_relay_that_forges_only_after_using_up_its_quota_is_named` | Sampling weighed on paper, not built: r3-k32. |
 | K21 | A forgotten, stolen agent whose seat was reused can have a relay with a lost registry version named as an unproven forger. | `a_stolen_agent_that_the_queriers_forgot_cannot_get_its_relay_named` | The same bytes as an unsigned forgery: r3-k32. |
@@ -525,31 +515,24 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | J26, J33, J34 | Lists reach a large store slowly on a slow link, and its knocks may be rarer than a NAT remembers. | none | Not attempted. |
 | K1, J2 | A machine resumed from memory under a hypervisor that advances its raw clock votes as if it had forgotten nothing: changes can be lost, and with two and a third holder down, an answer gives 404. | `what_queriers_forget_in_a_resumption_that_nothing_shows_stays_on_the_other_disks` | Checkpointed processes are now noticed. The rest looks like a pause: r3-k1. |
 | 5 | A rollback of only the last 10 s of answers (minutes in a large fleet) is not noticed. | `an_answer_that_an_unnoticed_rollback_lost_is_missing_and_its_id_goes_to_no_other` | The same bytes as a restart: r3-005. |
-| K10 | Where the path with no relay is blocked or flooded, relays can hide some matches from a `verified` count. | `matches_cannot_be_hidden_while_the_path_is_flooded` | Built and undone: honest fleets lost a fifth of their small `verified` counts under bursts of loss. r3-k09 |
 | K12 | There, one relay can hide a host that is 0.2 s late from a large count. | `one_relay_cannot_hide_a_slightly_late_host_where_the_path_is_blocked` | Built and undone: it moved the limit to 0.7 s, and doubled the wait after each crash. r3-k09 |
 | K15 | A flood of questions pushes out an outbreak that only its own token has asked about. | `an_outbreak_outlasts_the_flood_of_its_own_token` | Other tokens' outbreaks are now kept. |
-| J14 | A .NET program with damage only to `typelib`, `assembly_refs` or `resources` is `clean`. | `a_dotnet_program_that_claims_too_many_resources_is_not_clean_of_its_first` | 8 of 76 are left. |
 | K16 | On Windows, outside `paths`, a locked or backdated file is `clean`. | none | Not tried: needs real Windows. |
 | new | Questions about a list that changes faster than it spreads (40 s at 400,000) stay `incomplete`. | `a_list_that_changes_faster_than_it_spreads_is_whole_on_every_host_now_and_then` | The cost of K47. |
 | J41, J42 | Six scenes of timing fail on some seeds. None gives a wrong count. | one for each, in [strict-checks](../strict-checks.md) | The strict checks are back. No fix was tried. |
 | new | An `x_domains` that an earlier release published apart is still replaced or ended with `x`. | `an_old_list_that_was_published_apart_stays_apart` | Settling it at its next publication broke old feeds, and was undone: r3-new-list-published-apart.md. (Also for the README.) |
 | K25 | Monitors with no idle time saved, as at a new leader, still rest through a silence. | `they_do_so_even_if_nothing_shows_a_silence_that_begins_in_their_rest` | r3-k25 |
 | new | After a restore, a webhook that heard `suspect` or `stopped` since the backup may get no `resumed`. | `trouble_that_began_since_the_backup_is_said_to_be_over_after_a_restore` | Not built: r3-new-restore-owes-no-resumed.md |
-| new | While over 1,000 runs lack leave, only each one's first answer ages its host's other disks. | none | r3-new-answers-without-leave-age-no-disk.md |
-| new | A leader that has read only one other querier's clock dates sweeps by the later of the two. | `one_fast_clock_moves_nothing_even_if_only_two_have_been_read` | Nothing shows which is wrong: r3-new-slow-clock-ages-a-disk.md |
-| new | A template from `23f36eb5` is believed if it is its host's first undated disk to start under this release. After a copy that had every answer takes a new identity, the next disk is not judged (K5). | none | r3-new-undated-disk-is-never-older.md, r3-new-new-identity-forgets-the-original.md |
-| new | A move in a late record's last few seconds can leave it `complete` without its late host. | none | r3-new-record-is-complete-after-a-move.md |
+| new | A copy is believed if it is its host's first run with a secret. | `a_guest_is_believed_once_at_its_upgrade_and_a_copy_from_before_that_is_not` | ../handover.md |
 | new | A paused virtual machine whose copy matched and was switched off meanwhile gives a certain 0, if it answers a sweep before it checks in. | `a_run_that_was_displaced_while_it_was_paused_claims_the_date_from_before_its_pause` | Not built: the small fix would list running hosts after a restore (by reading). |
 | new | A source's bare link at a line's start is taken with no remark. | `a_sources_bare_link_at_the_start_of_a_line_is_left_out_or_named` | It looks like a plain list. |
 | new | A flow between near hosts, with no port or protocol beside it, is taken as a range, and named. | `nor_do_two_that_are_near_each_other_in_a_table_with_no_ports` | It looks like a table of ranges. |
-| new | A container's own files are not hashed if its only process has called `chroot`. | `so_are_they_though_its_only_process_has_changed_its_root` | Not built: it could read an excluded directory under another name. |
 | new | A feed's record that has a host and its network in two inner objects lists the network, and names it. | `so_is_one_whose_host_is_in_another_inner_object` | They look like two records. |
 | new | Beyond 256 differential queries in one epoch, dead ones keep new ones out. A dropped snapshot query that runs less often than `max_age_s` can be denied after a new epoch. Before Linux 5.8, a sandbox's bound file leaves hash scans `unreadable`. | none | r3-new-sandbox-fails-hash-scans.md |
 | new | After a restore, hosts that are switched off are unheard until they start, so answers can be `suspect`, and no alarm ends, until then. | `a_host_that_has_switched_off_since_the_backup_is_still_taken_to_be_off` | Keepsakes would change with every notice: r3-new-restore-revives-ended-notices.md |
 | new | For 75 s after a querier starts without the hosts' addresses, a small count is `incomplete` while a host is unheard, and its reason says that time ran out. | none | The cost of K9's fix. It breaks the audit's D1: [its runs](../audit-of-0.2.1.md). |
 | new | A late record can say that it is not complete when no querier failed, as at a rotation of the keys. | none | Seen twice by the audit's A21, and not traced: [its runs](../audit-of-0.2.1.md). |
 | new | At 400,000 honest agents, 3 of 921 answers were `suspect`, after a restart and while hosts switched off and on. One rolling restart refused 2 of 20, and one fleet of 20,000 gave 10 `suspect` in its first 50. | none | Not traced: [the runs](../full-size-after-the-fixes.md#a-days-events). |
-| new | An honest host is listed as an older disk, until it is dismissed, if one of two copies was stopped before its `--new-identity`. So is an agent of `9816bd34` that answered before its first leave, and then restarted. | none | Both came with fixes of false no's: r3-new-new-identity-forgets-the-original.md, r3-new-answers-without-leave-age-no-disk.md |
 | new | After a restore, a host that switched off since the backup can become away. A new alarm then excuses it, and can recover without its no. | `a_host_that_has_switched_off_since_the_backup_is_still_taken_to_be_off` shows the lost notice | Nothing records its notice: r3-new-restore-revives-ended-notices.md |
 
 | | Older bug | Expected failure | What was tried |
@@ -557,7 +540,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | 1 | At 400,000 agents on one machine, with loss in bursts and a tenth of the relays dead, a few of 200 questions a minute can be refused, as 5 of 97 were in the latest run, and most can be if other programs share the machine. A sudden load far beyond what a fleet can take can leave it over 15 s behind, with nearly all questions refused and the odd one `suspect`. In a fleet of thousands, a leader whose own link queues the replies, and drops few, refuses questions instead of handing over, and lateness with any other cause is taken for overload too. Relays that make most stores late and hide hosts can keep nine questions in ten refused, at five a second. The answers that are given are `suspect`. | `so_are_those_of_a_fleet_that_is_three_times_slower_still`, `nor_has_a_larger_fleet_that_stays_slow` | [Its entry](01-collapse.md) |
 | K4 | If damage destroys the last copy of a change, no keepsake has it, and an operator accepts that, it may have been a revocation. Monitors that relied on it, and tokens that it may have revoked, must be made again by hand, and a file lists them. | none | [Its entry](../spare-versions.md) |
 | 10 | A host that is late for the first time is left out of one answer if it is over 1.4 s slower than its store, or over 0.3 s if six or more other hosts match, or it is back from a silence and has yet to check in. One that is always over 2.5 s slower is added only to a count of five or less, and one over about 3.4 s to none. It is listed as unheard, and the interval holds it. | `a_host_that_is_late_for_the_first_time_is_in_a_large_count_too` | [Its entry](10-late-host-never-counted.md) |
-| 26 | A running program that watches the scanner can hide a file by deleting it and putting it back elsewhere, or by moving it through directories that it makes during the scan. On a file server that does not keep directories' change times, it need only move the file before each listing, and on a large or slow one a file that moves all the time may escape by luck. | `a_file_that_is_always_deleted_and_written_again_elsewhere_is_not_passed_over`, `a_file_that_leaves_before_every_listing_is_not_passed_over_where_directories_keep_no_times` | [Its entry](26-renamed-file-hides.md) |
+| 26 | A running program that watches the scanner can hide a file by deleting it and putting it back elsewhere, or by moving it through directories that it makes during the scan. On a file server that does not keep directories' change times, it need only move the file before each listing, and on a large or slow one a file that moves all the time may escape by luck. | `a_file_that_is_deleted_and_written_again_elsewhere_is_read_once_it_stays`, `a_file_that_dodges_listings_is_read_once_it_stays_where_directories_keep_no_times` | [Its entry](26-renamed-file-hides.md) |
 | 72 | A store with only one honest, lossy route can still go unheard while over three tenths of the stores are silent, or over a tenth in a fleet that is behind, or if outages on that route meet every try for over 2 s, or for over 1.3 s the first time. It is then listed, in the answer and among the outages until the next sweep, and the interval allows for it. If only its witnesses are lost, it is counted, and the answer can be `suspect`. | `witnesses_outlast_bursts_on_the_only_honest_route`, `a_store_that_has_just_been_left_one_route_outlasts_a_long_burst_of_losses` | [Its entry](72-stores-with-an-honest-route.md) |
 | 74 | A busy leader whose link queues the replies, and drops few, can take that for overload, and refuse questions for 8 s or more before it gives way. Relays that can hide 2% of the fleet, five witnesses, or a store and a top relay from the leader alone can make the lead move again after each sweep that they let through. After any move, a question with under two seconds left can be refused with 503, where it would have been `suspect` or, with more time, `verified`. So can one whose time ends while a trial is ahead only because hosts have come back, if the leader's own sweep needs more than about 0.4 s longer to show that. No wrong answer is given, and the log shows each move. | `nor_is_it_if_the_leaders_sweep_takes_a_second` | [Its entry](74-a-leader-that-hears-less.md) |
 | 79 | A store on a satellite link that loses everything for 3 s is left out of that answer, since its replies would come too late. It is listed as unheard, and the interval holds it. One that comes back for the last second is counted, but has no time to sign. | `a_far_store_is_counted_however_long_its_losses_last` | [Its entry](79-failing-seeds.md) |

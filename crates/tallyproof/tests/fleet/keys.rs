@@ -156,6 +156,7 @@ fn nodes_that_were_away_for_two_rotations_catch_up_by_themselves() {
     }
     verifies(&rig, &old);
     rig.stop("q3", Signal::KILL);
+    ["q4", "q5"].iter().for_each(|querier| rig.say_others_are_down(querier));
     for querier in [3, 4] {
         eventually("it counts without a leader", || {
             rig.client.ask_at(querier, "true", None).unwrap().json::<Value>().unwrap()["count"] == 4

@@ -103,6 +103,8 @@ impl Rig {
             command.current_dir(&self.dir).args(options);
             command.arg(wrapped.get_program()).args(wrapped.get_args());
         }
+        // Or each agent that is killed would leave its secrets in /dev/shm.
+        command.env("RUNTIME_DIRECTORY", self.path("run"));
         let child = command.stdout(Stdio::null()).stderr(log.unwrap()).spawn().unwrap();
         self.processes.insert(name.into(), child);
     }
@@ -124,6 +126,11 @@ impl Rig {
     }
 
     /// The shipped program, with the admin's config.
+    /// Gives this querier an operator's word, on which it serves with no majority.
+    pub fn say_others_are_down(&self, querier: &str) {
+        fs::write(self.path(&format!("data/{querier}/others-are-down")), "").unwrap();
+    }
+
     pub fn command(&self, args: &[&str]) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tallyproof"));
         command.env_clear().env("TALLYPROOF_CONFIG", "fleet/client.toml");
