@@ -13,7 +13,7 @@ const QUESTION = '"till-skimmer" in signatures';
 const hosts = (infected) =>
   Array.from({ length: 600 }, (_, n) => ({
     host: `till-${n}`,
-    store: `s${n % 6}`,
+    store: n < 594 ? `s${n % 6}` : "kiosk",
     region: "west",
     facts: { signatures: n < infected ? ["till-skimmer"] : [] },
   }));
@@ -158,11 +158,10 @@ test("a host that died in an alarm can be excused, and the monitor then recovers
 test("a monitor is not OK while a store is unheard, or while no querier can say", async (t) => {
   const page = await signedIn(t, lab.token, "monitors?name=worm");
   const see = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
-  await lab.tallyproof("settings", "--tolerated-offline", "0.2");
   await see("article.good .badge", "OK");
-  await lab.fault("offline", "s3");
+  await lab.fault("offline", "kiosk");
   await see("article.warn .badge", "Stores unheard");
-  await see(".notable", /1 whole store.*: s3/);
+  await see(".notable", /1 whole store.*: kiosk/);
   await lab.fault("heal");
   await see("article.good .badge", "OK");
   await page.route("**/v1/monitors/**", (route) => route.abort());
