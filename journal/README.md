@@ -136,6 +136,8 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [monitor-matches](monitor-matches.md) | A monitor's matches in the ledger, over the querier's memory | An unplugged match and a killed leader gave a false recovery, and now give none. |
 | [monitor-clearing](monitor-clearing.md) | Recovering only on the word of the hosts that could match | With a twentieth of 10,000 hosts away, a cure was seen in 4 s. |
 | [monitor-owners](monitor-owners.md) | The last to set a monitor owns it, and owners take turns | One analyst could take 200 places, and now 20. |
+| [monitor-proof](monitor-proof.md) | Health from the last check, and saying it again whenever the webhook's view is unknown | Under load, 83 of 200 monitors were shown as `ok` with no check. |
+| [trend](trend.md) | One comparison for both directions, over the hosts that both answers heard | A fall from 100 to 0 was "No clear change". |
 | [census-and-groups](census-and-groups.md) † | Keeping a sweep's receipts, and a group value in each witness's seal | A census of 387,000 matches takes 0.6 s. 99.7% of the groups' intervals hold the truth. |
 | [indicators](indicators.md) | Agents fetch a signed list, and scan in a child process | All 400,000 were served in 40 s. |
 | [content](content.md) | Signed pieces through relays and LANs | 10,000 addresses reached 90% of 400,000 hosts in 11 to 20 s. It missed its targets at that size. |

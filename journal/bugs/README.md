@@ -248,7 +248,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | 104 | [A snap that was disabled or not mounted was denied](r3-104-unmounted-snap.md) | fixed | `a_snap_that_is_disabled_or_not_mounted_is_not_denied` |
 | 105 | [A version that could not be read was unequal to all](r3-105-unreadable-version.md) | fixed | `a_version_that_cannot_be_read_is_not_just_unequal` |
 | Console 1 | [A monitor with a misspelt fact is shown as OK](r3-console-01-misspelt-monitor-is-ok.md) | fixed | `a_question_that_fails_on_the_few_hosts_that_could_match_is_never_ok` |
-| Console 2 | [A watch says "Shrinking" above a chart that climbs](r3-console-02-rise-from-a-low-point.md) | fixed | `every_clear_rise_shows_and_no_change_is_reported_that_did_not_happen` |
+| Console 2 | [A watch says "Shrinking" above a chart that climbs](r3-console-02-rise-from-a-low-point.md) | fixed | `every_clear_change_shows_in_either_direction_and_none_is_reported_that_did_not_happen` |
 | Console 3 | [Publishing replaces lists unsaid, and only in part](r3-console-03-lists-replaced-unsaid.md) | fixed | `publishing and withdrawing lists say first what they replace, leave and stop` |
 | Console 4 | [A list that the new file lacks stays, unsaid](r3-console-04-old-list-stays-unsaid.md) | fixed | `publishing and withdrawing lists say first what they replace, leave and stop` |
 | Console 5 | [A stale form overwrites a monitor, or brings it back](r3-console-05-stale-form.md) | fixed | `a stale form neither overwrites a monitor nor brings it back` |
@@ -438,7 +438,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 |  | [In the console, a server's message replaces a list](r3-new-console-takes-a-servers-message.md) | fixed | `a server's message in any words replaces no list` |
 |  | [A search by time finds nothing after the clocks have changed](r3-new-search-across-a-change-of-clocks.md) | fixed | `history finds an answer by its time after the clocks have changed` |
 |  | [A slow save takes the console away from another page](r3-new-slow-save-moves-the-console.md) | fixed | `a slow save or deletion leaves its user on the page that they have gone to` |
-|  | [After a restore, a webhook's last word stays `suspect`](r3-new-restore-owes-no-resumed.md) | open | `trouble_that_began_since_the_backup_is_said_to_be_over_after_a_restore` |
+|  | [After a restore, a webhook's last word stays `suspect`](r3-new-restore-owes-no-resumed.md) | fixed | `trouble_that_began_since_the_backup_is_said_to_be_over_after_a_restore` |
 |  | [A renaming mixes up which questions a host's no has cured](r3-new-renaming-mixes-up-cures.md) | fixed | `a_renamed_hosts_no_cures_no_list_but_one_that_it_matched` |
 |  | [Enrolling an older copy makes its cards pass for the last run's](r3-new-enrolling-hides-an-older-disk.md) | fixed | `an_older_copy_on_other_cards_is_doubted_although_it_is_enrolled_there` |
 |  | [Giving an older copy a new identity forgets its original](r3-new-new-identity-forgets-the-original.md) | fixed | `the_next_older_copy_is_doubted_too_and_the_original_is_believed_once_both_have_other_keys` |
@@ -482,8 +482,6 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | 87, 96 | Before Linux 6.8, a partition that is rewritten with an image of fixed times, and mounted again within one boot, may keep its old hashes. | `a_rewritten_image_gets_new_stamps_on_a_kernel_that_reuses_mounts_ids` | The boot's ID, the mount's ID and the disk's sequence number are used, but the mount's ID is not unique there. |
 | 83 | On Windows, a program that is changed with its size and time kept keeps its old `sha256`. From reading the code. | none | Not tried: it needs real Windows. |
 | 62 | On Windows, `exclude` is not followed through junctions: name the real directory. | none | The scanner cannot tell a junction's owner, and following a user's would let it blind the scan. |
-| 49 | After a day of clearing, a monitor may recover on no's to an earlier version of a list, and its event says so. | `even_after_a_day_no_alarm_ends_on_a_no_to_an_earlier_version` | Chosen, so that a busy feed can recover. |
-| 58, 59 | Queriers that were down for over five minutes call no webhook until they have a leader. `resumed` is lost if every querier that sent `stopped` loses its disk. | `a_querier_that_was_down_for_long_reports_an_outage_too`, `a_webhook_hears_that_an_outage_is_over_although_its_querier_has_lost_its_notes` | The first follows from M13. |
 | console 7 | An answer does not say which question its earlier matches matched, and its signed reason says "probably match". | `silent_matches_of_another_question_are_not_said_to_probably_match` | Reworded only (r3-console-07). |
 | K2 | If every keeper is cut off and no other relay shows that, a restore finishes without that time's revocations, unless a host or relay that enrolled then calls. | `a_revocation_that_no_keeper_has_taken_warns_that_a_restore_would_lose_it` | A later certificate now reopens the restore; r3-k02-every-keeper-is-cut-off.md says why the rest cannot be found. |
 | K5 | A copy of a disk that was shut down cleanly says no for its original, until that starts. | `a_stopped_disk_whose_exact_copy_took_over_is_found_when_it_starts` | Same bytes as a restart: ../handover.md |
@@ -521,8 +519,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | new | Questions about a list that changes faster than it spreads (40 s at 400,000) stay `incomplete`. | `a_list_that_changes_faster_than_it_spreads_is_whole_on_every_host_now_and_then` | The cost of K47. |
 | J41, J42 | Six scenes of timing fail on some seeds. None gives a wrong count. | one for each, in [strict-checks](../strict-checks.md) | The strict checks are back. No fix was tried. |
 | new | An `x_domains` that an earlier release published apart is still replaced or ended with `x`. | `an_old_list_that_was_published_apart_stays_apart` | Settling it at its next publication broke old feeds, and was undone: r3-new-list-published-apart.md. (Also for the README.) |
-| K25 | Monitors with no idle time saved, as at a new leader, still rest through a silence. | `they_do_so_even_if_nothing_shows_a_silence_that_begins_in_their_rest` | r3-k25 |
-| new | After a restore, a webhook that heard `suspect` or `stopped` since the backup may get no `resumed`. | `trouble_that_began_since_the_backup_is_said_to_be_over_after_a_restore` | Not built: r3-new-restore-owes-no-resumed.md |
+| K25 | Monitors with no idle time saved, as at a new leader, still rest through a silence. | `healthy_monitors_ask_again_in_time_although_nothing_shows_a_silence_that_begins_in_their_rest` | r3-k25 |
 | new | A copy is believed if it is its host's first run with a secret. | `a_guest_is_believed_once_at_its_upgrade_and_a_copy_from_before_that_is_not` | ../handover.md |
 | new | A paused virtual machine whose copy matched and was switched off meanwhile gives a certain 0, if it answers a sweep before it checks in. | `a_run_that_was_displaced_while_it_was_paused_claims_the_date_from_before_its_pause` | Not built: the small fix would list running hosts after a restore (by reading). |
 | new | A source's bare link at a line's start is taken with no remark. | `a_sources_bare_link_at_the_start_of_a_line_is_left_out_or_named` | It looks like a plain list. |
@@ -533,7 +530,6 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | new | For 75 s after a querier starts without the hosts' addresses, a small count is `incomplete` while a host is unheard, and its reason says that time ran out. | none | The cost of K9's fix. It breaks the audit's D1: [its runs](../audit-of-0.2.1.md). |
 | new | A late record can say that it is not complete when no querier failed, as at a rotation of the keys. | none | Seen twice by the audit's A21, and not traced: [its runs](../audit-of-0.2.1.md). |
 | new | At 400,000 honest agents, 3 of 921 answers were `suspect`, after a restart and while hosts switched off and on. One rolling restart refused 2 of 20, and one fleet of 20,000 gave 10 `suspect` in its first 50. | none | Not traced: [the runs](../full-size-after-the-fixes.md#a-days-events). |
-| new | After a restore, a host that switched off since the backup can become away. A new alarm then excuses it, and can recover without its no. | `a_host_that_has_switched_off_since_the_backup_is_still_taken_to_be_off` shows the lost notice | Nothing records its notice: r3-new-restore-revives-ended-notices.md |
 
 | | Older bug | Expected failure | What was tried |
 |--:|---|---|---|

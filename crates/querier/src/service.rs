@@ -57,7 +57,7 @@ use crate::http::state::AppState;
 use crate::metrics::Metrics;
 use crate::monitors::schedule::Schedule;
 use crate::monitors::webhook::Webhooks;
-use crate::monitors::{delivery, outage};
+use crate::monitors::{delivery, heartbeat, outage};
 use crate::outbound::Outbound;
 use crate::overlay::{Findings, Overlay};
 use crate::tables::{AMENDMENTS, KEYS, SNAPSHOTS, TOKENS};
@@ -122,6 +122,7 @@ async fn serve<L: Link>(
     let settings = adjust_ledger(ledger_config(&config)?);
     settings.holds_answers.store(true, Ordering::SeqCst);
     let ledger = ledger_runtime.spawn(Ledger::open(settings)).await??;
+    let last_copy = outage::LastCopy::read(&ledger);
     let topology = Arc::new(Topology::new(&keys.first_fleet_key, registry.clone(), None));
     let (overlay, findings) =
         Overlay::start((id, config.sweep_threads()), topology.clone(), link, wrap_link)?;
@@ -171,13 +172,8 @@ async fn serve<L: Link>(
     let trust = Trust::start(core.ledger(), &core.config);
     let (sweeper, pipeline) =
         core.start_asking(standing.clone(), handover.clone(), admission.clone(), trust.clone());
-    let webhooks = core.start_monitors(
-        standing,
-        handover,
-        (&sweeper, pipeline.clone()),
-        outbound,
-        trust.clone(),
-    );
+    let webhooks =
+        core.start_monitors(standing, handover, (&sweeper, pipeline.clone()), outbound, last_copy);
     let content = Content::start(core.ledger(), core.fleet(), core.overlay());
     let keepsakes = Keepsakes::start(core.ledger(), core.fleet(), presence.expired.clone());
     tokio::spawn(milestones::follow(core.ledger(), keepsakes.clone()));
@@ -340,20 +336,15 @@ impl Core {
         handover: Arc<Handover>,
         (sweeper, pipeline): (&Sweeper, Arc<Pipeline>),
         outbound: Outbound,
-        trust: Arc<Trust>,
+        last_copy: outage::LastCopy,
     ) -> Arc<Webhooks> {
         let console_url = self.config.console_url().into();
         let webhooks = Arc::new(Webhooks::new(outbound, self.metrics.clone(), console_url));
         let schedule = Schedule::new(standing, handover, pipeline, webhooks.clone());
         tokio::spawn(Arc::new(schedule).run(sweeper.late.verdicts()));
         tokio::spawn(delivery::run(self.ledger(), self.fleet(), webhooks.clone()));
-        tokio::spawn(outage::run(
-            self.ledger(),
-            self.fleet(),
-            webhooks.clone(),
-            trust,
-            self.name(),
-        ));
+        tokio::spawn(heartbeat::run(self.ledger(), webhooks.clone()));
+        tokio::spawn(outage::run(self.ledger(), webhooks.clone(), last_copy));
         webhooks
     }
 

@@ -185,6 +185,10 @@ pub struct Answer {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub switched_off_digest: Option<Bytes<8>>,
+    /// The same for the hosts on which the question failed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub failed_digest: Option<Bytes<8>>,
     /// Stores in which hosts should be running, and none was heard, or most were not.
     pub unheard_stores: Vec<String>,
     pub named_relays: Vec<NamedRelay>,

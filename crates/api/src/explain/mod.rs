@@ -185,6 +185,17 @@ mod tests {
     }
 
     #[test]
+    fn not_every_registered_host_was_heard_if_some_outside_the_scope_were_absent() {
+        let cases: Value = serde_json::from_str(include_str!("cases.json")).unwrap();
+        let usual: Answer = serde_json::from_value(cases["usual"].clone()).unwrap();
+        let in_scope = Some(tallyproof_sketch::HostCounts { heard: 5, ..<_>::default() });
+        for (switched_off, unheard_count) in [(59, 0), (0, 3)] {
+            let answer = Answer { switched_off, unheard_count, in_scope, ..usual.clone() };
+            assert_eq!(account(&answer), "Every host that could match was heard.");
+        }
+    }
+
+    #[test]
     fn one_host_is_said_to_match_or_not_only_on_its_own_word() {
         let cases: Value = serde_json::from_str(include_str!("cases.json")).unwrap();
         let said = |count: u64, hosts: &[&str], warnings: &[&str]| {

@@ -22,7 +22,7 @@ pub struct Split {
 }
 
 /// How far an answer can be relied on.
-#[derive(Clone, Copy, Serialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, serde::Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Tone {
     Good,

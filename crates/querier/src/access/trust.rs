@@ -37,7 +37,6 @@ pub struct Trust {
     /// connection to the leader for each.
     synced: watch::Sender<Instant>,
     is_wanted: Notify,
-    lasts: Duration,
 }
 
 /// Why a querier believes its copy.
@@ -54,16 +53,10 @@ impl Trust {
             word_file: config.data_dir.join(WORD_FILE),
             synced: watch::Sender::new(Instant::now()),
             is_wanted: Notify::new(),
-            lasts: Duration::from_secs(config.trust_cut_off_s.into()),
         });
         tokio::spawn(trust.clone().sync(ledger));
         tokio::spawn(trust.clone().end_words());
         trust
-    }
-
-    /// For how long it may still call webhooks.
-    pub fn time_left(&self) -> Duration {
-        self.lasts.saturating_sub(self.synced.borrow().elapsed())
     }
 
     pub fn seems_cut_off(&self) -> bool {

@@ -154,6 +154,8 @@ tables! {
     EXCUSED = "monitor-excused", GoesWith(DEFINITIONS), OnlyDeletions;
     CLEARED = "monitor-cleared", Emptied, OnlyDeletions;
     WAIVED = "monitor-waived", GoesWith(DEFINITIONS), OnlyDeletions;
+    /// One row, with the hosts that any monitor has heard since the last restore or rollback.
+    HEARD_SINCE_RESTORE = "monitor-heard-since-restore", Emptied, Dropped;
     /// A monitor's checks and events, by its name and their number.
     CHECKS = "monitor-checks", GoesWith(DEFINITIONS), OnlyDeletions;
     EVENTS = "monitor-events", GoesWith(DEFINITIONS), OnlyDeletions;

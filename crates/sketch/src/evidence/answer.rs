@@ -90,6 +90,7 @@ impl Statement {
             switched_off_hosts: some(&self.switched_off_matches),
             switched_off_hosts_count: Some(self.switched_off_matches.len()),
             switched_off_digest: (scope.switched_off > 0).then(|| self.hosts.switched_off.digest()),
+            failed_digest: (self.coverage.failed_in_scope > 0).then(|| self.hosts.failed.digest()),
             unheard_stores: self.unheard_stores.clone(),
             named_relays: NamedRelay::list(
                 registry,

@@ -262,10 +262,13 @@ fn an_alarm_that_fires_before_the_keepsakes_are_back_is_still_the_one_that_was_o
 }
 
 #[test]
-fn an_excuse_that_has_not_ended_outlasts_a_restore() {
+fn a_host_that_was_excused_before_a_restore_is_awaited_until_it_is_excused_again() {
     let mut rig = back_up_an_excuse();
     restore_with_h1_off(&mut rig);
     rig.set_facts("h0", json!({ "patch": "good" }));
+    eventually("h1 is awaited", || rig.get("/v1/monitors/m")["awaited_hosts"] == json!(["h1"]));
+    assert_eq!(events_of(&rig, "m", "monitor.recovered"), 0);
+    rig.run(&["monitor", "excuse", "m", "h1"]);
     eventually("it recovers", || events_of(&rig, "m", "monitor.recovered") == 1);
 }
 

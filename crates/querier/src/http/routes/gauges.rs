@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use prometheus::proto::MetricFamily;
 use prometheus::{Gauge, IntCounterVec, IntGaugeVec, Opts, Registry, TextEncoder};
-use tallyproof_api::monitor::{Health, Monitor};
+use tallyproof_api::monitor::{BlindSpot::StoresUnheard, Health, Monitor};
 use tallyproof_api::outages::OutageState;
 use tallyproof_api::token::Role;
 use tallyproof_presence::State;
@@ -136,8 +136,19 @@ fn monitor_gauges(gauges: &Registry, monitors: &[Monitor]) {
     gauge("threshold", "It fires above this many matches.", |it| Some(it.above.into()));
     gauge("firing", "1 until it has recovered.", |it| Some(it.firing_since.is_some().into()));
     gauge("clearing", "1 while it is clearing.", |it| Some(it.clearing_since.is_some().into()));
-    gauge("healthy", "0 while its answers are suspect, or have stopped or are overdue.", |it| {
+    gauge("healthy", "1 only while its last check shows that it would fire.", |it| {
         Some((it.health == Health::Verified).into())
+    });
+    gauge(
+        "unheard_stores",
+        "Whole stores that its last check lacked, if nothing worse is wrong.",
+        |it| {
+            let check = it.last_check.as_ref().filter(|_| it.blind_spot == Some(StoresUnheard))?;
+            Some(check.unheard_stores as i64)
+        },
+    );
+    gauge("ok", "1 while it has no alarm, no warning and no other blind spot.", |it| {
+        Some((it.firing_since.is_none() && it.blind_spot.is_none()).into())
     });
     gauge("period_seconds", "How often it is due.", |it| Some(it.every_s.into()));
     gauge("last_check_timestamp_seconds", "When it was last checked.", |it| {
