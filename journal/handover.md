@@ -29,7 +29,7 @@ These were weighed on paper, and only the chosen ones were built.
 | | **The host's no is a failure, as an older disk's was** | |
 | Runs without leave | List each at once | After an outage that is a row in every keepsake for each host that started in it. |
 | | Note them in the host's notice | Turns, ends of leases and these would race for one entry. |
-| | **An empty row each, in batches, which the host's next notice ends or lists** | |
+| | **A small row each, in batches, which the host's next notice ends or lists** | |
 | A copy of memory | A notice at each check-in | 444 a second from 400,000 hosts, each waiting for the ledger. |
 | | Turns in each querier's memory | Two copies may call different queriers, and a restart forgets. |
 | | **Turns ride in the log of notices, one write in 5 s, and the agent judges the reply** | A late or repeated request cannot frame a host, since only the agent knows which turns it drew. Physical hosts send none. |
@@ -42,9 +42,11 @@ These were weighed on paper, and only the chosen ones were built.
 ## What went wrong on the way
 
 - The secret in memory was first named after the data directory's inode. The audit empties that directory in place to play an old disk, and such an agent would have been believed. An empty file in it is now the mark.
+- Without systemd it was first kept only in `/dev/shm`. The audit gives each start a fresh one, as some sandboxes do, so every crash was a power cut. `/run` now comes first.
 - A notice of switching off from a run that took itself to have leave was never judged. A paused guest that was shut down as it woke would have erased its copy's run. Every notice is judged now.
 - The end of a lease sets the notice's run to 0, so the run that must hand over is kept beside it.
 - A process's own random generator is copied with its memory, so both copies would draw the same turns. They come from the kernel and the clock.
+- The same physical cards at first ended every run without leave. That included a copy's, heard while the physical host was only asleep. Each now has the run that had leave beside it, whose own notice does not end it.
 - A clone's report had the same row as its open run, and would have ended it by lapsing. They are two rows.
 
 ## What is left
@@ -56,6 +58,7 @@ These were weighed on paper, and only the chosen ones were built.
 | A run that goes on, and a copy of its memory before both have checked in | It is one machine until then. |
 | An upgrade, and a copy that is its host's first run with a secret | It is one machine. The original is found when it starts. |
 | A host that has never run, and a copy from before its first run, if a restore lost all its notices | It has never run. |
+| A physical host's own run without leave before a power cut, and a copy's that reached no querier, if the host restarts before its next check-in | It was the host's own. |
 | No run, and a run without leave that only a querier with no majority heard before that died | No such run, if the last run with leave did hand over. |
 
 The Windows code was compiled and never run. The copy of memory in the tests is a check-in with the run's number, and no real machine was cloned.

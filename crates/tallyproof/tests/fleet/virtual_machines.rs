@@ -470,6 +470,28 @@ fn a_stopped_copy_from_after_the_backup_is_doubted_after_a_restore() {
 }
 
 #[test]
+fn a_physical_host_ends_its_own_run_without_leave_and_not_a_copys_from_while_it_slept() {
+    let mut rig = guest_with("fpu avx");
+    rig.stop("h2", Signal::TERM);
+    let (_port, querier) = match_without_leave(&mut rig);
+    eventually("its run is on record", || check_in(&rig, "h2", "").wants_notice);
+    cut_the_power(&mut rig, &["h2"]);
+    copy_of(&rig, "h2", "copy");
+    configure(&rig, "h2", |it| it.queriers = vec![format!("https://{querier}")]);
+    rig.launch("h2");
+    await_its_no(&rig);
+
+    rig.signal("h2", Signal::STOP);
+    rig.launch("copy");
+    await_a_match(&rig, "copy");
+    rig.stop("copy", Signal::KILL);
+    rig.signal("h2", Signal::CONT);
+    eventually("the host is heard, and the copy's run is listed", || {
+        assert_it_may_match(&rig)["failed_count"] == 1 && clones(&rig)[0]["sign"] == "older_disk"
+    });
+}
+
+#[test]
 fn a_physical_host_that_gains_cards_says_no_by_itself_after_each_power_cut() {
     let mut rig = guest_with("fpu avx");
     let gain = |rig: &Rig, name: &str, address: &str| {

@@ -23,7 +23,9 @@ impl UntilReboot {
         // See systemd.exec(5). The unit keeps it from one run to the next.
         let place = match std::env::var("RUNTIME_DIRECTORY") {
             Ok(all) => all.split(':').next().unwrap_or_default().into(),
-            Err(_) => own_shared_memory().context("cannot use /dev/shm: set RUNTIME_DIRECTORY")?,
+            Err(_) => own_directory_in("/run")
+                .or_else(|_| own_directory_in("/dev/shm"))
+                .context("cannot use /run or /dev/shm: set RUNTIME_DIRECTORY")?,
         };
         Ok(Self(place.join(name)))
     }
@@ -42,12 +44,12 @@ impl UntilReboot {
 }
 
 /// A container's `/run` is often on its disk, and only root can write to a host's.
-fn own_shared_memory() -> Result<PathBuf> {
+fn own_directory_in(parent: &str) -> Result<PathBuf> {
+    ensure!(statfs(parent)?.filesystem_type() == TMPFS_MAGIC, "{parent} is not in memory");
     let user = rustix::process::geteuid().as_raw();
-    let path = PathBuf::from(format!("/dev/shm/tallyproof-{user}"));
+    let path = Path::new(parent).join(format!("tallyproof-{user}"));
     DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
     let found = fs::symlink_metadata(&path)?;
     ensure!(found.is_dir() && found.uid() == user, "{} is another user's", path.display());
-    ensure!(statfs(&path)?.filesystem_type() == TMPFS_MAGIC, "it is not in memory");
     Ok(path)
 }

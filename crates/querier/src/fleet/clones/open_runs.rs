@@ -34,18 +34,25 @@ struct Succession<'a> {
     last: Option<Entry>,
     /// Whether a restore came after that notice.
     is_restored: bool,
-    /// The key's runs that are open already, and those that were heard without leave.
+    /// Whether the caller is on the physical network cards of that notice.
+    is_same_machine: bool,
+    /// The key's runs that are open already.
     open: &'a [u32],
-    strays: &'a [u32],
+    /// Those that were heard without leave, each with the run that last had it then.
+    strays: &'a [(u32, u32)],
 }
 
 impl Succession<'_> {
-    /// For a caller that is not known to be the same physical machine.
     fn left_open(&self) -> BTreeSet<u32> {
         let Self { notice, claim, last, .. } = *self;
         let own = own_runs(notice.run, claim);
-        let mut left = BTreeSet::from_iter(self.strays.iter().copied());
+        // One that was heard while the caller had leave is no earlier run of the caller's machine.
+        let strays = self.strays.iter().filter(|it| !self.is_same_machine || it.1 == notice.run);
+        let mut left = BTreeSet::from_iter(strays.map(|it| it.0));
         left.retain(|it| !own.contains(it) && Some(*it) != last.and_then(|it| it.running()));
+        if self.is_same_machine {
+            return left;
+        }
         if self.is_restored || (last.is_none() && claim.has_run_before) {
             // Later runs may have been lost. There were none if this machine has had leave all along.
             let was_displaced = self.open.iter().any(|it| own.contains(it));
@@ -103,21 +110,25 @@ impl Clones {
         let agents = self.fleet.agents_with_key(&self.fleet.registry(), &host.key);
         let last = agents.iter().rev().find_map(|&it| self.notices.latest(it));
         let is_restored = last.is_some_and(|it| self.notices.predates_a_restore(&it));
-        let strays = Vec::from_iter(self.strays.of(&agents)?.into_iter().map(|it| it.1));
-        let open = self.open_runs_of(&host.key)?;
-        let left = Succession { notice, claim, last, is_restored, open: &open, strays: &strays };
-        let (left, cards) = (left.left_open(), hardware::last_run_on(&self.ledger, host.key)?);
-        let has_same_cards =
-            cards.is_some() && [&claim.hardware, &claim.hardware_before].contains(&&cards);
-        let is_same_machine = has_same_cards && claim.is_physical;
-        if !left.is_empty() && !is_same_machine {
+        let strays = self.strays.of(&agents)?.into_iter().map(|((_, run), beside)| (run, beside));
+        let (strays, open) = (&Vec::from_iter(strays), &self.open_runs_of(&host.key)?);
+        let cards = hardware::last_run_on(&self.ledger, host.key)?;
+        let is_same_machine = claim.is_physical
+            && cards.is_some()
+            && [&claim.hardware, &claim.hardware_before].contains(&&cards);
+        let left = Succession { notice, claim, last, is_restored, is_same_machine, open, strays };
+        let left = left.left_open();
+        if !left.is_empty() {
             let case = (last.map(|it| (it.agent, it.serial)), notice.run, &left);
-            self.list_as_open(host, (&left, &open), tables::encode(&case), address).await?;
+            self.list_as_open(host, (&left, open), tables::encode(&case), address).await?;
         }
         if cards != claim.hardware {
             hardware::note_run(&self.ledger, claim.hardware.as_deref(), host.key).await?;
         }
-        Ok(Judged { own: own_runs(notice.run, claim), strays })
+        Ok(Judged {
+            own: own_runs(notice.run, claim),
+            strays: strays.iter().map(|it| it.0).collect(),
+        })
     }
 
     /// Each `case` is listed once, so that a notice which is sent again does not undo a dismissal.
@@ -166,7 +177,7 @@ impl Clones {
         }
         let mut strays =
             self.strays.of(&self.fleet.agents_with_key(&self.fleet.registry(), key))?;
-        strays.retain(|(_, run)| own.contains(run) || judged.contains(run));
+        strays.retain(|(_, run), _| own.contains(run) || judged.contains(run));
         self.strays.settle(strays).await
     }
 

@@ -19,7 +19,7 @@ use crate::fleet::leases::Leases;
 use crate::fleet::registry::Fleet;
 use crate::overlay::Overlay;
 use crate::refusal::Refusal;
-use crate::tables::STRAYS;
+use crate::tables::{self, STRAYS};
 use crate::write_behind::WriteBehind;
 
 /// For idle sweeps and late receipts, which no answer waits for.
@@ -33,7 +33,8 @@ pub type Stray = (AgentId, u32);
 
 #[derive(Clone, Copy, PartialEq)]
 enum News {
-    Heard,
+    /// With the run that last had leave at the time.
+    Heard(u32),
     Settled,
 }
 
@@ -67,28 +68,31 @@ impl Strays {
     /// The hosts that have one, other than the run that has since been given leave.
     pub fn hosts(&self) -> BTreeSet<AgentId> {
         // In this order, so that none is missed on its way from the one to the other.
-        let unsaved = self.unsaved().clone().into_iter().filter(|it| it.1 == News::Heard);
+        let unsaved = self.unsaved().clone().into_iter().filter(|it| it.1 != News::Settled);
         let saved = self.saved();
         let all = unsaved.map(|it| it.0).chain(saved.iter().copied());
         all.filter(|it| !self.has_had_leave(it)).map(|it| it.0).collect()
     }
 
-    /// Those of these hosts, in this querier's copy of the ledger.
-    pub fn of(&self, agents: &[AgentId]) -> Result<Vec<Stray>, Refusal> {
-        let mut strays = Vec::new();
+    /// Those of these hosts, in this querier's copy of the ledger. Each has the run that last had leave
+    /// when it was heard.
+    pub fn of(&self, agents: &[AgentId]) -> Result<BTreeMap<Stray, u32>, Refusal> {
+        let mut strays = BTreeMap::new();
         for agent in agents {
             let own = Scan { prefix: format!("{}/", agent.0), ..Scan::default() };
-            strays.extend(self.ledger.scan(STRAYS, own)?.iter().filter_map(from_row));
+            for row in self.ledger.scan(STRAYS, own)? {
+                strays.extend(from_row(&row).zip(Some(tables::decode::<u32>(&row)?)));
+            }
         }
         Ok(strays)
     }
 
     /// Forgets these. One that is still running is heard again.
-    pub async fn settle(&self, strays: Vec<Stray>) -> Result<(), Refusal> {
+    pub async fn settle(&self, strays: BTreeMap<Stray, u32>) -> Result<(), Refusal> {
         if strays.is_empty() {
             return Ok(());
         }
-        self.unsaved().extend(strays.into_iter().map(|it| (it, News::Settled)));
+        self.unsaved().extend(strays.into_keys().map(|it| (it, News::Settled)));
         let saved = tokio::time::timeout_at(ledger_deadline().into(), self.saves.flush()).await;
         saved.map_err(|_| Refusal::unavailable("the ledger is slow: try again"))
     }
@@ -104,8 +108,8 @@ impl Strays {
         while !unsaved.is_empty() {
             let batch = unsaved.split_off(unsaved.len().saturating_sub(ROWS_PER_CHANGE));
             let change = batch.iter().fold(Change::new(), |change, (stray, news)| match news {
-                News::Heard if !self.has_had_leave(stray) => {
-                    change.put(STRAYS, &row_key(stray), Vec::new())
+                News::Heard(beside) if !self.has_had_leave(stray) => {
+                    change.put(STRAYS, &row_key(stray), tables::encode(beside))
                 }
                 _ => change.delete(STRAYS, &row_key(stray)),
             });
@@ -133,7 +137,8 @@ impl Strays {
                 |run| unsaved.contains_key(&(agent, run)) || saved.contains(&(agent, run));
             let run = if has_room || is_known(run) { run } else { UNKNOWN_RUN };
             if !is_known(run) {
-                unsaved.insert((agent, run), News::Heard);
+                let beside = self.notices.last_run(agent).unwrap_or(UNKNOWN_RUN);
+                unsaved.insert((agent, run), News::Heard(beside));
             }
         }
     }
