@@ -534,7 +534,9 @@ fn guests_that_lose_power_are_listed_a_few_times_at_most_and_are_dismissed_toget
 
     let analyst = rig.client_with(&rig.run(&["token", "create", "ann", "--role", "analyst"]));
     assert_eq!(analyst.delete("/v1/clones?until=2100-01-01T00:00:00Z").unwrap().status, 403);
-    assert_eq!(rig.client.delete("/v1/clones").unwrap().status, 400);
+    for path in ["/v1/clones", "/v1/clones?until=2100-01-01T00:00:00Z"] {
+        assert_eq!(rig.client.delete(path).unwrap().status, 400);
+    }
     let dismiss = |flags: &[&'static str]| [&["host", "clones", "--dismiss-open"], flags].concat();
     assert!(rig.refusal(&dismiss(&["--store", "s9"])).contains("s9"));
     rig.run(&dismiss(&["--since", "2100-01-01T00:00:00Z"]));

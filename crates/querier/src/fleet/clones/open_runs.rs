@@ -190,6 +190,12 @@ impl Clones {
     ) -> Result<usize, Refusal> {
         self.ledger.sync(ledger_deadline()).await?;
         let ((rows, leases), registry) = (self.leases(), self.fleet.registry());
+        if leases.iter().map(|it| it.since).chain([tables::now()]).all(|it| it < *period.end()) {
+            return Err(Refusal::bad_request(
+                "`until` is in the future, so a repeat could end runs that nobody has seen: give \
+                 the latest `since` in the list",
+            ));
+        }
         let is_in_store = |key| {
             let host =
                 self.fleet.latest_with_key(&registry, key).map(|it| &registry.agents[it.index()]);
