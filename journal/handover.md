@@ -49,6 +49,18 @@ These were weighed on paper, and only the chosen ones were built.
 - The same physical cards at first ended every run without leave. That included a copy's, heard while the physical host was only asleep. Each now has the run that had leave beside it, whose own notice does not end it.
 - A clone's report had the same row as its open run, and would have ended it by lapsing. They are two rows.
 
+## The date in the nonce, and the failures that it hides
+
+Nothing reads a sweep's date now, and it was first sent as zeros. The nonce is hashed into other values, so that changed the course of every seeded simulation, and eight tests failed. The date was put back, so that they have the inputs that they had before.
+**That mends nothing: each of these fails on some other seed, and none was traced.** To see them, make `Sweep::nonce` write zeros. The first five were rerun with the date, and passed.
+
+- `a_host_that_was_out_of_reach_for_two_sweeps_cannot_be_hidden_when_it_is_back`: a `verified` 9 of 10, with one unheard.
+- `a_host_that_runs_alone_in_a_store_that_has_just_died_is_still_found`
+- `many_matches_of_one_store_that_become_slow_are_never_a_verified_zero_and_soon_sign`
+- `answers_that_are_saved_as_suspect_start_one_however_late_the_other_replies_are`
+- `a_link_that_narrows_is_not_overrun_and_is_used_in_full_once_it_widens`
+- In the lab's simulator, the seeds with outages on the leader's only link, a large store on a slow link, and many hosts that resume at once on one.
+
 ## What is left
 
 | Two worlds with the same bytes | What the answer claims |
@@ -65,7 +77,18 @@ The Windows code was compiled and never run. The copy of memory in the tests is 
 
 ## Cost
 
-A physical host pays nothing, whatever happens to its power or its disk. A virtual machine needs a dismissal after a power cut, after a restore during which it was off, and after each restart until its agent is upgraded. It has at most four rows.
+A physical host pays nothing, whatever happens to its power or its disk. A virtual machine needs a dismissal after a power cut, after a restore during which it was off, and after each restart until its agent is upgraded. It has at most four rows. Those are in every keepsake, which can be returned only up to 16 MiB; how many fit was not measured.
+
+| `bench --profile uneven --distinct --rate 50`, 4,000 agents, 45 s, one run each on four busy cores | `fd6e1ac4`, release build | This, dev build |
+|---|---|---|
+| Verified, and wrong | 37 of 37, and 0 | 37 of 37, and 0 |
+| Queriers' CPU a question | 0.58 s | 0.56 s |
+
+By reading, an answer no longer writes dates to the ledger, and each querier that virtual machines call writes their turns once in 5 s. The lab's agents draw none, so that was not measured.
+
+With the programs of `fd6e1ac4`, five agents and an upgrade in steps: a disk that was listed for ten minutes was still listed, agents that were stopped or killed for their upgrade said no, and an old agent that restarted was listed until `--dismiss-open`.
+
+About 1,220 lines of the product and its unit tests went, and 1,600 came. The dates and older disks were 800 of the first; the turns, the bulk dismissal and the agent's secrets are most of the growth.
 
 ## Tests that were replaced
 

@@ -7,8 +7,8 @@ use super::{Contents, Hint, MovedStore, Prompt, QuestionText, questions};
 
 const DOMAIN: &[u8] = b"tallyproof sweep v5";
 
-/// A nonce starts with this many zeros. Agents of earlier releases read a date there.
-const UNUSED_BYTES: usize = size_of::<u32>();
+/// A nonce starts with a date, which only agents of earlier releases read. See journal/handover.md.
+const DATE_BYTES: usize = size_of::<u32>();
 
 /// The start of a signed sweep's digest, by which messages name it.
 pub type SweepId = Bytes<8>;
@@ -86,9 +86,9 @@ impl Sweep {
         sweep
     }
 
-    pub fn nonce(random: [u8; 16]) -> Bytes<16> {
+    pub fn nonce(began_s: u32, random: [u8; 16]) -> Bytes<16> {
         let mut nonce = Bytes(random);
-        nonce.0[..UNUSED_BYTES].fill(0);
+        nonce.0[..DATE_BYTES].copy_from_slice(&began_s.to_be_bytes());
         nonce
     }
 
@@ -159,9 +159,8 @@ impl SignedSweep {
     /// The query for the sweep's question at `index`.
     pub fn query(&self, index: u8) -> Option<Query> {
         let Sweep { serial, registry_version, nonce, queries, .. } = self.sweep;
-        let id = Bytes::truncated(
-            blake3::hash(&[&nonce.0[UNUSED_BYTES..], &[index]].concat()).as_bytes(),
-        );
+        let id =
+            Bytes::truncated(blake3::hash(&[&nonce.0[DATE_BYTES..], &[index]].concat()).as_bytes());
         (index < queries).then_some(Query { id, serial, registry_version })
     }
 }
