@@ -47,6 +47,7 @@ These were weighed on paper, and only the chosen ones were built.
 - The end of a lease sets the notice's run to 0, so the run that must hand over is kept beside it.
 - A process's own random generator is copied with its memory, so both copies would draw the same turns. They come from the kernel and the clock.
 - The same physical cards at first ended every run without leave. That included a copy's, heard while the physical host was only asleep. Each now has the run that had leave beside it, whose own notice does not end it.
+- A run that got leave during a sweep was reported as lacking it once its successor had started, while that sweep still listened for late hosts. It was then listed again after a dismissal, in two of twelve runs of the test of power cuts. Each receipt is now judged once.
 - A clone's report had the same row as its open run, and would have ended it by lapsing. They are two rows.
 
 ## The date in the nonce, and the failures that it hides

@@ -22,8 +22,10 @@ pub struct Runs {
 impl Runs {
     /// Call it before the sweep is dropped.
     pub fn note_strays(&mut self, OpenSweep { receipts, runs_noted, .. }: &mut OpenSweep) {
-        let new = receipts.without_leave().filter(|&it| runs_noted.insert(it));
-        let strays = new.filter(|&it| !receipts.may_have_lost_leave_of(it));
+        // Each is judged once, since a run that has leave now will lack it after its handover.
+        let new = receipts.with_other_runs().filter(|&it| runs_noted.insert(it));
+        let strays =
+            new.filter(|&it| !receipts.has_leave(it) && !receipts.may_have_lost_leave_of(it));
         self.strays.extend(strays.map(|it| (it, receipts.run(it))));
     }
 }

@@ -303,6 +303,20 @@ fn a_run_without_leave_is_reported_once_a_sweep_however_late_it_is_heard() {
     }
 }
 
+#[test]
+fn a_run_that_got_leave_during_a_sweep_is_not_reported_once_it_has_been_succeeded() {
+    let mut world = World::new(24, 3, 3, 6);
+    world.warm_up();
+    restart(&mut world, &[1], 7);
+    // The sweep goes on listening for this host.
+    world.unplug(|n| n == 0);
+    world.ask("true");
+    for run in [7, 8] {
+        world.querier.set_runs(vec![0, run].into());
+        assert_eq!(world.querier.take_strays(), [].into(), "run {run}");
+    }
+}
+
 /// A copy of its disk has been renamed, and runs at the port of host 1.
 #[test]
 fn a_run_that_never_heard_of_its_hosts_move_is_greeted_under_its_old_id() {
