@@ -1,13 +1,13 @@
 //! Keeps the list of [`Strays`] up to date, from `probes/strays.c`.
 
 use std::collections::BTreeSet;
-use std::io::{self, BufReader, ErrorKind, Read};
+use std::io::{BufReader, ErrorKind, Read};
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use aya::programs::Iter;
 use aya::{Btf, Ebpf};
 use nix::libc::{AF_INET, SOCK_RAW};
@@ -33,21 +33,31 @@ struct Listed {
 }
 
 /// The record is kept whether or not this works.
-pub fn watch(dir: PathBuf) -> io::Result<()> {
-    let run = move || {
-        if let Err(error) = keep_up(&dir) {
-            tracing::warn!("cannot list the sockets of namespaces that have no process: {error:#}");
-        }
-    };
-    thread::Builder::new().name("strays".into()).spawn(run).map(drop)
+pub fn watch(dir: PathBuf) {
+    // Loading takes tens of megabytes, which only the first thread's heap gives back.
+    let started = load().and_then(|mut object| {
+        let boot = Moment::now()?.boot;
+        let run = move || keep_up(program(&mut object), &dir, boot);
+        Ok(thread::Builder::new().name("strays".into()).spawn(run)?)
+    });
+    if let Err(error) = started {
+        tracing::warn!("cannot list the sockets of namespaces that have no process: {error:#}");
+    }
 }
 
-fn keep_up(dir: &Path) -> Result<()> {
+fn load() -> Result<Ebpf> {
     let mut object = Ebpf::load(aya::include_bytes_aligned!("../probes/strays.o"))?;
-    let program: &mut Iter =
-        object.program_mut("on_open_file").context("strays.c defines it")?.try_into()?;
-    program.load("task_file", &Btf::from_sys_fs()?)?;
-    let (boot, mut written, mut has_failed) = (Moment::now()?.boot, None, false);
+    program(&mut object).load("task_file", &Btf::from_sys_fs()?)?;
+    Ok(object)
+}
+
+fn program(object: &mut Ebpf) -> &mut Iter {
+    let program = object.program_mut("on_open_file").and_then(|it| it.try_into().ok());
+    program.expect("strays.c defines it")
+}
+
+fn keep_up(program: &mut Iter, dir: &Path, boot: u128) {
+    let (mut written, mut has_failed) = (None, false);
     loop {
         let began = Instant::now();
         let found = look(program, boot);
