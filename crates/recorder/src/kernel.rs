@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::fd::{AsFd, AsRawFd};
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -9,11 +10,12 @@ use aya::maps::{Array, MapData, RingBuf};
 use aya::programs::{
     CgroupAttachMode, CgroupSkb, CgroupSkbAttachType, CgroupSockAddr, RawTracePoint, SockOps,
 };
-use aya::{Ebpf, EbpfLoader};
+use aya::{Btf, Ebpf, EbpfLoader, Endianness};
 use nix::poll::{PollFd, PollFlags, poll};
 
 use crate::cgroup::Cgroup;
 use crate::events::Event;
+use crate::strays;
 
 const IN_THE_OBJECT: &str = "probes.c defines it";
 /// This makes a link, which takes no flags and always leaves others' programs in place.
@@ -28,15 +30,20 @@ pub struct Kernel {
 }
 
 impl Kernel {
-    pub fn attach(cgroup: &Cgroup) -> Result<Self> {
-        Self::try_attach(cgroup).context(
+    /// It also starts the list of stray sockets, in `dir`.
+    pub fn attach(cgroup: &Cgroup, dir: &Path) -> Result<Self> {
+        Self::try_attach(cgroup, dir).context(
             "cannot listen to the kernel's events, which takes Linux 5.8 with BTF, and \
              CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN",
         )
     }
 
-    fn try_attach(cgroup: &Cgroup) -> Result<Self> {
-        let mut probes = EbpfLoader::new()
+    fn try_attach(cgroup: &Cgroup, dir: &Path) -> Result<Self> {
+        // Once glibc has freed one block of megabytes, it keeps later ones. So these all go together.
+        let types = fs::read("/sys/kernel/btf/vmlinux")?;
+        let (btf, mut loader) = (Btf::parse(&types, Endianness::default())?, EbpfLoader::new());
+        strays::watch(&mut loader, &btf, dir.into());
+        let mut probes = loader
             .override_global("only_cgroup", &cgroup.id.unwrap_or(0), true)
             .load(aya::include_bytes_aligned!("../probes/probes.o"))?;
         let exec: &mut RawTracePoint =

@@ -67,7 +67,6 @@ fn run(Cli { dir, cgroup, log_json }: Cli) -> Result<()> {
         _ => Occasion::WhileItRuns,
     };
     let mut recorder = Recorder::start(&dir, cgroup, started)?;
-    strays::watch(dir.clone());
     // The machine's services wait for this.
     recorder.turn()?;
     sd_notify::notify(&[sd_notify::NotifyState::Ready])?;

@@ -48,7 +48,7 @@ impl Recorder {
         cgroup: Cgroup,
         occasion: impl FnOnce(Moment) -> Occasion,
     ) -> Result<Self> {
-        let kernel = Kernel::attach(&cgroup)?;
+        let kernel = Kernel::attach(&cgroup, dir)?;
         let now = Moment::now()?;
         let started = occasion(now);
         let [processes, connections, domains] = Kind::ALL.map(|kind| {

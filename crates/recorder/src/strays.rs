@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use aya::programs::Iter;
-use aya::{Btf, Ebpf};
+use aya::{Btf, Ebpf, EbpfLoader};
 use nix::libc::{AF_INET, SOCK_RAW};
 use tallyproof_history::{Moment, Stray, Strays};
 use zerocopy::FromBytes;
@@ -33,22 +33,17 @@ struct Listed {
 }
 
 /// The record is kept whether or not this works.
-pub fn watch(dir: PathBuf) {
-    // Loading takes tens of megabytes, which only the first thread's heap gives back.
-    let started = load().and_then(|mut object| {
+pub fn watch(loader: &mut EbpfLoader<'_>, btf: &Btf, dir: PathBuf) {
+    let start = || -> Result<_> {
+        let mut object = loader.load(aya::include_bytes_aligned!("../probes/strays.o"))?;
+        program(&mut object).load("task_file", btf)?;
         let boot = Moment::now()?.boot;
         let run = move || keep_up(program(&mut object), &dir, boot);
         Ok(thread::Builder::new().name("strays".into()).spawn(run)?)
-    });
-    if let Err(error) = started {
+    };
+    if let Err(error) = start() {
         tracing::warn!("cannot list the sockets of namespaces that have no process: {error:#}");
     }
-}
-
-fn load() -> Result<Ebpf> {
-    let mut object = Ebpf::load(aya::include_bytes_aligned!("../probes/strays.o"))?;
-    program(&mut object).load("task_file", &Btf::from_sys_fs()?)?;
-    Ok(object)
 }
 
 fn program(object: &mut Ebpf) -> &mut Iter {
