@@ -24,6 +24,10 @@ Unix sockets were first to go in `sockets` too. But a service's output is one, s
 
 The iterator gives only the sockets whose namespace is not their holder's, so on most hosts the list is empty, and its file is only touched. It is an object of its own, so a kernel that refuses it still keeps the record.
 
+A first version loaded it apart from the probes, and left the recorder at 55 MB in place of 16, or 43 when loaded on the first thread: glibc kept the kernel's parsed types. Loaded together, it idles at 18 MB, after a peak of 48. Among 23,000 open files, on an overloaded machine, the iterator took 0.45% of a core, where it slows itself to stay under 0.5%.
+
+An idle agent among 300 processes, beside that of 0.2.1 on the same overloaded machine, took 0.167% of a core against 0.170%, and 4,372 kB of heap and stack against 4,348. With its code it took 20.9 MB against 19.8. That was a development build, with other changes in it, so it does not show that a release build keeps to the budget.
+
 A host with no recorder still shows such a socket as not bound. There, a no about a port claims only the namespaces in which a thread runs. Windows lists neither raw sockets nor a UDP socket's peer.
 
 `a_listener_in_a_namespace_that_no_thread_is_in_is_seen`, which was expected to fail, gave way to the recorder's `sockets_in_a_namespace_that_no_thread_is_in_are_seen_or_else_are_a_gap`.

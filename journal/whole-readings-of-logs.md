@@ -42,14 +42,16 @@ A loss used to take `signatures` away. It is now a gap, so what was read still m
 - If alerts come at random at `r` a second, none of ten minutes' 75 lines follows a pause with a chance of (1 - e^(-5r))^75. That is 10^-15 at 0.2, 0.2% at 0.5, and 60% at 1. This is computed, and not measured. Such a sensor still says yes.
 - A new agent beside a Suricata whose earlier alerts have been rotated away has a gap until its first `stats` line is a day old.
 
-The readers lost 919 lines and gained 411, their unit tests included. osquery's went from 809 lines to under 340.
+The readers lost 919 lines and gained 411, their unit tests included. osquery's went from 809 lines to 321.
+
+Reading a day's log of 100,000 alerts took 0.43 s of CPU against 0.42, and of a million 2.27 s against 2.28, with under 1 MB more at the peak. A real agent that took over from that of 0.2.1 kept its alert, and said no through three rotations by logrotate with `copytruncate` and `compress`, until an alert was left out.
 
 ## What is left
 
 These give the same bytes as a healthy log. A no claims only that Suricata counted no other alert, in the runs whose `stats` lines reached the agent, up to a moment within the last ten minutes.
 
 - A run's last lines are lost together with the `stats` lines that count them, as in a power cut.
-- A whole run is gone before the agent has read any line.
+- A whole run is gone before the agent first reads the log.
 
 ## Tests
 
