@@ -26,7 +26,7 @@ The iterator gives only the sockets whose namespace is not their holder's, so on
 
 A first version loaded it apart from the probes, and left the recorder at 55 MB in place of 16, or 43 when loaded on the first thread: glibc kept the kernel's parsed types. Loaded together, it idles at 18 MB, after a peak of 48. Among 23,000 open files, on an overloaded machine, the iterator took 0.45% of a core, where it slows itself to stay under 0.5%.
 
-An idle agent among 300 processes, beside that of 0.2.1 on the same overloaded machine, took 0.167% of a core against 0.170%, and 4,372 kB of heap and stack against 4,348. With its code it took 20.9 MB against 19.8. That was a development build, with other changes in it, so it does not show that a release build keeps to the budget.
+An idle agent among 300 processes, beside that of 0.2.1 on the same overloaded machine, took 0.167% of a core against 0.170%, and 4,372 kB of heap and stack against 4,348. With its mapped code it took 20.9 MB against 19.8, though that code is 1% smaller, and the difference was not traced. Both were development builds, so this does not show that a release build keeps to the budget.
 
 A host with no recorder still shows such a socket as not bound. There, a no about a port claims only the namespaces in which a thread runs. Windows lists neither raw sockets nor a UDP socket's peer.
 
