@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jiff::{SignedDuration, Timestamp};
-use tallyproof_api::monitor::{Delivery, DeliveryState, Event};
+use tallyproof_api::monitor::{Delivery, DeliveryState, Event, EventData};
 use tallyproof_ledger::{Change, Ledger, Revision, Scan};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -18,6 +18,7 @@ use super::stored::{DEFINITIONS, EVENTS, OUTBOX, read, rows_of};
 use super::webhook::{self, Webhooks};
 use crate::deadlines::ledger_deadline;
 use crate::fleet::registry::Fleet;
+use crate::fleet::restore::gate::Gate;
 use crate::refusal::Refusal;
 use crate::tables;
 
@@ -92,6 +93,10 @@ pub(super) async fn attempt(
         return Ok(Attempt::NothingToSend);
     };
     let mut event: Event = tables::decode(&row)?;
+    let EventData { hosts, new_hosts, .. } = &event.payload.data;
+    if !(hosts.is_empty() && new_hosts.is_empty() || Gate::read(ledger)?.trusts_tokens()) {
+        return Err(Refusal::unavailable("the ledger may have lost the removal of this webhook"));
+    }
     let webhook = monitor.definition.webhook.as_ref();
     let error = match webhook {
         Some(to) => webhooks.call(to, &event.id, &event.payload, webhook::TIMEOUT).await,

@@ -23,7 +23,7 @@ use super::webhook::Webhooks;
 use crate::access::tokens::TokenStore;
 use crate::asking::fact_names::FactNames;
 use crate::config::QuerierConfig;
-use crate::fleet::{keys::KeyFiles, registry::Fleet};
+use crate::fleet::{keys::KeyFiles, registry::Fleet, restore::mark::Mark};
 use crate::{metrics::Metrics, outbound::Outbound, tables, tables::tests::lone_ledger};
 
 const HOSTS: usize = 100;
@@ -439,6 +439,23 @@ async fn a_resumed_that_was_given_up_is_sent_again() {
     world.commit(Change::new().put(EVENTS, &key, tables::encode(&resumed))).await;
     assert_eq!(world.check(1, fleet_where(&[], No)).await, [EventType::Resumed]);
     assert_eq!(world.check(1, fleet_where(&[], No)).await, []);
+}
+
+#[tokio::test]
+async fn no_host_is_named_to_a_webhook_whose_removal_a_restore_may_have_lost() {
+    let receiver = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let webhook = format!("http://{}", receiver.local_addr().unwrap());
+    std::thread::spawn(move || receiver.incoming().for_each(drop));
+    let mut world = World::new().await;
+    world.set(json!({ "where": "0 in ports", "webhook": webhook })).await;
+    world.check(1, fleet_where(&[Yes], No)).await;
+    for tokens_known in [false, true] {
+        world.commit(Mark { tokens_known, ..Mark::new(0) }.write(Change::new())).await;
+        let ledger = &world.names.ledger;
+        super::delivery::attempt(ledger, &world.webhooks, "m").await.ok();
+        let event: Event = tables::get(ledger, EVENTS, &numbered("m", 0)).unwrap().unwrap();
+        assert_eq!(event.delivery.unwrap().attempts, u32::from(tokens_known));
+    }
 }
 
 #[tokio::test]
