@@ -441,14 +441,19 @@ async fn a_resumed_that_was_given_up_is_sent_again() {
     assert_eq!(world.check(1, fleet_where(&[], No)).await, []);
 }
 
-#[tokio::test]
-async fn no_host_is_named_to_a_webhook_whose_removal_a_restore_may_have_lost() {
+async fn firing_at_a_webhook_that_hangs_up() -> World {
     let receiver = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let webhook = format!("http://{}", receiver.local_addr().unwrap());
     std::thread::spawn(move || receiver.incoming().for_each(drop));
     let mut world = World::new().await;
     world.set(json!({ "where": "0 in ports", "webhook": webhook })).await;
     world.check(1, fleet_where(&[Yes], No)).await;
+    world
+}
+
+#[tokio::test]
+async fn no_host_is_named_to_a_webhook_whose_removal_a_restore_may_have_lost() {
+    let world = firing_at_a_webhook_that_hangs_up().await;
     for tokens_known in [false, true] {
         world.commit(Mark { tokens_known, ..Mark::new(0) }.write(Change::new())).await;
         let ledger = &world.names.ledger;
@@ -460,12 +465,7 @@ async fn no_host_is_named_to_a_webhook_whose_removal_a_restore_may_have_lost() {
 
 #[tokio::test]
 async fn a_call_that_has_hardly_been_tried_is_not_given_up_however_old_its_event_seems() {
-    let receiver = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let webhook = format!("http://{}", receiver.local_addr().unwrap());
-    std::thread::spawn(move || receiver.incoming().for_each(drop));
-    let mut world = World::new().await;
-    world.set(json!({ "where": "0 in ports", "webhook": webhook })).await;
-    world.check(1, fleet_where(&[Yes], No)).await;
+    let world = firing_at_a_webhook_that_hangs_up().await;
     let (ledger, key) = (&world.names.ledger, numbered("m", 0));
     let event = || tables::get::<Event>(ledger, EVENTS, &key).unwrap().unwrap();
     for (attempts, state) in [(1, DeliveryState::Pending), (400, DeliveryState::Failed)] {
