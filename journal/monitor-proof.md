@@ -55,3 +55,7 @@ One audit saw a repeated `monitor.suspect`. The old code repeated it whenever it
 | `a_question_that_fails_from_the_start_is_never_shown_as_healthy` in `state.rs` | The same in `histories.rs` | It now reads what the API gives. |
 
 `a_frequent_monitor_confirms_that_stores_are_silent…` and `no_answer_confirms_itself…` waited for `health` to fall, as a sign of the second check. They now wait for its event.
+
+## A mistake on the way to P-384
+
+Clients left P-384 out, so webhooks could not reach a server that needs it. My first fix gave them rustls's default groups, and every test passed. But that list has P-384 first, which a querier declines, so every agent's handshake would have taken a second round trip. An unexpected failure under a deliberate mutation showed it. P-384 now comes last.
