@@ -30,6 +30,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 
 | Entry | What won | By how much |
 |---|---|---|
+| [whose-word-excuses-silence](whose-word-excuses-silence.md) | No grace for a crowd, and a canary in each store | A fifth that is kept closed is `suspect` from its first minute, and honest openings stay `verified`. |
 | [receipts](receipts.md) | Every host answers, over a roll call | Two attacks that left 0 and 1 of 40 matches now end `suspect` or right, 860 times in 860 each. |
 | [exact-count](exact-count.md) | Counting receipts and saving every host's state, over scaling up a sample | 4,081 matches had read as 3,897 to 4,303. A saved answer grew from 64 KB to 72. |
 | [direct-path](direct-path.md) | Asking missing hosts without relays, up to the tolerance | Relays that hid a few matches left a `verified` 0, and now fail. |
@@ -99,6 +100,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 
 | Entry | What won | By how much |
 |---|---|---|
+| [callers-say-what-they-mean](callers-say-what-they-mean.md) | Asking the caller, where two meanings send the same request | Plain scripts change in two rare cases. |
 | [changing-the-registry](changing-the-registry.md) | Batched versions, fetched as signed deltas | 50 of 50 answers right, at 1,000 changes a minute. |
 | [compacting-the-registry](compacting-the-registry.md) | A snapshot, over replaying every change | After a day, a backup of 65 MB against 366, and a start in under 1 s against 4. |
 | [restoring-the-registry](restoring-the-registry.md) | Secrets tied to keys, and versions to the clock | A restore no longer convicts honest relays. |
@@ -109,6 +111,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [connections](connections.md) | Four bounded pools, over quotas by address | 10,000 stalled connections take 62 MiB, against 4,120. |
 | [rotating-keys](rotating-keys.md) | One rotation for every secret, and a sweep that says when to switch | 258 of 258 verified through a rotation at 400,000 hosts. |
 | [clones](clones.md) | Listening for a twin before answering, over a token on disk | False `verified` zeros about a copy: 51 of 80, then 0. |
+| [handover](handover.md) | A run ends by showing a secret, over dates on disks | A no needs proof that no earlier machine is left. |
 | [runs](runs.md) | A key for each run of an agent, over roll calls | Only the run that the ledger names can say no. |
 | [enrolment](enrolment.md) | A store from a list of subnets, and a token's uses counted with the registry's version | 10,000 hosts enrolled in 22 to 31 s, with every answer `verified`. In two more runs on a busy machine, a quarter were not. |
 | [signed-requests](signed-requests.md) | A challenge for each request, and replies encrypted to the agent | Replays that fetched the secrets after a querier was shut out: 6 of 6, then 0. |
@@ -139,6 +142,9 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [feeds-and-an-idle-agent](feeds-and-an-idle-agent.md) | Nine publishers' advisories against a separate search, and what the fixes to facts cost | At `482f67fe`, no indicator was lost unsaid in 2,126 files, and a few sources were taken unsaid. An idle agent takes 0.06% of a core more than at `9816bd34`. |
 | [lists](lists.md) | One table for four kinds of list, searched in place, with each answer tied to a version | 200,000 entries, where a question held 44 addresses. |
 | [hash-index](hash-index.md) | One index of every local disk, for all hash indicators | On 209,000 files, 40 s of CPU at first and 3 s a scan. |
+| [what-a-scan-did-not-read](what-a-scan-did-not-read.md) | Searching each container's tree, less what was seen, and one list of reasons to skip | A miner in a container's `/tmp` was `clean`. |
+| [preloaded-libraries](preloaded-libraries.md) | Starting again with the C library first | A `readdir` filter had hidden a process. |
+| [beside-a-command](beside-a-command.md) | Every variable's name, and only some values | `LD_PRELOAD` in a unit was in no fact. |
 | [yara-x](yara-x.md) | `boreal` with mended headers, over `yara-x` | Of 2,451 damaged files, a match was missed in none, against 905. |
 | [large-files](large-files.md) | Scanning in pieces, with rules that admit what they cannot tell | A marker in 65 MiB was called clean. One in 2 GiB is found within 18 MB. |
 | [host-page](host-page.md) | A host sends its files over HTTPS when a question asks, over group values in pieces | Chosen by reasoning. Ten indicators take one question and 0.4 s. |
@@ -175,6 +181,8 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [operator](operator.md) | The operations guide under systemd, and the tests under stress | A restore that left the fleet down, a querier that was ready without a majority, and ten smaller faults. |
 | [guide](guide.md) | A new user went from nothing to a mixed fleet, and from an alert to the file | Eleven things misled or blocked them. |
 | [whole-readings-of-logs](whole-readings-of-logs.md) | Only a snapshot, or alerts that add up to Suricata's counter, say no | Seven expected failures and 500 lines went. Differential queries lose their no. |
+| [every-kind-of-socket](every-kind-of-socket.md) | Asking the kernel for each unlisted socket's protocol, and the recorder for those in other namespaces | No kind is denied on Linux. |
+| [missed-boots](missed-boots.md) | Time switched off needs the journal's or wtmp's word | The agent's guesses about boots went. |
 | [an-older-recorder](an-older-recorder.md) | The record names its recorder's release | After an upgrade, `seen` says no only of the time since. |
 
 ## The lab

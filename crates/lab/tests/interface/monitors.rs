@@ -552,6 +552,7 @@ fn a_monitor_that_is_not_being_checked_says_so_wherever_it_is_shown() {
     put(&rig, "m", json!({ "where": "n < 1", "every_s": 1, "above": 5 }));
     eventually("it is ok", || printed(&rig, &["monitor", "list"]).contains(" ok "));
     rig.fault(&["kill", "q3", "q4", "q5"]);
+    rig.say_others_are_down(&["q1"]);
     eventually("it has stopped", || get(&rig, "/v1/monitors/m")["health"] == "stopped");
     assert!(printed(&rig, &["monitor", "list"]).contains("not being checked"));
     assert!(printed(&rig, &["monitor", "show", "m"]).starts_with("NOT BEING CHECKED"));

@@ -22,7 +22,7 @@ use tallyproof_protocol::{
     Collected, Gaps, Health, LastHeard, PathState, Progress, Prompt, Querier, ReachDoubt, Time,
 };
 use tallyproof_registry::{AgentId, Registry};
-use tallyproof_sketch::{Answer, Doubt, Evidence, OUT_OF_TOUCH, QueryId, Status};
+use tallyproof_sketch::{Answer, Doubt, Evidence, QueryId, Status};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::sleep_until;
 
@@ -30,7 +30,7 @@ use super::earlier_matches::{note_asker, recall};
 use super::handover::{Handover, PING_EVERY, beats};
 use super::late::{Followed, LateRecords};
 use super::spelling;
-use super::standing::{Standing, rule_nothing_out};
+use super::standing::{Standing, out_of_touch};
 use crate::blocking::run_blocking;
 use crate::deadlines::ledger_deadline;
 use crate::fleet::clones::{Clones, Listened, Newcomer};
@@ -254,7 +254,7 @@ impl Sweeper {
             .coded(RefusalCode::OutOfTime),
         })?;
         if !counted.is_current() {
-            rule_nothing_out(&mut counted.answer);
+            counted.answer.rule_nothing_out();
         }
         Ok(counted)
     }
@@ -607,7 +607,7 @@ impl Sweeper {
         let (doubts, was_interrupted) = (self.clones.doubts(asked), collected.was_interrupted);
         let fleet = self.fleet.clone();
         let outsiders = known.outsiders.take().unwrap_or(outsiders);
-        let outdated = self.standing.presence.outdated.clone();
+        let presence = self.standing.presence.clone();
         let conclude = move || {
             let doubted = doubts.hosts().collect();
             let mut warnings = Vec::from_iter(known.apply(&mut collected));
@@ -619,10 +619,11 @@ impl Sweeper {
             let (mut answer, evidence) = collected.conclude();
             answer.warn(warnings);
             if was_cut_off && answer.status == Status::Suspect && !answer.has(Doubt::NoMajority) {
-                answer.warn([Doubt::NoMajority.saying(OUT_OF_TOUCH)]);
+                answer.warn([out_of_touch()]);
             }
             outsiders.correct(&mut answer);
-            outdated.explain(&mut answer, &evidence.statement.hosts);
+            presence.outdated.explain(&mut answer, &evidence.statement.hosts);
+            answer.warn(presence.warn_of_notices(&evidence.statement));
             if !answer.has_empty_scope() {
                 let misspelt = spelling::warnings(&fleet.registry(), &prompt.expression);
                 answer.warn(misspelt.into_iter().map(|it| Doubt::Wording.saying(it)));

@@ -326,6 +326,7 @@ fn a_querier_that_missed_a_clones_report_does_not_rule_its_match_out() {
         list.is_ok_and(|it| it["clones"][0]["host"] == "h0")
     });
     ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    rig.say_others_are_down("q3");
     rig.signal("q3", Signal::CONT);
     let answer = answer_where(&rig, 2, |it| it["complement"] == HOSTS || warns_of_the_clone(it));
     assert!(answer["status"] != "verified" && answer["interval"][1] != 0, "{answer}");
@@ -335,6 +336,7 @@ fn a_querier_that_missed_a_clones_report_does_not_rule_its_match_out() {
 fn a_clones_report_that_could_not_be_saved_keeps_its_host_in_doubt_after_the_outage() {
     let mut rig = Rig::start(3, 3, HOSTS);
     ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    rig.say_others_are_down("q3");
     // By then it has stopped leading, so the report is not in its log either.
     answer_where(&rig, 2, |it| it["warnings"].to_string().contains("out of touch"));
     let report =
@@ -498,6 +500,7 @@ fn a_host_whose_copy_was_waiting_to_start_stays_in_doubt_while_there_is_no_major
     for name in names.into_iter().filter(|&name| name != names[follower]) {
         rig.stop(name, Signal::KILL);
     }
+    rig.say_others_are_down(names[follower]);
     thread::sleep(LISTENING_LAPSES);
     let warnings = warnings_alone(&rig, follower);
     assert!(warnings.contains("clones of h0"), "{warnings}");
@@ -507,6 +510,7 @@ fn a_host_whose_copy_was_waiting_to_start_stays_in_doubt_while_there_is_no_major
 fn a_host_whose_copy_starts_while_there_is_no_majority_is_in_doubt() {
     let mut rig = Rig::start(3, 3, HOSTS);
     ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    rig.say_others_are_down("q3");
     newcomer(&rig).send(&rig.client, 2).ok();
     assert!(warnings_alone(&rig, 2).contains("clones of h0"), "the host is not in doubt");
 }
@@ -607,6 +611,7 @@ fn a_copy_that_started_in_an_outage_is_found_after_it_and_hosts_that_restarted_a
     rig.stop("h2", Signal::TERM);
     rig.stop("h3", Signal::KILL);
     ["q1", "q2"].iter().for_each(|querier| _ = rig.stop(querier, Signal::KILL));
+    rig.say_others_are_down("q3");
     ["copy", "h2", "h3"].iter().for_each(|host| rig.launch(host));
     eventually("the copy has started without leave", || {
         fs::read_to_string(rig.path("copy.log")).unwrap().contains("answering host")
@@ -637,8 +642,6 @@ fn replace_a_match_by_an_older_copy(rig: &mut Rig) {
     rig.set_facts("h0", json!({ "patch": "infected" }));
     thread::sleep(Duration::from_secs(2));
     eventually("the original matches", || rig.ask(QUESTION).1["count"] == 1);
-    // So that the other queriers learn of it from a saved answer too.
-    thread::sleep(Duration::from_secs(2));
     assert_eq!(rig.ask("true").1["count"], HOSTS);
     rig.signal("h0", Signal::STOP);
 }
@@ -676,14 +679,16 @@ fn fleet_with_cards(maker: &str) -> Rig {
 #[test]
 fn physical_hosts_whose_disks_are_rolled_back_or_emptied_say_no_again_by_themselves() {
     let mut rig = fleet_with_cards("3c:52:82");
-    let window = |rig: &Rig, host: &str| rig.path(host).join("data/replay-window");
-    let old = ["h0", "h1"].map(|host| (host, fs::read(window(&rig, host)).unwrap()));
+    let secrets = |rig: &Rig, host: &str| rig.path(host).join("data/handover.json");
+    eventually("they have saved it", || ["h0", "h1"].iter().all(|it| secrets(&rig, it).exists()));
+    let old = ["h0", "h1"].map(|host| (host, fs::read(secrets(&rig, host)).unwrap()));
     for signal in [Signal::KILL, Signal::TERM] {
-        thread::sleep(Duration::from_secs(3));
         rig.await_hosts(0, HOSTS);
         let hosts = ["h0", "h1", "h2", "h3"];
         hosts.iter().for_each(|host| _ = rig.stop(host, signal));
-        old.iter().for_each(|(host, saved)| fs::write(window(&rig, host), saved).unwrap());
+        // As at a boot.
+        fs::remove_dir_all(rig.path("run")).ok();
+        old.iter().for_each(|(host, saved)| fs::write(secrets(&rig, host), saved).unwrap());
         ["h2/data", "h3/data"].iter().for_each(|it| fs::remove_dir_all(rig.path(it)).unwrap());
         hosts.iter().for_each(|host| rig.launch(host));
         eventually("every host says no", || is_clean(&rig, QUESTION));
@@ -700,7 +705,7 @@ fn an_emptied_disk_in_another_machine_or_a_virtual_one_fails_and_makes_no_answer
         install(&rig, "copy", card);
         rig.launch("copy");
         await_the_copys_answer(&rig);
-        assert_eq!(await_clone(&rig)["machine"], "a disk with no record of any answer");
+        assert_eq!(await_clone(&rig)["sign"], "older_disk");
         assert_only_h0_is_in_doubt(&rig, &answer_where(&rig, 0, |it| it["status"] == "verified"));
     }
 }
@@ -732,7 +737,9 @@ fn an_older_copy_never_says_no_for_a_frozen_host_however_it_is_restarted() {
     let answer = rig.ask(QUESTION).1;
     assert_only_h0_is_in_doubt(&rig, &answer);
 
+    rig.run(&enrol_copy("till", &["--new-identity"]));
     rig.stop("copy", Signal::TERM);
+    rig.run(&["host", "revoke", "till"]);
     rig.signal("h0", Signal::CONT);
     eventually("the original is back", || rig.ask(QUESTION).1["count"] == 1);
     rig.set_facts("h0", json!({ "patch": "7.2" }));
@@ -743,7 +750,6 @@ fn an_older_copy_never_says_no_for_a_frozen_host_however_it_is_restarted() {
 fn a_new_leader_finds_an_older_disk_and_an_admin_can_say_that_it_is_the_hosts_own() {
     let mut rig = fleet_with_cards("52:54:00");
     replace_a_match_by_an_older_copy(&mut rig);
-    thread::sleep(Duration::from_secs(2));
     let leader = rig.get("/v1/status")["leader"].as_str().unwrap().to_owned();
     rig.stop(&leader, Signal::KILL);
     rig.launch(&leader);
@@ -774,7 +780,6 @@ fn hosts_that_crash_among_questions_say_no_again_by_themselves() {
     assert!(!audit.contains("host.clone") && !audit.contains("host.older-disk"), "{audit}");
 }
 
-/// A restore has the same effect.
 #[test]
 fn a_host_whose_run_the_ledger_does_not_name_is_heard_and_gets_leave_again() {
     let mut rig = Rig::start(3, 3, 0);
@@ -789,6 +794,10 @@ fn a_host_whose_run_the_ledger_does_not_name_is_heard_and_gets_leave_again() {
         eventually("it is taken", || other.send(&rig.client, 0).is_ok_and(|it| it.status == 200));
     }
     eventually("its match counts", || rig.ask("true").1["count"] == HOSTS);
+    eventually("it has leave", || crate::virtual_machines::latest_run(&rig, "h0") != other.run());
+    // The other run has not handed over.
+    assert!(!is_clean(&rig, QUESTION));
+    rig.run(&["host", "clones", "--dismiss", "h0"]);
     eventually("it says no", || is_clean(&rig, QUESTION));
 }
 
