@@ -15,8 +15,9 @@ use crate::rig::{Rig, eventually};
 
 const QUERIERS: [&str; 3] = ["q1", "q2", "q3"];
 /// These fields of the lists tell of the present, and not of what was stored.
-const PASSING: [&str; 14] = [
+const PASSING: &[&str] = &[
     "checked_in_at",
+    "covers",
     "current",
     "figure",
     "headline",
@@ -91,9 +92,13 @@ fn a_keepsake_of_fd6e1ac4_gives_back_what_an_earlier_backup_lacks() {
         let was = serde_json::from_str(&read(&rig, &format!("replies/{list}"))).unwrap();
         assert!(holds(&rig.get(&format!("/v1/{list}")), &was), "{list}");
     }
+    // Its state depends on whether it has yet found its matches silent. The alarm stands either way.
+    let was: Value = serde_json::from_str(&read(&rig, "replies/monitors")).unwrap();
     let monitor = rig.get("/v1/monitors/unpatched");
-    assert!(monitor["where"] == r#"patch == "7.2""# && monitor["state"] == "firing", "{monitor}");
-    // It has only their names.
+    for field in ["where", "above", "every_s", "firing_since"] {
+        assert_eq!(monitor[field], was["monitors"][0][field], "{monitor}");
+    }
+    // A keepsake has only the names of these.
     for lost in ["the list patches", "the indicator skimmer"] {
         assert!(status.contains(lost), "{status}");
     }
