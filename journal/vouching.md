@@ -37,6 +37,8 @@ The wait for most keepers used to be in each process, after the word was saved. 
 
 A keeper's first call does not count. Reading the test of the frozen querier showed that such a call can lie in its socket, with the stamp from before the lost change.
 
+At first the gate was read once, as a request came. A read at a cut-off querier then waited for a majority, got one of rolled-back disks, and was served to a revoked token. So the gate is read again after that wait.
+
 A ledger that has never seen a keepsake locks no token. Otherwise a new fleet whose relay has yet to start, or one whose relays are of `23f36eb5`, would need the command. Its answers are still `incomplete`. `restore confirm` used to put a ledger back in that state, and no longer does.
 
 ## Where two worlds give the same bytes

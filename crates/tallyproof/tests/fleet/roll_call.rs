@@ -180,8 +180,8 @@ fn disks_from_before_an_upgrade_need_a_keeper_even_after_a_rolling_restart() {
     assert_the_later_host_is_not_ruled_out(&rig);
 }
 
-#[test]
-fn a_querier_that_was_frozen_does_not_vouch_for_the_disks_of_the_others() {
+/// `q3` and the disks of the others, which are stopped, lack the revocation of the secret that is returned.
+fn with_one_frozen_and_two_rolled_back() -> (Rig, String) {
     let mut rig = Rig::start(3, 1, 0);
     let fired = rig.run(&["token", "create", "fired", "--role", "admin"]);
     (0..2).for_each(|_| pass_all_on(&rig, &["r0"]));
@@ -197,8 +197,36 @@ fn a_querier_that_was_frozen_does_not_vouch_for_the_disks_of_the_others() {
     for querier in others {
         let [disk, copy] = ["data", "snapshot"].map(|it| rig.path(it).join(querier));
         fs::remove_dir_all(&disk).and_then(|()| fs::rename(copy, disk)).unwrap();
-        rig.launch(querier);
     }
+    (rig, fired)
+}
+
+#[test]
+fn a_read_that_waits_for_a_majority_is_not_served_on_the_word_of_rolled_back_disks() {
+    let (mut rig, fired) = with_one_frozen_and_two_rolled_back();
+    rig.signal("q3", Signal::CONT);
+    let client = rig.client_with(&fired);
+    let read_until_locked = || {
+        let began = Instant::now();
+        loop {
+            assert!(began.elapsed() < Duration::from_secs(90), "it is never locked");
+            let Ok(reply) = client.get_at(2, "/v1/tokens") else { continue };
+            assert_ne!(reply.status, 200, "a revoked token works");
+            if reply.json::<Value>().is_ok_and(|it| it["code"] == "locked") {
+                break;
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        (0..4).for_each(|_| _ = scope.spawn(read_until_locked));
+        ["q1", "q2"].iter().for_each(|querier| rig.launch(querier));
+    });
+}
+
+#[test]
+fn a_querier_that_was_frozen_does_not_vouch_for_the_disks_of_the_others() {
+    let (mut rig, fired) = with_one_frozen_and_two_rolled_back();
+    ["q1", "q2"].iter().for_each(|querier| rig.launch(querier));
     rig.signal("q3", Signal::CONT);
     await_all_ready(&rig);
     let (client, began) = (rig.client_with(&fired), Instant::now());
