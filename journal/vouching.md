@@ -39,6 +39,8 @@ A keeper's first call does not count. Reading the test of the frozen querier sho
 
 At first the gate was read once, as a request came. A read at a cut-off querier then waited for a majority, got one of rolled-back disks, and was served to a revoked token. So the gate is read again after that wait.
 
+Monitors' events wait too, since a webhook may have been removed after the backup. That delays an alarm for as long as the ledger is locked. The alert on `tallyproof_restore_unfinished` pages meanwhile.
+
 A ledger that has never seen a keepsake locks no token. Otherwise a new fleet whose relay has yet to start, or one whose relays are of `23f36eb5`, would need the command. Its answers are still `incomplete`. `restore confirm` used to put a ledger back in that state, and no longer does.
 
 ## Where two worlds give the same bytes
@@ -67,6 +69,8 @@ Three queriers and three relays on loopback, in a build for tests on four shared
 
 A rolling upgrade from the real `fd6e1ac4`, with every keeper down, locked nothing. Restarting a minority writes nothing. Restarting two of three while the keepers are down now needs the command, where the third used to vouch.
 
+The first change added 608 lines to the ledger and to `fleet/restore`, 148 of them tests of the gate, and deleted 190. It replaced guesses, but it is not smaller than they were.
+
 ## Tests that were replaced
 
 | Old | New | Why |
@@ -79,5 +83,7 @@ A rolling upgrade from the real `fd6e1ac4`, with every keeper down, locked nothi
 | `a_confirmed_restore_allows_for_hosts_that_nothing_records` | `a_confirmed_restore_names_what_it_may_lack_and_takes_back_an_unrecorded_host_that_calls` | The same. |
 | `a_keepsake_records_every_host_however_many_have_enrolled` | `a_keepsake_that_has_no_room_for_a_host_does_not_claim_to_reach_back_to_it` | The same. |
 | `a_restore_forgets_no_match_that_was_first_heard_since_its_backup` | `an_answer_says_that_a_restore_has_forgotten_the_matches_since_its_backup` | The same. |
+
+`a_store_stays_off_the_relays_that_it_was_moved_from_and_keeps_its_holiday` failed once, when it ran across 03:00. It compared `looked_at`, which is the present quarter of an hour, and now compares the reply's other two fields.
 
 Tests that used the first admin token in a locked ledger now run `restore unlock` first, mostly through `await_unconfirmed`, and assert what they did before.

@@ -140,7 +140,8 @@ fn a_store_stays_off_the_relays_that_it_was_moved_from_and_keeps_its_holiday() {
         (
             rig.get("/v1/stores")["stores"][0]["relays"].as_array().unwrap().clone(),
             list,
-            rig.get("/v1/holidays"),
+            // Its `looked_at` is the present quarter of an hour.
+            ["holidays", "overdue"].map(|it| rig.get("/v1/holidays")[it].take()),
         )
     };
     let before = state(&rig);

@@ -1,6 +1,7 @@
 //! Queriers that have mostly restarted trust their disks only once a keeper or an operator vouches for those.
 
 use std::fs;
+use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
@@ -16,7 +17,7 @@ use crate::population::saved;
 use crate::recovery::{await_keepsakes, await_whole, status};
 use crate::regaining::{pass_all_on, restore_whole};
 use crate::restore::{QUERIERS, ledger, restart_from_backup};
-use crate::rig::{Rig, eventually};
+use crate::rig::{Rig, eventually, free_port};
 use crate::rollbacks::{
     await_unconfirmed, copy_every_disk, roll_every_disk_back, snapshot_every_disk, unlock,
     while_all_are_stopped, with_changes_after,
@@ -329,4 +330,27 @@ fn a_fleet_with_no_relay_restarts_without_ceremony() {
     await_all_ready(&rig);
     rig.get("/v1/whoami");
     await_whole(&rig);
+}
+
+#[test]
+fn a_locked_ledger_calls_no_webhook_since_that_may_have_been_removed_but_loses_no_event() {
+    let mut rig = Rig::start(3, 1, 1);
+    let address = format!("127.0.0.1:{}", free_port());
+    let url = format!("http://{address}/hook");
+    rig.run(&["monitor", "set", "m", "true", "--every", "2s", "--webhook", &url]);
+    let monitor = |rig: &Rig| rig.get("/v1/monitors/m");
+    eventually("an event waits", || monitor(&rig)["pending_calls"].as_u64() > Some(0));
+    (0..2).for_each(|_| pass_all_on(&rig, &["r0"]));
+    rig.stop("r0", Signal::KILL);
+    let mut receiver = None;
+    while_all_are_stopped(&mut rig, |_| receiver = TcpListener::bind(&address).ok());
+    let receiver = receiver.unwrap();
+    receiver.set_nonblocking(true).unwrap();
+    await_all_ready(&rig);
+    unlock(&rig);
+    let before = monitor(&rig)["last_check"].take();
+    eventually("it is checked again", || monitor(&rig)["last_check"] != before);
+    assert!(receiver.accept().is_err(), "a webhook that may have been removed is called");
+    rig.run(&["restore", "confirm"]);
+    eventually("the event is sent", || receiver.accept().is_ok());
 }

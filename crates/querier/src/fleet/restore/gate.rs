@@ -57,7 +57,7 @@ impl Gate {
         self.word.holds && self.restore.is_none_or(|it| it.tokens_known)
     }
 
-    /// Whether it lets in a token's secret, or with `None`, a host's certificate.
+    /// Whether it lets in a token's secret, or with `None`, anything else that may have been revoked.
     pub fn admits(&self, secret: Option<&str>) -> bool {
         self.trusts_tokens() || secret.is_some_and(|it| self.unlocked_for == Some(token::hash(it)))
     }
