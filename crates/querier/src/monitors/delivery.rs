@@ -18,6 +18,7 @@ use super::stored::{DEFINITIONS, EVENTS, OUTBOX, read, rows_of};
 use super::webhook::{self, Webhooks};
 use crate::deadlines::ledger_deadline;
 use crate::fleet::registry::Fleet;
+use crate::fleet::restore::gate::Gate;
 use crate::refusal::Refusal;
 use crate::tables;
 
@@ -85,6 +86,8 @@ pub(super) async fn attempt(
     // Sync first, so that a leader that was paused does not send an event that its successor has
     // already delivered.
     ledger.sync(ledger_deadline()).await?;
+    // The webhook may have been removed since a backup or a snapshot.
+    Gate::read(ledger)?.admit(None)?;
     let Some(oldest) = ledger.scan(OUTBOX, Scan { limit: 1, ..rows_of(name) })?.pop() else {
         return Ok(Attempt::NothingToSend);
     };

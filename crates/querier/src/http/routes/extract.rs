@@ -121,9 +121,11 @@ pub async fn admit(parts: &Parts, app: &AppState) -> Result<Token, Refusal> {
     let secret = bearer(&parts.headers)?;
     app.fleet.caught_up().await?;
     // These two only say why, to a token that the gate keeps out.
-    if !(parts.method == Method::GET && matches!(parts.uri.path(), "/metrics" | "/v1/restore")) {
-        Gate::read(&app.ledger)?.admit(Some(secret))?;
-    }
+    let pass_gate = || match (&parts.method, parts.uri.path()) {
+        (&Method::GET, "/metrics" | "/v1/restore") => Ok(()),
+        _ => Gate::read(&app.ledger)?.admit(Some(secret)),
+    };
+    pass_gate()?;
     let token = app.tokens.authenticate(secret).await?;
     if let Some(Admitted(admitted)) = parts.extensions.get() {
         admitted.get_or_init(|| secret.into());
@@ -143,6 +145,8 @@ pub async fn admit(parts: &Parts, app: &AppState) -> Result<Token, Refusal> {
     // A change needs a majority anyway, and a question looks for one beside its sweep.
     if (is_read || app.trust.seems_cut_off()) && !NEED_NO_MAJORITY.contains(&path) {
         let grounds = app.trust.confirm(Instant::now(), ledger_deadline()).await?;
+        // That majority may have only just started, on disks that were rolled back.
+        pass_gate()?;
         if is_read && !NEVER_BEHIND.iter().any(|it| path.starts_with(it)) {
             match grounds {
                 Grounds::Majority => await_registry(&app.fleet).await,
