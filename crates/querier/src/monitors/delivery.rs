@@ -86,6 +86,8 @@ pub(super) async fn attempt(
     // Sync first, so that a leader that was paused does not send an event that its successor has
     // already delivered.
     ledger.sync(ledger_deadline()).await?;
+    // The webhook may have been removed since a backup or a snapshot.
+    Gate::read(ledger)?.admit(None)?;
     let Some(oldest) = ledger.scan(OUTBOX, Scan { limit: 1, ..rows_of(name) })?.pop() else {
         return Ok(Attempt::NothingToSend);
     };

@@ -1,6 +1,7 @@
 //! Queriers that have mostly restarted trust their disks only once a keeper or an operator vouches for those.
 
 use std::fs;
+use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
@@ -16,7 +17,7 @@ use crate::population::saved;
 use crate::recovery::{await_keepsakes, await_whole, status};
 use crate::regaining::{pass_all_on, restore_whole};
 use crate::restore::{QUERIERS, ledger, restart_from_backup};
-use crate::rig::{Rig, eventually};
+use crate::rig::{Rig, eventually, free_port};
 use crate::rollbacks::{
     await_unconfirmed, copy_every_disk, roll_every_disk_back, snapshot_every_disk, unlock,
     while_all_are_stopped, with_changes_after,
@@ -180,8 +181,8 @@ fn disks_from_before_an_upgrade_need_a_keeper_even_after_a_rolling_restart() {
     assert_the_later_host_is_not_ruled_out(&rig);
 }
 
-#[test]
-fn a_querier_that_was_frozen_does_not_vouch_for_the_disks_of_the_others() {
+/// `q3` and the disks of the others, which are stopped, lack the revocation of the secret that is returned.
+fn with_one_frozen_and_two_rolled_back() -> (Rig, String) {
     let mut rig = Rig::start(3, 1, 0);
     let fired = rig.run(&["token", "create", "fired", "--role", "admin"]);
     (0..2).for_each(|_| pass_all_on(&rig, &["r0"]));
@@ -197,8 +198,36 @@ fn a_querier_that_was_frozen_does_not_vouch_for_the_disks_of_the_others() {
     for querier in others {
         let [disk, copy] = ["data", "snapshot"].map(|it| rig.path(it).join(querier));
         fs::remove_dir_all(&disk).and_then(|()| fs::rename(copy, disk)).unwrap();
-        rig.launch(querier);
     }
+    (rig, fired)
+}
+
+#[test]
+fn a_read_that_waits_for_a_majority_is_not_served_on_the_word_of_rolled_back_disks() {
+    let (mut rig, fired) = with_one_frozen_and_two_rolled_back();
+    rig.signal("q3", Signal::CONT);
+    let client = rig.client_with(&fired);
+    let read_until_locked = || {
+        let began = Instant::now();
+        loop {
+            assert!(began.elapsed() < Duration::from_secs(90), "it is never locked");
+            let Ok(reply) = client.get_at(2, "/v1/tokens") else { continue };
+            assert_ne!(reply.status, 200, "a revoked token works");
+            if reply.json::<Value>().is_ok_and(|it| it["code"] == "locked") {
+                break;
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        (0..4).for_each(|_| _ = scope.spawn(read_until_locked));
+        ["q1", "q2"].iter().for_each(|querier| rig.launch(querier));
+    });
+}
+
+#[test]
+fn a_querier_that_was_frozen_does_not_vouch_for_the_disks_of_the_others() {
+    let (mut rig, fired) = with_one_frozen_and_two_rolled_back();
+    ["q1", "q2"].iter().for_each(|querier| rig.launch(querier));
     rig.signal("q3", Signal::CONT);
     await_all_ready(&rig);
     let (client, began) = (rig.client_with(&fired), Instant::now());
@@ -301,4 +330,27 @@ fn a_fleet_with_no_relay_restarts_without_ceremony() {
     await_all_ready(&rig);
     rig.get("/v1/whoami");
     await_whole(&rig);
+}
+
+#[test]
+fn a_locked_ledger_calls_no_webhook_since_that_may_have_been_removed_but_loses_no_event() {
+    let mut rig = Rig::start(3, 1, 1);
+    let address = format!("127.0.0.1:{}", free_port());
+    let url = format!("http://{address}/hook");
+    rig.run(&["monitor", "set", "m", "true", "--every", "2s", "--webhook", &url]);
+    let monitor = |rig: &Rig| rig.get("/v1/monitors/m");
+    eventually("an event waits", || monitor(&rig)["pending_calls"].as_u64() > Some(0));
+    (0..2).for_each(|_| pass_all_on(&rig, &["r0"]));
+    rig.stop("r0", Signal::KILL);
+    let mut receiver = None;
+    while_all_are_stopped(&mut rig, |_| receiver = TcpListener::bind(&address).ok());
+    let receiver = receiver.unwrap();
+    receiver.set_nonblocking(true).unwrap();
+    await_all_ready(&rig);
+    unlock(&rig);
+    let before = monitor(&rig)["last_check"].take();
+    eventually("it is checked again", || monitor(&rig)["last_check"] != before);
+    assert!(receiver.accept().is_err(), "a webhook that may have been removed is called");
+    rig.run(&["restore", "confirm"]);
+    eventually("the event is sent", || receiver.accept().is_ok());
 }
