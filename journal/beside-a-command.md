@@ -20,3 +20,5 @@ A password that starts with `/` is kept, behind the right to read commands. A ge
 One function gives the names under which files apply to a unit, for `enabled` and for `user`. `enabled` is now the closure of the linked units over aliases, dependencies and triggers. It errs towards true: all of a template's instances count as one, and a file that another overrides still counts.
 
 The tables in two tests of `hunting.rs` gained the rows `PIN=`, `MAILTO=` and `START_HOURS_RANGE=`, which show that those values are left off.
+
+On a Debian 12 machine the list grew from 216 items of 58 kB to 257 of 68 kB, with no gap.

@@ -18,3 +18,5 @@ None of the first three was built. The program always starts again, since any ch
 ## What it costs, and what is left
 
 One more `exec` at the start. A library in the file is still loaded, and its constructor runs. One that patches the program's memory there is aimed at the agent, and is outside the fault model. Behind the C library, `dlsym(RTLD_NEXT, ...)` finds nothing, so a constructor that insists on it can stop the agent, which is then unheard and not wrong. Such a library must be named in `TALLYPROOF_PRELOAD`.
+
+The loader ignores the variable for a program with file capabilities, so such an agent runs only if the file is empty. I first told that case by the process not being dumpable, which is no longer so after the second `exec`.

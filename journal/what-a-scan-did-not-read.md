@@ -21,7 +21,7 @@ Every file tree that a running thread sees is a scope of its own, with its own l
 
 With 40 containers on overlays and 10 services with a private `/tmp`, every kind of scan was `clean`, with and without exclusions. A rule over 2,000 files on the host and 50 in each container took 0.2 to 0.3 s of CPU (0.1 to 0.3 s before), a plain path 0.05 to 0.06 s (0.04 s), and a hash 0.6 s (0.6 to 0.7 s). Those are single runs on a busy machine.
 
-My first version searched each container's `/proc` for a wildcard. That took 10 s of CPU for `/*/*/*/miner`, where it had taken 0.15 s.
+My first version searched each container's `/proc` for a wildcard. That took 10 s of CPU for `/*/*/*/miner`, where it had taken 0.15 s. It now takes 0.5 to 0.6 s.
 
 An agent that may not enter other users' processes now needs `running_programs = false` for paths too, if anything on its host has a mount namespace of its own.
 
@@ -29,7 +29,7 @@ An agent that may not enter other users' processes now needs `running_programs =
 
 Refusing the config would stop every scan, and reading the place would leak it. So the place is not read, and the host is `outside_limits` and names it.
 
-- **A deep link.** An earlier fix excluded its target, and a link in a container's image then blinded the host. As a gap it can only cost a verdict. Searching only after a match would be cheaper, but `clean` against a gap would still tell a publisher what the file holds. So the search comes first. Links in containers are no longer sought for a pattern for any depth.
+- **A deep link.** An earlier fix excluded its target, and a link in a container's image then blinded the host. As a gap it can only cost a verdict. Searching only after a match would be cheaper, but `clean` against a gap would still tell a publisher what the file holds. So the search comes first, and takes 0.6 s of CPU in each scan for 40,000 directories, where a path had taken 0.03 s. Links in containers are no longer sought for a pattern for any depth.
 - **Two mounts of one directory.** A new namespace keeps the order only of mounts on one parent. Where that does not show which came first, the other is a gap.
 - **Relative layers** are looked for from the directories above the overlay and its other layers, where container engines start them. If they are not found, the overlay is a gap.
 
@@ -39,7 +39,21 @@ The stamp had the disk's sequence number and a loop device's file name, and neit
 
 ## .NET
 
-A program counts as read whole only if the module gives every row of its references and resources, each with a name, and if its heaps are sound.
+A program counts as read whole only if the module gives every row of its references and resources, each with a name, if its heaps are sound, and if it does not hold a GUID that a rule compares with a `typelib` which the module lacks. Doubting every missing `typelib` would fail sound programs.
+
+A program from `mcs` had each byte of its metadata changed in three ways, and was scanned for all that YARA 4.2.3 said of it, out of 16 tests. Of 2,514 files, 27 were `clean` with the rule for rows alone, 8 with the heaps too, and none with the GUIDs and a check that each resource lies within the file. 114 are `undecided`. Three end the scanner, which fails the scan. Mono's own 11 assemblies stayed `clean` of a rule for another `module_name`.
+
+## Windows
+
+| Option | Result |
+|---|---|
+| Every locked file is a gap | No host would be `clean`. |
+| Read locked files from a shadow copy, or from the raw volume | The right answer, but neither can be tried under Wine, and reading the registry's hives that way is what credential thieves do. Not built. |
+| A gap, but for a list of Windows' own | Chosen. The list is from memory. One that it lacks costs a verdict, and the host names the file. |
+
+A stamp now has the number of the file's last change in NTFS's journal, from one listing of the drive in each scan. With no such number, a hash ages and is read again, as on any file system whose writes may not show. So a failure of that code, which has been compiled and never run against a journal, costs time and not truth.
+
+Under Wine 8, by hand, on a small drive with no journal: an idle drive was `clean`, and so was one with a locked `pagefile.sys`. Another locked file was `unreadable`, and a file that was overwritten with its size and time kept was found. A locked file that an earlier scan had read leaves `clean` as old as that reading.
 
 ## Tests that were replaced
 

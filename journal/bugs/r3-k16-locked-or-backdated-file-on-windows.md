@@ -1,6 +1,6 @@
 # On Windows, a locked or backdated file is clean outside `paths`
 
-**State:** open. No fix has been tried, and it has no test, since the suite runs only on Linux.
+**State:** partly fixed, and not run on real Windows
 
 **Found by** reading the code.
 
@@ -8,6 +8,6 @@
 
 **Cause.** Every healthy host has locked files, such as the registry's hives and browsers' databases, and an attacker can name a file as those are named. An owner can set all of a file's times.
 
-**A fix to try.** Read locked files from a shadow copy, and go by the NTFS change journal. Both need real Windows to test.
+**Fix.** A locked file is a gap unless it is at one of the places where Windows keeps its own, and a stored hash holds only while the change journal's number for the file does. See [what a scan did not read](../what-a-scan-did-not-read.md#windows).
 
-**Cost.** Counting every locked file as a gap would leave no Windows host `clean`.
+**Still open.** Windows' own locked files are not read. A process's `sha256` still goes by size and time.

@@ -38,7 +38,7 @@ impl Published {
         ];
         let parts = Vec::from_iter(parts.into_iter().filter_map(|it| it.0.then_some(it.1)));
         format!(
-            "By default, hosts look {}. They do so in their running containers too. `indicator_scans[{:?}].covers` gives each host's own limits.",
+            "By default, hosts look {}. `indicator_scans[{:?}].covers` gives each host's own limits.",
             parts.join("; "),
             self.name
         )

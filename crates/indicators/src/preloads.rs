@@ -15,7 +15,6 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use object::{Object, ObjectSymbol};
-use rustix::process::{DumpableBehavior, dumpable_behavior};
 
 const LIBC: &str = "libc.so.6";
 const PRELOAD: &str = "LD_PRELOAD";
@@ -32,7 +31,7 @@ pub fn overrule() -> Result<()> {
     let preload = env::var_os(PRELOAD);
     if let Some(chosen) = env::var_os(CHOSEN) {
         ensure!(
-            preload == Some(chosen) || is_out_of_reach(),
+            preload.map_or_else(is_out_of_reach, |it| it == chosen),
             "a preloaded library could hide things from this program, since {PRELOAD} is not \
              {CHOSEN}: look at /etc/ld.so.preload and at the service's environment"
         );
@@ -63,7 +62,7 @@ fn put_libc_after(libraries: &[&OsStr], command: &mut Command) {
 /// The loader drops `LD_PRELOAD` for a program with file capabilities, and still reads its own list.
 fn is_out_of_reach() -> bool {
     let list = rustix::fs::stat("/etc/ld.so.preload").map(|it| it.st_size);
-    dumpable_behavior().is_ok_and(|it| it != DumpableBehavior::Dumpable)
+    rustix::fs::getxattr("/proc/self/exe", "security.capability", &mut [0; 64]).is_ok()
         && matches!(list, Ok(0) | Err(rustix::io::Errno::NOENT))
 }
 

@@ -29,8 +29,6 @@ use crate::stamps::{self, DISK_FILE_SYSTEMS, READ_ONLY_FILE_SYSTEMS, Writes};
 
 pub const NAMES_HAVE_CASE: bool = true;
 pub const EVERY_LOCAL_DISK: &str = "on every local disk";
-/// Whether hashes trust a file's stamp outside `paths` even where a write may not show in it.
-pub const DISKS_GO_BY_TIMES: bool = false;
 const LOWEST_PRIORITY: i32 = 19;
 /// In one path, as in the kernel.
 const MAX_LINKS: u32 = 40;
@@ -393,8 +391,18 @@ pub fn is_stream(_path: &Path) -> bool {
 }
 
 /// No lock keeps a reader out here.
-pub fn is_locked(_error: &io::Error) -> bool {
+pub fn is_locked_by_the_system(_path: &Path, _error: &io::Error) -> bool {
     false
+}
+
+/// A file's [`version`] has its last change already.
+#[derive(Default)]
+pub struct Changes {}
+
+impl Changes {
+    pub fn last(&self, _path: &Path, _id: Option<FileId>) -> Option<[u64; 2]> {
+        None
+    }
 }
 
 pub fn is_stored_elsewhere(_file: &Metadata) -> bool {

@@ -15,7 +15,9 @@ use notify::event::ModifyKind;
 use notify::{Event, EventKind, RecommendedWatcher, RecursiveMode, Watcher};
 use winsafe::{HPROCESS, co};
 
+pub use super::change_journal::Changes;
 use super::cover::Cover;
+use super::system_files::is_kept_locked;
 use crate::scanner::mounts::{Kind, Mount};
 use crate::scanner::moves::{Change, Place};
 use crate::scanner::times::{FileSystem, Stamp, TICK};
@@ -23,10 +25,8 @@ use crate::scanner::walk::{FileId, Listed};
 
 pub const NAMES_HAVE_CASE: bool = false;
 
-pub const EVERY_LOCAL_DISK: &str = "on every local disk, but for locked files";
-/// Hashes trust a file's size and times outside `paths`, though its owner can forge them. Reading
-/// every disk again within the hour is beyond a till.
-pub const DISKS_GO_BY_TIMES: bool = true;
+pub const EVERY_LOCAL_DISK: &str =
+    "on every local disk, but for the files that Windows keeps locked";
 /// Offline, recalled on opening, and recalled on reading.
 const STORED_ELSEWHERE: u32 = 0x1000 | 0x4_0000 | 0x40_0000;
 
@@ -305,9 +305,10 @@ pub fn is_stream(path: &Path) -> bool {
     path.file_name().is_some_and(|it| it.as_encoded_bytes().contains(&b':'))
 }
 
-/// As the page file and the registry's hives always are. A running program's own file never is.
-pub fn is_locked(error: &io::Error) -> bool {
+/// As the page file and the registry's hives always are.
+pub fn is_locked_by_the_system(path: &Path, error: &io::Error) -> bool {
     is_one_of(error, &[co::ERROR::SHARING_VIOLATION, co::ERROR::LOCK_VIOLATION])
+        && is_kept_locked(&path.to_string_lossy())
 }
 
 /// An `HRESULT` has the code in its lower half.
@@ -336,6 +337,7 @@ pub fn changed_at_s(file: &Metadata) -> i64 {
 
 /// Differs between files, and whenever one is written, unless its owner prevents that.
 pub fn version(path: &Path, file: &Metadata) -> [u64; 4] {
-    let name = BuildHasherDefault::<DefaultHasher>::new().hash_one(path);
+    // Earlier stamps had no number here, and their hashes were trusted for ever.
+    let name = BuildHasherDefault::<DefaultHasher>::new().hash_one((2, path));
     [name, file.len(), file.creation_time(), file.last_write_time()]
 }

@@ -61,8 +61,10 @@ pub struct HashIndex {
     is_damaged: bool,
 }
 
-pub fn stamp(path: &Path, file: &Metadata) -> Stamp {
-    let digest = blake3::hash(platform::version(path, file).map(u64::to_le_bytes).as_flattened());
+/// `change` is the file's last, where a journal numbers them.
+pub fn stamp(path: &Path, file: &Metadata, change: Option<[u64; 2]>) -> Stamp {
+    let numbers = platform::version(path, file).into_iter().chain(change.into_iter().flatten());
+    let digest = blake3::hash(&Vec::from_iter(numbers.flat_map(u64::to_le_bytes)));
     *digest.as_bytes().first_chunk().expect("a digest has 32 bytes")
 }
 

@@ -36,6 +36,7 @@ struct HashSearch<'a> {
     /// The paths that the config names. Under them, nothing is passed over.
     named: &'a [PathBuf],
     disks: Disks,
+    changes: platform::Changes,
     started_s: i64,
     max_file_bytes: u64,
     /// A file that takes this long, and is not finished, would stop every later scan too.
@@ -88,6 +89,7 @@ pub fn search(scan: &Scan, mut progress: Progress) -> Result<Scanned> {
         own_file,
         named: &named,
         disks,
+        changes: platform::Changes::default(),
         started_s,
         max_file_bytes: limits.max_file_bytes,
         longest_reading: Duration::from_secs(limits.time_limit_s.into()) / 2,
@@ -145,7 +147,7 @@ impl Visitor for HashSearch<'_> {
     }
 
     fn visit(&mut self, file: &Entry) -> io::Result<()> {
-        let known = self.index.meet(&stamp(&file.path, &file.metadata));
+        let known = self.index.meet(&stamp(&file.path, &file.metadata, self.last_change(file)));
         match known.filter(|it| !self.wanted.may_match(&it.0.prefixes)).map(|it| (it.0.holds, it.1))
         {
             Some((Holds::UntilChanged | Holds::AsOf(_), true)) => {}
@@ -163,9 +165,8 @@ impl Visitor for HashSearch<'_> {
     }
 
     fn cannot_read(&mut self, path: &Path, error: io::Error) {
-        if !platform::is_locked(&error) || self.is_named(path) {
-            self.skip(path, Skip::Unreadable);
-        }
+        let is_usual = platform::is_locked_by_the_system(path, &error) && !self.is_named(path);
+        self.skip(path, if is_usual { Skip::LockedByTheSystem } else { Skip::Unreadable });
     }
 
     fn may_go_on(&mut self) -> bool {
@@ -184,11 +185,11 @@ impl<'a> Search<'a> for HashSearch<'a> {
             return Ok(Outcome::Clean);
         }
         let ((file, metadata), began) = (entry.open()?, Instant::now());
-        let (stamp, scope) = (stamp(&entry.path, &metadata), &self.progress.scope.clone());
-        let goes_by_times = platform::DISKS_GO_BY_TIMES && !self.is_named(&entry.path);
+        let change = self.last_change(entry);
+        let (stamp, scope) = (stamp(&entry.path, &metadata, change), &self.progress.scope.clone());
         let holds = if !is_settled(&metadata, self.started_s) {
             Holds::ThisScan
-        } else if goes_by_times || platform::watch_for_writes(&file, &metadata, self.started_s) {
+        } else if change.is_some() || platform::watch_for_writes(&file, &metadata, self.started_s) {
             Holds::UntilChanged
         } else {
             Holds::AsOf(self.started_s as u32)
@@ -215,6 +216,11 @@ impl<'a> Search<'a> for HashSearch<'a> {
 }
 
 impl HashSearch<'_> {
+    /// A journal misses some writes to a file that stays open, so named files do not go by it.
+    fn last_change(&self, file: &Entry) -> Option<[u64; 2]> {
+        self.changes.last(&file.path, file.id).filter(|_| !self.is_named(&file.path))
+    }
+
     fn is_named(&self, path: &Path) -> bool {
         self.named.iter().any(|it| path.starts_with(it))
     }

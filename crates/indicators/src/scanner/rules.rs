@@ -186,7 +186,9 @@ impl Rules {
         self.rule_out(headers::trust(bytes), names, bytes)?;
         let doubt = headers::bytecode::doubt(bytes);
         let ruled_out = doubt.map_or(Ok(()), |it| self.rule_out(it, names, bytes));
-        ruled_out.or_else(|gap| headers::bytecode::is_read_whole(bytes).then_some(()).ok_or(gap))
+        let rules = self.sources.iter().map(|it| &*it.text);
+        ruled_out
+            .or_else(|gap| headers::bytecode::is_read_whole(bytes, rules).then_some(()).ok_or(gap))
     }
 
     fn rule_out(&self, trust: Trust, names: &BTreeSet<String>, bytes: &[u8]) -> Result<(), Gap> {

@@ -24,6 +24,8 @@ pub enum Skip {
     ReadElsewhere,
     /// It is on a server or in the cloud, and under no path that the host's config names.
     NotLocal,
+    /// Windows keeps it locked on every host, and it is under no path that the host's config names.
+    LockedByTheSystem,
     /// The agent's own index or container, another way into what its sandbox hides, or a first process
     /// that the kernel hides. That started the agent, and could make it say anything.
     AgentsOwn,
@@ -43,6 +45,7 @@ impl Skip {
             | Self::NoContents
             | Self::ReadElsewhere
             | Self::NotLocal
+            | Self::LockedByTheSystem
             | Self::AgentsOwn => None,
             Self::MayBeExcluded => Some(Outcome::OutsideLimits),
             Self::Unreadable => Some(Outcome::Unreadable),

@@ -44,7 +44,7 @@ pub struct Listed {
 pub struct Entry {
     pub path: PathBuf,
     pub metadata: Metadata,
-    id: Option<FileId>,
+    pub id: Option<FileId>,
     /// A symbolic link is followed only if the config itself names it.
     is_named: bool,
     /// For a running program, the kernel's name for the file that `path` links to.

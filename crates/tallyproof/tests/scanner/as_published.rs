@@ -180,6 +180,17 @@ fn a_dotnet_program_that_claims_too_many_resources_is_not_clean_of_its_first() {
 }
 
 #[test]
+fn a_dotnet_program_whose_typelib_cannot_be_read_is_not_clean_of_a_guid_that_is_in_it() {
+    let host = Host::new("");
+    host.plant("opt/program", dotnet(&[(900, b"3f2504e0-4f89-11d3-9a0c-0305e82c3301")]));
+    for (start, verdict) in [("3f2504e0", "damaged header"), ("00000000", "clean")] {
+        let test = format!(r#"dotnet.typelib == "{start}-4f89-11d3-9a0c-0305e82c3301""#);
+        let said = host.scan_with(&format!(r#"import "dotnet" rule R {{ condition: {test} }}"#));
+        assert!(said.contains(verdict), "{said}");
+    }
+}
+
+#[test]
 fn a_dotnet_program_that_is_large_or_has_an_odd_size_is_not_clean() {
     let (host, large, odd): (_, Damage, Damage) =
         (Host::new(""), &[(709, b"\x40")], &[(301, b"\xff")]);

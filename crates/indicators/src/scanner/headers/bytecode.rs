@@ -1,13 +1,14 @@
 //! Whether `boreal` has read all of a .NET or DEX program. It stops at a table or a size that is odd,
 //! where YARA and the runtime read on. What it should have come to last is then missing.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::sync::LazyLock;
 
 use boreal::Scanner;
 use boreal::module::Value;
 use boreal::scanner::EvaluatedModule;
+use regex::bytes::Regex;
 
 use super::{Bytes, Trust, compiler, pe};
 
@@ -25,7 +26,7 @@ rule Dotnet { condition:
     and defined dotnet.streams[dotnet.number_of_streams - 1].name
     and for all it in dotnet.streams : (
         it.offset + it.size <= filesize and (it.name != "#US" or defined dotnet.number_of_user_strings))
-    and not for any it in dotnet.resources : (not defined it.length)
+    and not for any it in dotnet.resources : (not defined it.length or it.offset + it.length > filesize)
     and (not defined dotnet.typelib or dotnet.typelib matches /^\{?[-0-9a-f]{32,36}\}?$/i)
     and (defined dotnet.assembly.name or for any it in dotnet.streams : (
         it.name == "#~" and for any n in (1..5) : (uint32(it.offset + 24 + 4 * n) > 15000)))
@@ -42,7 +43,8 @@ pub fn doubt(file: &[u8]) -> Option<Trust> {
     dex.or_else(|| pe::is_dotnet(file).then_some(Trust::DamagedDotnet))
 }
 
-pub fn is_read_whole(file: &[u8]) -> bool {
+/// As far as the `rules` could tell.
+pub fn is_read_whole<'a>(file: &[u8], rules: impl Iterator<Item = &'a str> + Clone) -> bool {
     static SCANNER: LazyLock<Scanner> = LazyLock::new(|| {
         let mut compiler = compiler();
         compiler.add_rules_str(WHOLE).expect("the rules are valid");
@@ -51,7 +53,9 @@ pub fn is_read_whole(file: &[u8]) -> bool {
     SCANNER.scan_mem(file).is_ok_and(|it| {
         let has_all = |module: &EvaluatedModule| match &module.dynamic_values {
             Value::Object(values) => {
-                has_every_row(file, values) != Some(false) && has_sound_heaps(file, values)
+                has_every_row(file, values) != Some(false)
+                    && has_sound_heaps(file, values)
+                    && !may_have_typelib(file, values, rules.clone())
             }
             _ => true,
         };
@@ -100,6 +104,26 @@ fn has_sound_heaps(file: &[u8], values: &Values) -> bool {
 /// Every attribute has one, and so does a reference to another assembly.
 fn has_blobs(values: &Values) -> bool {
     values.contains_key("typelib") || values.contains_key("assembly_refs")
+}
+
+/// A damaged attribute looks like none. But YARA takes a `typelib` from the file, so it can equal only a
+/// GUID that is in there.
+fn may_have_typelib<'a>(
+    file: &[u8],
+    values: &Values,
+    rules: impl Iterator<Item = &'a str>,
+) -> bool {
+    static GUID: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new("(?i-u)[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
+            .expect("the pattern is a constant")
+    });
+    let guids = |text| GUID.find_iter(text).map(|it| it.as_bytes().to_ascii_lowercase());
+    let rules = rules.filter(|it| it.contains("typelib")).flat_map(|it| guids(it.as_bytes()));
+    let lacks_one =
+        values.contains_key("streams") && !matches!(values.get("typelib"), Some(Value::Bytes(_)));
+    let sought = HashSet::<_>::from_iter(rules.take_while(|_| lacks_one));
+    !sought.is_empty()
+        && GUID.find_iter(file).any(|it| sought.contains(&it.as_bytes().to_ascii_lowercase()))
 }
 
 fn has_a_name(row: &Value) -> bool {
