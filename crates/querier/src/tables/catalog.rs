@@ -107,7 +107,7 @@ tables! {
     NOTICES = "notices", Relearned, Dropped;
     /// One row, with the time until which notices from before the last outage are set aside.
     SETTLING = "settling", Relearned, Dropped;
-    /// An empty row for each run that was heard without leave, by its host's ID and its number.
+    /// For each run that was heard without leave, by its host's ID and its number: the run that had it.
     STRAYS = "stray-runs", Lost, ByItself;
     /// Clones' reports of themselves, and open runs, by their key and run. See [`crate::fleet::clones`].
     CLONES = "clones", Kept, Dropped;

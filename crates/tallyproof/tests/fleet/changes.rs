@@ -11,7 +11,7 @@ use tallyproof_api::client::{ClientConfig, root_certs};
 use crate::rig::{QUESTION, Rig, eventually, free_port};
 
 /// Reads, questions, requests to a host or a webhook, signing on or out, and what nodes sign.
-const SAFE_TO_REPEAT: [&str; 22] = [
+const SAFE_TO_REPEAT: [&str; 23] = [
     "POST /v1/check",
     "POST /v1/places",
     "POST /v1/trend",
@@ -26,6 +26,7 @@ const SAFE_TO_REPEAT: [&str; 22] = [
     "POST /v1/sign-on/finish",
     "POST /v1/sign-out",
     "POST /v1/clones",
+    "DELETE /v1/clones",
     "POST /v1/findings",
     "POST /v1/hosts",
     "POST /v1/keepsakes",

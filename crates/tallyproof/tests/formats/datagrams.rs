@@ -120,8 +120,7 @@ fn add_sweeps(samples: &mut Samples, examples: &Examples) {
     ];
     let definitions = Definitions([("skimmer".into(), "its digest".into())].into());
     let contents = Contents { prompts: &prompts, hint: examples.one(), definitions: &definitions };
-    let mut nonce = Sweep::nonce([0x4e; 16]);
-    nonce.0[..4].copy_from_slice(&1_800_000_000_u32.to_be_bytes());
+    let nonce = Sweep::nonce(1_800_000_000, [0x4e; 16]);
     let sweep = Sweep::new(examples.one(), 300, nonce, contents, &secret);
     let signed = sweep.sign_with(Some(examples.one()), &fleet);
     samples.bytes("a sweep with questions and an extent", &signed.bytes);

@@ -171,7 +171,7 @@ impl OpenSweep {
         let contents =
             Contents { prompts, hint: fleet.indicators, definitions: &fleet.definitions };
         let unix_ms = requests.first().map_or(0, |it| it.unix_ms_at(now));
-        let nonce = Sweep::nonce(rng.random());
+        let nonce = Sweep::nonce((unix_ms / 1000) as u32, rng.random());
         let sweep = Sweep {
             term: fleet.term,
             open_behind,
