@@ -28,6 +28,10 @@ That costs three small datagrams each way for each store that lacks a host, wher
 
 The change moved the losses of `hidden_matches_are_counted_though_the_ledger_names_other_runs`, which then missed 2 of 344 hosts, and failed on 4 of 9 other seeds. Such a host's first reply cannot be checked. Renewing the wait at that reply changed nothing. Giving it 500 ms more left 2 failures in 9. A trace then showed the cause, which relays had too: a late reply to an earlier request was taken for the one that names the run, so if that was lost, nobody asked again.
 
+Other losses then showed that a host which passes for down got a single call, lost once in 60, so ten that came back together could be a `verified` 9. Once any of them has replied, the rest are now called again.
+
+**Not fixed.** With these canaries, seed 9,704,651 of the uneven fleet fails again (`so_do_those_with_a_large_store_on_a_slow_link`). Many hosts return, and the answer comes at its last moment without a dozen of them. That is the known fault of the direct path on a slow link, which this seed had stopped showing. It fails alike with each of the changes below switched off, and passes with the path blocked. Not asking a store directly while its relays are still bringing many hosts may mend it, and was not tried.
+
 The documented bound was on hosts heard, and a collector brought 183 where it was 91. Dropping true verdicts would help nobody, and the bound is there to limit requests. So the sentence was wrong, and a test now counts the hosts that are asked.
 
 ## Late records

@@ -57,6 +57,8 @@ pub struct Paths {
     down: BTreeMap<AgentId, Option<Time>>,
     /// When the last sweep began that called them.
     called_at: Option<Time>,
+    /// Those that it has room to call once more, and whether one's return has given cause to.
+    recall: (Vec<AgentId>, bool),
     first_knock_at: Option<Time>,
     /// See [`Querier::lose_paths`].
     were_lost: bool,
@@ -120,6 +122,7 @@ impl Paths {
             second_guesses,
             down,
             called_at,
+            recall: Default::default(),
             first_knock_at: None,
             were_lost: false,
             budgets: HashMap::new(),
@@ -171,6 +174,7 @@ impl Paths {
     /// outage may have ended, so its store's other hosts are asked and waited for once more.
     pub fn take_reply(&mut self, agent: AgentId, from: SocketAddr, topology: &Topology) {
         if self.of(agent).is_some_and(|it| it.misses >= MISSES_WHEN_DOWN) {
+            self.recall.1 = true;
             let parts = topology.place(agent).map(|it| topology.parts_beside(it.part as usize));
             for part in parts.into_iter().flatten() {
                 for other in
@@ -244,8 +248,22 @@ impl Paths {
 
     /// Calls the hosts that are down, if this sweep is new. One that is back from an outage does not
     /// know that it was missed, so relays could hide it until its next knock. Its reply comes before
-    /// theirs, and it is then asked like any other host.
-    pub fn call_those_down(&mut self, sweep: &OpenSweep, out: &mut Outbox) {
+    /// theirs, and it is then asked like any other host. One outage can span stores, so once any has
+    /// replied, the rest are called a second time where there is room.
+    pub fn call_those_down(&mut self, now: Time, sweep: &OpenSweep, out: &mut Outbox) {
+        if self.called_at == Some(sweep.started_at) && self.recall.1 {
+            let OpenSweep { receipts, signed, .. } = sweep;
+            for agent in std::mem::take(&mut self.recall).0 {
+                if let Some(path) = self.of(agent).filter(|it| it.misses >= MISSES_WHEN_DOWN) {
+                    receipts.topology.call(
+                        now,
+                        (agent, path.contact),
+                        (signed, &signed.bytes),
+                        out,
+                    );
+                }
+            }
+        }
         if self.called_at >= Some(sweep.started_at) {
             return;
         }
@@ -261,6 +279,7 @@ impl Paths {
             *sent += usize::from(TUNING.copies) * signed.bytes.len();
             *sent <= CALL_BYTES_PER_STORE
         };
+        let mut called = Vec::new();
         for (&agent, called_at) in in_turn.into_iter().filter(has_room).take(MAX_CALLED) {
             if let Some(path) = hosts[agent.index()] {
                 topology.call(
@@ -271,7 +290,14 @@ impl Paths {
                 );
             }
             *called_at = self.called_at;
+            called.push(agent);
         }
+        let room = MAX_CALLED - called.len();
+        called.retain(|it| {
+            2 * sent[&topology.registry.agents[it.index()].store] <= CALL_BYTES_PER_STORE
+        });
+        called.truncate(room);
+        self.recall = (called, false);
     }
 
     /// By when the hosts of a store with this many seats have had the time to knock.

@@ -326,3 +326,18 @@ fn no_more_hosts_are_asked_without_relays_than_may_be_unheard_though_collectors_
         (Status::Suspect, Some(answer.direct_path.heard.into()))
     );
 }
+
+#[test]
+fn a_hidden_host_that_is_back_with_others_is_counted_though_its_first_call_is_lost() {
+    let mut world = lossless_fleet(18);
+    world.unplug(|n| n < 3);
+    (0..2).for_each(|_| _ = world.ask("n < 0"));
+    world.wait(3);
+    world.heal();
+    hide(&mut world, |n| n < 3);
+    let (host, mut first_at) = (world.agent_port(0), None);
+    world.drop_if(move |it| {
+        is_direct(it) && it.to() == host && *first_at.get_or_insert(it.now) == it.now
+    });
+    assert_exactly(&world.ask("n < 3"), 3);
+}
