@@ -407,7 +407,7 @@ impl Querier {
         self.fleet.forgers.update(now, std::mem::take(&mut sweep.reports.forgeries));
         self.fleet.has_met_strangers |= sweep.reports.has_strangers;
         sweep.tick(now, (&self.fleet, &self.sweeps), (&mut self.rng, &self.cores), out);
-        self.paths.call_those_down(sweep, out);
+        self.paths.call_those_down(now, sweep, out);
         sweep.ask_directly(now, &mut self.paths, &mut self.rng, out);
         self.events.extend(sweep.reports.proofs[known..].iter().cloned().map(Event::Proven));
         if sweep.shortfall.is_some() {
