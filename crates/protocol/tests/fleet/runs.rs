@@ -308,13 +308,18 @@ fn a_run_that_got_leave_during_a_sweep_is_not_reported_once_it_has_been_succeede
     let mut world = World::new(24, 3, 3, 6);
     world.warm_up();
     restart(&mut world, &[1], 7);
-    // The sweep goes on listening for this host.
+    world.wait(20);
+    // The sweep goes on listening for the first host, and hears the second after its answer.
     world.unplug(|n| n == 0);
+    let late = world.agent_port(1);
+    world.hold_back(move |port| port == late, 5000);
     world.ask("true");
-    for run in [7, 8] {
-        world.querier.set_runs(vec![0, run].into());
-        assert_eq!(world.querier.take_strays(), [].into(), "run {run}");
-    }
+    world.querier.set_runs(vec![0, 7].into());
+    world.querier.take_strays();
+    world.wait(6);
+    assert_eq!(world.querier.take_strays(), [].into());
+    world.querier.set_runs(vec![0, 8].into());
+    assert_eq!(world.querier.take_strays(), [].into());
 }
 
 /// A copy of its disk has been renamed, and runs at the port of host 1.
