@@ -106,6 +106,8 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [restoring-the-registry](restoring-the-registry.md) | Secrets tied to keys, and versions to the clock | A restore no longer convicts honest relays. |
 | [keepsakes](keepsakes.md) | A sealed record at 16 relays, over an admin's word or a timer | A restored fleet is whole in seconds, with no revocation repeated. |
 | [vouching](vouching.md) | Locking the ledger until a keeper or an operator vouches, over letting in the first admin | No revoked token works after a rollback, and restarting a minority costs nothing. |
+| [no-majority](no-majority.md) | Confirming with a majority for each request, and codes for doubts | Five minutes of wrong intervals and revoked tokens went. An outage needs an operator. |
+| [cost-of-proof](cost-of-proof.md) | The rules of proof, together, at full size | No change in the wait or the CPU. |
 | [moving-a-store](moving-a-store.md) | Check-ins at a pace that the queriers set | Every 30 s, against up to ten minutes. |
 | [new-relays](new-relays.md) | A place for a relay only once it answers pings | With nine that never started, 10 of 10 hosts were heard, against none. |
 | [connections](connections.md) | Four bounded pools, over quotas by address | 10,000 stalled connections take 62 MiB, against 4,120. |

@@ -48,3 +48,5 @@ The rule takes away a behaviour that these tests demanded. Each now gives the op
 | `a_querier_that_is_cut_off_and_full_says_503_and_never_429` | Allows no 200 either. |
 | `a_match_and_its_date_reach_the_ledger_although_their_lone_querier_restarts_and_follows` | Gone with the spool. `a_copy_does_not_rule_out_a_match_that_only_a_lone_querier_heard`, which was `they_count_while_that_querier_is_still_down`, demands the same interval without that querier's return. |
 | The audit's B8, D47 and D23 | B8 allows no answer at all with under three queriers in reach, and D47 excuses no querier. D23 accepts a refusal while there is no majority. |
+
+A first version refused a question with no majority only at its deadline, and always with the advice about `others-are-down`. Some of 320 questions at once then had no reply within 5 s, and `a_question_whose_time_a_frozen_leader_has_used_up_is_refused` showed that a question of 500 ms got that advice in an ordinary election. The wait now ends at two thirds of the question's time, and the advice comes only after 5 s with no majority.
