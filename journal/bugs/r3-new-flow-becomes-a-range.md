@@ -1,6 +1,6 @@
 # A flow's two hosts became a range
 
-**State:** partly fixed
+**State:** fixed. [A later rule](../feeds-with-two-readings.md) replaced this fix and its tests.
 
 **Found by** a model testing clients and connectors.
 

@@ -1,6 +1,6 @@
 # A feed put a hoster's whole network on the list
 
-**State:** fixed, but for two inner objects
+**State:** fixed. [A later rule](../feeds-with-two-readings.md) replaced this fix and its tests.
 
 **Found by** a model testing feeds.
 

@@ -1,6 +1,6 @@
 # Publishing or withdrawing a list takes another with it
 
-**State:** fixed for new lists
+**State:** fixed. [A later rule](../feeds-with-two-readings.md) replaced this fix and its tests.
 
 **Found by** a model testing lists.
 

@@ -1,6 +1,6 @@
 # An upgrade stopped a monitor, and hid saved answers
 
-**State:** fixed
+**State:** fixed. [A later rule](../questions-that-can-only-say-no.md) replaced this fix and its tests.
 
 **Found by** a model testing clients and connectors.
 

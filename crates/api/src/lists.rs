@@ -1,10 +1,14 @@
 //! Published lists, which questions read as `VALUE in lists.NAME`.
 
+use std::fmt;
+use std::marker::PhantomData;
 use std::time::Duration;
 
 use jiff::Timestamp;
-use serde::{Deserialize, Serialize};
-use tallyproof_question::list::{ListKind, written_name};
+use serde::de::{IgnoredAny, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
+use tallyproof_indicators::feed::Reading;
+use tallyproof_question::list::{ListKind, MAX_ENTRIES, written_name};
 use tallyproof_registry::Bytes;
 use utoipa::ToSchema;
 
@@ -16,6 +20,7 @@ pub struct NewList {
     pub kind: ListKind,
     /// From 1 to 200,000, in any spelling, defanged or not.
     #[schema(example = json!(["203.0.113.0/24"]))]
+    #[serde(deserialize_with = "up_to_one_over::<_, _, MAX_ENTRIES>")]
     pub entries: Vec<String>,
     /// Without it, the list keeps the one that it has.
     #[serde(default)]
@@ -24,13 +29,42 @@ pub struct NewList {
     /// first published it, unless an admin names another here.
     #[serde(default)]
     pub owner: Option<String>,
+    /// How its file was read, as `POST /v1/feeds/lists` gave it. Without it, the list keeps its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reading: Option<Reading>,
 }
 
 /// The lists of one file, which are published together or not at all.
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewFamily {
+    #[serde(deserialize_with = "up_to_one_over::<_, _, { ListKind::ALL.len() + 1 }>")]
     pub lists: Vec<NamedList>,
+    /// Says that those which have no `family` are this file's, and may be replaced.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub adopt: bool,
+}
+
+/// Keeps only enough of a list to show that it has over `MOST` items, and so will be refused.
+fn up_to_one_over<'a, D: Deserializer<'a>, T: Deserialize<'a>, const MOST: usize>(
+    from: D,
+) -> Result<Vec<T>, D::Error> {
+    struct Items<T>(usize, PhantomData<T>);
+    impl<'a, T: Deserialize<'a>> Visitor<'a> for Items<T> {
+        type Value = Vec<T>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+            formatter.write_str("a sequence")
+        }
+
+        fn visit_seq<A: SeqAccess<'a>>(self, mut all: A) -> Result<Vec<T>, A::Error> {
+            let items = std::iter::from_fn(|| all.next_element().transpose());
+            let kept = items.take(self.0 + 1).collect::<Result<Vec<_>, _>>()?;
+            while kept.len() > self.0 && all.next_element::<IgnoredAny>()?.is_some() {}
+            Ok(kept)
+        }
+    }
+    from.deserialize_seq(Items(MOST, PhantomData))
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -79,10 +113,18 @@ pub struct PublishedList {
     /// The name under which it was first published: its file's, or its own. Earlier releases saved none.
     #[serde(default)]
     pub family: Option<String>,
+    /// How its file is read, unless the next publication says otherwise.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reading: Option<Reading>,
 }
 
 impl PublishedList {
-    /// Whether publishing or withdrawing under this name is about this list.
+    /// Whether nothing but its name says that it is of the file `name`.
+    pub fn is_unclaimed_by(&self, name: &str) -> bool {
+        self.family.is_none() && self.name != name
+    }
+
+    /// Whether publishing or withdrawing under this name may be about this list.
     pub fn goes_by(&self, name: &str) -> bool {
         match &self.family {
             Some(family) => family == name || self.name == name,
@@ -129,12 +171,6 @@ pub fn of_kind(family: &str, kind: ListKind) -> String {
 
 pub fn is_named_after(family: &str, name: &str, kind: ListKind) -> bool {
     name == family || name == of_kind(family, kind)
-}
-
-/// What a list's name shares with that of every family that it could be in.
-pub fn stem(name: &str) -> &str {
-    let without = |kind: &ListKind| name.strip_suffix(kind.name())?.strip_suffix('_');
-    ListKind::ALL.iter().find_map(without).map_or(name, stem)
 }
 
 /// Such as "1,200 addresses".

@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 use proptest::sample::select;
 use serde_json::json;
-use tallyproof_indicators::feed::{Feed, FeedLists, Wanted};
+use tallyproof_indicators::feed::{Doubtful, Feed, FeedLists, Reading, Wanted};
 use tallyproof_question::list::ListKind;
 use tallyproof_question::spelling::refang;
 
@@ -22,7 +22,11 @@ fn all_give(expected: &str, feeds: &[&str]) {
 }
 
 fn column(name: &str, kind: Option<ListKind>) -> Wanted {
-    Wanted { kind, column: Some(name.into()), ..Wanted::default() }
+    Wanted {
+        kind,
+        reading: Reading { column: Some(name.into()), doubtful: None },
+        ..Wanted::default()
+    }
 }
 
 #[test]
@@ -76,9 +80,9 @@ fn json_gives_its_entries_under_any_key_or_names_them() {
             r#"[{"type": "indicator", "pattern": "[url:value IN ('it\\'s', 'beacon.example')]"}]"#,
         ],
     );
+    all_give("a.example b.example", &[r#"[{"domain": "a.example", "domain": "b.example"}]"#]);
     for feed in [
         r#"[{"ip": "192.0.2.1", "whatever": "beacon.example"}]"#,
-        r#"[{"domain": "beacon.example", "domain": "other.example"}]"#,
         r#"[{"type": "ip", "value": "192.0.2.1", "more": {"a": "then\nbeacon.example"}}]"#,
     ] {
         assert!(read(feed, &Wanted::default()).1.contains("\"beacon.example"), "{feed}");
@@ -119,8 +123,6 @@ fn a_range_is_never_its_two_ends() {
         &["203.0.113.5, 203.0.113.9", "203.0.113.5 -> 203.0.113.9"],
     );
     for (feed, range) in [
-        ("192.0.2.1 - 203.0.113.9", "192.0.2.1-203.0.113.9"),
-        ("from_ip,to_ip\n192.0.2.1,203.0.113.9", "192.0.2.1-203.0.113.9"),
         ("192.0.2.1\t192.0.2.90", "192.0.2.1-192.0.2.90"),
         ("192.0.2.1 - 90", "192.0.2.1-192.0.2.90"),
     ] {
@@ -376,7 +378,8 @@ proptest! {
     ) {
         let feed = laid_out(format, &all);
         let column = (by_column && [2, 3].contains(&format)).then(|| all[0].key.into());
-        let read = FeedLists::read(feed.as_bytes(), &Wanted { column, ..Wanted::default() }).unwrap();
+        let reading = Reading { column, doubtful: Some(Doubtful::Skip) };
+        let read = FeedLists::read(feed.as_bytes(), &Wanted { reading, ..Wanted::default() }).unwrap();
         let left_out = without_dots(&read.left_out.concat());
         for Planted { usual, mark, written, .. } in &all {
             let is_taken = read.lists.iter().any(|it| it.entries.contains(usual));

@@ -1,7 +1,7 @@
 //! The lists in advisories and feeds, as they are published.
 
 use serde_json::json;
-use tallyproof_indicators::feed::{FeedLists, Wanted};
+use tallyproof_indicators::feed::{FeedLists, Reading, Wanted};
 use tallyproof_question::list::ListKind;
 
 const MD5: &str = "0cc175b9c0f1b6a831c399e269772661";
@@ -89,8 +89,8 @@ fn a_damaged_entry_is_refused_with_its_line_unless_it_is_to_be_skipped() {
 fn a_kind_or_a_column_can_be_chosen() {
     let table = "Tools\nname,seen at\nxmrig,192.0.2.1\n\"a, b\",evil.example\n";
     let only = |feed, kind, column: Option<&str>| {
-        read(feed, &Wanted { kind, column: column.map(Into::into), ..Wanted::default() })
-            .map(|it| it.0)
+        let reading = Reading { column: column.map(Into::into), doubtful: None };
+        read(feed, &Wanted { kind, reading, ..Wanted::default() }).map(|it| it.0)
     };
     let text = Some(ListKind::Text);
     assert_eq!(only(table, Some(ListKind::Addresses), None).unwrap(), "192.0.2.1");
@@ -100,5 +100,8 @@ fn a_kind_or_a_column_can_be_chosen() {
     assert!(only(table, text, Some("other")).unwrap_err().contains("no column"));
     assert_eq!(only("# tools\r\nxmrig \r\n\r\nnc -e\r\n", text, None).unwrap(), "xmrig nc -e");
     assert_eq!(only(r#"["a,b", "c,d"]"#, text, None).unwrap(), "a,b c,d");
+    let records = r#"[{"ip": "192.0.2.1", "seen": {"Peer": ["192.0.2.2", "evil.example"]}}]"#;
+    assert_eq!(only(records, None, Some("peer")).unwrap(), "192.0.2.2 evil.example");
+    assert!(only(records, None, Some("other")).unwrap_err().contains("no column or key"));
     assert_eq!(only("till.ourshop\n", Some(ListKind::Domains), None).unwrap(), "till.ourshop");
 }

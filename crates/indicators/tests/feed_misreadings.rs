@@ -1,18 +1,38 @@
 //! What a feed gives is what its author meant, and no other entry.
 
-use tallyproof_indicators::feed::{Feed, FeedLists, Wanted};
+use tallyproof_indicators::feed::{Doubtful, Feed, FeedLists, Reading, Wanted};
 use tallyproof_question::list::ListKind;
 
 const MD5: &str = "0cc175b9c0f1b6a831c399e269772661";
 const OTHER_MD5: &str = "92eb5ffee6ae2fec3ad71c777531578f";
 
 fn read(feed: &str, kind: Option<ListKind>, column: Option<&str>) -> FeedLists {
-    let wanted = Wanted { kind, column: column.map(Into::into), skip_damaged: false };
+    let reading = Reading { column: column.map(Into::into), doubtful: None };
+    let wanted = Wanted { kind, reading, skip_damaged: false };
     FeedLists::read(feed.as_bytes(), &wanted).unwrap_or_else(|it| panic!("{feed}: {it}"))
 }
 
 fn entries(read: &FeedLists) -> String {
     Vec::from_iter(read.lists.iter().map(|it| it.entries.join(" "))).join(" ")
+}
+
+fn refusal(feed: &str) -> String {
+    format!("{:#}", FeedLists::read(feed.as_bytes(), &Wanted::default()).expect_err(feed))
+}
+
+/// The feed is refused over `entry`, which is taken or left out and named once the operator has chosen.
+/// It gives the entries that are left when that is skipped.
+#[track_caller]
+fn asks_about(entry: &str, feed: &str) -> String {
+    let refusal = refusal(feed);
+    assert!(refusal.contains(entry) && refusal.contains("--doubtful"), "{feed}: {refusal}");
+    let [taken, skipped] = [Doubtful::Take, Doubtful::Skip].map(|it| {
+        let reading = Reading { column: None, doubtful: Some(it) };
+        FeedLists::read(feed.as_bytes(), &Wanted { reading, ..Wanted::default() }).unwrap()
+    });
+    assert!(entries(&taken).contains(entry) && !entries(&skipped).contains(entry), "{feed}");
+    assert!(skipped.remarks.concat().contains(entry), "{feed}");
+    entries(&skipped)
 }
 
 #[test]
@@ -111,39 +131,84 @@ fn a_bullet_on_the_next_line_makes_no_range() {
 }
 
 #[test]
-fn the_two_hosts_of_a_flow_make_no_range() {
+fn two_addresses_that_may_be_a_flow_or_a_range_are_asked_about() {
     for (feed, last) in [
         ("from_ip,to_ip\n203.0.113.7,203.9.200.9", "203.9.200.9"),
+        ("time,from_ip,to_ip\n09:14,203.0.113.7,203.0.200.9", "203.0.200.9"),
         ("from_ip,to_ip,port\n203.0.113.7,203.0.200.9,443", "203.0.200.9"),
         ("Protocol;From;To\ntcp;203.0.113.7;203.0.113.9", "203.0.113.9"),
         (r#"[{"fromIp": "203.0.113.7", "toIp": "203.0.200.9", "toPort": 443}]"#, "203.0.200.9"),
+        ("203.0.113.7 - 203.9.200.9", "203.9.200.9"),
+        ("Block 203.0.113[.]7 to 203.0.200[.]9.", "203.0.200.9"),
     ] {
-        let read = read(feed, None, None);
-        assert_eq!(entries(&read), format!("203.0.113.7 {last}"), "{feed}");
-        assert!(read.remarks.concat().contains(&format!("203.0.113.7-{last}")), "{feed}");
+        assert_eq!(asks_about(&format!("203.0.113.7-{last}"), feed), format!("203.0.113.7 {last}"));
     }
-    for (feed, range) in [
-        ("from_ip,to_ip,reported\n203.0.113.7,203.0.200.9,today", "203.0.113.7-203.0.200.9"),
+    for feed in [
+        "203.0.113.7,203.0.113.90,ZZ\n192.0.2.9,192.0.2.99,ZZ",
+        "ip1,ip2\n192.0.2.0,192.0.2.255\n203.0.113.7,203.0.113.90",
+        r#"[["203.0.113.7", "203.0.113.90"], ["192.0.2.9", "192.0.2.99"]]"#,
+    ] {
+        asks_about("203.0.113.7-203.0.113.90", feed);
+    }
+    for (feed, expected) in [
         ("from_ip,to_ip,port\n203.0.113.64,203.0.113.127,443", "203.0.113.64/26"),
         ("start_ip,end_ip,port\n203.0.113.7,203.9.200.9,443", "203.0.113.7-203.9.200.9"),
+        ("src_ip,dst_ip\n10.0.0.1,192.0.2.1\n10.0.0.2,192.0.2.1", "10.0.0.1 192.0.2.1 10.0.0.2"),
+        ("192.0.2.1, 192.0.2.9\n192.0.2.7, 192.0.2.1", "192.0.2.1 192.0.2.9 192.0.2.7"),
     ] {
-        assert_eq!(entries(&read(feed, None, None)), range, "{feed}");
+        assert_eq!(entries(&read(feed, None, None)), expected, "{feed}");
     }
 }
 
 #[test]
-#[should_panic(expected = "it is taken as a range")]
-fn nor_do_two_that_are_near_each_other_in_a_table_with_no_ports() {
-    let read = read("time,from_ip,to_ip\n09:14,203.0.113.7,203.0.200.9", None, None);
-    assert!(!entries(&read).contains('-'), "it is taken as a range");
+fn a_reports_link_that_is_neither_labelled_nor_defanged_is_asked_about() {
+    for feed in [
+        "Written by\nhttps://lab-notes.org\n\nServers\nevil-c2.com",
+        "evil-c2[.]com\nhttps://lab-notes.org/report",
+        "kind,name\ndomain,evil-c2.com\nthing,lab-notes.org/maker/tool",
+        "ip,built from\n,lab-notes.org/maker/tool\nevil-c2.com,",
+    ] {
+        assert_eq!(asks_about("lab-notes.org", feed), "evil-c2.com", "{feed}");
+    }
+    for feed in [
+        "# Today's links\nhttps://evil-c2.com/a\nevil-c2.com/b",
+        "URLs\nhttps://evil-c2.com/a",
+        "Today's table\nid,url\n1,https://evil-c2.com/a",
+        "A report\nhttps://evil-c2.com/a\nevil-c2[.]com",
+        r#"["https://evil-c2.com/a"]"#,
+    ] {
+        assert_eq!(entries(&read(feed, None, None)), "evil-c2.com", "{feed}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "it is taken unsaid")]
-fn a_sources_bare_link_at_the_start_of_a_line_is_left_out_or_named() {
-    let read = read("Written by\nhttps://lab-notes.org\n\nServers\nevil-c2.com", None, None);
-    let is_said = read.remarks.concat().contains("lab-notes.org");
-    assert!(is_said || !entries(&read).contains("lab-notes.org"), "it is taken unsaid");
+fn the_name_of_an_image_or_a_package_does_not_list_its_registry_or_its_maker() {
+    for feed in [
+        "artifact_type,name,versions\ndomain,evil-c2.com,\ndocker image,images.example.org/a/b,0.1\n\
+         npm package,@example.org/lint,1.8\nGo module,example.org/a/b,1",
+        "evil-c2.com\nghcr.io/maker/tool:1.2\n@example.org/lint",
+        r#"[{"type": "image", "value": "images.example.org/a/b"}, {"domain": "evil-c2.com"}]"#,
+    ] {
+        assert_eq!(entries(&read(feed, None, None)), "evil-c2.com", "{feed}");
+    }
+}
+
+#[test]
+fn an_advisory_about_packages_is_refused_unless_the_key_of_its_indicators_is_named() {
+    let record = format!(
+        r#"{{"id": "MAL-1", "database_specific": {{"domains": ["evil-c2.com"], "md5": "{MD5}"}},
+        "affected": [{{"package": {{"name": "a"}}, "ranges": [{{"events": [{{"fixed": "3.4.0.12"}}]}}]}}]}}"#
+    );
+    for feed in [
+        &record,
+        &format!(r#"{{"vulns": [{record}]}}"#),
+        r#"{"containers": {"cna": {"affected": [{"versions": [{"lessThan": "3.4.0.12"}]}]}}}"#,
+        "id: PYSEC-1\naffected:\n- package:\n    name: a\n  ranges:\n  - events:\n    - fixed: 3.4.0.12",
+    ] {
+        assert!(refusal(feed).contains("OSV"), "{feed}");
+        assert!(Feed::read(feed.as_bytes()).is_err(), "{feed}");
+    }
+    assert_eq!(entries(&read(&record, None, Some("domains"))), "evil-c2.com");
 }
 
 #[test]
@@ -168,7 +233,9 @@ fn what_a_reports_markup_links_to_is_left_out_and_named() {
     ] {
         let links = "http://a.example/x?y[z]=1\nhttp://b.example/x[v1]/y\n[it](hxxp://c.example/x)\n\
             [d.example](http://d.example)";
-        let read = read(&format!("{markup}\n{links}"), None, None);
+        let reading = Reading { column: None, doubtful: Some(Doubtful::Take) };
+        let wanted = Wanted { reading, ..Wanted::default() };
+        let read = FeedLists::read(format!("{markup}\n{links}").as_bytes(), &wanted).unwrap();
         assert_eq!(entries(&read), "a.example b.example c.example d.example", "{markup}");
         assert!(read.remarks.concat().contains("lab.example"), "{markup}");
     }
@@ -177,9 +244,8 @@ fn what_a_reports_markup_links_to_is_left_out_and_named() {
 #[test]
 fn a_link_that_may_be_to_a_source_is_named_however_many_others_are_taken() {
     let others = String::from_iter((0..20).map(|it| format!("hxxp://a{it}[.]example/x\n")));
-    for feed in [others + "https://lab.example/report", "More is at https://lab.example/".into()] {
-        assert!(read(&feed, None, None).remarks.concat().contains("lab.example"), "{feed}");
-    }
+    asks_about("lab.example", &(others + "https://lab.example/report"));
+    assert!(read("More is at https://lab.example/", None, None).remarks[0].contains("lab.example"));
 }
 
 #[test]
@@ -194,7 +260,7 @@ fn json_in_a_fence_or_after_a_comment_is_still_json() {
 }
 
 #[test]
-fn the_network_that_a_listed_host_is_in_is_left_out_and_named() {
+fn a_network_whose_record_also_gives_a_host_in_it_is_asked_about() {
     for feed in [
         r#"[{"details": [{"ip_address": "203.0.113.7", "cidr_block": "203.0.0.0/12"}]}]"#,
         "ip,asn,cidr\n203.0.113.7,64500,203.0.0.0/12",
@@ -207,40 +273,30 @@ fn the_network_that_a_listed_host_is_in_is_left_out_and_named() {
             Vec::from_iter((0..100).map(|it| format!(r#""f{it}": "text/html""#))).join(",")
         ),
         r#"{"ip": "203.0.113.7", "a": {"b": {"cidr": "203.0.0.0/12"}}, "net": "203.0.0.0/12"}"#,
-        r#"{"ip": "203.0.113.7", "inetnum": "203.0.0.0 - 203.15.255.255"}"#,
+        r#"{"source": {"ip": "203.0.113.7"}, "asn": {"route": "203.0.0.0/12"}}"#,
+        r#"{"ips": ["203.0.113.7"], "cidr": "203.0.0.0/12"}"#,
+        r#"{"ip": "203.0.113.7", "routes": [{"cidr": "203.0.0.0/12"}]}"#,
+        "indicator,cidr\n203.0.113.7,203.0.0.0/12",
+        "203.0.113.7 203.0.0.0/12",
     ] {
-        let read = read(feed, None, None);
-        assert_eq!(entries(&read), "203.0.113.7");
-        assert!(read.remarks.concat().contains("203.0.0.0/12"), "{feed}");
+        assert_eq!(asks_about("203.0.0.0/12", feed), "203.0.113.7", "{feed}");
     }
+    let unlabelled = r#"{"ip": "203.0.113.7", "inetnum": "203.0.0.0 - 203.15.255.255"}"#;
+    assert_eq!(entries(&read(unlabelled, None, None)), "203.0.113.7");
+    let of_a_domain = r#"{"type": "domain", "indicator": "evil-shop.com",
+        "resolved_ip": "203.0.113.7", "cidr": "203.0.0.0/12"}"#;
+    assert!(asks_about("203.0.0.0/12", of_a_domain).contains("evil-shop.com"));
     for feed in [
         r#"[{"ip": "203.0.0.0", "cidr": "203.0.0.0/12"}]"#,
-        r#"{"ips": ["203.0.113.7"], "cidr": "203.0.0.0/12"}"#,
+        r#"{"ips": ["203.0.113.7"], "cidrs": ["203.0.0.0/12"]}"#,
+        r#"{"a": {"ip": "203.0.113.7"}, "b": {"ip": "203.0.0.0/12"}}"#,
         r#"{"1": "203.0.113.7", "2": "203.0.0.0/12"}"#,
-        r#"{"ip": "203.0.113.7", "blocked": [{"cidr": "203.0.0.0/12"}]}"#,
-        r#"{"day": "1", "a": {"ip": "203.0.113.7"}, "b": {"cidr": "203.0.0.0/12"}}"#,
         r#"{"ip": "192.0.2.1", "network": "203.0.0.0/12"}"#,
         r#"{"indicator": "203.0.0.0/12", "type": "CIDR", "ip": "203.0.113.7"}"#,
         r#"{"value": "203.0.0.0/12", "type": "CIDR", "last_seen_ip": "203.0.113.7"}"#,
         r#"{"ip": "203.0.113.7", "indicator": {"value": "203.0.0.0/12"}}"#,
-        "203.0.113.7 203.0.0.0/12",
+        "203.0.113.7\n203.0.0.0/12",
     ] {
         assert!(entries(&read(feed, None, None)).contains("203.0.0.0/12"), "{feed}");
     }
-}
-
-#[test]
-fn so_is_the_network_in_which_a_listed_domain_resolves() {
-    let feed = r#"{"type": "domain", "indicator": "evil-shop.com", "resolved_ip": "203.0.113.7",
-        "cidr": "203.0.0.0/12"}"#;
-    let read = read(feed, None, None);
-    assert!(!entries(&read).contains("203.0.0.0/12") && entries(&read).contains("evil-shop.com"));
-    assert!(read.remarks.concat().contains("203.0.0.0/12"));
-}
-
-#[test]
-#[should_panic(expected = "the network is listed")]
-fn so_is_one_whose_host_is_in_another_inner_object() {
-    let feed = r#"{"source": {"ip": "203.0.113.7"}, "asn": {"route": "203.0.0.0/12"}}"#;
-    assert_eq!(entries(&read(feed, None, None)), "203.0.113.7", "the network is listed");
 }

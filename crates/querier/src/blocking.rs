@@ -1,5 +1,8 @@
 //! Work that would hold up the threads that serve requests.
 
+use std::sync::LazyLock;
+
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::Semaphore;
 
 use crate::callers::with_thread;
@@ -26,4 +29,14 @@ pub async fn run_queued<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'st
     let work = with_thread(work).await;
     let turn = TURNS.acquire().await;
     spawn(move || (work(), turn).0).await
+}
+
+/// Like [`run_blocking`], for work that may take much memory. It all runs on one thread, one job at a
+/// time, since the allocator keeps what each thread has once used.
+pub async fn run_alone<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    static THREAD: LazyLock<ThreadPool> = LazyLock::new(|| {
+        ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started")
+    });
+    let work = with_thread(work).await;
+    spawn(move || THREAD.install(work)).await
 }

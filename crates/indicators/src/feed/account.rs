@@ -8,10 +8,12 @@ use std::collections::HashSet;
 use std::net::IpAddr;
 use std::sync::LazyLock;
 
+use anyhow::Result;
 use regex::Regex;
 use tallyproof_question::list::ListKind;
 use tallyproof_question::spelling::Addresses;
 
+use super::room::Room;
 use super::signs::{signs_in, tidy};
 use super::text::lines;
 use super::{Entry, Kind, json, ranges, regex};
@@ -29,19 +31,25 @@ struct Known {
 }
 
 /// An entry for each such word of `feed` that `entries` lack.
-pub fn unread(feed: &str, entries: &[Entry]) -> Vec<Entry> {
-    let (mut known, mut unread) = (Known::of(entries), Vec::new());
-    let is_json = json::is_json(feed);
-    for (number, line) in lines(feed) {
-        let texts = match is_json {
-            true => JSON_STRING.find_iter(line).map(|it| unquoted(it.as_str())).collect(),
-            false => vec![line.into()],
-        };
-        for word in texts.iter().flat_map(|it| known.learn(it)) {
+pub fn unread(feed: &str, entries: &[Entry]) -> Result<Vec<Entry>> {
+    let (mut known, mut unread, room) = (Known::of(entries), Vec::new(), Room::of(feed));
+    for (number, text) in texts(feed) {
+        for word in known.learn(&text) {
             unread.push(Entry { kind: Kind::Unread, value: word, line: Some(number) });
         }
+        room.check(entries.len() + unread.len())?;
     }
-    unread
+    Ok(unread)
+}
+
+/// Each line, or each string of JSON, with its line's number.
+pub fn texts(feed: &str) -> impl Iterator<Item = (usize, Cow<'_, str>)> {
+    let is_json = json::is_json(feed);
+    lines(feed).flat_map(move |(number, line)| {
+        let strings = is_json.then(|| JSON_STRING.find_iter(line)).into_iter().flatten();
+        let texts = strings.map(|it| unquoted(it.as_str())).chain((!is_json).then(|| line.into()));
+        texts.map(move |it| (number, it))
+    })
 }
 
 fn unquoted(string: &str) -> Cow<'_, str> {
@@ -72,6 +80,12 @@ impl Known {
 
     /// Returns the words in `text` that could be indicators, and were not known.
     fn learn(&mut self, text: &str) -> Vec<String> {
+        // Most strings of JSON are short words.
+        if text.len() < 32
+            && text.bytes().all(|it| it.is_ascii_alphanumeric() || b"\"_- ".contains(&it))
+        {
+            return Vec::new();
+        }
         let text = tidy(text).replace(r"\.", ".");
         let (text, mut new) = (ranges::as_words(&text), Vec::new());
         for sign in signs_in(&text) {

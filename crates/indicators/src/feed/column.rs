@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result};
 
+use super::room::Room;
 use super::rows::{name, withdrawn_lines};
 use super::table::{Row, delimiter_of};
 use super::text::{from_line, lines};
@@ -23,19 +24,22 @@ struct Heading {
 
 impl Column {
     pub fn of(text: &str, wanted: &str) -> Result<Self> {
-        let Heading { line: heading, delimiter, are_wanted } = Heading::find(text, wanted)
-            .with_context(|| format!("no column is named {wanted:?}"))?;
+        let Heading { line: heading, delimiter, are_wanted } =
+            Heading::find(text, wanted).with_context(|| missing(wanted))?;
         let fits = |line: &str| Row::first_in(line, delimiter).cells.len() == are_wanted.len();
         let (mut cells, mut doubtful, mut lines) = (Vec::new(), Vec::new(), lines(text));
         let mut doubt = |kind, (number, line): (usize, &str)| {
             doubtful.push(Entry { line: Some(number), ..Entry::new(kind, line.trim()) });
         };
-        let withdrawn = withdrawn_lines(text);
+        let withdrawn = withdrawn_lines(text)?;
+        let (room, mut rows) = (Room::of(text), 0);
         let heading = lines.nth(heading - 1).unwrap_or_default().1;
         while let Some((number, line)) = lines.next() {
             if line == heading || is_blank(line) {
                 continue;
             }
+            rows += 1;
+            room.check(rows.max(cells.len()))?;
             if line.starts_with('#') {
                 fits(line).then(|| doubt(Kind::Withdrawn, (number, line)));
                 continue;
@@ -60,6 +64,10 @@ impl Column {
         }
         Ok(Self { cells, doubtful })
     }
+}
+
+pub fn missing(wanted: &str) -> String {
+    format!("no column or key is named {wanted:?}; to read the whole file, give `--column ''`")
 }
 
 /// Or it is a rule, as under a heading in Markdown.

@@ -32,6 +32,12 @@ static OF_BYSTANDERS: LazyLock<Regex> = LazyLock::new(|| {
 });
 static ASIDE_TYPE: LazyLock<Regex> =
     LazyLock::new(|| regex("file|mail|whois|version|user ?agent|package"));
+/// The names of these may start with a registry's domain.
+static SOFTWARE_TYPE: LazyLock<Regex> = LazyLock::new(|| {
+    regex(
+        "(?:^| )(?:image|container|docker|oci|module|library|extension|chart|npm|pypi|maven|go)s?$",
+    )
+});
 /// Such as `reported_ip` and `download_link`.
 static NOT_ASIDE: LazyLock<Regex> = LazyLock::new(|| {
     regex(&format!(
@@ -88,7 +94,8 @@ impl Place {
     /// For a value whose type is this. A type may also be a family's name, such as `Agent Tesla`.
     pub fn of_type(label: &str) -> Option<Self> {
         let is_sure = |it: &Self| *it != Self::Aside || ASIDE_TYPE.is_match(&words_of(label));
-        Self::under(label).filter(is_sure).or_else(|| Self::after_cell(label))
+        let of_software = || SOFTWARE_TYPE.is_match(&words_of(label)).then_some(Self::Aside);
+        Self::under(label).filter(is_sure).or_else(|| Self::after_cell(label)).or_else(of_software)
     }
 
     /// For the cell after this one, in a table whose heading does not say.

@@ -4,13 +4,17 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashSet};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tallyproof_question::list::{ListKind, MAX_ENTRIES, written_name};
 use tallyproof_question::spelling::Addresses;
 use utoipa::ToSchema;
 
 use super::column::Column;
+use super::doubts::{self, Doubtful};
 use super::labels::Place;
+use super::lazy::Json;
+use super::network::Habit;
+use super::room::Room;
 use super::{Entry, Feed, Kind, account, as_text, json, messages, ranges, rows, sites, text};
 
 /// STIX takes several hundred bytes for each entry.
@@ -23,10 +27,27 @@ const WIDE_NAMED: usize = 10;
 pub struct Wanted {
     /// Only this kind. Without it: addresses, domains and hashes.
     pub kind: Option<ListKind>,
-    /// Only the column of a table that has this heading.
-    pub column: Option<String>,
+    pub reading: Reading,
     /// Leave out an entry that is damaged, with a remark, in place of refusing the feed.
     pub skip_damaged: bool,
+}
+
+/// How an operator has said that a feed is to be read. Its lists keep that for its next version.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[schema(as = FeedReading)]
+pub struct Reading {
+    /// Only the column of a table that has this heading, or what JSON has under this key.
+    pub column: Option<String>,
+    pub doubtful: Option<Doubtful>,
+}
+
+impl Reading {
+    /// With what it leaves open as it was `saved`. An empty column is none.
+    pub fn or(self, saved: Option<&Self>) -> Self {
+        let saved = saved.cloned().unwrap_or_default();
+        let column = self.column.or(saved.column).filter(|it| !it.is_empty());
+        Self { column, doubtful: self.doubtful.or(saved.doubtful) }
+    }
 }
 
 #[derive(Debug, Serialize, ToSchema)]
@@ -35,6 +56,8 @@ pub struct FeedLists {
     pub lists: Vec<FeedList>,
     /// Sentences about what was left out, or taken only in part.
     pub remarks: Vec<String>,
+    /// How it was read. Publish it with each list, and the next version is read in the same way.
+    pub reading: Reading,
     /// Every entry that the remarks count as left out, with its line, but for plain text.
     #[serde(skip)]
     pub left_out: Vec<String>,
@@ -59,11 +82,13 @@ impl FeedLists {
         // JSON is the way to give a text just as it is.
         if is_of_text && !json::is_json(&text) {
             // Within a name, such a mark may be what makes it a look-alike.
-            let lines = text.lines().map(|it| it.trim_matches(['\u{feff}', '\u{200b}']));
-            text = Vec::from_iter(lines).join("\n").into();
+            let lines =
+                text.lines().flat_map(|it| [it.trim_matches(['\u{feff}', '\u{200b}']), "\n"]);
+            text = String::from_iter(lines).into();
         }
-        let heading = wanted.column.as_deref();
-        let column = heading.map(|it| Column::of(&text, it)).transpose()?;
+        let (heading, is_json) = (wanted.reading.column.as_deref(), json::is_json(&text));
+        let column = heading.filter(|_| is_of_text || !is_json);
+        let column = column.map(|it| Column::of(&text, it)).transpose()?;
         let read = if is_of_text {
             Self::of_texts(&text, column)?
         } else {
@@ -71,11 +96,16 @@ impl FeedLists {
             let place =
                 place.or((wanted.kind == Some(ListKind::Domains)).then_some(Place::Labelled));
             let mut entries = match column {
-                Some(column) => in_column(column, place),
-                None if json::is_json(&text) => json::entries(&text)?,
-                None => in_lines(&text, place),
+                Some(column) => in_column(column, place, Room::of(&text))?,
+                None if is_json => json::entries(&text, heading)?,
+                None => in_lines(&text, place)?,
             };
-            let unread = account::unread(&text, &entries);
+            let is_prose = |it: &Entry| it.kind == Kind::Text && !rows::is_a_heading(&it.value);
+            let is_a_report = heading.is_none()
+                && !is_json
+                && (Habit::of(&text) == Habit::Defangs || entries.iter().any(is_prose));
+            doubts::settle(&mut entries, is_a_report, wanted.kind, wanted.reading.doubtful)?;
+            let unread = account::unread(&text, &entries)?;
             let lines = HashSet::<_>::from_iter(unread.iter().map(|it| it.line));
             entries.retain(|it| it.kind != Kind::Text || !lines.contains(&it.line));
             entries.extend(unread);
@@ -95,7 +125,7 @@ impl FeedLists {
             true => messages::could_be_one_among_sentences(&text, count),
             false => messages::could_be_one(&text, count),
         };
-        Ok(Self { is_like_a_message, ..read })
+        Ok(Self { is_like_a_message, reading: wanted.reading.clone(), ..read })
     }
 
     /// For one that [`Self::is_like_a_message`], and would replace the `old` entries of the list `name`.
@@ -119,9 +149,14 @@ impl FeedLists {
         let (unit, texts) = match cells {
             Some(cells) => ("line", cells),
             None if json::is_json(text) => {
-                let texts: Vec<String> =
-                    serde_json::from_str(text).context("text in JSON must be a list of strings")?;
-                ("entry", (1..).zip(texts).collect())
+                let (expected, mut texts) = ("text in JSON must be a list of strings", Vec::new());
+                let list = serde_json::from_str::<Json>(text).context(expected)?;
+                ensure!(list.is_array(), expected);
+                list.each(|_, it| {
+                    texts.push((texts.len() + 1, it.text().context(expected)?.into_owned()));
+                    Room::of(text).check(texts.len())
+                })?;
+                ("entry", texts)
             }
             None => ("line", rows::plain_lines(text)?),
         };
@@ -141,7 +176,7 @@ impl FeedLists {
         let named = rest.entries.iter().filter(|it| it.kind != Kind::Text);
         let left_out = named.map(Entry::quoted).collect();
         remarks.extend(rest.left_out());
-        Self { lists, remarks, left_out, is_like_a_message: false }
+        Self { lists, remarks, reading: Reading::default(), left_out, is_like_a_message: false }
     }
 
     fn of_entries(entries: Vec<Entry>, wanted: &Wanted) -> Result<Self> {
@@ -184,36 +219,48 @@ impl FeedList {
 }
 
 impl Kind {
+    /// For a link that is meant, and is not defanged.
+    pub(super) fn of_link(has_path: bool) -> Self {
+        if has_path { Self::HostOfLink { is_defanged: false } } else { Self::Domain }
+    }
+
     pub(super) fn list(&self) -> Option<ListKind> {
         match self {
             Self::Address => Some(ListKind::Addresses),
-            Self::Domain | Self::HostOfLink { .. } => Some(ListKind::Domains),
+            Self::Domain | Self::HostOfLink { .. } | Self::BareLink { .. } => {
+                Some(ListKind::Domains)
+            }
             Self::Hash => Some(ListKind::Hashes),
             _ => None,
         }
     }
 }
 
-fn in_lines(text: &str, alone: Option<Place>) -> Vec<Entry> {
-    let mut entries = rows::entries(text, alone);
+fn in_lines(text: &str, alone: Option<Place>) -> Result<Vec<Entry>> {
+    let mut entries = rows::entries(text, alone)?;
     let withdrawn =
         HashSet::<_>::from_iter(entries.extract_if(.., |it| it.value.is_empty()).map(|it| it.line));
-    let read = HashSet::<_>::from_iter(entries.iter().map(|it| it.line));
-    for entry in text::entries(text)
-        .into_iter()
-        .filter(|it| it.kind != Kind::Text || !read.contains(&it.line))
-    {
+    let has_read = |line| entries.binary_search_by_key(&Some(line), |it| it.line).is_ok();
+    for entry in text::entries(text, has_read)? {
         let kind = if withdrawn.contains(&entry.line) { Kind::Withdrawn } else { entry.kind };
         entries.push(Entry { kind, ..entry });
     }
-    entries
+    Ok(entries)
 }
 
-fn in_column(Column { cells, doubtful }: Column, alone: Option<Place>) -> Vec<Entry> {
-    let in_cell = |(line, cell): (usize, String)| {
-        in_lines(&cell, alone).into_iter().map(move |it| Entry { line: Some(line), ..it })
-    };
-    cells.into_iter().flat_map(in_cell).chain(doubtful).collect()
+fn in_column(
+    Column { cells, doubtful }: Column,
+    alone: Option<Place>,
+    room: Room,
+) -> Result<Vec<Entry>> {
+    let mut entries = Vec::new();
+    for (line, cell) in cells {
+        entries
+            .extend(in_lines(&cell, alone)?.into_iter().map(|it| Entry { line: Some(line), ..it }));
+        room.check(entries.len())?;
+    }
+    entries.extend(doubtful);
+    Ok(entries)
 }
 
 /// Names the domains that are listed only for the sake of one of their pages. A report's sources are

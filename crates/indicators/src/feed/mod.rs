@@ -2,16 +2,19 @@
 //!
 //! [`Feed::read`] finds every entry and says what kind it is. A caller takes the kind that it wants,
 //! and gets a sentence about all the rest, so that nothing is dropped unsaid.
-//! [`FeedLists::read`] takes the addresses and domains too.
+//! [`FeedLists::read`] takes the addresses and domains too, and refuses one that has two readings.
 
 mod account;
 mod column;
+mod doubts;
 mod json;
 mod labels;
+mod lazy;
 mod lists;
 mod messages;
 mod network;
 mod ranges;
+mod room;
 mod rows;
 mod signs;
 mod sites;
@@ -27,7 +30,9 @@ use regex::Regex;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-pub use self::lists::{FeedList, FeedLists, MAX_FILE_BYTES, Wanted};
+use self::doubts::Doubt;
+pub use self::doubts::Doubtful;
+pub use self::lists::{FeedList, FeedLists, MAX_FILE_BYTES, Reading, Wanted};
 use crate::indicator::start_of;
 use crate::regex;
 
@@ -64,6 +69,12 @@ enum Kind {
     HostOfLink {
         is_defanged: bool,
     },
+    /// The domain of a link that is neither labelled nor defanged, until the whole feed is known.
+    BareLink {
+        has_path: bool,
+    },
+    /// It has two readings, and is taken under only one.
+    Doubtful(Doubt),
     DamagedAddress,
     DamagedDomain,
     /// It has the form of an indicator, and no reader gave an entry for it.
@@ -97,9 +108,12 @@ impl Feed {
     pub fn read(bytes: &[u8]) -> Result<Self> {
         let text = as_text(bytes, MAX_FEED_BYTES)?;
         messages::refuse(&text, false)?;
-        let mut entries =
-            if json::is_json(&text) { json::entries(&text)? } else { text::entries(&text) };
-        let withdrawn = rows::withdrawn_lines(&text);
+        let mut entries = if json::is_json(&text) {
+            json::entries(&text, None)?
+        } else {
+            text::entries(&text, |_| false)?
+        };
+        let withdrawn = rows::withdrawn_lines(&text)?;
         for entry in
             entries.iter_mut().filter(|it| it.line.is_some_and(|it| withdrawn.contains(&it)))
         {
@@ -109,7 +123,7 @@ impl Feed {
         let plain = entries.iter().filter(|it| it.kind == Kind::Text).map(|it| it.line);
         let plain = HashSet::<_>::from_iter(plain);
         let is_new = |it: &Entry| !plain.contains(&it.line) || !it.value.contains(['.', ':']);
-        entries.extend(account::unread(&text, &entries).into_iter().filter(is_new));
+        entries.extend(account::unread(&text, &entries)?.into_iter().filter(is_new));
         Ok(Self { entries })
     }
 
@@ -135,7 +149,7 @@ impl Feed {
     /// A sentence for each kind of entry that has not been taken.
     fn left_out(self) -> Vec<String> {
         let mut others = BTreeMap::<_, Vec<_>>::new();
-        for entry in self.entries {
+        for entry in &self.entries {
             let is_named = others.len() < MAX_KINDS_NAMED
                 || others.contains_key(&entry.kind)
                 || !matches!(entry.kind, Kind::Labelled(_));
@@ -162,16 +176,20 @@ fn as_text(bytes: &[u8], most_bytes: usize) -> Result<Cow<'_, str>> {
     } else {
         text
     };
-    Ok(json::unwrapped(&text).map_or(text, Cow::from))
+    let text = json::unwrapped(&text).map_or(text, Cow::from);
+    ensure!(!json::is_advisory_in_yaml(&text), json::ADVISORY);
+    room::check_lines(&text)?;
+    Ok(text)
 }
 
 fn each_once(mut values: Vec<String>) -> Vec<String> {
     let mut seen = HashSet::new();
-    values.retain(|it| seen.insert(it.clone()));
+    let mut are_new = Vec::from_iter(values.iter().map(|it| seen.insert(it))).into_iter();
+    values.retain(|_| are_new.next() == Some(true));
     values
 }
 
-fn left_out(kind: &Kind, entries: &[Entry]) -> String {
+fn left_out(kind: &Kind, entries: &[&Entry]) -> String {
     let what = match kind {
         Kind::DamagedHash | Kind::DamagedAddress | Kind::DamagedDomain => {
             "with damage, so what was meant is not looked for".into()
@@ -181,7 +199,8 @@ fn left_out(kind: &Kind, entries: &[Entry]) -> String {
         Kind::Misfit => "not fitting the table's heading or quotes, so a cell may be lost".into(),
         Kind::Hash => "with a file's hash".into(),
         Kind::Address => "with an address".into(),
-        Kind::Domain | Kind::HostOfLink { .. } => "with a domain".into(),
+        Kind::Domain | Kind::HostOfLink { .. } | Kind::BareLink { .. } => "with a domain".into(),
+        Kind::Doubtful(doubt) => format!("that may be {}", doubt.readings()),
         Kind::OnSharedSite => {
             "on a site that everyone uses, since hosts know no link's path".into()
         }
@@ -192,7 +211,7 @@ fn left_out(kind: &Kind, entries: &[Entry]) -> String {
     };
     let is_doubt = matches!(kind, Kind::Unread | Kind::Misfit);
     let most = if is_doubt { MAX_DOUBTS_NAMED } else { MAX_EXAMPLES };
-    let examples = Vec::from_iter(entries.iter().take(most).map(Entry::quoted)).join(", ");
+    let examples = Vec::from_iter(entries.iter().take(most).map(|it| it.quoted())).join(", ");
     let noun = if entries.len() == 1 { "entry" } else { "entries" };
     let more = if entries.len() > most { " and others" } else { "" };
     format!("Left out {} {noun} {what}: {examples}{more}.", entries.len())

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::LazyLock;
 
-use regex::Regex;
+use regex::{Match, Regex};
 use tallyproof_question::list::{ListKind, host_in};
 use tallyproof_question::spelling::{Addresses, has_real_ending, refang};
 use url::Url;
@@ -76,18 +76,20 @@ pub fn found_in(text: &str, place: Option<Place>, habit: Habit) -> Vec<Entry> {
     }
     let text = tidy(text);
     let text = ranges::as_words(&text);
-    let words = WORD.find_iter(&text).filter(|it| it.as_str().contains(char::is_alphanumeric));
-    let (words, spans): (Vec<_>, Vec<_>) = words.map(|it| (it.as_str(), it.range())).unzip();
+    let words = || WORD.find_iter(&text).filter(|it| it.as_str().contains(char::is_alphanumeric));
     let rests =
         BTreeMap::from_iter(UNKNOWN_START.find_iter(&text).map(|it| (it.end() - 1, it.start())));
-    let is_alone = words.iter().all(|it| it.contains(['.', '。']));
-    let in_word = |(at, &written): (usize, &&str)| {
-        let before = at.checked_sub(1).map_or("", |it| words[it].trim_end_matches([':', '.']));
-        let is_first = at == 0 || at == 1 && words[0].parse::<IpAddr>().is_ok();
+    let is_alone = words().all(|it| it.as_str().contains(['.', '。']));
+    let mut last = "";
+    let in_word = |(at, span): (usize, Match<'_>)| {
+        let (written, span) = (&text[span.range()], span.range());
+        let previous = std::mem::replace(&mut last, written);
+        let before = previous.trim_end_matches([':', '.']);
+        let is_first = at == 0 || at == 1 && previous.parse::<IpAddr>().is_ok();
         let place = match place {
             _ if VERSION_WORDS.iter().any(|it| it.eq_ignore_ascii_case(before)) => Place::Aside,
             Some(place) => place,
-            None if is_markups_link(&text[..spans[at].start], written) => Place::Aside,
+            None if is_markups_link(&text[..span.start], written) => Place::Aside,
             None if is_first => Place::First,
             None if before.eq_ignore_ascii_case("url")
                 && LIKE_AN_ADDRESS.is_match(&refang(written)) =>
@@ -97,15 +99,25 @@ pub fn found_in(text: &str, place: Option<Place>, habit: Habit) -> Vec<Entry> {
             None => Place::AmongWords,
         };
         let word = Word { written, place, habit, is_alone };
-        let found = word.whole().map_or_else(|| word.parts(), |it| vec![it]);
+        let mut found = word.whole().map_or_else(|| word.parts(), |it| vec![it]);
+        for entry in &mut found {
+            if let Kind::BareLink { has_path } = entry.kind
+                && previous.ends_with(':')
+                && Place::after_cell(before).is_some_and(Place::is_labelled)
+            {
+                entry.kind = Kind::of_link(has_path);
+            }
+        }
         let is_at_start = |(_, &start): (_, &usize)| {
-            !text.get(spans[at].start..start).is_some_and(|it| it.contains('.'))
+            !text.get(span.start..start).is_some_and(|it| it.contains('.'))
         };
-        let is_part = rests.range(spans[at].clone()).next().is_some_and(is_at_start)
+        let is_part = rests.range(span.clone()).next().is_some_and(is_at_start)
             && found.first().is_some_and(|it| it.kind.list() == Some(ListKind::Domains));
         if is_part { vec![word.left_out(Kind::Unread)] } else { found }
     };
-    words.iter().enumerate().flat_map(in_word).collect()
+    let mut found = Vec::from_iter(words().enumerate().flat_map(in_word));
+    ranges::doubt_the_rest(&text, &mut found);
+    found
 }
 
 /// Whether a report's markup links to it, for its reader to follow or to name an XML namespace.
@@ -136,6 +148,10 @@ impl Word<'_> {
             return None;
         }
         let plain = refang(self.written).replace(r"\.", ".");
+        // As npm writes a package of its maker's.
+        if plain.starts_with('@') && plain.contains('/') {
+            return Some(self.left_out(Kind::Mentioned));
+        }
         let bare = trimmed(&plain, if plain.ends_with('_') { r"\" } else { r"\_" }, "");
         if let Some(scheme) = SCHEME.find(&plain) {
             return self.link(&plain[scheme.end()..]);
@@ -262,11 +278,13 @@ impl Word<'_> {
             Place::Aside => false,
         };
         let is_in_passing = is_link && self.place == Place::AmongWords && !self.is_defanged();
+        let is_bare = (has_path || is_link) && !self.is_defanged() && !self.place.is_labelled();
         Some(match has_path || is_in_passing {
             _ if !is_meant => self.left_out(Kind::Mentioned),
             _ if host.contains(char::REPLACEMENT_CHARACTER) => self.left_out(Kind::DamagedDomain),
             true if sites::is_a_publishers(&domain) => self.left_out(Kind::Mentioned),
             true if sites::is_shared(&domain) => self.left_out(Kind::OnSharedSite),
+            has_path if is_bare => Entry::new(Kind::BareLink { has_path }, &domain),
             true => Entry::new(Kind::HostOfLink { is_defanged: self.is_defanged() }, &domain),
             false => Entry::new(Kind::Domain, &domain),
         })

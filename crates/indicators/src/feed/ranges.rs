@@ -1,6 +1,7 @@
 //! Ranges of addresses that a feed writes as several words, cells or members.
 
 use std::borrow::Cow;
+use std::collections::HashSet;
 use std::net::IpAddr;
 use std::sync::LazyLock;
 
@@ -8,7 +9,8 @@ use regex::{Captures, Regex};
 use tallyproof_question::list::ListKind;
 use tallyproof_question::spelling::{Addresses, refang};
 
-use super::labels::{Place, may_hold_anything, words_of};
+use super::doubts::Doubt;
+use super::labels::words_of;
 use super::signs::{DOT, Sign};
 use super::{Entry, Kind, regex};
 
@@ -16,8 +18,6 @@ use super::{Entry, Kind, regex};
 const LEAST_BLOCK: u128 = 16;
 /// Two addresses that are nearer than this may be the ends of a range, though they bound no block.
 const NEAR: u128 = 1 << 16;
-/// No record about one host has more.
-const MAX_FIELDS: usize = 100;
 /// What may stand between the ends of a range. A dash that starts a line is a bullet.
 pub const THROUGH: &str =
     r"[^\S\r\n]*(?:[-‐‑‒–—−~…]|--|\.\.\.?)\s*|\s+(?i:to|through|thru|until)\s+";
@@ -51,8 +51,9 @@ static END_LABEL: LazyLock<Regex> = LazyLock::new(|| {
 });
 /// These also label two hosts that have talked.
 static FROM_LABEL: LazyLock<Regex> = LazyLock::new(|| regex("^from(?: ?ip| addr(?:ess)?)?$"));
-static FLOW_LABEL: LazyLock<Regex> =
-    LazyLock::new(|| regex("(?:^| )(?:[sd]?port|proto(?:col)?|bytes|packets)(?: |$)"));
+static HOST_LABEL: LazyLock<Regex> = LazyLock::new(|| {
+    regex("(?:^| )(?:src|source|dst|dest|destination|client|server|local|remote)(?:ip)?(?: |$)")
+});
 static LENGTH_LABEL: LazyLock<Regex> = LazyLock::new(|| {
     regex("^(?:(?:cidr|prefix|(?:sub)?net|(?:subnet |net)?mask|netblock) ?(?:len|length|bits)?)$")
 });
@@ -118,58 +119,63 @@ pub fn has_host_bits(prefix: &str) -> bool {
     own.zip(Addresses::parse(prefix)).is_some_and(|(own, all)| own.first != all.first)
 }
 
+/// Adds a doubt for each two addresses that [`as_words`] has left with a dash or `to` between them.
+pub fn doubt_the_rest(text: &str, found: &mut Vec<Entry>) {
+    let taken = found.iter().filter(|it| it.kind == Kind::Address).map(|it| &*it.value);
+    if taken.clone().nth(1).is_none() {
+        return;
+    }
+    let taken = HashSet::<_>::from_iter(taken);
+    let usual = |text: &str| ListKind::Addresses.usual(text).ok();
+    let as_range = |it: Captures| {
+        let [first, last] = [1, 3].map(|at| usual(&it[at]).filter(|it| taken.contains(&**it)));
+        let range = usual(&format!("{}-{}", first?, last?)).filter(|it| !taken.contains(&**it))?;
+        Some(Entry::new(Kind::Doubtful(Doubt::Range), &range))
+    };
+    let doubts = Vec::from_iter(TWO_ENDS.captures_iter(text).filter_map(as_range));
+    found.extend(doubts);
+}
+
 /// Joins the range that one line, row or object gives in parts. `fields` are its labels and values.
-pub fn join<'a>(found: &mut Vec<Entry>, fields: impl Iterator<Item = (&'a str, Cow<'a, str>)>) {
-    let has_addresses = found.iter().any(|it| it.kind == Kind::Address);
-    let fields = Vec::from_iter(fields.take_while(|_| has_addresses));
-    leave_out_hosters(found, &fields);
+/// Unless it `is_a_row`, two addresses with no labels are just a short list.
+pub fn join(found: &mut Vec<Entry>, fields: &[(&str, Cow<'_, str>)], is_a_row: bool) {
+    if found.iter().any(|it| matches!(it.kind, Kind::PerhapsRange | Kind::Doubtful(Doubt::Range))) {
+        return;
+    }
     let addresses = Vec::from_iter(found.iter().filter(|it| it.kind == Kind::Address));
     let by_form = || {
         let [first, last] = addresses[..] else { return None };
         Some(format!("{}-{}", first.value, last.value))
     };
-    let labelled = by_labels(&fields);
+    let labelled = by_labels(fields).filter(|_| !addresses.is_empty());
     let is_labelled = labelled.is_some();
     let Some(range) = labelled.or_else(by_form) else { return };
     let Some(all) = Addresses::parse(&range).filter(|it| span(it) > 0) else { return };
-    let has = |label: &Regex| fields.iter().any(|it| label.is_match(&words_of(it.0)));
-    let may_be_a_flow = || has(&FROM_LABEL) && (span(&all) >= NEAR || has(&FLOW_LABEL));
-    let is_sure = is_block(&all)
-        || is_labelled && (range.contains('/') || span(&all) < 1 << 24 && !may_be_a_flow());
-    if !is_sure {
-        let may_be_one = is_labelled || span(&all) < NEAR;
-        return found.extend(may_be_one.then(|| Entry::new(Kind::PerhapsRange, &range)));
-    }
     let Ok(usual) = ListKind::Addresses.usual(&range) else { return };
-    let is_end =
-        |it: &Entry| it.kind == Kind::Address && range.split(['-', '/']).any(|end| end == it.value);
-    if let Some(at) = found.iter().position(is_end) {
-        found.retain(|it| !is_end(it));
-        found.insert(at, Entry::new(Kind::Address, &usual));
+    let has = |label: &Regex| fields.iter().any(|it| label.is_match(&words_of(it.0)));
+    if is_block(&all) || is_labelled && (range.contains('/') || !has(&FROM_LABEL)) {
+        let is_end = |it: &Entry| {
+            it.kind == Kind::Address && range.split(['-', '/']).any(|end| end == it.value)
+        };
+        if let Some(at) = found.iter().position(is_end) {
+            found.retain(|it| !is_end(it));
+            found.insert(at, Entry::new(Kind::Address, &usual));
+        }
+    } else if is_labelled {
+        found.push(Entry::new(Kind::Doubtful(Doubt::Range), &usual));
+    } else if is_a_row && !has(&HOST_LABEL) {
+        found.push(Entry::new(Kind::PerhapsRange, &usual));
     }
 }
 
-/// A record that gives one host, and a network round it, says where that host is.
-fn leave_out_hosters(found: &mut [Entry], fields: &[(&str, Cow<'_, str>)]) {
-    // A feed may also be a map from IDs to its entries.
-    let is_labelled = |it: &&(&str, _)| Place::under(it.0) == Some(Place::Labelled);
-    let is_network = |it: &Entry| it.kind == Kind::Address && it.value.contains(['/', '-']);
-    if fields.len() > MAX_FIELDS || !found.iter().any(is_network) {
-        return;
-    }
-    let hosts = fields.iter().filter(is_labelled).filter_map(|it| Addresses::parse(it.1.trim()));
-    let hosts = Vec::from_iter(hosts.filter(|it| span(it) == 0));
-    let holds_a_host = |network: Addresses| {
-        hosts.iter().any(|it| network.first < it.first && it.last < network.last)
-    };
-    // Under a key such as `indicator`, the network is what the record is about.
-    let others = fields.iter().filter(|it| it.0.is_empty() || !may_hold_anything(it.0));
-    let values = others.map(|it| as_words(it.1.trim()));
-    let networks = values.filter(|it| Addresses::parse(it).is_some_and(holds_a_host));
-    for network in networks.filter_map(|it| ListKind::Addresses.usual(&it).ok()) {
-        let own = found.iter_mut().find(|it| it.kind == Kind::Address && it.value == network);
-        own.into_iter().for_each(|it| it.kind = Kind::Mentioned);
-    }
+/// Whether these labels have one for each end of a range.
+pub fn are_ends(labels: &[String]) -> bool {
+    let is_start = |it: &String| Some(END_LABEL.captures(&words_of(it))?.get(1).is_some());
+    HashSet::<_>::from_iter(labels.iter().filter_map(is_start)).len() == 2
+}
+
+pub fn is_near(range: &Addresses) -> bool {
+    span(range) < NEAR
 }
 
 fn by_labels(fields: &[(&str, Cow<'_, str>)]) -> Option<String> {

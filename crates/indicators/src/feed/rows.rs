@@ -6,14 +6,17 @@ use std::sync::LazyLock;
 use anyhow::{Result, bail};
 use regex::Regex;
 
-use super::labels::{Place, could_be_label, is_of_sources, words_of};
+use super::doubts::{self, Doubt, Field};
+use super::labels::{Place, could_be_label, is_of_sources, may_hold_anything, words_of};
 use super::network::{Habit, found_in};
+use super::room::Room;
 use super::table::{Row, delimiter_of};
 use super::text::{from_line, is_comment, lines};
 use super::{Entry, Kind, ranges, regex};
 
 static VALUE_LABEL: LazyLock<Regex> =
     LazyLock::new(|| regex(r"(?i)indicator|ioc|value|data|md5|sha|hash|start\W+end"));
+static TYPE_LABEL: LazyLock<Regex> = LazyLock::new(|| regex("(?:^| )(?:type|kind|ecosystem)$"));
 static TO_IDS: LazyLock<Regex> = LazyLock::new(|| regex("(?i)to.?ids"));
 
 struct Heading {
@@ -28,7 +31,8 @@ struct Heading {
 
 /// `alone` is the place of a word that has its line to itself. An entry with no value withdraws
 /// its line.
-pub fn entries(text: &str, alone: Option<Place>) -> Vec<Entry> {
+pub fn entries(text: &str, alone: Option<Place>) -> Result<Vec<Entry>> {
+    let room = Room::of(text);
     let (mut entries, mut heading, habit) = (Vec::new(), None::<Heading>, Habit::of(text));
     let (mut follows_a_row, mut is_among_sources, mut lines) = (false, false, lines(text));
     while let Some((number, line)) = lines.next() {
@@ -70,14 +74,23 @@ pub fn entries(text: &str, alone: Option<Place>) -> Vec<Entry> {
             follows_a_row = is_row && !is_comment;
         }
         entries.extend(found.into_iter().map(|it| Entry { line: Some(number), ..it }));
+        room.check(entries.len())?;
     }
-    entries
+    Ok(entries)
 }
 
 /// The lines of the rows that a table marks as not for detection.
-pub fn withdrawn_lines(text: &str) -> HashSet<usize> {
-    let rows = TO_IDS.is_match(text).then(|| entries(text, None)).into_iter().flatten();
-    rows.filter(|it| it.value.is_empty()).filter_map(|it| it.line).collect()
+pub fn withdrawn_lines(text: &str) -> Result<HashSet<usize>> {
+    let rows =
+        TO_IDS.is_match(text).then(|| entries(text, None)).transpose()?.into_iter().flatten();
+    Ok(rows.filter(|it| it.value.is_empty()).filter_map(|it| it.line).collect())
+}
+
+/// Whether a line that gives no entry is a part of a list or a table all the same.
+pub fn is_a_heading(line: &str) -> bool {
+    Heading::of(line).is_some()
+        || could_be_label(line)
+            && (Place::under(line).is_some_and(Place::is_labelled) || VALUE_LABEL.is_match(line))
 }
 
 /// A plain feed's entries follow its comments, whatever those say. In a report, `#` starts a heading.
@@ -97,7 +110,12 @@ fn in_line(line: &str, alone: Option<Place>, habit: Habit) -> Vec<Entry> {
         line.split_at(line.match_indices('#').find(starts_remark).map_or(line.len(), |it| it.0));
     let is_alone = !line.trim().contains([' ', '\t', ',', ';', '|']);
     let mut found = found_in(line, alone.filter(|_| is_alone), habit);
-    ranges::join(&mut found, std::iter::empty());
+    if found.len() > 1 {
+        let addresses = found.iter().filter(|it| it.kind == Kind::Address);
+        let fields = Vec::from_iter(addresses.filter_map(|it| Field::new(None, &it.value, 0)));
+        doubts::about_networks(&mut found, &fields, 0);
+        ranges::join(&mut found, &[], true);
+    }
     found.extend(found_in(remark, Some(Place::Aside), habit));
     found
 }
@@ -122,10 +140,15 @@ impl Heading {
         let places = Vec::from_iter(names.iter().map(|it| Place::under(it)));
         let column = |all: &[&str]| names.iter().position(|it| all.contains(&&*words_of(it)));
         let values = column(&["value", "indicator", "ioc", "ioc value", "indicator value", "data"]);
-        let typed = values.zip(column(&["type", "indicator type", "ioc type"]));
+        let is_of_types = |it: &String| TYPE_LABEL.is_match(&words_of(it));
+        let types = column(&["type", "indicator type", "ioc type"]);
+        let types = types.or_else(|| names.iter().position(is_of_types));
+        let typed = values.or_else(|| column(&["name", "artifact"])).zip(types);
         let to_ids = column(&["to ids"]);
-        let is_one =
-            places.iter().flatten().any(|it| it.is_labelled()) || VALUE_LABEL.is_match(line);
+        let is_one = places.iter().flatten().any(|it| it.is_labelled())
+            || VALUE_LABEL.is_match(line)
+            || typed.is_some()
+            || ranges::are_ends(&names);
         is_one.then_some(Self { delimiter, names, places, typed, to_ids })
     }
 
@@ -150,10 +173,29 @@ impl Heading {
             Some((values, types)) if at == values => Place::of_type(&cells[types]),
             _ => Place::after_cell(name(&cells[at.checked_sub(1)?])),
         };
-        let in_cell =
-            |at: usize| found_in(&cells[at], self.places[at].or_else(|| by_row(at)), habit);
+        let in_cell = |at: usize| {
+            let mut found = found_in(&cells[at], self.places[at].or_else(|| by_row(at)), habit);
+            // With no scheme and no label, `registry.example/maker/tool` may name an image or a module.
+            let is_a_name = || {
+                !cells[at].contains("://")
+                    && (self.typed.is_some() || !may_hold_anything(&self.names[at]))
+            };
+            for link in found
+                .iter_mut()
+                .filter(|it| matches!(it.kind, Kind::BareLink { .. }) && is_a_name())
+            {
+                link.kind = Kind::Doubtful(Doubt::Link);
+            }
+            found
+        };
         let mut found = Vec::from_iter((0..cells.len()).flat_map(in_cell));
-        ranges::join(&mut found, self.names.iter().map(String::as_str).zip(cells.iter().cloned()));
+        if found.iter().any(|it| it.kind == Kind::Address) {
+            let row =
+                Vec::from_iter(self.names.iter().map(String::as_str).zip(cells.iter().cloned()));
+            let fields = row.iter().filter_map(|(label, cell)| Field::new(Some(label), cell, 0));
+            doubts::about_networks(&mut found, &Vec::from_iter(fields), 0);
+            ranges::join(&mut found, &row, true);
+        }
         found
     }
 }
@@ -161,6 +203,7 @@ impl Heading {
 /// Each line that is not blank or a comment.
 pub fn plain_lines(text: &str) -> Result<Vec<(usize, String)>> {
     let is_entry = |it: &(usize, &str)| !it.1.trim().is_empty() && !it.1.starts_with('#');
+    Room::of(text).check(lines(text).filter(is_entry).count())?;
     let all = Vec::from_iter(lines(text).filter(is_entry));
     let unquoted = |&(number, line): &(usize, &str)| match &Row::first_in(line, b',').cells[..] {
         [cell] if line.trim_end() == format!("\"{}\"", cell.trim_end().replace('"', "\"\"")) => {

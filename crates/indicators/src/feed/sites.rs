@@ -13,7 +13,8 @@ const SHARED: &str = "github.com githubusercontent.com gitlab.com bitbucket.org 
     discordapp.com t.me telegram.org pastebin.com twitter.com x.com t.co facebook.com youtube.com \
     bit.ly tinyurl.com mega.nz mediafire.com archive.org steamcommunity.com linkedin.com lnkd.in \
     bsky.app infosec.exchange mastodon.social reddit.com instagram.com youtu.be stackoverflow.com \
-    npmjs.com pypi.org aka.ms";
+    npmjs.com npmjs.org pypi.org pythonhosted.org rubygems.org crates.io maven.org nuget.org \
+    golang.org docker.io docker.com ghcr.io quay.io gcr.io public.ecr.aws registry.k8s.io aka.ms";
 /// Reports link to these for their sources.
 const PUBLISHERS: &str = "virustotal.com mitre.org cisa.gov nist.gov ncsc.gov.uk abuse.ch urlscan.io \
     alienvault.com talosintelligence.com welivesecurity.com sophos.com paloaltonetworks.com \

@@ -6,6 +6,8 @@ use std::cell::RefCell;
 use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
 
 const DELIMITERS: [u8; 4] = [b',', b';', b'\t', b'|'];
+/// As many as a spreadsheet has. The rest of a longer line is one more.
+const MAX_CELLS: usize = 16_384;
 
 thread_local! {
     /// One for each delimiter. Making a reader takes longer than all else that is done to a line.
@@ -32,7 +34,9 @@ impl<'a> Row<'a> {
         let (mut cells, mut rest, ends) = (Vec::new(), text, [char::from(delimiter), '\n']);
         loop {
             rest = rest.trim_start_matches(' ');
-            let (cell, bytes) = quoted(rest, delimiter).unwrap_or_else(|| {
+            let whole = (cells.len() < MAX_CELLS).then(|| quoted(rest, delimiter)).flatten();
+            let (cell, bytes) = whole.unwrap_or_else(|| {
+                let ends = if cells.len() < MAX_CELLS { &ends[..] } else { &ends[1..] };
                 let bytes = rest.find(ends).unwrap_or(rest.len());
                 (rest[..bytes].into(), bytes)
             });

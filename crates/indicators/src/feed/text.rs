@@ -7,8 +7,10 @@ use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 use std::sync::LazyLock;
 
+use anyhow::Result;
 use regex::{Captures, Regex};
 
+use super::room::Room;
 use super::table::{Row, delimiter_of};
 use super::{Entry, Kind, regex};
 use crate::indicator::HASH_LENGTHS;
@@ -78,8 +80,9 @@ enum Column {
     Any,
 }
 
-pub fn entries(text: &str) -> Vec<Entry> {
-    let (mut entries, mut heading) = (Vec::new(), None::<Heading>);
+/// A line with no digest is plain text, unless another reader `has_read` it.
+pub fn entries(text: &str, has_read: impl Fn(usize) -> bool) -> Result<Vec<Entry>> {
+    let (mut entries, mut heading, room) = (Vec::new(), None::<Heading>, Room::of(text));
     for (number, line) in lines(text) {
         let (mut found, trimmed) = (digests_in(line, None), line.trim());
         if is_comment(line, heading.as_ref().map(|it| it.delimiter)) {
@@ -87,7 +90,7 @@ pub fn entries(text: &str) -> Vec<Entry> {
             found.iter_mut().for_each(|it| it.kind = Kind::Withdrawn);
         } else if found.is_empty() {
             heading = Heading::of(line).or(heading);
-            let has_words = trimmed.contains(char::is_alphanumeric);
+            let has_words = trimmed.contains(char::is_alphanumeric) && !has_read(number);
             found.extend(has_words.then(|| Entry::new(Kind::Text, trimmed)));
         } else if let Some(Heading { delimiter, columns }) = &heading {
             let cells = Row::first_in(line, *delimiter).cells;
@@ -96,6 +99,7 @@ pub fn entries(text: &str) -> Vec<Entry> {
             }
         }
         entries.extend(found.into_iter().map(|it| Entry { line: Some(number), ..it }));
+        room.check(entries.len())?;
     }
     // The halves stay too, in case the label is wrong.
     let wrapped = SHA256.is_match(text).then(|| WRAPPED.captures_iter(text)).into_iter().flatten();
@@ -109,7 +113,7 @@ pub fn entries(text: &str) -> Vec<Entry> {
         let whole = Entry::new(Kind::Hash, &[&found[1], &found[2]].concat().to_lowercase());
         entries.extend(taken.contains(&Some(line)).then_some(Entry { line: Some(line), ..whole }));
     }
-    entries
+    Ok(entries)
 }
 
 /// Each line and its number.
@@ -117,9 +121,16 @@ pub fn lines(text: &str) -> impl Iterator<Item = (usize, &str)> {
     (1..).zip(text.lines())
 }
 
-/// All of `text` from the start of `line`, which must be one of its [`lines`].
+/// As much of `text` as a row may take, from the start of `line`, which must be one of its [`lines`].
 pub fn from_line<'a>(text: &'a str, line: &str) -> &'a str {
-    &text[line.as_ptr().addr() - text.as_ptr().addr()..]
+    const MAX_ROW_BYTES: usize = 1 << 20;
+    let rest = &text[line.as_ptr().addr() - text.as_ptr().addr()..];
+    let end = rest.floor_char_boundary(MAX_ROW_BYTES);
+    if end == rest.len() {
+        rest
+    } else {
+        &rest[..rest[..end].rfind('\n').unwrap_or(0).max(line.len())]
+    }
 }
 
 /// `delimiter` is that of the table that the line is in.
@@ -161,6 +172,9 @@ pub fn other_label(text: &str) -> Option<String> {
 
 /// Everything in `text` that has the form of a digest. `label` is that of its column or key.
 pub fn digests_in(text: &str, label: Option<&str>) -> Vec<Entry> {
+    if text.len() < LEAST_DAMAGED_DIGITS {
+        return Vec::new();
+    }
     let text = without_invisibles(text);
     let text = IN_PAIRS.replace_all(&text, |it: &Captures| it[0].replace([':', ' ', '-'], ""));
     let text = AFTER_ESCAPE.replace_all(&text, " $1");

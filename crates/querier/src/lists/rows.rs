@@ -6,7 +6,7 @@
 use axum::http::StatusCode;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use tallyproof_api::lists::{NamedList, NewList, Publication, PublishedList, contents, stem};
+use tallyproof_api::lists::{NamedList, NewList, Publication, PublishedList, contents};
 use tallyproof_ledger::{Change, Changed, Ledger, Table};
 use tallyproof_protocol::content::{ContentId, id_of};
 use tallyproof_question::list::{self, Encoded, List, ListKind};
@@ -43,14 +43,22 @@ struct Prepared {
     other_hashes: u64,
 }
 
+/// The name of a file of lists.
+#[derive(Clone, Copy)]
+pub struct Family<'a> {
+    pub name: &'a str,
+    /// Whether the caller says that the lists which have no family are of this one.
+    pub adopts: bool,
+}
+
 /// Publishes all of these lists or none. The same entries again make no new version.
 ///
 /// `may_change` is given each name, and the owner of any list that has had it. `reply` makes the
-/// request's reply, which is saved with the change. `family` is the name of the lists' file, if any.
+/// request's reply, which is saved with the change. `family` is the lists' file, if any.
 pub async fn publish<T: Serialize>(
     ledger: &Ledger,
     by: &str,
-    family: Option<&str>,
+    family: Option<Family<'_>>,
     lists: Vec<NamedList>,
     may_change: impl Fn(&str, Option<&str>) -> Result<(), Refusal>,
     reply: impl Fn(Vec<Publication>) -> T,
@@ -62,7 +70,7 @@ pub async fn publish<T: Serialize>(
         for prepared in &lists {
             let old: Option<Row> = tables::get(ledger, LISTS, &prepared.name)?;
             may_change(&prepared.name, old.as_ref().map(|it| &*it.list.owner))?;
-            let family = family.or(own_family(&prepared.name, &all(ledger)?));
+            let family = family.unwrap_or(Family { name: &prepared.name, adopts: false });
             let list = prepared.after(old.as_ref(), by, family)?;
             let is_new = old.as_ref().is_none_or(|it| it.list.version != list.version);
             if old.is_none_or(|it| it.list != list) || awaits_row(ledger, LISTS, &list.name)? {
@@ -101,6 +109,9 @@ pub async fn withdraw(
                 .ok_or_else(|| unknown(ledger, name));
         }
         for list in lists {
+            if list.is_unclaimed_by(name) {
+                return Err(unclaimed(&list, name));
+            }
             may_change(&list.name, Some(&list.owner))?;
             let row = Row { list, withdrawn: Some((by.into(), tables::now())) };
             change = tables::also_audited(change, by, "list.withdraw", &row.list.name);
@@ -118,9 +129,10 @@ impl Prepared {
         &self,
         old: Option<&Row>,
         by: &str,
-        family: Option<&str>,
+        Family { name: family, adopts }: Family<'_>,
     ) -> Result<PublishedList, Refusal> {
-        let Self { name, new: NewList { kind, description, owner, .. }, encoded, .. } = self;
+        let Self { name, new: NewList { kind, description, owner, reading, .. }, encoded, .. } =
+            self;
         let in_force = old.filter(|it| it.withdrawn.is_none()).map(|it| &it.list);
         if let Some(other) = in_force.map(|it| it.kind).filter(|it| it != kind) {
             return Err(Refusal::conflict(format!(
@@ -128,13 +140,16 @@ impl Prepared {
                 other.name()
             )));
         }
-        if let Some(family) = family.filter(|family| in_force.is_some_and(|it| !it.goes_by(family)))
-        {
+        if in_force.is_some_and(|it| !it.goes_by(family)) {
             return Err(Refusal::conflict(format!(
                 "the existing {name} was published apart from {family}, and would be replaced: choose another name, or withdraw it first"
             )));
         }
         let same = in_force.filter(|it| it.digest == self.digest);
+        let unclaimed_list = in_force.filter(|it| it.is_unclaimed_by(family));
+        if let Some(list) = unclaimed_list.filter(|_| !adopts && same.is_none()) {
+            return Err(unclaimed(list, family));
+        }
         let mut list = same.cloned().unwrap_or_else(|| PublishedList {
             name: name.into(),
             kind: *kind,
@@ -147,18 +162,25 @@ impl Prepared {
             published_at: tables::now(),
             owner: in_force.map_or(by, |it| &it.owner).into(),
             description: in_force.map_or("", |it| &it.description).into(),
-            family: in_force.map_or(family.map(String::from), |it| it.family.clone()),
+            family: in_force.map_or(Some(family.into()), |it| it.family.clone()),
+            reading: in_force.and_then(|it| it.reading.clone()),
         });
+        if adopts {
+            list.family.get_or_insert(family.into());
+        }
+        list.reading = reading.clone().or(list.reading).filter(|it| *it != Default::default());
         list.owner = owner.clone().unwrap_or(list.owner);
         list.description = description.clone().unwrap_or(list.description);
         Ok(list)
     }
 }
 
-/// A list that comes by itself is apart, unless it may be of a feed that an earlier release began. Those
-/// send a file's lists one by one.
-fn own_family<'a>(name: &'a str, others: &[PublishedList]) -> Option<&'a str> {
-    others.iter().all(|it| it.family.is_some() || stem(&it.name) != stem(name)).then_some(name)
+fn unclaimed(PublishedList { name, .. }: &PublishedList, family: &str) -> Refusal {
+    Refusal::conflict(format!(
+        "an earlier release published {name}, and did not record whether with {family} or apart \
+         from it: if it is of that file, publish the file once with `--adopt`, and otherwise choose \
+         another name; to withdraw it, give its own name"
+    ))
 }
 
 fn with_version(change: Change, by: &str, list: &PublishedList) -> Change {
@@ -204,6 +226,11 @@ fn prepare(NamedList { name, list: mut new }: NamedList) -> Result<Prepared, Ref
     if new.description.as_ref().is_some_and(|it| it.len() > MAX_DESCRIPTION_BYTES) {
         return Err(Refusal::bad_request(format!(
             "a description may have {MAX_DESCRIPTION_BYTES} bytes"
+        )));
+    }
+    if new.reading.iter().flat_map(|it| &it.column).any(|it| it.len() > MAX_DESCRIPTION_BYTES) {
+        return Err(Refusal::bad_request(format!(
+            "a column's name may have {MAX_DESCRIPTION_BYTES} bytes"
         )));
     }
     let (kind, entries) = (new.kind, std::mem::take(&mut new.entries));
@@ -267,30 +294,45 @@ fn unknown(ledger: &Ledger, name: &str) -> Refusal {
 
 #[cfg(test)]
 mod tests {
+    use serde_json::json;
+
     use super::*;
 
-    /// `c2_domains`, which an earlier release made, once it has been published under that name.
-    fn old_list() -> PublishedList {
-        let new = r#"{"name": "c2_domains", "list": {"kind": "domains", "entries": ["a.test"]}}"#;
-        let new = prepare(serde_json::from_str(new).unwrap()).unwrap();
-        let list = new.after(None, "ann", None).unwrap();
-        new.after(Some(&Row { list, withdrawn: None }), "ann", Some("c2_domains")).unwrap()
+    fn c2_domains(entry: &str) -> Prepared {
+        let list = json!({"name": "c2_domains", "list": {"kind": "domains", "entries": [entry]}});
+        prepare(serde_json::from_value(list).unwrap()).unwrap()
+    }
+
+    /// As a release stored it that knew neither families nor readings.
+    fn old_row() -> Row {
+        let list = c2_domains("a.test").after(None, "ann", Family { name: "x", adopts: false });
+        let mut row = json!({"list": list.unwrap(), "withdrawn": null});
+        row["list"].as_object_mut().unwrap().retain(|key, _| key != "family" && key != "reading");
+        serde_json::from_value(row).unwrap()
     }
 
     #[test]
-    fn an_old_files_list_stays_with_the_others_when_it_is_corrected_by_itself() {
-        assert!(old_list().goes_by("c2"));
+    fn a_list_of_no_known_family_is_replaced_only_under_its_own_name_until_it_is_adopted() {
+        let publish = |old: &Row, entry, name, adopts| {
+            let list = c2_domains(entry).after(Some(old), "ann", Family { name, adopts });
+            list.map(|list| Row { list, withdrawn: None })
+        };
+        assert!(publish(&old_row(), "b.test", "c2", false).is_err());
+        assert!(publish(&old_row(), "a.test", "c2", false).is_ok());
+        let corrected = publish(&old_row(), "b.test", "c2_domains", false).unwrap();
+        let adopted = publish(&corrected, "c.test", "c2", true).unwrap();
+        assert_eq!(publish(&adopted, "d.test", "c2", false).unwrap().list.version, 4);
     }
 
-    #[test]
-    fn a_kind_that_an_old_feed_gains_is_not_apart_from_it() {
-        let families = ["c2_hashes", "aa_hashes"].map(|it| own_family(it, &[old_list()]));
-        assert_eq!(families, [None, Some("aa_hashes")]);
-    }
-
-    #[test]
-    #[should_panic(expected = "it goes with the other")]
-    fn an_old_list_that_was_published_apart_stays_apart() {
-        assert!(!old_list().goes_by("c2"), "it goes with the other");
+    #[tokio::test]
+    async fn a_list_of_no_known_family_is_withdrawn_only_under_its_own_name() {
+        let rows = Change::default().put(LISTS, "c2_domains", tables::encode(&old_row()));
+        let dir = tempfile::tempdir().unwrap();
+        let ledger = tables::tests::lone_ledger(dir.path(), rows).await;
+        for (name, left) in [("c2", 1), ("c2_domains", 0)] {
+            let outcome =
+                withdraw(&ledger, "ann", name, |it| it.goes_by(name), |_, _| Ok(())).await;
+            assert_eq!((outcome.is_ok(), all(&ledger).unwrap().len()), (left == 0, left));
+        }
     }
 }

@@ -17,7 +17,7 @@ use tallyproof_api::lists::{
     ShownList, contents, is_named_after, of_kind,
 };
 use tallyproof_daemon::cli::Connection;
-use tallyproof_indicators::feed::{FeedList, FeedLists, MAX_FILE_BYTES, Wanted};
+use tallyproof_indicators::feed::{Doubtful, FeedList, FeedLists, MAX_FILE_BYTES, Reading, Wanted};
 use tallyproof_question::list::{ListKind, MAX_ENTRIES, written_name};
 use tallyproof_sketch::{Answer, AskOptions, Status};
 
@@ -79,9 +79,17 @@ struct Publish {
     #[arg(long, value_parser = PossibleValuesParser::new(ListKind::ALL.map(ListKind::name))
         .try_map(|name| serde_json::from_value::<ListKind>(name.into())))]
     kind: Option<ListKind>,
-    /// Take only the column with this heading
+    /// Take only the column with this heading, or this key of JSON. The list remembers it
     #[arg(long, value_name = "HEADING")]
     column: Option<String>,
+    /// What to do with an entry that has two readings, in place of refusing the file. The list
+    /// remembers it
+    #[arg(long, value_parser = PossibleValuesParser::new(["take", "skip"])
+        .try_map(|name| serde_json::from_value::<Doubtful>(name.into())))]
+    doubtful: Option<Doubtful>,
+    /// Say that NAME_domains and the like are this file's, where an earlier release left that open
+    #[arg(long)]
+    adopt: bool,
     /// Leave out a damaged entry, such as a hash that has lost a digit, in place of refusing the file
     #[arg(long)]
     skip_damaged: bool,
@@ -121,11 +129,8 @@ impl List {
         let client = || self.connection.client();
         match self.action {
             Action::Check(check) => return check.run(&client()?),
-            Action::Publish(publish) if publish.dry_run => publish.print(publish.read()?)?,
-            Action::Publish(publish) => {
-                let (client, feed) = (client()?, publish.read()?);
-                publish.run(&client, feed)?;
-            }
+            Action::Publish(publish) if publish.dry_run => publish.print(publish.read(&[])?)?,
+            Action::Publish(publish) => publish.run(&client()?)?,
             Action::List { json } => match client()?.get(LISTS)?.success()? {
                 reply if json => print_json(&reply.body)?,
                 reply => print(listing(&reply.json::<AllLists>()?.lists))?,
@@ -149,7 +154,7 @@ impl List {
 }
 
 impl Publish {
-    fn read(&self) -> Result<FeedLists> {
+    fn read(&self, earlier: &[ShownList]) -> Result<FeedLists> {
         let (source, mut bytes) = (self.from.display(), Vec::new());
         let mut read =
             |from: &mut dyn Read| from.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes);
@@ -158,11 +163,14 @@ impl Publish {
             false => File::open(&self.from).and_then(|mut file| read(&mut file)),
         }
         .with_context(|| format!("cannot read {source}"))?;
-        let wanted = Wanted {
-            kind: self.kind,
-            column: self.column.clone(),
-            skip_damaged: self.skip_damaged,
-        };
+        let given = Reading { column: self.column.clone(), doubtful: self.doubtful };
+        let mut earlier =
+            earlier.iter().filter(|it| self.kind.is_none_or(|kind| kind == it.list.kind));
+        let reading = given.or(earlier.find_map(|it| it.list.reading.as_ref()));
+        if let Some(column) = reading.column.as_ref().filter(|_| self.column.is_none()) {
+            eprintln!("Taking only {:?}, as the last time.", harmless(column));
+        }
+        let wanted = Wanted { kind: self.kind, reading, skip_damaged: self.skip_damaged };
         let read = FeedLists::read(&bytes, &wanted).with_context(|| format!("in {source}"))?;
         read.remarks.iter().for_each(|it| eprintln!("{}", harmless(it)));
         Ok(read)
@@ -181,12 +189,14 @@ impl Publish {
         Ok(())
     }
 
-    fn run(&self, client: &Client, feed: FeedLists) -> Result<()> {
+    fn run(&self, client: &Client) -> Result<()> {
         let mut earlier = family(client, &self.name)?;
+        let feed = self.read(&earlier)?;
         if feed.is_like_a_message {
             self.refuse_a_message(client, &earlier, &feed)?;
         }
-        let lists = feed.lists;
+        let FeedLists { lists, reading, .. } = feed;
+        let reading = (self.column.is_some() || reading != Reading::default()).then_some(reading);
         let is_alone = lists.len() == 1 && earlier.is_empty();
         let with_name = |FeedList { kind, entries }| {
             let kept =
@@ -201,10 +211,12 @@ impl Publish {
                 entries,
                 description: self.description.clone(),
                 owner: self.owner.clone(),
+                reading: reading.clone(),
             };
             NamedList { name, list }
         };
-        let new = NewFamily { lists: lists.into_iter().map(with_name).collect() };
+        let new =
+            NewFamily { lists: lists.into_iter().map(with_name).collect(), adopt: self.adopt };
         let publish = || client.put(&family_route(&self.name), &new)?.success()?.json();
         let PublishedFamily { lists } = with_progress("Publishing", publish)?;
         for Publication { list: shown, is_new } in lists {

@@ -3,13 +3,16 @@
 use axum::Json;
 use axum::extract::State;
 use serde::Deserialize;
-use tallyproof_indicators::feed::{Feed, FeedLists, MAX_FEED_BYTES, Taken, Wanted};
+use tallyproof_indicators::feed::{
+    Doubtful, Feed, FeedLists, MAX_FEED_BYTES, Reading, Taken, Wanted,
+};
 use tallyproof_ledger::Ledger;
 use tallyproof_question::list::{ListKind, MAX_ENTRIES};
 use utoipa::ToSchema;
 
 use super::extract::{Admin, Analyst, Body};
-use crate::blocking::run_blocking;
+use super::uploads::Upload;
+use crate::blocking::run_alone;
 use crate::deadlines::ledger_deadline;
 use crate::lists;
 use crate::refusal::Refusal;
@@ -32,9 +35,11 @@ pub struct FeedText {
     responses((status = 200, description = "Its hashes, and what else it holds.", body = Taken)))]
 pub async fn hashes(
     _: Admin,
+    room: Upload<MAX_BODY_BYTES>,
     Body(FeedText { text }): Body<FeedText>,
 ) -> Result<Json<Taken>, Refusal> {
-    let taken = run_blocking(move || Feed::read(text.as_bytes())?.hashes()).await;
+    let taken =
+        run_alone(move || (Feed::read(text.as_bytes()).and_then(Feed::hashes), room).0).await;
     taken.map(Json).map_err(unreadable)
 }
 
@@ -45,12 +50,16 @@ pub struct FeedOfLists {
     text: String,
     /// Take only this kind. Without it: addresses, domains and hashes.
     kind: Option<ListKind>,
-    /// Take only the column of a table that has this heading.
+    /// Take only the column of a table that has this heading, or what JSON has under this key.
+    /// An empty one is none.
     column: Option<String>,
+    /// What to do with an entry that has two readings, in place of refusing the feed.
+    doubtful: Option<Doubtful>,
     /// Leave out an entry that is damaged, with a remark, in place of refusing the feed.
     #[serde(default)]
     skip_damaged: bool,
-    /// The name that it is to be published under. It is then refused if it reads like a server's
+    /// The name that it is to be published under. `column` and `doubtful` are then as that list's
+    /// were, unless they are given. It is refused if it reads like a server's
     /// message, and has fewer entries than the lists of that name and none of the same.
     name: Option<String>,
 }
@@ -64,17 +73,24 @@ pub struct FeedOfLists {
 pub async fn lists(
     State(ledger): State<Ledger>,
     _: Analyst,
-    Body(FeedOfLists { text, kind, column, skip_damaged, name }): Body<FeedOfLists>,
+    room: Upload<MAX_BODY_BYTES>,
+    Body(FeedOfLists { text, kind, column, doubtful, skip_damaged, name }): Body<FeedOfLists>,
 ) -> Result<Json<FeedLists>, Refusal> {
-    let read = move || FeedLists::read(text.as_bytes(), &Wanted { kind, column, skip_damaged });
-    let feed = run_blocking(read).await.map_err(unreadable)?;
-    if let Some(name) = name.filter(|_| feed.is_like_a_message) {
+    let mut earlier = Vec::new();
+    if let Some(name) = &name {
         ledger.sync(ledger_deadline()).await?;
+        earlier = lists::all(&ledger)?;
+        earlier.retain(|list| list.goes_by(name) && kind.is_none_or(|it| it == list.kind));
+    }
+    let reading =
+        Reading { column, doubtful }.or(earlier.iter().find_map(|it| it.reading.as_ref()));
+    let wanted = Wanted { kind, reading, skip_damaged };
+    let read = move || (FeedLists::read(text.as_bytes(), &wanted), room).0;
+    let feed = run_alone(read).await.map_err(unreadable)?;
+    if let Some(name) = name.filter(|_| feed.is_like_a_message) {
         let mut old = Vec::new();
-        for list in lists::all(&ledger)? {
-            if list.goes_by(&name) && kind.is_none_or(|it| it == list.kind) {
-                old.extend(lists::entries(&ledger, &list, MAX_ENTRIES).await?);
-            }
+        for list in &earlier {
+            old.extend(lists::entries(&ledger, list, MAX_ENTRIES).await?);
         }
         feed.refuse_a_message(&name, &old).map_err(unreadable)?;
     }

@@ -18,6 +18,7 @@ use utoipa::IntoParams;
 
 use super::extract::{Analyst, Body, Path, Query, Reader, check_name};
 use super::questions::NamedQuestion;
+use super::uploads::Upload;
 use crate::access::sensitive;
 use crate::deadlines::ledger_deadline;
 use crate::monitors::owners;
@@ -81,6 +82,7 @@ pub async fn publish(
     State(ledger): State<Ledger>,
     Analyst(by): Analyst,
     Path(name): Path,
+    _room: Upload<MAX_BODY_BYTES>,
     Body(new): Body<NewList>,
 ) -> Result<(StatusCode, Json<ShownList>), Refusal> {
     let only = |mut all: Vec<Publication>| all.remove(0).list;
@@ -90,6 +92,7 @@ pub async fn publish(
 /// Publish the lists of one file
 ///
 /// Either all are published, or none. One that was first published under another name is not replaced.
+/// One that has no `family` is replaced only with `adopt`.
 #[utoipa::path(put, path = "/v1/lists/{name}/family", tag = "lists",
     params(("name" = String, Path)), request_body = NewFamily,
     responses((status = 201, description = "At least one has a new version.", body = PublishedFamily),
@@ -98,7 +101,8 @@ pub async fn publish_family(
     State(ledger): State<Ledger>,
     Analyst(by): Analyst,
     Path(name): Path,
-    Body(NewFamily { lists }): Body<NewFamily>,
+    _room: Upload<MAX_FAMILY_BYTES>,
+    Body(NewFamily { lists, adopt }): Body<NewFamily>,
 ) -> Result<(StatusCode, Json<PublishedFamily>), Refusal> {
     let members = lists.iter().filter(|it| is_named_after(&name, &it.name, it.list.kind));
     if lists.is_empty() || HashSet::<_>::from_iter(members.map(|it| &it.name)).len() < lists.len() {
@@ -106,13 +110,16 @@ pub async fn publish_family(
             "give one list or more, each once, named as the family is or with `_` and its kind added",
         ));
     }
-    publish_all(&ledger, &by, Some(&name), lists, |lists| PublishedFamily { lists }).await
+    publish_all(&ledger, &by, Some(lists::Family { name: &name, adopts: adopt }), lists, |lists| {
+        PublishedFamily { lists }
+    })
+    .await
 }
 
 async fn publish_all<T: Serialize>(
     ledger: &Ledger,
     by: &Token,
-    family: Option<&str>,
+    family: Option<lists::Family<'_>>,
     lists: Vec<NamedList>,
     reply: impl Fn(Vec<Publication>) -> T,
 ) -> Result<(StatusCode, Json<T>), Refusal> {
