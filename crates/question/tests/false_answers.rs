@@ -327,6 +327,7 @@ fn a_systems_release_covers_its_point_releases() {
             ("os.version in ['9.0', '9.40', '94', '8']", NO),
         ],
     );
+    check(json!({"os": {"version": "9.4~beta"}}), &[("os.version < '9.4'", YES)]);
     check(
         json!({"os": {"version": "12"}}),
         &[

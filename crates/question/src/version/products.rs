@@ -135,7 +135,9 @@ pub fn order(
             (is_release && numbers(asked, ".") == (ours, "")).then_some(Ordering::Equal)
         }
         Product::System => match (numbers(installed, "."), numbers(asked, ".")) {
-            ((ours, _), (theirs, "")) if ours.starts_with(&theirs) => Some(Ordering::Equal),
+            ((ours, _), (theirs, "")) if ours.len() > theirs.len() && ours.starts_with(&theirs) => {
+                Some(Ordering::Equal)
+            }
             ((ours, ""), (theirs, "" | ".x" | ".X" | ".*"))
                 if theirs.strip_prefix(&ours[..]).is_some_and(|it| it.iter().any(|it| *it > 0)) =>
             {
