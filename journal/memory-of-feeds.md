@@ -12,9 +12,9 @@ Eight uploads of 18 MB of small JSON records took a querier from 48 MB to 6.7 GB
 
 | On the real querier | Before | After |
 |---|--:|--:|
-| A MISP export | 190 MB | 110 MB |
-| Small records | 870 MB | 138 MB |
-| Eight of those | 6.7 GB | EIGHT MB |
+| A MISP export | 190 MB | 109 MB |
+| Small records | 870 MB | 140 MB |
+| Eight of those | 6.7 GB | 452 MB |
 
 Those are peaks, from about 50 MB, in one run of a debug build on a busy machine. The three changes were not measured apart, but the first two rows show the first.
 Of 14 shapes of up to 16 MiB that were made to be costly, the command line took at most 216 MB for twelve. A STIX pattern of empty strings took 885 MB, and a line of `a(dot)co` 329 MB, so the limit on a line now counts quotes and defanged dots.

@@ -34,7 +34,7 @@ There a bare `"cups" in packages` now fails, and must be written with `string("c
 Agents hold a second map of names, of about half the size of `packages`. Its memory and the second evaluation's time were not measured.
 
 Of 286 fragments of questions that a pattern found in the documents, examples, lab and tests of other crates, only the documents' examples of slips are refused.
-`crates/question/src` lost 257 lines and gained 887, of which the declaration is about 230. The querier lost its exemption for stored words.
+`crates/question/src` lost 257 lines and gained 887, of which the declaration is 239. The querier lost its exemption for stored words.
 
 ## Tests that were replaced
 

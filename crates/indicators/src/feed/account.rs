@@ -8,12 +8,12 @@ use std::collections::HashSet;
 use std::net::IpAddr;
 use std::sync::LazyLock;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use regex::Regex;
 use tallyproof_question::list::ListKind;
 use tallyproof_question::spelling::Addresses;
 
-use super::room::Room;
+use super::room::{MAX_DOTS_IN_A_LINE, Room};
 use super::signs::{signs_in, tidy};
 use super::text::lines;
 use super::{Entry, Kind, json, ranges, regex};
@@ -42,8 +42,20 @@ pub fn unread(feed: &str, entries: &[Entry]) -> Result<Vec<Entry>> {
     Ok(unread)
 }
 
+/// One line or string is read in one go, so [`Room`] would be checked too late. Each of its entries
+/// but a hash has a dot or a colon, or in a STIX pattern a quote.
+pub fn check_lines(feed: &str) -> Result<()> {
+    for (line, text) in texts(feed).filter(|it| it.1.len() > MAX_DOTS_IN_A_LINE) {
+        ensure!(
+            tidy(&text).matches(['.', ':', '。', '\'']).count() <= MAX_DOTS_IN_A_LINE,
+            "line {line} has more entries than a list may have: split it"
+        );
+    }
+    Ok(())
+}
+
 /// Each line, or each string of JSON, with its line's number.
-pub fn texts(feed: &str) -> impl Iterator<Item = (usize, Cow<'_, str>)> {
+fn texts(feed: &str) -> impl Iterator<Item = (usize, Cow<'_, str>)> {
     let is_json = json::is_json(feed);
     lines(feed).flat_map(move |(number, line)| {
         let strings = is_json.then(|| JSON_STRING.find_iter(line)).into_iter().flatten();

@@ -9,7 +9,7 @@ use tallyproof_question::spelling::Addresses;
 use utoipa::ToSchema;
 
 use super::labels::{Place, may_hold_anything};
-use super::{Entry, Kind, ranges};
+use super::{Doubt, Entry, Kind, ranges};
 
 /// Of the hosts within one network, in search of one that has another label than it.
 const HOSTS_TRIED: usize = 64;
@@ -22,19 +22,12 @@ pub enum Doubtful {
     Skip,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Doubt {
-    Range,
-    Network,
-    Link,
-}
-
 impl Doubt {
     fn kind(self) -> Kind {
         if self == Self::Link { Kind::of_link(true) } else { Kind::Address }
     }
 
-    pub fn readings(self) -> &'static str {
+    pub(super) fn readings(self) -> &'static str {
         match self {
             Self::Range => "a range, or just two hosts",
             Self::Network => "a network to look for, or just where the host beside it is",

@@ -30,7 +30,6 @@ use regex::Regex;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use self::doubts::Doubt;
 pub use self::doubts::Doubtful;
 pub use self::lists::{FeedList, FeedLists, MAX_FILE_BYTES, Reading, Wanted};
 use crate::indicator::start_of;
@@ -92,6 +91,14 @@ enum Kind {
     /// Anything else, by the feed's own word for it.
     Labelled(String),
     Text,
+}
+
+/// What an entry would be under its wider reading.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Doubt {
+    Range,
+    Network,
+    Link,
 }
 
 /// The values of one kind in a feed.
@@ -178,7 +185,7 @@ fn as_text(bytes: &[u8], most_bytes: usize) -> Result<Cow<'_, str>> {
     };
     let text = json::unwrapped(&text).map_or(text, Cow::from);
     ensure!(!json::is_advisory_in_yaml(&text), json::ADVISORY);
-    room::check_lines(&text)?;
+    account::check_lines(&text)?;
     Ok(text)
 }
 

@@ -9,10 +9,9 @@ use regex::{Captures, Regex};
 use tallyproof_question::list::ListKind;
 use tallyproof_question::spelling::{Addresses, refang};
 
-use super::doubts::Doubt;
 use super::labels::words_of;
 use super::signs::{DOT, Sign};
-use super::{Entry, Kind, regex};
+use super::{Doubt, Entry, Kind, regex};
 
 /// Two listed addresses may bound a smaller block by chance.
 const LEAST_BLOCK: u128 = 16;

@@ -3,11 +3,8 @@
 use anyhow::{Result, ensure};
 use tallyproof_question::list::MAX_ENTRIES;
 
-use super::account;
-use super::signs::tidy;
-
 /// Enough for a full list of addresses with ports.
-const MAX_DOTS_IN_A_LINE: usize = 4 * MAX_ENTRIES;
+pub const MAX_DOTS_IN_A_LINE: usize = 4 * MAX_ENTRIES;
 /// Enough for a full list of each kind, with some that are left out.
 const LEAST_ROOM: usize = 4 * MAX_ENTRIES;
 /// A larger file has room for more, since most of its entries may be repeats or left out.
@@ -30,16 +27,4 @@ impl Room {
         );
         Ok(())
     }
-}
-
-/// One line or string is read in one go, so [`Room`] would be checked too late. Each of its entries
-/// but a hash has a dot or a colon, or in a STIX pattern a quote.
-pub fn check_lines(feed: &str) -> Result<()> {
-    for (line, text) in account::texts(feed).filter(|it| it.1.len() > MAX_DOTS_IN_A_LINE) {
-        ensure!(
-            tidy(&text).matches(['.', ':', '。', '\'']).count() <= MAX_DOTS_IN_A_LINE,
-            "line {line} has more entries than a list may have: split it"
-        );
-    }
-    Ok(())
 }

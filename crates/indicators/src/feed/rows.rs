@@ -6,13 +6,13 @@ use std::sync::LazyLock;
 use anyhow::{Result, bail};
 use regex::Regex;
 
-use super::doubts::{self, Doubt, Field};
+use super::doubts::{self, Field};
 use super::labels::{Place, could_be_label, is_of_sources, may_hold_anything, words_of};
 use super::network::{Habit, found_in};
 use super::room::Room;
 use super::table::{Row, delimiter_of};
 use super::text::{from_line, is_comment, lines};
-use super::{Entry, Kind, ranges, regex};
+use super::{Doubt, Entry, Kind, ranges, regex};
 
 static VALUE_LABEL: LazyLock<Regex> =
     LazyLock::new(|| regex(r"(?i)indicator|ioc|value|data|md5|sha|hash|start\W+end"));
