@@ -143,6 +143,9 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [content](content.md) | Signed pieces through relays and LANs | 10,000 addresses reached 90% of 400,000 hosts in 11 to 20 s. It missed its targets at that size. |
 | [feeds-and-an-idle-agent](feeds-and-an-idle-agent.md) | Nine publishers' advisories against a separate search, and what the fixes to facts cost | At `482f67fe`, no indicator was lost unsaid in 2,126 files, and a few sources were taken unsaid. An idle agent takes 0.06% of a core more than at `9816bd34`. |
 | [lists](lists.md) | One table for four kinds of list, searched in place, with each answer tied to a version | 200,000 entries, where a question held 44 addresses. |
+| [questions-that-can-only-say-no](questions-that-can-only-say-no.md) | One declaration of the facts, and a no that holds under both readings | 311 source packages' names on one Debian machine were a plain no. |
+| [feeds-with-two-readings](feeds-with-two-readings.md) | Asking, over guessing | 244 of 253 real files need no option, and six of the rest had listed a source. |
+| [memory-of-feeds](memory-of-feeds.md) | JSON read a level at a time, and one feed at a time | One feed took a querier to 870 MB, and now to 140. |
 | [hash-index](hash-index.md) | One index of every local disk, for all hash indicators | On 209,000 files, 40 s of CPU at first and 3 s a scan. |
 | [what-a-scan-did-not-read](what-a-scan-did-not-read.md) | Searching each container's tree, less what was seen, and one list of reasons to skip | A miner in a container's `/tmp` was `clean`. |
 | [preloaded-libraries](preloaded-libraries.md) | Starting again with the C library first | A `readdir` filter had hidden a process. |

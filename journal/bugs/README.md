@@ -386,7 +386,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 |  | [Rows that MISP marks as not for detection were taken](r3-new-to-ids-is-ignored.md) | fixed | `a_row_that_is_not_for_detection_is_left_out_by_every_reader` |
 |  | [osquery's weekly reset left an idle host with a gap](r3-new-weekly-reset-leaves-a-gap.md) | fixed | `a_run_whose_counter_is_back_at_0_denies_no_row_that_may_still_be_there` |
 |  | [A wrapped SHA-256, and some ways of writing a path, gave `clean`](r3-new-wrapped-hash-and-paths.md) | fixed | `a_sha256_that_is_wrapped_in_its_middle_is_taken_whole` |
-|  | [Publishing or withdrawing a list takes another with it](r3-new-list-published-apart.md) | fixed for new lists | `a_files_lists_leave_alone_one_that_was_published_apart_under_their_name_and_a_kind` |
+|  | [Publishing or withdrawing a list takes another with it](r3-new-list-published-apart.md) | fixed | `a_files_lists_leave_alone_one_that_was_published_apart_under_their_name_and_a_kind` |
 |  | [A change that was held up in a read undid a later one](r3-new-command-held-up-in-a-read.md) | fixed | `so_does_one_that_was_held_up_in_what_it_reads_first`, unsaid.test.js |
 |  | [Overlapping commands for different people refuse each other](r3-new-sessions-end-in-turn.md) | fixed | `a_change_that_is_held_up_yields_to_none_for_another_person_or_relay` |
 |  | [A webhook's event is given up when a clock jumps](r3-new-clock-jump-gives-up-a-call.md) | fixed | `a_call_that_has_hardly_been_tried_is_not_given_up_however_old_its_event_seems` |
@@ -408,7 +408,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | K15 | [One token's flood of questions pushes out another's outbreak](r3-k15-flood-pushes-out-an-outbreak.md) | partly fixed | `an_outbreak_outlasts_the_flood_of_another_token` |
 | K67 | [An original that wakes during an outage is forgotten after it](r3-k67-original-wakes-in-an-outage.md) | fixed | `the_next_leader_doubts_a_host_whose_original_woke_and_checked_in_during_an_outage` |
 | J46 | [A host that starts in an outage is slow to get leave after it](r3-j46-slow-to-get-leave.md) | open | `a_host_of_a_large_fleet_asks_for_leave_soon_after_an_outage` |
-|  | [An upgrade stopped a monitor, and hid saved answers](r3-new-upgrade-refuses-stored-questions.md) | fixed | `a_slip_that_an_earlier_release_stored_still_compiles_and_can_be_asked` |
+|  | [An upgrade stopped a monitor, and hid saved answers](r3-new-upgrade-refuses-stored-questions.md) | fixed | `a_member_that_no_built_in_fact_has_is_refused_however_it_is_reached` |
 |  | [A list that kept changing never reached the last stores](r3-new-busy-list-misses-late-stores.md) | fixed | `a_list_that_is_replaced_before_a_stores_turn_does_not_put_that_turn_off` |
 |  | [A full stop after a version gave a no](r3-new-full-stop-after-a-version.md) | fixed | `a_sentences_full_stop_is_no_part_of_a_version` |
 |  | [A place in a list with a gap was answered](r3-new-place-in-a-list-with-a-gap.md) | fixed | `what_a_further_item_could_change_fails` |
@@ -428,7 +428,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 |  | [A watch says "up" when matches have only switched on](r3-new-watch-says-up-for-hosts-that-switch-on.md) | fixed | `matches_that_switch_on_as_others_switch_off_are_no_sure_rise` |
 |  | [The console refuses a list's next file](r3-new-console-refuses-a-lists-next-file.md) | fixed | unsaid.test.js |
 |  | [Choosing a period spoils a watch](r3-new-period-spoils-a-watch.md) | fixed | unsaid.test.js |
-|  | [A feed put a hoster's whole network on the list](r3-new-hosters-network-is-listed.md) | fixed, but for two inner objects | `the_network_that_a_listed_host_is_in_is_left_out_and_named` |
+|  | [A feed put a hoster's whole network on the list](r3-new-hosters-network-is-listed.md) | fixed | `a_network_whose_record_also_gives_a_host_in_it_is_asked_about` |
 | K16 | [A locked or backdated file on Windows is `clean`](r3-k16-locked-or-backdated-file-on-windows.md) | open | none |
 |  | [After a restore, an excuse that had ended gave a false `recovered`](r3-new-old-excuse-ends-an-alarm.md) | fixed | `an_excuse_that_has_ended_since_the_backup_ends_no_alarm` |
 |  | [A monitor that fires during a restore excuses a match](r3-new-restored-monitor-excuses-a-match.md) | fixed | `an_alarm_that_fires_before_the_keepsakes_are_back_is_still_the_one_that_was_open` |
@@ -448,7 +448,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | J15 | [A successor's `verified` can replace the `suspect` of a leader that gave way](r3-j15-successor-replaces-a-suspect.md) | open | `what_a_leader_found_before_it_gave_way_is_not_replaced_by_a_verified_answer` |
 |  | [A machine that is resumed dates its own disk before it is judged](r3-new-resumed-machine-dates-its-own-disk.md) | open | `a_run_that_was_displaced_while_it_was_paused_claims_the_date_from_before_its_pause` |
 |  | [A quiet log's only line was rotated out, and denied](r3-new-line-is-rotated-out.md) | fixed, but for a log's first copy | `a_line_that_is_rotated_out_of_the_kept_files_while_nobody_watches_is_reported_as_lost` |
-|  | [A flow's two hosts became a range](r3-new-flow-becomes-a-range.md) | partly fixed | `the_two_hosts_of_a_flow_make_no_range` |
+|  | [A flow's two hosts became a range](r3-new-flow-becomes-a-range.md) | fixed | `two_addresses_that_may_be_a_flow_or_a_range_are_asked_about` |
 |  | [Tests had features of a library that the shipped programs lacked](r3-new-tests-have-other-features.md) | fixed | `.ci/features` |
 |  | [Excluding `/proc` hid every container's own files](r3-new-excluding-proc-hides-containers.md) | fixed | `a_file_system_that_only_a_container_has_is_hashed` |
 |  | [One sandbox cost its host every hash verdict](r3-new-sandbox-fails-hash-scans.md) | fixed, from Linux 5.8 | `a_file_that_a_sandbox_has_bound_over_another_is_no_gap_and_is_hashed` |
@@ -518,13 +518,9 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | K16 | On Windows, hashes pass over the files that Windows keeps locked, and a process's `sha256` trusts sizes and times. | none | Other locked files are gaps, and scans go by the change journal. Not run on real Windows. |
 | new | Questions about a list that changes faster than it spreads (40 s at 400,000) stay `incomplete`. | `a_list_that_changes_faster_than_it_spreads_is_whole_on_every_host_now_and_then` | The cost of K47. |
 | J41, J42 | Six scenes of timing fail on some seeds. None gives a wrong count. | one for each, in [strict-checks](../strict-checks.md) | The strict checks are back. No fix was tried. |
-| new | An `x_domains` that an earlier release published apart is still replaced or ended with `x`. | `an_old_list_that_was_published_apart_stays_apart` | Settling it at its next publication broke old feeds, and was undone: r3-new-list-published-apart.md. (Also for the README.) |
 | K25 | Monitors with no idle time saved, as at a new leader, still rest through a silence. | `healthy_monitors_ask_again_in_time_although_nothing_shows_a_silence_that_begins_in_their_rest` | r3-k25 |
 | new | A copy is believed if it is its host's first run with a secret. | `a_guest_is_believed_once_at_its_upgrade_and_a_copy_from_before_that_is_not` | ../handover.md |
 | new | A paused virtual machine whose copy matched and was switched off meanwhile gives a certain 0, if it answers a sweep before it checks in. | `a_run_that_was_displaced_while_it_was_paused_claims_the_date_from_before_its_pause` | Not built: the small fix would list running hosts after a restore (by reading). |
-| new | A source's bare link at a line's start is taken with no remark. | `a_sources_bare_link_at_the_start_of_a_line_is_left_out_or_named` | It looks like a plain list. |
-| new | A flow between near hosts, with no port or protocol beside it, is taken as a range, and named. | `nor_do_two_that_are_near_each_other_in_a_table_with_no_ports` | It looks like a table of ranges. |
-| new | A feed's record that has a host and its network in two inner objects lists the network, and names it. | `so_is_one_whose_host_is_in_another_inner_object` | They look like two records. |
 | new | Beyond 256 differential queries in one epoch, dead ones keep new ones out. A dropped snapshot query that runs less often than `max_age_s` can be denied after a new epoch. Before Linux 5.8, a sandbox's bound file leaves hash scans `unreadable`. | none | r3-new-sandbox-fails-hash-scans.md |
 | new | After a restore, hosts that are switched off are unheard until they start, so answers can be `suspect`, and no alarm ends, until then. | `a_host_that_has_switched_off_since_the_backup_is_still_taken_to_be_off` | Keepsakes would change with every notice: r3-new-restore-revives-ended-notices.md |
 | new | For 75 s after a querier starts without the hosts' addresses, a small count is `incomplete` while a host is unheard, and its reason says that time ran out. | none | The cost of K9's fix. It breaks the audit's D1: [its runs](../audit-of-0.2.1.md). |

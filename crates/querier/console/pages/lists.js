@@ -50,7 +50,7 @@ function publishing(onPublished) {
   const upload = h("input", { type: "file" });
 
   /** @param {Record<string, string>} given */
-  async function publish({ name, description, pasted, kind, column, skip }) {
+  async function publish({ name, description, pasted, kind, column, doubtful, skip }) {
     if (submit.ariaBusy === "true") return;
     submit.ariaBusy = "true";
     fill(failure);
@@ -64,6 +64,7 @@ function publishing(onPublished) {
         name: name.trim(),
         kind: kind || null,
         column: column || null,
+        doubtful: doubtful || null,
         skip_damaged: Boolean(skip),
       });
       const earlier = family(name.trim(), await inForce());
@@ -72,7 +73,7 @@ function publishing(onPublished) {
       if (confirm(["Hand these lists to every host?", ...effects, ...feed.remarks].join("\n\n"))) {
         const named = lists.map(({ name, ...list }) => ({
           name,
-          list: { ...list, description: description || null },
+          list: { ...list, description: description || null, reading: feed.reading },
         }));
         await put(`${path(name.trim())}/family`, { lists: named });
         await onPublished();
@@ -109,6 +110,16 @@ function publishing(onPublished) {
         ),
       ),
       h("label", "Only this column", h("input", { name: "column" })),
+      h(
+        "label",
+        "Doubtful entries",
+        h(
+          "select",
+          { name: "doubtful" },
+          h("option", { value: "" }, "as last time, or ask"),
+          ["take", "skip"].map((it) => h("option", it)),
+        ),
+      ),
     ),
     h("label", "Or paste entries", h("textarea", pasted)),
     h("label.inline", h("input", { type: "checkbox", name: "skip" }), "Skip damaged entries"),

@@ -335,6 +335,25 @@ fn a_files_lists_leave_alone_one_that_was_published_apart_under_their_name_and_a
 }
 
 #[test]
+fn a_list_remembers_how_its_feed_is_to_be_read() {
+    let rig = Rig::start(3, 0, 0);
+    let feed = |host| format!("ip,network\n{host},203.0.0.0/12");
+    let publish = ["list", "publish", "c2", "--from", "feed.txt"];
+    std::fs::write(rig.path("feed.txt"), feed("203.0.113.7")).unwrap();
+    assert!(rig.refusal(&publish).contains("--doubtful"));
+    rig.run(&[&publish[..], &["--doubtful", "skip"]].concat());
+    std::fs::write(rig.path("feed.txt"), feed("203.0.113.8")).unwrap();
+    rig.run(&publish);
+    assert_eq!(rig.run(&["list", "show", "c2", "--entries"]).trim(), "203.0.113.8");
+    let read =
+        rig.client.post("/v1/feeds/lists", &json!({"text": feed("203.0.113.9"), "name": "c2"}));
+    assert_eq!(
+        read.unwrap().json::<Value>().unwrap()["lists"][0]["entries"],
+        json!(["203.0.113.9"])
+    );
+}
+
+#[test]
 fn a_change_that_is_held_up_yields_to_none_for_another_person_or_relay() {
     let rig = Rig::start(3, 0, 0);
     for (later, same, other) in [

@@ -43,6 +43,7 @@ mod stalls;
 mod stores;
 mod streams;
 mod trend;
+mod uploads;
 mod why;
 
 use std::sync::Arc;
