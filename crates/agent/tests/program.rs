@@ -9,13 +9,13 @@ fn stdout(command: &mut Command) -> String {
 }
 
 #[test]
-fn it_tries_a_question_on_this_host() {
+fn the_agent_tries_a_question_on_this_host() {
     let mut agent = Command::new(env!("CARGO_BIN_EXE_tallyproof-agent"));
     assert_eq!(stdout(agent.args(["facts", "--test", "host == hostname"])), "true\n");
 }
 
 #[test]
-fn it_depends_on_no_ledger_or_http_server() {
+fn the_agent_depends_on_no_ledger_or_http_server() {
     let options = ["--offline", "--edges=normal", "--prefix=none", "--package=tallyproof-agent"];
     let tree = stdout(Command::new(env!("CARGO")).arg("tree").args(options));
     let depends_on = |name| tree.lines().any(|line| line.split(' ').next() == Some(name));

@@ -15,7 +15,7 @@ fn a_program_that_was_changed_through_a_memory_map_gets_its_new_hash() {
 }
 
 #[test]
-fn so_does_one_on_an_overlay_whose_upper_layer_is_in_memory() {
+fn a_program_that_was_changed_through_a_memory_map_on_an_overlay_in_memory_gets_its_new_hash() {
     const MOUNT: &str = "mount -t tmpfs x $0; cd $0; mkdir l u w; \
         mount -t overlay x -o lowerdir=l,upperdir=u,workdir=w $0; echo; read line";
     let (dir, mut command) = (tempfile::tempdir().unwrap(), Command::new("unshare"));

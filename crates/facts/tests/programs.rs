@@ -71,6 +71,7 @@ fn sockets_are_known_only_in_part_where_other_users_processes_are_hidden() {
 }
 
 #[test]
+// Known bug (wrong answer): journal/bugs/r3-081-cut-part-of-a-name.md
 #[should_panic(expected = "it passes for cut")]
 fn a_name_of_just_15_bytes_that_a_program_gives_itself_is_whole() {
     let script = "printf 'lane 4 receipts' >/proc/$$/comm; echo; read line";

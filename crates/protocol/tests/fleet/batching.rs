@@ -180,6 +180,7 @@ fn questions_in_quick_succession_do_not_multiply_the_work_of_a_fleet_that_is_beh
 }
 
 #[test]
+// Known bug (degraded): journal/strict-checks.md
 #[should_panic(expected = "requests for 6000 hosts")]
 fn nor_do_they_multiply_it_on_any_seed() {
     (7..30).for_each(ask_in_quick_succession);

@@ -350,6 +350,7 @@ fn the_stores_of_a_large_fleet_begin_on_a_new_list_in_turn_unless_it_is_small() 
 }
 
 #[test]
+// Known bug (degraded): journal/bugs/r3-new-busy-list-misses-late-stores.md
 #[should_panic(expected = "no version reaches every host")]
 fn a_list_that_changes_faster_than_it_spreads_is_whole_on_every_host_now_and_then() {
     let mut stores = Store::of(World::with_stores(HOSTS, 20, 12, 3, 1));

@@ -292,6 +292,7 @@ fn a_child_cannot_get_a_top_relay_named_with_a_host_that_the_queriers_forgot() {
 
 /// Its seat has gone to another host, for whose witness the relay with the old view asks it.
 #[test]
+// Known bug (misleading): journal/bugs/README.md
 #[should_panic(expected = "an honest relay was named")]
 fn a_stolen_agent_that_the_queriers_forgot_cannot_get_its_relay_named() {
     let mut world = World::new(1200, 150, 3, 72);
@@ -346,6 +347,7 @@ fn a_relay_that_invents_more_witnesses_than_a_report_may_have_is_named() {
 
 /// Its parents no longer read what it sends, so the forgery reaches no querier.
 #[test]
+// Known bug (misleading): journal/bugs/71-unnamed-forgers.md
 #[should_panic(expected = "it was never named")]
 fn a_relay_that_forges_only_after_using_up_its_quota_is_named() {
     let mut world = World::new(1200, 150, 3, 72);

@@ -32,6 +32,7 @@ fn releasing_the_hidden_receipts_after_the_answer_gets_no_more_questions_refused
 
 /// Each store is later than the last, and a third of them too late, just as behind one long queue.
 #[test]
+// Known bug (misleading): journal/bugs/r3-k36-hiding-under-load-is-refused.md
 #[should_panic(expected = "they were refused")]
 fn nor_does_keeping_late_receipts_coming_until_the_deadline() {
     let mut world = with_replies_held(|n| 400 + 270 * (n as u64 % 20));

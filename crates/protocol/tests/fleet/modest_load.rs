@@ -34,6 +34,7 @@ fn nor_has_a_fleet_that_stays_slow() {
 
 /// Its load is not small, so the delay is taken for a queue.
 #[test]
+// Known bug (degraded): journal/bugs/01-collapse.md
 #[should_panic(expected = "it had time for them all")]
 fn nor_has_a_larger_fleet_that_stays_slow() {
     let mut world = World::with_stores(2400, 20, 24, 3, 3);

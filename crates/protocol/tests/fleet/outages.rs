@@ -210,6 +210,7 @@ fn stores_with_two_dead_relays_have_found_the_third_before_the_next_question() {
 }
 
 #[test]
+// Known bug (degraded): journal/strict-checks.md
 #[should_panic(expected = "waited for a dead relay")]
 fn every_such_store_has_found_it() {
     (3..15).for_each(|seed| find_the_third(seed, 0));
@@ -259,6 +260,7 @@ fn aggregates_that_stolen_agents_spoil_are_not_taken_for_congestion() {
 }
 
 #[test]
+// Known bug (degraded): journal/bugs/new-a-stolen-agent-deposes-the-primary.md
 #[should_panic(expected = "the store is slower")]
 fn stolen_agents_depose_no_primary_whatever_is_lost() {
     (4..64).for_each(|seed| spoil_aggregates(World::with_stores(3000, 20, 45, 3, seed)));
@@ -285,6 +287,7 @@ fn spoil_aggregates(mut world: World) {
 
 /// At full size, the queriers save a tenth of these notices in a question's time.
 #[test]
+// Known bug (degraded): journal/bugs/r3-j28-hosts-switch-off-together.md
 #[should_panic(expected = "closing time looks like hiding")]
 fn answers_are_verified_while_the_notices_of_hosts_that_stopped_together_come_in() {
     let mut world = World::new(400, 12, 3, 1);

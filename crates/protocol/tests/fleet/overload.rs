@@ -215,6 +215,7 @@ fn it_gets_them_while_many_other_stores_are_silent_too() {
 
 /// Nothing warns the querier that `s0` has lost its other routes, and they all pass pings.
 #[test]
+// Known bug (degraded): journal/bugs/72-stores-with-an-honest-route.md
 #[should_panic(expected = "the store was given up")]
 fn a_store_that_has_just_been_left_one_route_outlasts_a_long_burst_of_losses() {
     assert_eq!(count_over_one_route_that_is_out_for(2400), Some(1), "the store was given up");
@@ -358,6 +359,7 @@ fn questions_that_an_overloaded_fleet_cannot_finish_are_refused_and_never_suspec
 
 /// The first few sweeps leave it over ten seconds behind, before any reply can show that.
 #[test]
+// Known bug (degraded): journal/bugs/01-collapse.md
 #[should_panic(expected = "too few were answered, or some badly")]
 fn so_are_those_of_a_fleet_that_is_three_times_slower_still() {
     overload_with_requests_that_cost(700);
@@ -379,6 +381,7 @@ fn questions_that_queue_behind_a_deep_overload_are_seldom_suspect() {
 }
 
 #[test]
+// Known bug (degraded): journal/strict-checks.md
 #[should_panic(expected = "1500 hosts, 350 µs")]
 fn they_are_suspect_on_no_seed() {
     (3..30).for_each(|seed| assert_none_is_suspect(on_thirty_lans(1500, seed, None), 350));
@@ -392,6 +395,7 @@ fn assert_none_is_suspect(mut world: World, micros: u64) {
 
 /// It has three stores of thirty, which is too few to slow the sweeps.
 #[test]
+// Known bug (degraded): journal/bugs/80-spells-under-long-load.md
 #[should_panic(expected = "the load made them suspect")]
 fn nor_are_those_that_are_too_many_for_one_machine() {
     let mut world = on_thirty_lans(1500, 9, None);
@@ -483,6 +487,7 @@ fn a_leader_whose_own_link_is_too_narrow_for_the_load_goes_on_asking_for_trials(
 
 /// It looks just like a fleet that is asked too much, but another querier would answer them all.
 #[test]
+// Known bug (degraded): journal/bugs/r3-k45-queued-link-passes-for-overload.md
 #[should_panic(expected = "it only refuses")]
 fn so_does_the_leader_of_a_large_fleet() {
     ask_through_a_narrow_link(6100, 4);
@@ -621,6 +626,7 @@ fn answers_that_are_saved_as_suspect_start_one_however_late_the_other_replies_ar
 }
 
 #[test]
+// Known bug (degraded): journal/strict-checks.md
 #[should_panic(expected = "they stay suspect")]
 fn such_answers_start_one_on_every_seed() {
     (23..40).for_each(lose_orders_on_a_slow_link);

@@ -116,6 +116,7 @@ fn an_outage_of_its_store_does_not_use_up_the_wait_for_a_host_that_was_down() {
 }
 
 #[test]
+// Known bug (degraded): journal/bugs/new-ten-thousand-fresh-seeds.md
 #[should_panic(expected = "the store is back, and was not waited for")]
 fn a_small_far_store_that_this_querier_has_never_heard_is_counted_as_soon_as_it_is_back() {
     let mut world = World::with_stores(240, 240, 12, 3, 1);

@@ -182,6 +182,7 @@ fn matches_that_are_learned_before_the_saved_ones_are_taken_in_are_kept() {
 }
 
 #[test]
+// Known bug (misleading): journal/bugs/r3-console-07-matches-of-another-question.md
 #[should_panic(expected = "they matched another question")]
 fn silent_matches_of_another_question_are_not_said_to_probably_match() {
     let answer = hiding(6, 6, 0).ask("n == -7");

@@ -113,6 +113,7 @@ mod tests {
     }
 
     #[test]
+    // Known bug (access): journal/bugs/r3-j18-revoked-host-reads-for-an-hour.md
     #[should_panic(expected = "it reads on")]
     fn a_host_that_is_revoked_after_four_rotations_soon_stops_reading_too() {
         assert_eq!(earliest_s(Cause::Revoked, &[0, 60, 120, 180], 240), 240, "it reads on");

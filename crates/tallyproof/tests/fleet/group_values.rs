@@ -48,7 +48,7 @@ fn no_group_value_makes_an_answer_unreadable() {
 }
 
 #[test]
-fn such_a_value_that_an_earlier_release_saved_reads_back() {
+fn an_unreadable_group_value_that_an_earlier_release_saved_reads_back() {
     let mut rig = Rig::start(3, 1, 1);
     let (id, mut answer) = ("07".repeat(16), rig.ask("true").1);
     (answer["id"], answer["group_by"]) = (json!(id), json!("patch"));

@@ -75,7 +75,7 @@ fn a_command_that_was_held_up_gives_way_to_a_later_one() {
 }
 
 #[test]
-fn so_does_one_that_was_held_up_in_what_it_reads_first() {
+fn a_command_that_was_held_up_in_what_it_reads_first_gives_way_to_a_later_one() {
     let rig = Rig::start(3, 6, 1);
     let (mut command, caller, _querier) = intercept(&rig, &["store", "move", "s0"]);
     // Any sooner, and the two commands only ran at the same time.

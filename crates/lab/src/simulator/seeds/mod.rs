@@ -90,13 +90,14 @@ mod tests {
     }
 
     #[test]
-    fn so_do_those_with_a_large_store_on_a_slow_link() {
+    fn a_large_store_on_a_slow_link_is_heard_with_the_direct_path_open() {
         assert_kept_by_default(FleetProfile::Uneven, &[9_704_651]);
     }
 
     #[test]
+    // Known bug (degraded): journal/bugs/README.md
     #[should_panic(expected = "is in reach over links that lose nothing, and is unheard")]
-    fn so_does_the_one_with_such_a_store_in_two_sweeps() {
+    fn a_large_store_on_a_slow_link_is_heard_in_two_sweeps_at_once_with_the_direct_path_open() {
         assert_kept_by_default(FleetProfile::Uneven, &[9_801_022]);
     }
 
@@ -112,7 +113,7 @@ mod tests {
 
     /// A stale cookie holds up a hello, and a store with one relay left loses a second of witnesses.
     #[test]
-    fn so_do_seeds_in_which_a_host_or_its_witness_had_a_single_chance() {
+    fn seeds_in_which_a_host_or_its_witness_had_a_single_chance_keep_every_promise() {
         let profile = Some(FleetProfile::Uneven);
         let profile = ProfileOptions { profile, ..through_relays() };
         for seed in [9_504_668, 9_504_365] {
@@ -122,7 +123,7 @@ mod tests {
 
     /// The store was dark, is on a satellite link, and has hosts that no collector reaches.
     #[test]
-    fn so_does_one_in_which_many_hosts_resume_at_once_on_a_slow_link() {
+    fn every_promise_is_kept_when_many_hosts_resume_at_once_on_a_slow_link() {
         let profile = Some(FleetProfile::Uneven);
         let profile = ProfileOptions { profile, ..through_relays() };
         assert_eq!(play_all(9_704_651..9_704_652, &profile, 1).1, []);
@@ -130,7 +131,7 @@ mod tests {
 
     /// Its 1,917 hosts share a cellular link with no LAN, and only one relay has their addresses.
     #[test]
-    fn so_does_one_in_which_a_large_store_is_in_two_sweeps_at_once() {
+    fn every_promise_is_kept_when_a_large_store_is_in_two_sweeps_at_once() {
         let profile = Some(FleetProfile::Uneven);
         let profile = ProfileOptions { profile, ..through_relays() };
         assert_eq!(play_all(9_801_022..9_801_023, &profile, 1).1, []);
@@ -138,8 +139,9 @@ mod tests {
 
     /// Its 3,548 hosts share a cellular link with no LAN, and one of its relays uses up a share.
     #[test]
+    // Known bug (degraded): journal/bugs/new-the-last-hosts-of-large-and-far-stores.md
     #[should_panic(expected = "is in reach over links that lose nothing, and is unheard")]
-    fn so_does_one_in_which_a_single_sweep_nearly_fills_a_link() {
+    fn every_promise_is_kept_when_a_single_sweep_nearly_fills_a_link() {
         let profile = Some(FleetProfile::Uneven);
         let profile = ProfileOptions { profile, ..through_relays() };
         assert_eq!(play_all(9_800_917..9_800_918, &profile, 1).1, []);
@@ -165,6 +167,7 @@ mod tests {
 
     /// One of its four routes is honest, and loses every repeat of the request.
     #[test]
+    // Known bug (degraded): journal/bugs/72-stores-with-an-honest-route.md
     #[should_panic(expected = "3 of 12 hosts said that they match, but no witness")]
     fn witnesses_outlast_bursts_on_the_only_honest_route() {
         assert_kept(FleetProfile::Uniform, 10_100_764);
@@ -178,6 +181,7 @@ mod tests {
 
     /// Three of its 3,036 hosts are stolen, and keep the uplink's queue full.
     #[test]
+    // Known bug (degraded): journal/bugs/new-the-last-hosts-of-large-and-far-stores.md
     #[should_panic(expected = "is in reach over links that lose nothing, and is unheard")]
     fn a_large_store_is_heard_in_full_while_its_own_hosts_flood_its_uplink() {
         assert_kept(FleetProfile::Uneven, 10_100_181);
