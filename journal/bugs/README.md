@@ -387,7 +387,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 |  | [osquery's weekly reset left an idle host with a gap](r3-new-weekly-reset-leaves-a-gap.md) | fixed | `a_run_whose_counter_is_back_at_0_denies_no_row_that_may_still_be_there` |
 |  | [A wrapped SHA-256, and some ways of writing a path, gave `clean`](r3-new-wrapped-hash-and-paths.md) | fixed | `a_sha256_that_is_wrapped_in_its_middle_is_taken_whole` |
 |  | [Publishing or withdrawing a list takes another with it](r3-new-list-published-apart.md) | fixed for new lists | `a_files_lists_leave_alone_one_that_was_published_apart_under_their_name_and_a_kind` |
-|  | [A change that was held up in a read undid a later one](r3-new-command-held-up-in-a-read.md) | fixed | `so_does_one_that_was_held_up_in_what_it_reads_first`, unsaid.test.js |
+|  | [A change that was held up in a read undid a later one](r3-new-command-held-up-in-a-read.md) | fixed | `a_command_that_was_held_up_in_what_it_reads_first_gives_way_to_a_later_one`, unsaid.test.js |
 |  | [Overlapping commands for different people refuse each other](r3-new-sessions-end-in-turn.md) | fixed | `a_change_that_is_held_up_yields_to_none_for_another_person_or_relay` |
 |  | [A webhook's event is given up when a clock jumps](r3-new-clock-jump-gives-up-a-call.md) | fixed | `a_call_that_has_hardly_been_tried_is_not_given_up_however_old_its_event_seems` |
 |  | [A feed's update fires a monitor on an exempt host](r3-new-feed-update-fires-on-an-exempt-host.md) | fixed | `a_check_still_has_the_list_of_its_sweep_after_that_is_replaced` |
@@ -497,8 +497,8 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | K45 | A busy leader whose own link queues replies can refuse questions without handing over. | `so_does_the_leader_of_a_large_fleet` | Late pongs showed the queue, but the doubt did not last. Undone: r3-k45-queued-link-passes-for-overload.md |
 | J29, J30 | 429 at a new leader, or after a crash of many hosts, was seen on the draft core. | none | Like scenes pass in virtual time (own_time.rs). The seeds were not replayed. The first 429s of the audit of 5e564613 look like K49's pace, copied to the new leader; the audit was not repeated. |
 | K48 | While a store is down, a question gets 503 if lost or frozen leaders leave it under about 1.7 s. | `a_question_is_answered_even_if_its_leader_is_lost_for_good_late_in_an_outage` | A complete answer now stands however late it began. With less time, down and late hosts look alike. With a quarter hidden and leaders frozen in turn, one run refused 33 of 173, and 9816bd34 (a release build) 20 of 172. |
-| K52 | Relays that hide a little from each leader in turn can move the lead after each sweep that they let through. | `they_do_so_even_if_they_let_a_sweep_through_between_the_moves` | Not attempted: it looks just like links that fail in turn. |
-| K53, K54 | Hosts that come back, or go dark again, during a trial can cost a 503 or move the lead for nothing. | `nor_is_it_if_the_leaders_sweep_takes_a_second`, `nor_do_they_just_after_another_outage` | Not built. Starting both sweeps together would double each trial's load, and make a lone question count as shared. |
+| K52 | Relays that hide a little from each leader in turn can move the lead after each sweep that they let through. | `relays_that_let_a_sweep_through_between_moves_of_the_lead_move_it_ever_more_rarely` | Not attempted: it looks just like links that fail in turn. |
+| K53, K54 | Hosts that come back, or go dark again, during a trial can cost a 503 or move the lead for nothing. | `an_answer_is_not_refused_while_the_leader_takes_a_second_to_draw_level_with_a_trial`, `hosts_that_everybody_loses_just_after_another_outage_do_not_move_the_lead` | Not built. Starting both sweeps together would double each trial's load, and make a lone question count as shared. |
 | J15 | A leader that gives way disowns its `suspect`, and its successor's `verified` can replace it. | `what_a_leader_found_before_it_gave_way_is_not_replaced_by_a_verified_answer` | Weighed on paper, not built: r3-j15-successor-replaces-a-suspect.md |
 | J31 | The lead moved twice after a leader was killed, and three questions got 503. | none | Not reproduced or traced. |
 | J46 | A host that starts in an outage of the queriers fails questions for up to 75 s after it. | `a_host_of_a_large_fleet_asks_for_leave_soon_after_an_outage` | Not built: a retry at the first sweep would have every such host call at once. |
@@ -508,7 +508,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | J28 | If 30% of 400,000 hosts stop in one instant, answers are `suspect` for 40 s, until their notices are saved. Over 70 s, 169 of 170 were verified. | `answers_are_verified_while_the_notices_of_hosts_that_stopped_together_come_in` | traced, no fix: r3-j28-hosts-switch-off-together.md |
 | new | If 400,000 hosts start within seconds, queriers drop millions of knocks, which are repeated. | none | traced, no fix: r3-new-knocks-overflow-at-the-start.md |
 | J32 | Answers warn that the path with no relay was down while any unheard host has not knocked since the querier started. | `a_host_that_died_before_the_querier_started_is_no_sign_that_the_path_is_down` | Left: such a host looks like one that is hidden behind a firewall, and tests require that warning. |
-| K57 | On a slow link the direct path can leave a host in reach unheard. | `so_does_the_one_with_such_a_store_in_two_sweeps` | Not traced. It fails 1 to 2 s after many hosts return. Seed 9,704,651 now passes, perhaps only since its losses moved. |
+| K57 | On a slow link the direct path can leave a host in reach unheard. | `a_large_store_on_a_slow_link_is_heard_in_two_sweeps_at_once_with_the_direct_path_open` | Not traced. It fails 1 to 2 s after many hosts return. Seed 9,704,651 now passes, perhaps only since its losses moved. |
 | K28, J18, J19 | A session keeps its role for eight hours. A host that is revoked after four rotations in a day reads questions for up to an hour. A querier that is cut off serves a revoked token for five minutes. | `a session ends when the provider lowers its role`, `a_host_that_is_revoked_after_four_rotations_soon_stops_reading_too` | Refresh tokens would fix the first, and are not built: r3-k26. |
 | J26, J33, J34 | Lists reach a large store slowly on a slow link, and its knocks may be rarer than a NAT remembers. | none | Not attempted. |
 | K1, J2 | A machine resumed from memory under a hypervisor that advances its raw clock votes as if it had forgotten nothing: changes can be lost, and with two and a third holder down, an answer gives 404. | `what_queriers_forget_in_a_resumption_that_nothing_shows_stays_on_the_other_disks` | Checkpointed processes are now noticed. The rest looks like a pause: r3-k1. |
@@ -523,8 +523,8 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | new | A copy is believed if it is its host's first run with a secret. | `a_guest_is_believed_once_at_its_upgrade_and_a_copy_from_before_that_is_not` | ../handover.md |
 | new | A paused virtual machine whose copy matched and was switched off meanwhile gives a certain 0, if it answers a sweep before it checks in. | `a_run_that_was_displaced_while_it_was_paused_claims_the_date_from_before_its_pause` | Not built: the small fix would list running hosts after a restore (by reading). |
 | new | A source's bare link at a line's start is taken with no remark. | `a_sources_bare_link_at_the_start_of_a_line_is_left_out_or_named` | It looks like a plain list. |
-| new | A flow between near hosts, with no port or protocol beside it, is taken as a range, and named. | `nor_do_two_that_are_near_each_other_in_a_table_with_no_ports` | It looks like a table of ranges. |
-| new | A feed's record that has a host and its network in two inner objects lists the network, and names it. | `so_is_one_whose_host_is_in_another_inner_object` | They look like two records. |
+| new | A flow between near hosts, with no port or protocol beside it, is taken as a range, and named. | `two_near_hosts_of_a_flow_make_no_range_in_a_table_with_no_ports` | It looks like a table of ranges. |
+| new | A feed's record that has a host and its network in two inner objects lists the network, and names it. | `a_network_whose_listed_host_is_in_another_inner_object_is_left_out` | They look like two records. |
 | new | Beyond 256 differential queries in one epoch, dead ones keep new ones out. A dropped snapshot query that runs less often than `max_age_s` can be denied after a new epoch. Before Linux 5.8, a sandbox's bound file leaves hash scans `unreadable`. | none | r3-new-sandbox-fails-hash-scans.md |
 | new | After a restore, hosts that are switched off are unheard until they start, so answers can be `suspect`, and no alarm ends, until then. | `a_host_that_has_switched_off_since_the_backup_is_still_taken_to_be_off` | Keepsakes would change with every notice: r3-new-restore-revives-ended-notices.md |
 | new | For 75 s after a querier starts without the hosts' addresses, a small count is `incomplete` while a host is unheard, and its reason says that time ran out. | none | The cost of K9's fix. It breaks the audit's D1: [its runs](../audit-of-0.2.1.md). |
@@ -538,13 +538,13 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | 10 | A host that is late for the first time is left out of one answer if it is over 1.4 s slower than its store, or over 0.3 s if six or more other hosts match, or it is back from a silence and has yet to check in. One that is always over 2.5 s slower is added only to a count of five or less, and one over about 3.4 s to none. It is listed as unheard, and the interval holds it. | `a_host_that_is_late_for_the_first_time_is_in_a_large_count_too` | [Its entry](10-late-host-never-counted.md) |
 | 26 | A running program that watches the scanner can hide a file by deleting it and putting it back elsewhere, or by moving it through directories that it makes during the scan. On a file server that does not keep directories' change times, it need only move the file before each listing, and on a large or slow one a file that moves all the time may escape by luck. | `a_file_that_is_deleted_and_written_again_elsewhere_is_read_once_it_stays`, `a_file_that_dodges_listings_is_read_once_it_stays_where_directories_keep_no_times` | [Its entry](26-renamed-file-hides.md) |
 | 72 | A store with only one honest, lossy route can still go unheard while over three tenths of the stores are silent, or over a tenth in a fleet that is behind, or if outages on that route meet every try for over 2 s, or for over 1.3 s the first time. It is then listed, in the answer and among the outages until the next sweep, and the interval allows for it. If only its witnesses are lost, it is counted, and the answer can be `suspect`. | `witnesses_outlast_bursts_on_the_only_honest_route`, `a_store_that_has_just_been_left_one_route_outlasts_a_long_burst_of_losses` | [Its entry](72-stores-with-an-honest-route.md) |
-| 74 | A busy leader whose link queues the replies, and drops few, can take that for overload, and refuse questions for 8 s or more before it gives way. Relays that can hide 2% of the fleet, five witnesses, or a store and a top relay from the leader alone can make the lead move again after each sweep that they let through. After any move, a question with under two seconds left can be refused with 503, where it would have been `suspect` or, with more time, `verified`. So can one whose time ends while a trial is ahead only because hosts have come back, if the leader's own sweep needs more than about 0.4 s longer to show that. No wrong answer is given, and the log shows each move. | `nor_is_it_if_the_leaders_sweep_takes_a_second` | [Its entry](74-a-leader-that-hears-less.md) |
+| 74 | A busy leader whose link queues the replies, and drops few, can take that for overload, and refuse questions for 8 s or more before it gives way. Relays that can hide 2% of the fleet, five witnesses, or a store and a top relay from the leader alone can make the lead move again after each sweep that they let through. After any move, a question with under two seconds left can be refused with 503, where it would have been `suspect` or, with more time, `verified`. So can one whose time ends while a trial is ahead only because hosts have come back, if the leader's own sweep needs more than about 0.4 s longer to show that. No wrong answer is given, and the log shows each move. | `an_answer_is_not_refused_while_the_leader_takes_a_second_to_draw_level_with_a_trial` | [Its entry](74-a-leader-that-hears-less.md) |
 | 79 | A store on a satellite link that loses everything for 3 s is left out of that answer, since its replies would come too late. It is listed as unheard, and the interval holds it. One that comes back for the last second is counted, but has no time to sign. | `a_far_store_is_counted_however_long_its_losses_last` | [Its entry](79-failing-seeds.md) |
 | 80 | If one machine or link that serves a few stores cannot keep up with the questions, the queriers do not slow down for it, and answers are `suspect` for as long as that load lasts. The half hour at 600 questions a minute on 400,000 agents has not been run again, so it is not shown that its spells of `suspect` are gone. | `nor_are_those_that_are_too_many_for_one_machine` | [Its entry](80-spells-under-long-load.md) |
 |  | A host that missed a key rotation is unheard for up to about 3 s after the first sweep reaches it, so that question can miss it. If it lost HTTPS too, or was cut off only briefly, or thousands were, that can be 1 s for each 2,000 hosts in the fleet, since it cannot tell how many are returning with it. After an outage of over two keepalives, with or without a rotation, a host with no working neighbour on its LAN first waits up to 12.5 s for its next hello. Answers list it as unheard meanwhile. | `hosts_that_were_cut_off_during_a_rotation_are_heard_within_seconds_of_their_return` | [Its entry](new-a-host-is-slow-to-return-after-a-rotation.md) |
-|  | At 50 questions a minute, a store of 3,000 hosts on one DSL line sometimes gets a `suspect` answer, where the question should have waited or been refused. | `nor_is_it_in_any_term`, `nor_is_it_with_the_direct_path_open` | [Its entry](new-a-large-store-on-dsl-is-swamped.md) |
+|  | At 50 questions a minute, a store of 3,000 hosts on one DSL line sometimes gets a `suspect` answer, where the question should have waited or been refused. | `a_store_of_thousands_on_dsl_is_swamped_in_no_term`, `a_store_of_thousands_on_dsl_is_not_swamped_with_the_direct_path_open` | [Its entry](new-a-large-store-on-dsl-is-swamped.md) |
 |  | A stolen agent can have its store's honest primary relay replaced by the next, by spoiling an aggregate. The store is then asked more slowly until the new primary's budget has grown. No wrong answer has come of it. | `stolen_agents_depose_no_primary_whatever_is_lost` | [Its entry](new-a-stolen-agent-deposes-the-primary.md) |
 |  | A small store on a satellite link that has been dark for as long as the leader has led can be left out of the first answer after it comes back. It is listed as unheard, and the interval holds it. One whose receipts are held up for 3 s is counted, but has no time to sign, so the answer can be `suspect`. So it can if any store loses every request for a witness for over 1.1 s, or for about a second if it owes only one. | `a_small_far_store_that_this_querier_has_never_heard_is_counted_as_soon_as_it_is_back`, `a_far_store_that_is_counted_at_the_last_moment_also_signs` | [Its entry](new-ten-thousand-fresh-seeds.md) |
-|  | A store of thousands of hosts on a link of 1 Mbit/s, whose hosts cannot use their LAN, may not be heard in full within one question's time. Nor may one whose own stolen hosts flood its link. The rest are listed as unheard, the interval holds them, and the answer can be `suspect`. | `so_does_one_in_which_a_single_sweep_nearly_fills_a_link`, `a_large_store_is_heard_in_full_while_its_own_hosts_flood_its_uplink` | [Its entry](new-the-last-hosts-of-large-and-far-stores.md) |
-|  | If many hosts go dark within about a second of the end of another outage, the lead can move for nothing. A question that is open then is asked again with little time, so its answer can be a lower bound, or it can be refused with 503. | `nor_do_they_just_after_another_outage` | [Its entry](new-the-lead-moves-between-two-outages.md) |
+|  | A store of thousands of hosts on a link of 1 Mbit/s, whose hosts cannot use their LAN, may not be heard in full within one question's time. Nor may one whose own stolen hosts flood its link. The rest are listed as unheard, the interval holds them, and the answer can be `suspect`. | `every_promise_is_kept_when_a_single_sweep_nearly_fills_a_link`, `a_large_store_is_heard_in_full_while_its_own_hosts_flood_its_uplink` | [Its entry](new-the-last-hosts-of-large-and-far-stores.md) |
+|  | If many hosts go dark within about a second of the end of another outage, the lead can move for nothing. A question that is open then is asked again with little time, so its answer can be a lower bound, or it can be refused with 503. | `hosts_that_everybody_loses_just_after_another_outage_do_not_move_the_lead` | [Its entry](new-the-lead-moves-between-two-outages.md) |
 |  | If every querier moves at once, the path with no relay does not work for up to 15 minutes. | none | [Its entry](r3-new-moved-querier-is-ignored.md) |

@@ -224,6 +224,7 @@ mod tests {
 
     /// See journal/bugs/r3-j46-slow-to-get-leave.md.
     #[test]
+    // Known bug (degraded): journal/bugs/r3-j46-slow-to-get-leave.md
     #[should_panic(expected = "it fails questions meanwhile")]
     fn a_host_of_a_large_fleet_asks_for_leave_soon_after_an_outage() {
         assert!(longest_retry(400_000) <= START_ANYWAY_AFTER, "it fails questions meanwhile");

@@ -132,13 +132,15 @@ fn the_two_hosts_of_a_flow_make_no_range() {
 }
 
 #[test]
+// Known bug (wrong answer): journal/bugs/r3-new-flow-becomes-a-range.md
 #[should_panic(expected = "it is taken as a range")]
-fn nor_do_two_that_are_near_each_other_in_a_table_with_no_ports() {
+fn two_near_hosts_of_a_flow_make_no_range_in_a_table_with_no_ports() {
     let read = read("time,from_ip,to_ip\n09:14,203.0.113.7,203.0.200.9", None, None);
     assert!(!entries(&read).contains('-'), "it is taken as a range");
 }
 
 #[test]
+// Known bug (wrong answer): journal/feeds-and-an-idle-agent.md
 #[should_panic(expected = "it is taken unsaid")]
 fn a_sources_bare_link_at_the_start_of_a_line_is_left_out_or_named() {
     let read = read("Written by\nhttps://lab-notes.org\n\nServers\nevil-c2.com", None, None);
@@ -230,7 +232,7 @@ fn the_network_that_a_listed_host_is_in_is_left_out_and_named() {
 }
 
 #[test]
-fn so_is_the_network_in_which_a_listed_domain_resolves() {
+fn the_network_in_which_a_listed_domain_resolves_is_left_out() {
     let feed = r#"{"type": "domain", "indicator": "evil-shop.com", "resolved_ip": "203.0.113.7",
         "cidr": "203.0.0.0/12"}"#;
     let read = read(feed, None, None);
@@ -239,8 +241,9 @@ fn so_is_the_network_in_which_a_listed_domain_resolves() {
 }
 
 #[test]
+// Known bug (wrong answer): journal/bugs/r3-new-hosters-network-is-listed.md
 #[should_panic(expected = "the network is listed")]
-fn so_is_one_whose_host_is_in_another_inner_object() {
+fn a_network_whose_listed_host_is_in_another_inner_object_is_left_out() {
     let feed = r#"{"source": {"ip": "203.0.113.7"}, "asn": {"route": "203.0.0.0/12"}}"#;
     assert_eq!(entries(&read(feed, None, None)), "203.0.113.7", "the network is listed");
 }

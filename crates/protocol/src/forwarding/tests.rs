@@ -201,6 +201,7 @@ fn a_querier_that_was_frozen_until_its_time_was_up_blames_no_host() {
 
 /// The next leader needs 1.4 s to find that hosts are really down.
 #[test]
+// Known bug (misleading): journal/bugs/new-a-frozen-leaders-answer-is-thrown-away.md
 #[should_panic(expected = "the outage was not reported")]
 fn a_question_is_answered_even_if_its_leader_is_lost_for_good_late_in_an_outage() {
     assert!(is_given(ran_out(Suspect, 1200), 4000), "the outage was not reported");
@@ -208,6 +209,7 @@ fn a_question_is_answered_even_if_its_leader_is_lost_for_good_late_in_an_outage(
 
 /// Relays that hid hosts from the first leader alone look just like a fault of its link.
 #[test]
+// Known bug (misleading): journal/bugs/r3-j15-successor-replaces-a-suspect.md
 #[should_panic(expected = "the first finding is gone")]
 fn what_a_leader_found_before_it_gave_way_is_not_replaced_by_a_verified_answer() {
     let mut question = forwarded();

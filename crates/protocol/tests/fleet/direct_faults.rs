@@ -191,6 +191,7 @@ fn every_part_of_a_large_store_that_is_back_from_an_outage_is_asked() {
 
 /// See journal/bugs/r3-036-old-direct-address.md.
 #[test]
+// Known bug (misleading): journal/bugs/r3-036-old-direct-address.md
 #[should_panic(expected = "it warns of a path that works")]
 fn a_host_that_died_before_the_querier_started_is_no_sign_that_the_path_is_down() {
     let mut world = lossless_fleet(10);

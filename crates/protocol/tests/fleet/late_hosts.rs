@@ -155,6 +155,7 @@ fn a_host_that_is_later_than_any_answer_is_allowed_for() {
 }
 
 #[test]
+// Known bug (degraded): journal/bugs/10-late-host-never-counted.md
 #[should_panic(expected = "taken for crashed")]
 fn a_host_that_is_late_for_the_first_time_is_in_a_large_count_too() {
     let answer = with_a_late_match(1000).ask("n < 30");
@@ -207,6 +208,7 @@ fn it_is_counted_if_its_losses_end_in_time_for_its_hosts_to_reply() {
 
 /// Its receipts leave no time for a second trip.
 #[test]
+// Known bug (degraded): journal/bugs/new-ten-thousand-fresh-seeds.md
 #[should_panic(expected = "its witnesses came too late")]
 fn a_far_store_that_is_counted_at_the_last_moment_also_signs() {
     let answer = answer_after_an_outage(2800);
@@ -226,6 +228,7 @@ fn a_near_store_that_may_have_few_routes_left_is_sought_until_the_last_moment() 
 
 /// The first reply would reach the querier 50 ms after the question's time is up.
 #[test]
+// Known bug (degraded): journal/bugs/79-failing-seeds.md
 #[should_panic(expected = "the store was given up")]
 fn a_far_store_is_counted_however_long_its_losses_last() {
     assert_eq!(count_after_an_outage(3200), Some(10), "the store was given up");

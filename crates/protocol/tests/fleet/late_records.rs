@@ -169,6 +169,7 @@ fn records_of_a_slow_store() -> Vec<(bool, usize)> {
 
 /// See journal/bugs/r3-new-complete-record-lacks-a-slow-store.md.
 #[test]
+// Known bug (degraded): journal/bugs/r3-new-complete-record-lacks-a-slow-store.md
 #[should_panic(expected = "late hosts are in no record")]
 fn every_host_of_a_slow_store_is_in_the_late_record() {
     assert!(records_of_a_slow_store().iter().all(|it| it.1 == 0), "late hosts are in no record");

@@ -611,8 +611,9 @@ mod tests {
     }
 
     #[test]
+    // Known bug (degraded): journal/bugs/74-a-leader-that-hears-less.md
     #[should_panic(expected = "refused, although the lead stayed")]
-    fn nor_is_it_if_the_leaders_sweep_takes_a_second() {
+    fn an_answer_is_not_refused_while_the_leader_takes_a_second_to_draw_level_with_a_trial() {
         assert!(stands_if_the_leader_draws_level_after(1000), "refused, although the lead stayed");
     }
 
@@ -678,8 +679,9 @@ mod tests {
 
     /// No calm sweep has ended the last spell of trouble, so the trial does not pass for outdated.
     #[test]
+    // Known bug (degraded): journal/bugs/new-the-lead-moves-between-two-outages.md
     #[should_panic(expected = "the lead moved")]
-    fn nor_do_they_just_after_another_outage() {
+    fn hosts_that_everybody_loses_just_after_another_outage_do_not_move_the_lead() {
         let (mut state, now) = (State::default(), Instant::now());
         state.note_trouble(1, 1200, Gaps::default());
         assert!(state.wants_trial(now, 2, true));
@@ -780,8 +782,9 @@ mod tests {
 
     /// Each leader in turn then seems to have a link that has just failed.
     #[test]
+    // Known bug (degraded): journal/bugs/74-a-leader-that-hears-less.md
     #[should_panic(expected = "the lead moved every time")]
-    fn they_do_so_even_if_they_let_a_sweep_through_between_the_moves() {
+    fn relays_that_let_a_sweep_through_between_moves_of_the_lead_move_it_ever_more_rarely() {
         let (mut state, start) = (State::default(), Instant::now());
         let moves = |&spell: &u32| {
             let now = start + Duration::from_secs(10) * spell;

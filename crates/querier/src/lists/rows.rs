@@ -289,6 +289,7 @@ mod tests {
     }
 
     #[test]
+    // Known bug (lost data): journal/bugs/r3-new-list-published-apart.md
     #[should_panic(expected = "it goes with the other")]
     fn an_old_list_that_was_published_apart_stays_apart() {
         assert!(!old_list().goes_by("c2"), "it goes with the other");

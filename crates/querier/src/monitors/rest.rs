@@ -162,6 +162,7 @@ mod tests {
     /// A short outage makes a group slow. The fleet falls silent again as the rest begins, and nobody
     /// asks it anything, so the leader misses no hosts. The monitors have had no time to spare.
     #[tokio::test(start_paused = true)]
+    // Known bug (misleading): journal/bugs/r3-k25-healthy-while-resting.md
     #[should_panic(expected = "still resting when the event is due")]
     async fn healthy_monitors_ask_again_in_time_although_nothing_shows_a_silence_that_begins_in_their_rest()
      {

@@ -117,7 +117,7 @@ mod tests {
     }
 
     #[test]
-    fn it_resumes_after_the_last_whole_line_even_once_that_is_rotated_away() {
+    fn a_log_file_resumes_after_its_last_whole_line_even_once_that_is_rotated_away() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("audit.jsonl");
         let resume = || LogFile::open(path.clone()).unwrap().resume().unwrap();

@@ -14,7 +14,7 @@ const HOSTS = Array.from({ length: 600 }, (_, n) => ({
 test("a store that is down is told from one that is hidden, and can be confirmed", (t) =>
   tellDownFromHidden(t));
 
-test("so it is where the path with no relay is blocked", (t) =>
+test("a store that is down is told from one that is hidden where the path with no relay is blocked", (t) =>
   tellDownFromHidden(t, "--no-direct-path"));
 
 async function tellDownFromHidden(t, ...flags) {

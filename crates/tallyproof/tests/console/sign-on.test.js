@@ -115,6 +115,7 @@ test("a sign-on ends that person's sessions that have more rights, and no others
   for (const secret of [reader, analyst]) await everywhere(secret, 401);
 });
 
+// Known bug (access): journal/bugs/r3-k26-access-that-outlasts-its-end.md
 test("a session ends when the provider lowers its role", { todo: "an open bug" }, async (t) => {
   GROUPS.gus = ["leads"];
   const secret = await secretIn(await signedOn(t, "gus"));
@@ -149,7 +150,7 @@ test("an address that only UserInfo marks as unverified gives no session", async
   await refused(t, "eve", "not verified");
 });
 
-test("nor does one that UserInfo cannot be asked about", async (t) => {
+test("an address that UserInfo cannot be asked about gives no session", async (t) => {
   t.after(() => Object.assign(provider, { tampering: null, userInfo: {} }));
   provider.tampering = { claims: { email: "ann@example.com", groups: ["soc"] } };
   provider.userInfo = null;

@@ -66,6 +66,7 @@ fn a_host_that_was_off_at_the_backup_and_has_since_gone_dark_is_not_taken_to_be_
 
 /// See journal/bugs/r3-new-restore-revives-ended-notices.md.
 #[test]
+// Known bug (degraded): journal/bugs/r3-new-restore-revives-ended-notices.md
 #[should_panic(expected = "its notice is lost")]
 fn a_host_that_has_switched_off_since_the_backup_is_still_taken_to_be_off() {
     let mut rig = Rig::start(3, 1, 1);

@@ -248,6 +248,7 @@ mod tests {
 
     /// See journal/bugs/r3-k15-flood-pushes-out-an-outbreak.md.
     #[test]
+    // Known bug (misleading): journal/bugs/r3-k15-flood-pushes-out-an-outbreak.md
     #[should_panic(expected = "the outbreak is forgotten")]
     fn an_outbreak_outlasts_the_flood_of_its_own_token() {
         assert!(keeps_an_outbreak_of(0).0, "the outbreak is forgotten");
