@@ -218,6 +218,11 @@ impl Receipts {
         self.is_with_leave(agent, self.run(agent))
     }
 
+    /// The hosts that were heard from another run than had leave when the sweep began.
+    pub fn with_other_runs(&self) -> impl Iterator<Item = AgentId> {
+        self.other_runs.keys().copied()
+    }
+
     pub fn without_leave(&self) -> impl Iterator<Item = AgentId> {
         self.other_runs.keys().copied().filter(|&it| !self.has_leave(it))
     }
