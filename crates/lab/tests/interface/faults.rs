@@ -158,16 +158,31 @@ fn a_querier_that_is_cut_off_and_full_says_503_and_never_429() {
     let rig = Rig::with_inventory(&[]);
     let client = &rig.client();
     rig.fault(&["isolate", "q1"]);
-    // These are more questions than one token may have in flight. The querier is isolated, so each
-    // runs until it times out.
-    let codes: Vec<_> = thread::scope(|scope| {
-        let ask = |n: usize| {
-            let key = n.is_multiple_of(2).then(|| format!("k{n}"));
-            scope.spawn(move || client.ask_at(0, "n < 5", key.as_deref()).unwrap().status)
-        };
-        (0..320).map(ask).collect::<Vec<_>>().into_iter().map(|ask| ask.join().unwrap()).collect()
-    });
+    // These are more questions than one token may have in flight.
+    let flood = || -> Vec<_> {
+        thread::scope(|scope| {
+            let ask = |n: usize| {
+                let key = n.is_multiple_of(2).then(|| format!("k{n}"));
+                scope.spawn(move || client.ask_at(0, "n < 5", key.as_deref()).unwrap().status)
+            };
+            (0..320)
+                .map(ask)
+                .collect::<Vec<_>>()
+                .into_iter()
+                .map(|ask| ask.join().unwrap())
+                .collect()
+        })
+    };
+    let codes = flood();
     assert!(codes.iter().all(|code| *code == 503), "{codes:?}");
+
+    // Now it takes questions. It is isolated, so each runs until it times out.
+    rig.say_others_are_down(&["q1"]);
+    let codes = flood();
+    assert!(codes.iter().all(|code| [200, 503].contains(code)), "{codes:?}");
+    let unkeyed = Vec::from_iter(codes.into_iter().skip(1).step_by(2));
+    assert!(unkeyed.contains(&200), "it took no question");
+    assert!(unkeyed.contains(&503), "it was never full");
 }
 
 #[test]

@@ -39,6 +39,7 @@ const KEY_UNCHECKED: &str = "this querier is in touch with too few others to che
     not saved";
 const NOT_SAVED: &str = "too few queriers confirmed an answer under this Idempotency-Key: ask \
     again with the same key, or without one for a count that is not saved";
+const CUT_OFF: &str = "this querier is out of touch with the others, and has no room: ask another";
 const NOT_FOUND: &str = "no answer to this question is known to have been saved: ask again";
 
 pub struct Pipeline {
@@ -101,7 +102,7 @@ impl Pipeline {
                 _ => self.save(&request, counted).await,
             }
         });
-        tokio::select! {
+        let reply = tokio::select! {
             biased;
             reply = &mut answering => match reply {
                 // Even if the query was refused, an answer may already be saved under the key.
@@ -112,7 +113,12 @@ impl Pipeline {
                 Some(reply) => reply,
                 None => answering.await,
             },
-        }
+        };
+        // A 429 would tell the client to wait, when another querier could answer now.
+        reply.map_err(|refusal| match refusal.is_overload() && self.trust.seems_cut_off() {
+            true => Refusal::unavailable(CUT_OFF).coded(RefusalCode::NoMajority),
+            false => refusal,
+        })
     }
 
     async fn collect_and_catch_up(&self, request: &Request) -> Result<Counted, Refusal> {

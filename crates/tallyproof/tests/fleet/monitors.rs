@@ -71,6 +71,9 @@ fn outbreak() -> Rig {
     eventually("the facts are read", || rig.ask(QUESTION).1["count"] == 2);
     rig.run(&["monitor", "set", "m", QUESTION, "--every", "1s"]);
     await_count(&rig, 2);
+    // The second check can follow at once. A host that was killed in it, between its receipt and its
+    // witness, would rightly make every later check `suspect`.
+    eventually("the checks keep to their period", || history(&rig)["checks"][1].is_object());
     rig
 }
 

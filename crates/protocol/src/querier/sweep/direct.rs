@@ -31,7 +31,7 @@ use crate::{
     wire::{Aggregate, DIRECT, FromAgent, Method, Route, Seats, SignedSweep, Task, Turn, Work},
 };
 
-/// This long after its last flow has started, a sweep asks for all that is missing, whatever relays do.
+/// This long after its last flow has started, a sweep asks for all that relays are not still bringing.
 const AT_THE_LATEST: Duration = Duration::from_secs(1);
 
 /// A host is given up this long after its reply was due, which is time for about three tries.
@@ -259,8 +259,8 @@ impl OpenSweep {
     }
 
     /// Hosts are asked once their relays have gone quiet, while that costs little of the bound. The rest
-    /// are asked when the relays are given up, at the latest time, or when their tries only just fit
-    /// before a query's deadline.
+    /// are asked when the relays are given up, at the latest time unless many are still coming, or when
+    /// their tries only just fit before a query's deadline.
     fn choose_hosts(&mut self, now: Time, paths: &Paths, rng: &mut impl Rng, out: &mut Outbox) {
         let (direct, receipts) = (&mut self.direct, &*self.receipts);
         let topology = &*receipts.topology;
@@ -277,7 +277,12 @@ impl OpenSweep {
                 && !(unheard - asked).is_empty()
                 && flow.should_have_replied(now)
                 && only_just_fits(round_trip((part, flow), topology, paths));
-            let is_needed = is_final || is_pressed || self.awaited.binary_search(&part).is_err();
+            // While its relays are still bringing many, asking for those again would only fill a narrow link.
+            let is_streaming =
+                unheard.len() > TUNING.few_hosts && !flow.is_quiet(now, unheard.len());
+            let is_needed = is_final && !is_streaming
+                || is_pressed
+                || self.awaited.binary_search(&part).is_err();
             if !(unheard - asked).is_empty() && (is_needed || flow.is_quiet(now, unheard.len())) {
                 let has_path = |&seat: &u8| paths.contact(topology.host(part, seat).0).is_some();
                 let reachable = direct.reachable[part]
