@@ -1049,7 +1049,10 @@ def the_command_line_fails_over(a):
             is_enough = (
                 answer
                 or ask.reply.get("code") in ("overloaded", "too_many_requests")
-                or not period.has_majority()
+                or (
+                    not period.has_majority()
+                    and ask.reply.get("code") in ("no_majority", "leader_lost", "not_ready", "not_saved")
+                )
                 or all(it in period.possible for it in a.world.queriers)
             )
         yield unless(

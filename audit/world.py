@@ -375,8 +375,10 @@ class Period:
 
     @property
     def was_undisturbed(self):
-        """The queriers were calm, and only one version of the registry can have been in force."""
-        return self.queriers_were_calm and len(self._layouts) == 1
+        """The queriers were calm, and the registry did not change. A version can be seen before its leader has put
+        it in force, or well after."""
+        changes = (seen_at for seen_at, _ in self.world.registries[1:])
+        return self.queriers_were_calm and not any(self.a - 5 <= it <= self.b + 15 for it in changes)
 
     # Hosts
 

@@ -30,4 +30,4 @@ An idle agent among 300 processes, beside that of 0.2.1 on the same overloaded m
 
 A host with no recorder still shows such a socket as not bound. There, a no about a port claims only the namespaces in which a thread runs. Windows lists neither raw sockets nor a UDP socket's peer.
 
-`a_listener_in_a_namespace_that_no_thread_is_in_is_seen`, which was expected to fail, gave way to the recorder's `sockets_in_a_namespace_that_no_thread_is_in_are_seen_or_else_are_a_gap`.
+`a_listener_in_a_namespace_that_no_thread_is_in_is_seen`, which has no recorder, is still expected to fail. The recorder's test is `sockets_in_a_namespace_that_no_thread_is_in_are_seen_or_else_are_a_gap`.

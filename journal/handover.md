@@ -101,7 +101,7 @@ About 1,220 lines of the product and its unit tests went, and 1,600 came. The da
 | `an_older_copy_of_a_guest_is_doubted_although_its_hypervisor_is_hidden`, an expected failure | `a_guest_whose_hypervisor_is_hidden_is_found_once_it_runs_beside_its_copy`, `an_older_copy_is_doubted_if_only_its_firmware_shows_a_guest` | The smaller claim, and the part that is fixed. |
 | `a_copy_that_is_under_a_minute_older_than_a_crashed_host_stays_doubted`, an expected failure, and `a_doubt_lasts_unless_a_power_cut_may_explain_the_disk` | `a_copy_that_has_the_last_answer_of_a_guest_that_lost_power_is_doubted`, `an_older_disk_that_an_earlier_release_listed_for_ten_minutes_is_an_open_run` | There is no allowance. |
 | `a_copy_that_is_newer_than_the_backup_stays_doubted_after_a_restore`, an expected failure | `a_stopped_copy_from_after_the_backup_is_doubted_after_a_restore` | With real agents. |
-| `one_fast_clock_moves_nothing_even_if_only_two_have_been_read`, an expected failure | `one_fast_clock_moves_nothing_once_three_have_been_read` | No clock decides about a disk. The two fleet tests with a wrong clock stay. |
+| `one_fast_clock_moves_nothing_even_if_only_two_have_been_read`, an expected failure | `one_fast_clock_moves_nothing_once_three_have_been_read` | No clock decides about a disk. The two fleet tests with a wrong clock stay. The expected failure [came back](second-reading-of-the-rules.md), since other things go by that time. |
 | `a_copy_from_before_disks_had_dates_is_older_once_its_host_has_dated_one` | `a_guest_is_believed_once_at_its_upgrade_and_a_copy_from_before_that_is_not` | The same scene, for secrets. |
 | `a_receipt_dates_its_host_however_late_it_comes_and_nothing_else_does` | `a_run_without_leave_is_reported_once_a_sweep_however_late_it_is_heard` | The same delays. |
 | `a_disk_has_the_date_of_the_last_sweep_that_heard_it_with_leave`, `a_disk_keeps_the_date_of_a_run_that_never_heard_that_it_had_leave`, `the_date_is_that_of_the_latest_sweep_even_after_a_clock_is_set_back`, and the four tests of the log of dates | The three in `agent/src/lineage.rs`, and `the_dates_that_an_earlier_release_saved_are_dropped_and_its_sweeps_are_kept` | The dates are gone. |

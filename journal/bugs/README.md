@@ -477,7 +477,8 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 |--:|---|---|---|
 | 31 | A restore forgets matches first heard since its backup. They stay in the interval, but their silence makes no answer `suspect`. | `an_answer_says_that_a_restore_has_forgotten_the_matches_since_its_backup` | The rows are large, and name hosts by ID. The table's restore test takes its backup after the match. |
 | new | Most hosts of a store that is over 3 s slow are not asked, so they are in no late record. It says that it is not complete if it lacks most of the store. | `every_host_of_a_slow_store_is_in_the_late_record` | not tried: it touches the relays' guard against overload |
-| K18 | On a host with no recorder, a socket in a network namespace that no thread is in passes for one that is not bound. | none | `/proc` shows the two alike: ../every-kind-of-socket.md |
+| K18 | On a host with no recorder, a socket in a network namespace that no thread is in passes for one that is not bound. | `a_listener_in_a_namespace_that_no_thread_is_in_is_seen` | `/proc` shows the two alike: ../every-kind-of-socket.md |
+| new | A querier that has read only one other's clock goes by the later of the two. | `one_fast_clock_moves_nothing_even_if_only_two_have_been_read` | Nothing shows which is wrong: ../second-reading-of-the-rules.md |
 | 78 | On a host with any `exclude`, an overlay with relative layers is not hashed, as before. | `an_exclusion_elsewhere_hides_no_overlay_with_relative_layers` | Undone, since a layer may be excluded. |
 | 87, 96 | Before Linux 6.8, a partition that is rewritten with an image of fixed times, and mounted again within one boot, may keep its old hashes. | `a_rewritten_image_gets_new_stamps_on_a_kernel_that_reuses_mounts_ids` | The boot's ID, the mount's ID and the disk's sequence number are used, but the mount's ID is not unique there. |
 | 83 | On Windows, a program that is changed with its size and time kept keeps its old `sha256`. From reading the code. | none | Not tried: it needs real Windows. |

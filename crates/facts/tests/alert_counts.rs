@@ -104,6 +104,26 @@ fn an_alert_that_goes_with_a_log_which_the_agent_only_saw_empty_is_not_denied() 
 }
 
 #[test]
+fn a_harmless_rotation_of_a_log_which_the_agent_only_saw_empty_loses_nothing() {
+    for script in [
+        ":",
+        "mv eve.json eve.json.1; : >eve.json",
+        "cp eve.json eve.json.1; : >eve.json",
+        "mv eve.json eve.json.1; gzip eve.json.1; : >eve.json",
+    ] {
+        for before in [&[][..], &[alert(20)]] {
+            let (sensor, place) = (Sensor::with(&[]), format!("{script}, after {before:?}"));
+            assert_eq!(sensor.of_another_alert(), FAILS);
+            sensor.log("eve.json", before);
+            sensor.run(script);
+            sensor.log("eve.json", &[alert(15), stats(1, 24, 1 + before.len() as u64)]);
+            assert_eq!(sensor.of_another_alert(), NO, "{place}");
+            assert_eq!(sensor.says("'sid:1' in signatures"), Some(true), "{place}");
+        }
+    }
+}
+
+#[test]
 fn a_log_with_no_recent_statistics_denies_nothing() {
     assert_eq!(Sensor::with(&[alert(5)]).of_another_alert(), FAILS);
     assert_eq!(Sensor::with(&[stats(700, 8, 0), alert(5)]).of_another_alert(), FAILS);

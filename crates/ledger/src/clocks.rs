@@ -49,12 +49,19 @@ impl Clocks {
 mod tests {
     use super::*;
 
-    /// Nothing shows which of two clocks is wrong.
+    #[test]
+    // Known bug (misleading): journal/bugs/r3-new-slow-clock-ages-a-disk.md
+    #[should_panic(expected = "one clock has moved the time")]
+    fn one_fast_clock_moves_nothing_even_if_only_two_have_been_read() {
+        let clocks = Clocks::default();
+        clocks.note(2, 3_600_000, 0);
+        assert_eq!(clocks.median_ms(0), 0, "one clock has moved the time");
+    }
+
     #[test]
     fn one_fast_clock_moves_nothing_once_three_have_been_read() {
         let clocks = Clocks::default();
         clocks.note(2, 3_600_000, 0);
-        assert!(clocks.median_ms(0) >= 3_600_000);
         clocks.note(3, 0, 0);
         assert!(clocks.median_ms(0) < 3_600_000);
     }

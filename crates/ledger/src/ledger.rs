@@ -146,7 +146,7 @@ impl Ledger {
     }
 
     /// Local. The Unix time by the middle one of the queriers' clocks, which no single wrong clock
-    /// can move.
+    /// can move once three have been read.
     pub fn agreed_time_ms(&self) -> u64 {
         self.node.clocks.median_ms(self.node.config.unix_ms())
     }

@@ -87,8 +87,9 @@ fn shorten_trust(rig: &mut Rig) {
     rig.await_ready(2);
 }
 
-#[test]
-fn a_querier_that_is_cut_off_warns_even_a_daily_monitors_webhook_and_then_calls_it_no_more() {
+/// Cuts off the third querier until it has warned a webhook and stopped retrying. Returns the
+/// webhook's later calls.
+fn warn_and_fall_silent() -> (Rig, mpsc::Receiver<Instant>) {
     let mut rig = Rig::start(3, 1, 1);
     shorten_trust(&mut rig);
     // It accepts no call, so the querier would try again every 30 s.
@@ -106,14 +107,22 @@ fn a_querier_that_is_cut_off_warns_even_a_daily_monitors_webhook_and_then_calls_
     std::thread::sleep(trust + Duration::from_secs(40));
     let last = calls.try_iter().last().expect("the webhook was never warned");
     assert!((cut..cut + trust + Duration::from_secs(5)).contains(&last), "{:?}", last - cut);
+    (rig, calls)
+}
 
-    // However long ago it lost touch, a querier that starts says that checks have stopped.
+#[test]
+fn a_querier_that_is_cut_off_warns_even_a_daily_monitors_webhook_and_then_calls_it_no_more() {
+    let (mut rig, calls) = warn_and_fall_silent();
+    ["q1", "q2"].iter().for_each(|querier| rig.launch(querier));
+    eventually("it is told that the outage is over", || calls.try_recv().is_ok());
+}
+
+#[test]
+fn a_querier_that_restarts_long_after_it_was_cut_off_warns_a_monitors_webhook_again() {
+    let (mut rig, calls) = warn_and_fall_silent();
     rig.stop("q3", Signal::KILL);
     rig.launch("q3");
     eventually("it is warned again", || calls.try_recv().is_ok());
-
-    ["q1", "q2"].iter().for_each(|querier| rig.launch(querier));
-    eventually("it is told that the outage is over", || calls.try_recv().is_ok());
 }
 
 #[test]

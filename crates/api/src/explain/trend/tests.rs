@@ -204,6 +204,12 @@ fn every_clear_change_shows_in_either_direction_and_none_is_reported_that_did_no
             let shown = all.into_iter().find(|it| it.direction() == direction).unwrap();
             assert!(truths[to].bears_out(shown, &truths[from]), "{place}: {direction}");
             assert!(!now.is_far_from(&truths[to]), "{place}: {direction} is out of date");
+
+            // A new outbreak shows while it is still small.
+            if now.stores == before.stores && now.count() > 2 * before.count() + 4 {
+                assert!(matches!(change, Some((Up | UpOrNewlyHeard, _))), "{place}: {change:?}");
+                assert!(direction.starts_with("Growing"), "{place}: {direction}");
+            }
         }
     }
 }

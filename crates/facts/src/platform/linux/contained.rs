@@ -98,8 +98,18 @@ threading.Thread(target=listen).start()";
         sees_in_turn(script, &[28311]);
     }
 
-    /// It sees nothing, and passes, if this user may make no namespace.
-    fn sees_in_turn(script: &str, ports: &[u16]) {
+    #[test]
+    // Known bug (wrong answer): journal/every-kind-of-socket.md
+    #[should_panic(expected = "28321")]
+    fn a_listener_in_a_namespace_that_no_thread_is_in_is_seen() {
+        let script = "import ctypes, socket
+held = socket.create_server(('', 28321))
+assert ctypes.CDLL(None).unshare(0x40000000) == 0; print(flush=True); input()";
+        assert!(sees_in_turn(script, &[28321]), "28321 could not be tried");
+    }
+
+    /// False if this user may make no namespace.
+    fn sees_in_turn(script: &str, ports: &[u16]) -> bool {
         let mut command = Command::new("unshare");
         command.args(["-rn", "python3", "-c", script]).stdin(Stdio::piped()).stdout(Stdio::piped());
         let mut child = command.spawn().unwrap();
@@ -114,6 +124,6 @@ threading.Thread(target=listen).start()";
             }
             child.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
         }
-        child.wait().unwrap();
+        child.wait().unwrap().success()
     }
 }
