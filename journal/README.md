@@ -208,3 +208,7 @@ Entries marked † describe a design that was replaced, wholly or in part. Where
 | [contradictions-about-answers](contradictions-about-answers.md), [about hosts](contradictions-about-hosts.md) | Settling 28 places where documents disagreed | The weaker side stands in most, each with its reason. |
 | [a-hidden-fifth](a-hidden-fifth.md) | Hiding a fifth of 8,000 agents, on real sockets | Nearly every answer is `suspect`, but not for flooded stores at opening time, nor always beyond the machine's capacity. |
 | [strict-checks](strict-checks.md) | Bringing back the tests and audit rows that had been loosened | Two scenes now pass on every seed, and six have an expected failure. |
+| [tests-side-by-side](tests-side-by-side.md) | Pools of tests, and a namespace for each fleet | CI took 48 minutes. |
+| [format-samples](format-samples.md) | Sample bytes, made from the types | A new field or variant fails a test. |
+| [renamed-tests](renamed-tests.md) | Names that stand alone | It lists the old and new names. |
+| [second-reading-of-the-rules](second-reading-of-the-rules.md) | Another reader of every test that the rules of proof changed | Eight were too loose, and one hid a regression. |

@@ -8,7 +8,7 @@ Somebody who wrote none of them read the tests that have changed since `fd6e1ac4
 | The audit's D23 | Any failure passes while a majority is unsure. | Mended: it must be a refusal with `no_majority`, `leader_lost`, `not_ready` or `not_saved`. |
 | The audit's A21 | A change to the registry a minute before the question excuses its record. | Mended: the change must be first seen between 5 s before the question and 15 s after the record is due. |
 | A cut-off querier warns a daily monitor's webhook | A retry of the warning now passes for the all-clear. | Mended: the restart is in `a_querier_that_restarts_long_after_it_was_cut_off_warns_a_monitors_webhook_again`. |
-| `a_querier_that_is_cut_off_and_full_says_503_and_never_429` | Nothing shows that it was full. | Not mended: it hid [a fault](#a-full-querier-that-is-cut-off-says-429). |
+| `a_querier_that_is_cut_off_and_full_says_503_and_never_429` | Nothing shows that it was full. | Mended. It hid [a fault](#a-full-querier-that-is-cut-off-says-429). |
 | Empty logs | No successor demands a no after a harmless rotation. | Mended by `a_harmless_rotation_of_a_log_which_the_agent_only_saw_empty_loses_nothing`. |
 | `one_fast_clock_moves_nothing_once_three_have_been_read` | It asserts the fault with two clocks, which still date remembered matches. | Mended: that assertion is gone, and the expected failure is back. The fault stays. Taking the earlier of two would let a slow clock prolong sessions. |
 | A socket in a namespace with no thread | Without a recorder its port is still denied, and that test is gone. | Mended: the expected failure is back. The fault stays. |
@@ -21,7 +21,7 @@ After the mends, one minute of the audit with 100 hosts kept D23 in 19 trials of
 
 The mend was to send the 320 questions again after an operator's word, with the old assertions. That failed in three runs of three. Questions with a key got 503, and those with none got 200 until the querier was full, and then 429.
 
-`fd6e1ac4` gave 503 there, since 429 tells a client to wait when another querier could answer at once. `4da238a7` took that case out of `Pipeline::answer`. It is not fixed, and the second round is not in the test.
+`fd6e1ac4` gave 503 there, since 429 tells a client to wait when another querier could answer at once. `4da238a7` took that case out of `Pipeline::answer`. The case is back, and the test has the second round.
 
 ## Names with no successor in the journal
 

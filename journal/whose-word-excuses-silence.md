@@ -30,7 +30,9 @@ The change moved the losses of `hidden_matches_are_counted_though_the_ledger_nam
 
 Other losses then showed that a host which passes for down got a single call, lost once in 60, so ten that came back together could be a `verified` 9. Once any of them has replied, the rest are now called again.
 
-**Not fixed.** With these canaries, seed 9,704,651 of the uneven fleet fails again (`so_do_those_with_a_large_store_on_a_slow_link`). Many hosts return, and the answer comes at its last moment without a dozen of them. That is the known fault of the direct path on a slow link, which this seed had stopped showing. It fails alike with each of the changes below switched off, and passes with the path blocked. Not asking a store directly while its relays are still bringing many hosts may mend it, and was not tried.
+With these canaries, seed 9,704,651 of the uneven fleet failed again (`so_do_those_with_a_large_store_on_a_slow_link`). Many hosts return, and the answer comes at its last moment without a dozen of them. That is the known fault of the direct path on a slow link, which this seed had stopped showing. It fails alike with each of the changes below switched off, and passes with the path blocked.
+
+A trace showed a satellite store of which 92 hosts were asked directly, and none was brought that way, while its relays were still delivering. Two changes were tried. Waiting past the last moment while replies still come passed that seed, and broke two tests of deadlines. Not asking a store directly while its relays are still bringing it passed the seed and every other test on virtual time, and was kept. It is not the whole cause: seed 9,801,022 fails as before, [other draws fail with the path blocked too](bugs/failures-on-other-draws.md), and their rate was not measured again.
 
 The documented bound was on hosts heard, and a collector brought 183 where it was 91. Dropping true verdicts would help nobody, and the bound is there to limit requests. So the sentence was wrong, and a test now counts the hosts that are asked.
 

@@ -16,7 +16,7 @@
 | `many_matches_of_one_store_that_become_slow_…` | The right count, but `suspect` | 4 of 20, which is 4 answers of 100 | Not measured: the test is newer |
 | `a_link_that_narrows_is_not_overrun_…` | Exact answers, but a store's link overflows | 18 of 20 | 18 of 20 |
 | `an_idle_sweep_outlasts_outages_on_the_leaders_only_link` | A store in reach is listed as unheard | 27 of 30 | 10 of 10 |
-| `a_large_store_on_a_slow_link_is_heard_with_the_direct_path_open` | Running hosts are listed as unheard | 6 of 10, **and its own draw** | 6 of 10, and not its own |
+| `a_large_store_on_a_slow_link_is_heard_with_the_direct_path_open` | Running hosts are listed as unheard | 6 of 10, and its own draw until a store was spared while its relays bring it | 6 of 10, and not its own |
 | `every_promise_is_kept_when_many_hosts_resume_at_once_…` | The same, with the direct path blocked | 8 of 10 | 8 of 10 |
 | `nearly_every_usual_question_has_examples_…` | [A regression](#a-version-that-has-no-example), with no chance in it | Every run, until it was fixed | Not run |
 

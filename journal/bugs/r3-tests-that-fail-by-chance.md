@@ -35,3 +35,9 @@ Each of the first two passed 100 times of 100 on three cores that 12 fleets kept
 - Three more of the lab's tests failed once on four overloaded cores, and are not traced: `a_leader_gives_way_for_one_store_although_…`, `no_answer_confirms_itself_…` and `monitors_due_every_second_leave_room_…`.
 - `a_host_that_crashes_or_loses_its_data_…` failed once at a load of 270. Its logs show a save that hung for 2.3 s, and then no leader, so its question was rightly refused.
 - Four tests failed once at a low priority under a load of 240, and are not traced further: `saves_go_on_while_two_hundred_calls_…` lost a connection, `many_open_calls_…` never got its calls open, `a_replay_that_is_cut_short_…` gave up waiting, and `no_history_leaves_a_blind_monitor_…` could not save in time.
+
+## With the tests side by side
+
+- `moving_a_match_that_has_not_said_no_is_no_recovery` failed once. A monitor's second check came 0.3 s after its first, and the test killed a host in it, between its receipt and its witness. Every later check was rightly `suspect`. The scene now waits for the second check.
+- `a_backup_may_be_restored_on_several_queriers` failed once, beside other builds: for 60 s after the restored queriers started, fewer than three were ready. **It is not traced,** and may be a fault. It did not recur in over 360 runs, of which one failed earlier, in taking the backup, with 16 at once on two cores.
+- At loads of 350 and 850, from builds beside them, 2 and 24 tests of the lab failed. Two of the 24 also showed something real about [a querier with no majority](../no-majority.md). All pass on quieter cores.
