@@ -41,3 +41,7 @@ So only fewer listings would give much more room, and none of these ways was bui
 The kernel's count of forks saves nothing on a host where anything forks. A namespace's last pid proves nothing, since pids go round.
 
 **Left.** The agent costs a third more than `23f36eb5`. It is barely within the script's limit, and was over it in the shorter runs above. A file system that never answers stops all later hashes, and hosts then fail such searches. The Windows readers have been compiled, and never run. The lab's generated hosts lack these facts, since any list in each of 400,000 hosts would change what every benchmark measures.
+
+## More ways to start
+
+A tester's units and scripts found what `autostarts` denied. It now lists a script's `#!` line (so the test of crontabs expects it), where a link to a compiled program leads, the files that `pam_env`'s rules name, files under `%L`, `%D` and `%Y`, and a directory of drop-ins under each of its names. `enabled` follows `OnFailure`, `OnSuccess`, `Sockets`, `Slice`, mounts, slices and names with specifiers. A specifier that the file's name does not settle fits any text, which errs towards `enabled`. A quoted value's later lines are joined only for variables that are acted on: any other may be a private key, and a line of one can look like a path.
