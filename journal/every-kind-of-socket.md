@@ -31,3 +31,7 @@ An idle agent among 300 processes, beside that of 0.2.1 on the same overloaded m
 A host with no recorder still shows such a socket as not bound. There, a no about a port claims only the namespaces in which a thread runs. Windows lists neither raw sockets nor a UDP socket's peer.
 
 `a_listener_in_a_namespace_that_no_thread_is_in_is_seen`, which was expected to fail, gave way to the recorder's `sockets_in_a_namespace_that_no_thread_is_in_are_seen_or_else_are_a_gap`.
+
+## Sockets that are not among a process's open files
+
+A tester hid a sniffer in two ways: by mapping a packet socket's ring and closing it, and in a thread that had called `unshare(CLONE_FILES)`. Both were a plain no. `/proc/net/packet` is now read in every namespace, so a packet socket is listed whoever holds it; a ring alone has the `pid` 0. Other threads' lists are read too, but reading all would cost threads times files. So past 256 files in a process, a thread costs one `stat`, and is read only if its list's length differs from the first's. That is no proof, and is a known issue. `kcmp` would be one, but the workspace forbids unsafe code. The added cost was not measured.

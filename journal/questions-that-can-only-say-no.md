@@ -46,3 +46,7 @@ Of 286 fragments of questions that a pattern found in the documents, examples, l
 
 Three tests in `spellings.rs` asserted the no for `Bad.zip` or `RUN.sh`, and now use texts that cannot be domains. `the_systems_version_is_ordered_by_number` asserted `9.3 > "9"`, and now has `"9.0"`.
 The comparisons with the real dpkg and rpm allow `==` to fail only against the installed version's own series, and still check `<` and `>` for every pair. Quoted numbers moved from the warned to the refused cases of `a_slip_is_refused_or_warned_of_in_every_list_and_behind_filter_and_map`.
+
+## The other direction
+
+`"libc6" in source_packages` was still a plain no. The second reading now runs both ways, here only for names that are no source on the host. Debian's signed kernels have the source `linux-signed-amd64`, while advisories say `linux`, so they are listed under both. `Built-Using` would give that too, but also every library that was ever linked statically.

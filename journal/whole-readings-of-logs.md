@@ -71,3 +71,9 @@ These give the same bytes as a healthy log. A no claims only that Suricata count
 | `a_rotated_log_is_read_on_while_the_disk_for_its_rows_is_stalled` | `a_rotated_log_is_read_on_while_the_disk_for_its_alerts_is_stalled` | Only alerts are saved |
 
 Other tests' logs gained `stats` lines, or snapshots in place of changes where they expect a no. A check of the real programs for a row that outlives its epoch set its scene with a differential row that was three days old, and so no longer can. `a_row_does_not_outlive_its_epoch` covers it.
+
+## Two faults of order
+
+A rotated osquery log that was compressed late has a later time, so it was read last, and its older snapshot replaced the newer: a false no. A clock that was set back gives the same order of lines. So the snapshot with the later time stays, and if the other's rows differ it has a gap until a newer one comes.
+
+An alert that a killed Suricata logged within a second of the next start was counted for the next run, and made up for one that was lost. After an earlier run, alerts count only from the second after the start, unless the `stats` line has an uptime of 0 (a first try without that failed the tests of rotation, whose runs last an instant). The cost is a gap if a restarted Suricata does raise an alert in its first second.

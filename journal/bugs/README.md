@@ -477,6 +477,9 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 |--:|---|---|---|
 | 31 | A restore forgets matches first heard since its backup. They stay in the interval, but their silence makes no answer `suspect`. | `an_answer_says_that_a_restore_has_forgotten_the_matches_since_its_backup` | The rows are large, and name hosts by ID. The table's restore test takes its backup after the match. |
 | new | Most hosts of a store that is over 3 s slow are not asked, so they are in no late record. It says that it is not complete if it lacks most of the store. | `every_host_of_a_slow_store_is_in_the_late_record` | not tried: it touches the relays' guard against overload |
+| new | A thread that has unshared its files is not read if its process's lists come to over 256 files, and either it has just as many as the first thread or Linux is older than 6.2. Its sockets have the `pid` 0, and those in no table (Unix, vsock, SCTP, unbound) are missing. | none | `kcmp` would tell, but takes unsafe code: ../every-kind-of-socket.md |
+| new | These are a plain no with no warning: a package's name in another case or with `:amd64`; a pattern that fits only a source's name, in `packages`; `os.version == "jammy"`; `os.id == "redhat"`; `has` of a misspelled column of an osquery row; and a misspelled member or `kind` that is reached through a list which the question builds, as in `[os].exists(o, has(o.versoin))`. | none | Not tried. |
+| new | Of a quoted value over several lines in an environment file, only the first is read, unless a loader or an interpreter acts on the variable. | none | Joining all would show a private key that has a line which starts with `/`. |
 | K18 | On a host with no recorder, a socket in a network namespace that no thread is in passes for one that is not bound. | none | `/proc` shows the two alike: ../every-kind-of-socket.md |
 | 78 | On a host with any `exclude`, an overlay with relative layers is not hashed, as before. | `an_exclusion_elsewhere_hides_no_overlay_with_relative_layers` | Undone, since a layer may be excluded. |
 | 87, 96 | Before Linux 6.8, a partition that is rewritten with an image of fixed times, and mounted again within one boot, may keep its old hashes. | `a_rewritten_image_gets_new_stamps_on_a_kernel_that_reuses_mounts_ids` | The boot's ID, the mount's ID and the disk's sequence number are used, but the mount's ID is not unique there. |

@@ -133,6 +133,17 @@ fn alerts_that_never_pause_cannot_make_up_for_a_lost_one() {
 }
 
 #[test]
+fn a_killed_runs_last_alert_does_not_make_up_for_one_that_the_next_run_lost() {
+    for age_s in [400, 399] {
+        for (lost, expected) in [(0, NO), (1, FAILS)] {
+            let next = [stats(391, 8, lost), stats(1, 398, lost)];
+            let events = [&[stats(404, 8, 0), alert(age_s)], &next[..]].concat();
+            assert_eq!(Sensor::with(&events).of_another_alert(), expected, "{age_s} {lost}");
+        }
+    }
+}
+
+#[test]
 fn each_run_of_suricata_is_counted_by_itself() {
     // It crashes before it has counted its second alert.
     let first = [stats(900, 8, 0), alert(899), stats(892, 16, 1), alert(890)];

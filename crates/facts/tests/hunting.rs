@@ -212,7 +212,7 @@ fn every_kind_of_crontab_is_read_and_a_bad_line_spills_nothing_out_of_its_comman
             "cron|/etc/cron.d/bad|||* * * login hunter2 now",
             "cron|/etc/crontab|||MAILTO=",
             "cron|/etc/crontab|www|*/5 1-3 * jan mon,fri|curl x | sh",
-            "cron|/etc/cron.daily/tidy|root|@daily|cd /\nwget y",
+            "cron|/etc/cron.daily/tidy|root|@daily|#!/bin/sh\ncd /\nwget y",
             "init|/etc/rc.local|root||/tmp/z &",
             "cron|/var/spool/cron/bob|bob|0 0 * * *|backup",
             "cron|/var/spool/cron/crontabs/ann|ann|@reboot|~/.x #\rno crontab for ann",
@@ -283,9 +283,18 @@ fn code_that_comes_in_beside_a_command_is_listed() {
         ("etc/systemd/system-generators/a", "#!/bin/sh\n/var/tmp/x &"),
         ("usr/lib/systemd/user-environment-generators/a", "echo A=/var/tmp/x"),
         ("usr/lib/systemd/system-sleep/a", "/var/tmp/x"),
+        ("etc/cron.daily/a", "#!/var/tmp/x\n"),
+        ("etc/environment", "JAVA_OPTS=\"-Xmx1g\n  -javaagent:/var/tmp/x\"\nA=1"),
+        ("etc/pam.d/cron", "session required pam_env.so envfile=/opt/vars/1.env"),
+        (UNIT, "EnvironmentFile=%L/vars"),
+        (UNIT, "EnvironmentFile=%Y/vars"),
+        ("etc/systemd/system/service.d/a.conf", "EnvironmentFile=%Y/vars"),
     ] {
         let root = Root::new();
-        for variables in ["opt/vars/1.env", "home/ann/vars"] {
+        root.write("etc/systemd/system/b.service", "");
+        for variables in
+            ["opt/vars/1.env", "home/ann/vars", "var/log/vars", "etc/systemd/system/vars"]
+        {
             root.write(variables, "NODE_OPTIONS='--require /var/tmp/x'");
         }
         root.write(
@@ -326,6 +335,14 @@ fn a_file_is_enabled_just_if_it_applies_to_a_unit_that_is_started() {
         ("job.service", true),
         ("shell@.service", true),
         ("booted.service", true),
+        ("failed.service", true),
+        ("succeeded.service", true),
+        ("port.socket", true),
+        ("till-main-helper.service", true),
+        ("mounted.service", true),
+        ("sliced.service", true),
+        ("linked.service.d/x.conf", true),
+        ("idle-main-helper.service", false),
         ("path.d/x.conf", false),
         ("till.service.d/x.conf", false),
         ("idle-.service.d/x.conf", false),
@@ -335,7 +352,14 @@ fn a_file_is_enabled_just_if_it_applies_to_a_unit_that_is_started() {
         let (root, at) = (Root::new(), |name: &str| format!("etc/systemd/system/{name}"));
         for (name, text) in [
             ("till-main.service", "Wants=other.service helper.service"),
-            ("idle-main.service", "Wants=unwanted.service"),
+            ("idle-main.service", "Wants=unwanted.service %p-helper.service"),
+            ("other.service", "OnFailure=failed.service\nOnSuccess=succeeded.service"),
+            (
+                "till-main.service.d/a.conf",
+                "Sockets=port.socket\nWants=%p-helper.service data.automount",
+            ),
+            ("data.mount", "Wants=mounted.service"),
+            ("system.slice.d/a.conf", "Wants=sliced.service"),
             ("nightly.timer", "Unit=job.service"),
             ("multi-user.target.d/more.conf", "Wants=booted.service"),
             (file, "ExecStartPre=x"),
@@ -347,6 +371,7 @@ fn a_file_is_enabled_just_if_it_applies_to_a_unit_that_is_started() {
             ("spare.service", "idle-main.service"),
             ("receipts.service", "printer.service"),
             ("default.target", "multi-user.target"),
+            ("other.service.d", "linked.service.d"),
         ] {
             root.link(&at(alias), real);
         }
@@ -394,4 +419,12 @@ fn a_process_has_the_user_whose_rights_it_runs_with() {
     let root = Root::new();
     root.write("proc/1/status", "Name:\tinit\nUid:\t1000\t0\t0\t0\n");
     assert_eq!(root.table("processes", "uid"), ["0"]);
+}
+
+#[test]
+fn a_link_to_a_compiled_program_is_listed_with_where_it_leads() {
+    let root = Root::new();
+    root.write("var/tmp/x", "\x7fELF");
+    root.link("etc/cron.daily/a", "/var/tmp/x");
+    assert_eq!(root.table("autostarts", "source command"), ["/etc/cron.daily/a|/var/tmp/x"]);
 }

@@ -338,6 +338,20 @@ fn a_snapshot_that_is_followed_by_one_from_ahead_of_the_clock_denies_nothing() {
     assert_eq!(logs.says(&has_row("q", "a")), None);
 }
 
+#[test]
+fn an_older_snapshot_that_is_read_later_denies_nothing_that_the_newer_has() {
+    for (older, expected) in [("a", Some(false)), ("b", None)] {
+        let logs = Logs::new();
+        logs.snapshot("q", 600, 0, json!([{"v": "a"}]));
+        logs.run("touch -d '-600 seconds' $l; mv $l $l-20270110");
+        logs.snapshot("q", 3000, 0, json!([{"v": older}]));
+        logs.run("mv $l $l-20270109; gzip $l-20270109");
+        assert_eq!(["a", "c"].map(|it| logs.says(&has_row("q", it))), [Some(true), expected]);
+        logs.snapshot("q", 5, 0, json!([]));
+        assert_eq!(logs.says(&has_row("q", "a")), Some(false));
+    }
+}
+
 const SHIFT: &str = "for n in 8 7 6 5 4 3 2 1; do for z in '' .gz; do \
     [ ! -e $l.$n$z ] || mv $l.$n$z $l.$((n+1))$z; done; done";
 const HARMLESS: [&str; 5] = [

@@ -148,3 +148,20 @@ fn each_package_is_listed_under_its_source_too() {
     );
     assert_eq!(facts["newer_source_packages"], json!({"glibc": ["2.36-10"]}));
 }
+
+#[test]
+fn a_signed_kernel_is_also_listed_under_the_source_that_advisories_name() {
+    for (signed, source) in [
+        ("linux-signed-amd64 (6.1.76+1)", "linux"),
+        ("linux-signed-6.1-arm64 (6.1.76+1)", "linux-6.1"),
+        ("linux-signed", "linux"),
+        ("linux-signed-hwe-6.5", "linux-hwe-6.5"),
+    ] {
+        let record = format!(
+            "Package: linux-image\nStatus: install ok installed\nSource: {signed}\nVersion: 6.1.76-1\n\n"
+        );
+        let sources = &facts_of(&[(STATUS, &record)])["source_packages"];
+        assert_eq!(sources[source], "6.1.76-1", "{sources}");
+        assert_eq!(sources.as_object().unwrap().len(), 2);
+    }
+}

@@ -65,3 +65,40 @@ fn sockets_of_every_kind_and_state_are_listed_with_their_process() {
     let said = Question::compile(&question).unwrap().evaluate(&Host::new("h", "s", "r", facts));
     assert_eq!(said.ok(), Some(false));
 }
+
+#[test]
+fn a_socket_that_is_not_among_its_processs_open_files_is_listed() {
+    const HIDER: &str = "
+import ctypes, struct, sys, threading
+from socket import *
+libc, ring = ctypes.CDLL(None), socket(AF_PACKET, SOCK_RAW, htons(3))
+ring.setsockopt(263, 5, struct.pack('IIII', 4096, 4, 2048, 8))
+assert libc.mmap(None, ctypes.c_size_t(16384), 3, 1, ring.fileno(), ctypes.c_long(0)) != -1
+ring.close()
+def hold():
+    assert libc.unshare(0x400) == 0
+    held = socket(AF_PACKET, SOCK_RAW, htons(3)), create_server(('', 28341))
+    print(flush=True); sys.stdin.read()
+threading.Thread(target=hold).start()";
+    let mut command = Command::new("unshare");
+    command.args(["-rn", "python3", "-c", HIDER]).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut hider = command.spawn().unwrap();
+    if BufReader::new(hider.stdout.take().unwrap()).lines().next().is_none() {
+        hider.wait().unwrap();
+        return eprintln!("skipped: it takes user namespaces");
+    }
+    let root = tempfile::tempdir().unwrap();
+    std::fs::create_dir(root.path().join("proc")).unwrap();
+    for name in ["net".into(), hider.id().to_string()] {
+        let path = std::path::Path::new("proc").join(name);
+        std::os::unix::fs::symlink(std::path::Path::new("/").join(&path), root.path().join(path))
+            .unwrap();
+    }
+    let facts = collect(&Config { root: root.path().into(), ..Config::default() });
+    drop(hider.stdin.take());
+    hider.wait().unwrap();
+    let sockets = facts["sockets"].as_array().unwrap();
+    let held = sockets.iter().filter(|it| it["pid"] == hider.id()).map(|it| &it["protocol"]);
+    assert_eq!(Vec::from_iter(held), ["tcp", "packet"]);
+    assert!(sockets.iter().any(|it| it["protocol"] == "packet" && it["pid"] != hider.id()));
+}

@@ -58,6 +58,11 @@ pub enum EvalError {
          `source_packages` for the first, or `string(\"NAME\") in packages` for the second"
     )]
     SourcePackage(String),
+    #[error(
+        "`{0}` names a package here that was built from a source of another name; ask `packages` \
+         for it, or `string(\"NAME\") in source_packages` for a source alone"
+    )]
+    BuiltPackage(String),
     /// The result depends on what a list may lack.
     #[error("this host cannot tell: {0}")]
     Incomplete(String),

@@ -84,7 +84,7 @@ pub struct Question {
     plan: plan::Node,
     names: Vec<String>,
     reads_versions: bool,
-    /// What could be a source package's name, if it reads `packages`.
+    /// What could be a package's name, if it reads `packages` or `source_packages`.
     package_names: Option<Vec<Vec<u8>>>,
     /// In order, each once.
     lists: Vec<String>,
@@ -104,7 +104,7 @@ impl Question {
         cost::check(&plan).map_err(|message| QuestionError::at(expression, 0, message))?;
         let reads = |fact| names.iter().any(|it| it == fact);
         let reads_versions = installed::VERSIONS.iter().any(|it| reads(it[0]));
-        let package_names = reads("packages").then(|| source_names::spelled_in(&plan));
+        let package_names = reads_versions.then(|| source_names::spelled_in(&plan));
         let reads_history = names.iter().any(|it| it == SEEN || it == FACT_GAPS);
         Ok(Self {
             lists: list::uses::names(&plan),
@@ -128,12 +128,18 @@ impl Question {
     pub fn evaluate_with(&self, host: &Host, lists: Lists<'_>) -> Result<bool, EvalError> {
         let meter = meter::Meter::for_host(host);
         let mut verdict = self.verdict(host, lists, &meter);
-        if let Some(names) = &self.package_names
-            && matches!(verdict, Ok(false) | Err(EvalError::MissingKey(_)))
-            && let Some((other, names)) = source_names::other_reading(host, names, lists, &meter)?
-            && self.verdict(&other, lists, &meter) != verdict
-        {
-            verdict = Err(EvalError::SourcePackage(names.join("`, `")));
+        for (in_sources, [fact, _]) in [false, true].into_iter().zip(installed::VERSIONS) {
+            if let Some(names) = &self.package_names
+                && matches!(verdict, Ok(false) | Err(EvalError::MissingKey(_)))
+                && self.names.iter().any(|it| it == fact)
+                && let Some((other, names)) =
+                    source_names::other_reading(host, in_sources, names, lists, &meter)?
+                && self.verdict(&other, lists, &meter) != verdict
+            {
+                let error =
+                    if in_sources { EvalError::BuiltPackage } else { EvalError::SourcePackage };
+                verdict = Err(error(names.join("`, `")));
+            }
         }
         match self.lists.iter().find(|name| lists.iter().all(|it| it.0 != *name)) {
             Some(name) if verdict != Ok(true) => Err(EvalError::MissingList(name.clone())),

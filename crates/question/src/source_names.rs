@@ -34,19 +34,26 @@ pub fn spelled_in(plan: &Node) -> Vec<Vec<u8>> {
     found[0].difference(&found[1]).map(|it| it.to_vec()).collect()
 }
 
-/// The host with the names that are `spelled` or listed read as sources, and those for which that
-/// makes a difference. `None` if there are none.
+/// The host with the names that are `spelled` or listed read as sources in `packages`, or, if
+/// `in_sources`, as built packages in `source_packages`. Also those for which that makes a
+/// difference. `None` if there are none.
 pub fn other_reading(
     host: &Host,
+    in_sources: bool,
     spelled: &[Vec<u8>],
     lists: Lists<'_>,
     meter: &Meter,
 ) -> Result<Option<(Host, Vec<String>)>, EvalError> {
     let facts = host.facts();
-    let [built, sources] = VERSIONS.map(|names| names.map(|it| map(facts, it)));
-    let (Some(_), Some(all)) = (built[0], sources[0]) else { return Ok(None) };
-    let differs =
-        |name: &&[u8]| all.get(name).is_some() && versions(built, name) != versions(sources, name);
+    let [asked, other] =
+        [in_sources, !in_sources].map(|it| VERSIONS[usize::from(it)].map(|it| map(facts, it)));
+    let (Some(own), Some(all)) = (asked[0], other[0]) else { return Ok(None) };
+    // A source's versions cover all that was built from it.
+    let differs = |name: &&[u8]| {
+        all.get(name).is_some()
+            && !(in_sources && own.get(name).is_some())
+            && versions(asked, name) != versions(other, name)
+    };
     let mut names = BTreeSet::from_iter(spelled.iter().map(Vec::as_slice).filter(differs));
     for name in (0..all.len()).take_while(|_| !lists.is_empty()).map(|at| all.entry(at).0) {
         if differs(&name) && is_listed(name, lists, meter)? {
@@ -57,9 +64,9 @@ pub fn other_reading(
     if names.is_empty() {
         return Ok(None);
     }
-    let mut maps = built.map(|it| Extended::new(it.unwrap_or(PackedMap::EMPTY), names.len()));
+    let mut maps = asked.map(|it| Extended::new(it.unwrap_or(PackedMap::EMPTY), names.len()));
     for &name in &names {
-        let all = versions(sources, name.as_bytes());
+        let all = versions(other, name.as_bytes());
         let mut all = all.iter().map(|it| Cell::Text(str::from_utf8(it).unwrap_or_default()));
         all.next().unwrap_or(Cell::Text("")).write(maps[0].insert(name));
         if all.len() == 0 {
@@ -71,7 +78,7 @@ pub fn other_reading(
         newer.finish();
     }
     let mut facts = Extended::new(facts, maps.len());
-    for (name, map) in VERSIONS[0].into_iter().zip(maps) {
+    for (name, map) in VERSIONS[usize::from(in_sources)].into_iter().zip(maps) {
         packed::write_packed_map(&map.finish(), facts.insert(name));
     }
     let mut packed = facts.finish();

@@ -377,6 +377,24 @@ fn a_sources_name_is_not_denied_where_a_package_built_from_it_would_match() {
 }
 
 #[test]
+fn a_built_packages_name_is_not_denied_among_the_sources() {
+    check(
+        json!({
+            "package_manager": "dpkg", "packages": {"libc6": "2.36-9", "bash": "5.2-2+b2"},
+            "source_packages": {"glibc": "2.36-9", "bash": "5.2-2"},
+        }),
+        &[
+            ("'libc6' in source_packages && source_packages.libc6 < '2.36-10'", FAILS),
+            ("has(source_packages.libc6) && 'glibc' in source_packages", FAILS),
+            ("source_packages.exists(p, p in ['a', 'libc6'])", FAILS),
+            ("'libc6' in source_packages && source_packages.libc6 < '2.36-9'", NO),
+            ("string('libc6') in source_packages", NO),
+            ("'nginx' in source_packages || source_packages.bash > '5.2-2+b1'", NO),
+        ],
+    );
+}
+
+#[test]
 fn texts_that_differ_only_in_case_and_may_be_domains_are_not_unequal() {
     check(
         json!({"peer": "bad.zip", "peers": ["a.Bad.zip"], "seen_at": {"bad.zip": 1}, "path": "/bad.zip"}),

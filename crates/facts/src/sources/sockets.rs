@@ -50,11 +50,19 @@ pub enum Kind {
     UdpLite,
     Icmp,
     Raw,
+    Packet,
 }
 
 impl Kind {
-    pub const ALL: [Self; 6] =
-        [Self::TcpListener, Self::TcpConnection, Self::Udp, Self::UdpLite, Self::Icmp, Self::Raw];
+    pub const ALL: [Self; 7] = [
+        Self::TcpListener,
+        Self::TcpConnection,
+        Self::Udp,
+        Self::UdpLite,
+        Self::Icmp,
+        Self::Raw,
+        Self::Packet,
+    ];
 
     /// On Linux it is also the name of their table.
     pub fn protocol(self) -> &'static str {
@@ -64,6 +72,7 @@ impl Kind {
             Self::UdpLite => "udplite",
             Self::Icmp => "icmp",
             Self::Raw => "raw",
+            Self::Packet => "packet",
         }
     }
 }

@@ -21,6 +21,8 @@ use crate::sources::sockets::{Handle, Owners};
 
 /// CPU time for one reading, which makes 1% of a core.
 const MAX_CPU: Duration = Duration::from_millis(300);
+/// Up to this many open files in all, every thread's list is read.
+const FEW_FILES: usize = 256;
 const TOO_MANY: &str = "its processes have too many open files to look through in time";
 const WITHHELD: &str = "the agent may not see the open files of some processes";
 
@@ -106,23 +108,49 @@ fn spent() -> Duration {
     ClockId::CLOCK_THREAD_CPUTIME_ID.now().map(Duration::from).unwrap_or_default()
 }
 
-/// A process whose first thread has ended shows its files only through its others.
+/// A process whose first thread has ended shows its files only through its others, and a thread may
+/// have files of its own. Most share one list, and from Linux 6.2 a list's size is its length.
 fn open_sockets(process: &Path, wanted: &BTreeSet<Handle>, until: Duration) -> io::Result<Held> {
-    let threads = std::iter::once_with(|| fs::read_dir(process.join("task")));
-    let threads = threads.flatten().flatten().flatten().map(|it| it.path());
-    let (mut sockets, mut files) = (Held::new(), 0);
-    for task in [process.into()].into_iter().chain(threads) {
-        for entry in fs::read_dir(task.join("fd"))? {
+    let threads = fs::read_dir(process.join("task")).into_iter().flatten().flatten();
+    let threads = threads.filter(|it| Some(&*it.file_name()) != process.file_name());
+    let (mut sockets, mut files, mut first) = (Held::new(), 0, None::<(PathBuf, usize)>);
+    let length = |list: &Path| fs::metadata(list).map(|it| it.len()).ok();
+    for list in
+        [process.into()].into_iter().chain(threads.map(|it| it.path())).map(|it| it.join("fd"))
+    {
+        if let Some((first, its_files)) = &first
+            && files + its_files > FEW_FILES
+            && length(&list).is_none_or(|it| it == *its_files as u64 || Some(it) == length(first))
+        {
+            continue;
+        }
+        let entries = match fs::read_dir(&list) {
+            // A thread that is ending belongs to root.
+            Err(error)
+                if first.is_some()
+                    && (has_exited(&error) || error.kind() == io::ErrorKind::PermissionDenied) =>
+            {
+                continue;
+            }
+            entries => entries?,
+        };
+        for entry in entries {
             files += 1;
             if files % 64 == 0 && spent() > until {
                 return Err(io::ErrorKind::TimedOut.into());
             }
-            let link = entry?.path();
+            let link = match entry {
+                Err(error) if has_exited(&error) => break,
+                entry => entry?.path(),
+            };
             match fs::read_link(&link) {
                 // It has been closed, or is a file whose path is too long to show.
                 Err(error)
                     if has_exited(&error) || error.kind() == io::ErrorKind::InvalidFilename => {}
+                Err(error)
+                    if first.is_some() && error.kind() == io::ErrorKind::PermissionDenied => {}
                 target => match inode(target?.as_os_str().as_bytes()) {
+                    Some(handle) if sockets.contains_key(&handle) => {}
                     Some(handle) if wanted.contains(&handle) => _ = sockets.insert(handle, None),
                     Some(handle) => _ = sockets.insert(handle, protocol(&link)?),
                     None => {}
@@ -130,7 +158,7 @@ fn open_sockets(process: &Path, wanted: &BTreeSet<Handle>, until: Duration) -> i
             }
         }
         if files > 0 {
-            break;
+            first.get_or_insert((list, files));
         }
     }
     Ok(sockets)

@@ -5,7 +5,7 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -33,7 +33,7 @@ pub fn state_of(kind: Kind, state: u8) -> Option<State> {
         (Kind::TcpConnection, TCP_LISTEN | TCP_TIME_WAIT | TCP_CLOSE | 0 | 12..) => None,
         (Kind::TcpConnection, _) => Some(State::Closing),
         (Kind::Udp | Kind::UdpLite, _) => Some(State::Listening),
-        (Kind::Icmp | Kind::Raw, _) => Some(State::Open),
+        (Kind::Icmp | Kind::Raw | Kind::Packet, _) => Some(State::Open),
     }
 }
 
@@ -72,7 +72,20 @@ pub fn read(directory: &Path, kind: Kind, counts: Counts) -> Result<Vec<Socket>>
     Ok(found)
 }
 
+/// One whose ring is mapped goes on receiving once it is closed, and then shows only here.
+fn read_packet_table(table: &Path) -> Result<Vec<Socket>> {
+    let nowhere = (Ipv4Addr::UNSPECIFIED.into(), 0);
+    let socket = |row: &str| {
+        let handle = row.split_whitespace().nth(8).context("a row has no inode")?.parse()?;
+        Ok(Socket { local: nowhere, remote: nowhere, state: State::Open, handle })
+    };
+    fs::read_to_string(table)?.lines().skip(1).map(socket).collect()
+}
+
 fn read_table(table: &Path, kind: Kind) -> Result<Vec<Socket>> {
+    if kind == Kind::Packet {
+        return read_packet_table(table);
+    }
     let (mut states, mut text) = (Vec::new(), String::new());
     let comes_first = kind == Kind::TcpListener;
     let mut lines = match File::open(table)? {
@@ -91,7 +104,7 @@ fn read_table(table: &Path, kind: Kind) -> Result<Vec<Socket>> {
             break;
         }
     }
-    // Every table has the columns of TCP's.
+    // Every other table has the columns of TCP's.
     let rows = TcpNetEntries::from_read(text.as_bytes(), procfs::current_system_info())?.0;
     let ends = rows.iter().zip(states).filter_map(|(row, state)| {
         socket(kind, state, [row.local_address, row.remote_address], row.inode as Handle)

@@ -54,5 +54,6 @@ fn is_of(kind: Kind, protocol: Option<u16>) -> bool {
         Kind::UdpLite => protocol == Some(136),
         Kind::Icmp => matches!(protocol, Some(1 | 58)),
         Kind::Raw => protocol.is_none(),
+        Kind::Packet => false,
     }
 }

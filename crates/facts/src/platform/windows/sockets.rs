@@ -31,7 +31,7 @@ impl Sockets {
         let protocol = match kind {
             Kind::TcpListener | Kind::TcpConnection => ProtocolFlags::TCP,
             Kind::Udp => ProtocolFlags::UDP,
-            Kind::UdpLite | Kind::Icmp | Kind::Raw => return Ok(Vec::new()),
+            Kind::UdpLite | Kind::Icmp | Kind::Raw | Kind::Packet => return Ok(Vec::new()),
         };
         let state_of = |state| {
             let state = match state {

@@ -92,6 +92,9 @@ impl Tables {
     fn take(&mut self, log: usize, line: Line, fresh_s: &RangeInclusive<i64>) {
         let table = self.0.entry(line.name).or_default();
         if fresh_s.contains(&line.time_s) {
+            if !fresh_s.contains(&table.time_s) {
+                table.keep_only(fresh_s);
+            }
             table.take(log, line.time_s, line.holds, line.changes);
         } else if table.log == log {
             table.gap.get_or_insert(STALE);

@@ -14,6 +14,8 @@ const DIFFERENTIAL: &str =
 const BY_ROW: &str = "nothing marks the end of a snapshot that has a line for each row; \
     turn off osquery's --logger_snapshot_event_type";
 const TOO_LONG: &str = "the osquery query has over 5,000 rows; narrow it";
+const OUT_OF_ORDER: &str =
+    "the query's results are out of order in osquery's log, so any may be the latest";
 pub const STALE: &str =
     "the query has logged nothing lately; is it still scheduled, or denylisted?";
 pub const LOST_LINE: &str = "a later line of osquery's log is lost, malformed or over 1 MiB";
@@ -52,6 +54,14 @@ impl Table {
         if log != self.log && time_s < self.time_s {
             return;
         }
+        // Either the clock was set back, or the times of rotated files misled.
+        if time_s < self.time_s && (holds, self.holds) != (Holds::Changes, Holds::Changes) {
+            let rows = self.rows.iter().map(|it| &it.columns);
+            if holds != Holds::AllRows || !rows.eq(&changes.added) {
+                self.gap.get_or_insert(OUT_OF_ORDER);
+            }
+            return;
+        }
         let (goes_on, gap) = match holds {
             Holds::AllRows => (false, None),
             Holds::RowOfASnapshot => (time_s == self.time_s, Some(BY_ROW)),
@@ -60,7 +70,7 @@ impl Table {
         if !goes_on || holds != self.holds {
             self.rows.clear();
         }
-        (self.log, self.time_s, self.holds, self.gap) = (log, time_s, holds, gap);
+        (self.log, self.time_s, self.holds, self.gap) = (log, time_s.max(self.time_s), holds, gap);
         let row = |columns: Value| {
             let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(&columns);
             Row { hash, columns, time_s }

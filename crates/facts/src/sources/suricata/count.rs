@@ -117,10 +117,13 @@ impl Run {
         let mut miscounted = last.filter(|it| same.is_none() && it.is_unproven()).map(|it| it.time);
         let new = Self { time, counter, read: 0, last_alert_s: None, whole_until_s: started_s };
         let mut run = Self { time, counter, ..same.unwrap_or(new) };
+        // Both times are rounded, so an alert from about the start may be the last run's, uncounted.
+        // A run that has not lasted a second has no later ones to count.
+        let is_in_doubt = last.is_some() && same.is_none() && counter.uptime_s > 0;
+        let first_s = if is_in_doubt { started_s + 1 } else { started_s - 1 };
         for &(raised, line) in alerts {
-            // An earlier one is of a run that ended before it had counted it. Both times are rounded.
             if let Line::Alerts(number) = line
-                && (started_s - 1..=time_s).contains(&raised.as_second())
+                && (first_s..=time_s).contains(&raised.as_second())
             {
                 run.read = run.read.saturating_add(number);
                 run.last_alert_s = Some(raised.as_second());

@@ -123,11 +123,16 @@ fn is_schedule(text: &str) -> bool {
     text.strip_prefix('@').map_or_else(|| words.all(|it| is_word(it) && it.len() <= 3), is_word)
 }
 
-/// Its command is all its code, or its path if it is no script.
+/// Its command is its `#!` line and all its code. If it is no script, it is the program's path.
 fn script(path: &Path, entry: Autostart, files: &mut Files, found: &mut Found) {
     let Some(text) = files.code(path) else { return };
     let (name, source) = (&name_of(path), &*path.to_string_lossy());
-    let command = if text == PROGRAM { source } else { &Vec::from_iter(code(&text)).join("\n") };
+    let command = &if text == PROGRAM {
+        files.link_at(path).unwrap_or(path.into()).to_string_lossy().into_owned()
+    } else {
+        let interpreter = text.lines().next().filter(|it| it.starts_with("#!"));
+        Vec::from_iter(interpreter.into_iter().chain(code(&text))).join("\n")
+    };
     found.add(Autostart { name, source, command, enabled: true, ..entry });
 }
 

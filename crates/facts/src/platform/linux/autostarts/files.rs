@@ -97,7 +97,8 @@ impl<'a> Files<'a> {
         locate(self.root, path.parent()?).ok()?.join(path.file_name()?).read_link().ok()
     }
 
-    fn names_in(&mut self, directory: &Path) -> Vec<PathBuf> {
+    /// What a directory holds, in order.
+    pub fn names_in(&mut self, directory: &Path) -> Vec<PathBuf> {
         let Some(place) = self.find(directory) else { return Vec::new() };
         let paths = fs::read_dir(place).and_then(|entries| {
             entries.take(MAX_PATHS).map(|it| Ok(directory.join(it?.file_name()))).collect()

@@ -62,6 +62,8 @@ pub fn patterns_for(path: &str, unit: &str, homes: &[&Path]) -> Vec<PathBuf> {
         "%E" => ("/.config", "/etc"),
         "%S" => ("/.local/state", "/var/lib"),
         "%C" => ("/.cache", "/var/cache"),
+        "%L" => ("/.local/state/log", "/var/log"),
+        "%D" => ("/.local/share", "/usr/share"),
         "%t" => {
             return ["/run", "/run/user/*"]
                 .map(|it| format!("{it}{}", filled_in(rest, unit)).into())
@@ -76,7 +78,8 @@ pub fn patterns_for(path: &str, unit: &str, homes: &[&Path]) -> Vec<PathBuf> {
     starts.map(|it| (it + &filled_in(rest, unit)).into()).collect()
 }
 
-fn filled_in(path: &str, unit: &str) -> String {
+/// With `*` for each specifier that the name of the `unit` does not settle.
+pub fn filled_in(path: &str, unit: &str) -> String {
     let stem = unit.rsplit_once('.').map_or("*", |it| it.0);
     let prefix = stem.split('@').next().filter(|it| !it.ends_with('-')).unwrap_or("*");
     let mut parts = path.split('%');

@@ -41,6 +41,8 @@ const IN_A_HOME: [&str; 3] =
     [".config/systemd/user.control", ".config/systemd/user", ".local/share/systemd/user"];
 /// The units that run commands, or start one that does.
 const TYPES: [&str; 4] = ["service", "timer", "socket", "path"];
+/// The units that run none, but may want one that does.
+const OTHER_TYPES: [&str; 5] = ["target", "mount", "automount", "swap", "slice"];
 /// The settings that give a command its input, or put other files at the paths that it runs.
 const BESIDE_A_COMMAND: [&str; 12] = [
     "EnvironmentFile",
@@ -134,10 +136,10 @@ fn read(directories: impl IntoIterator<Item: AsRef<Path>>, files: &mut Files) ->
             }
             Some((unit, "d")) => {
                 let drop_ins =
-                    files.list(&path).into_iter().filter(|it| name_of(it).ends_with(".conf"));
+                    files.names_in(&path).into_iter().filter(|it| name_of(it).ends_with(".conf"));
                 paths.extend(drop_ins.map(|it| (unit.to_owned(), it, true)));
             }
-            Some((_, ending)) if TYPES.contains(&ending) || ending == "target" => {
+            Some((_, ending)) if TYPES.contains(&ending) || OTHER_TYPES.contains(&ending) => {
                 let real = files.link_at(&path).map(|it| template(&name_of(&it)));
                 if let Some(real) = real.filter(|it| it.ends_with(ending) && *it != template(&name))
                 {
@@ -170,7 +172,12 @@ fn add(
     found: &mut Found,
 ) {
     let users = UnitUsers::new(units);
-    for file in units.files.iter().filter(|it| it.is_drop_in || !it.unit.ends_with(".target")) {
+    let mut directories = None;
+    for file in units
+        .files
+        .iter()
+        .filter(|it| it.is_drop_in || TYPES.iter().any(|ending| it.unit.ends_with(ending)))
+    {
         let entry = Autostart {
             kind: "unit",
             name: &file.unit,
@@ -197,12 +204,42 @@ fn add(
                 found.add(Autostart { command: &format!("{key}={line}"), ..entry });
             }
             if key == "EnvironmentFile" {
-                for pattern in patterns_for(line.trim_start_matches('-'), &file.unit, homes) {
+                let path = line.trim_start_matches('-');
+                let paths = match path.strip_prefix("%Y") {
+                    None => vec![path.into()],
+                    // A drop-in may apply to a unit in any directory.
+                    Some(rest) => {
+                        let own = directories_of([file], files);
+                        let all =
+                            directories.get_or_insert_with(|| directories_of(&units.files, files));
+                        let starts = if file.is_drop_in { &*all } else { &own };
+                        files.hold(starts.len());
+                        Vec::from_iter(
+                            starts
+                                .iter()
+                                .take(if files.gap.is_some() { 64 } else { usize::MAX })
+                                .map(|it| format!("{}{rest}", it.display())),
+                        )
+                    }
+                };
+                for pattern in paths.iter().flat_map(|it| patterns_for(it, &file.unit, homes)) {
                     variables::add_files(&pattern, entry, files, found);
                 }
             }
         }
     }
+}
+
+/// Where the files of these units are, or lead.
+fn directories_of<'a>(
+    units: impl IntoIterator<Item = &'a UnitFile>,
+    files: &Files,
+) -> BTreeSet<PathBuf> {
+    let directory = |path: &Path| {
+        let real = path.parent()?.join(files.link_at(path).unwrap_or(path.into()));
+        Some(real.parent()?.to_owned())
+    };
+    units.into_iter().filter(|it| !it.is_drop_in).filter_map(|it| directory(&it.path)).collect()
 }
 
 fn desktop(directory: &Path, user: &str, files: &mut Files, found: &mut Found) {

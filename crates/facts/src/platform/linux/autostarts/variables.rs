@@ -3,6 +3,7 @@
 //! Any program may take code from a variable of its own, so every one is listed. Many hold passwords, so
 //! a value is kept only if it names a file, or if a loader, a shell or an interpreter acts on it.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use super::files::{Files, name_of};
@@ -22,16 +23,41 @@ const MANAGERS_KEYS: [&str; 2] = ["DefaultEnvironment", "ManagerEnvironment"];
 /// As an item's `command` has it.
 pub fn shown(name: &str, value: &str) -> String {
     let value = value.trim_matches(['"', '\'']);
-    let is_acted_on = STARTS.iter().any(|it| name.starts_with(it))
-        || ENDS.iter().any(|it| name.ends_with(it))
-        || WHOLE.contains(&name);
     // An address, which may have a password, has two slashes.
     let is_path = |it: &str| {
         ["/", "~/", "./", "%h/", "$HOME/"].iter().any(|start| it.starts_with(start))
             && !it.starts_with("//")
     };
     let names_a_file = value.split([' ', ':', '=', ',', ';', '(', '`', '"', '\'']).any(is_path);
-    format!("{name}={}", if is_acted_on || names_a_file { value } else { "" })
+    format!("{name}={}", if is_acted_on(name) || names_a_file { value } else { "" })
+}
+
+fn is_acted_on(name: &str) -> bool {
+    STARTS.iter().any(|it| name.starts_with(it))
+        || ENDS.iter().any(|it| name.ends_with(it))
+        || WHOLE.contains(&name)
+}
+
+/// With all of a quoted value on its first line, if it is acted on. Any other may be a private key.
+/// The later lines stay too, since PAM reads each by itself.
+fn with_whole_values(text: &str) -> String {
+    let (mut lines, mut whole) = (text.lines(), String::new());
+    while let Some(line) = lines.next() {
+        whole += line;
+        if let Some((name, value)) = line.split_once('=')
+            && name.split_whitespace().last().is_some_and(is_acted_on)
+            && let Some(quote) = value.trim_start().chars().next().filter(|it| "\"'".contains(*it))
+        {
+            let quotes = |it: &str| it.replace("\\\"", "").matches(quote).count();
+            let (mut is_open, mut rest) = (quotes(value) == 1, lines.clone());
+            while let Some(next) = rest.next().filter(|_| is_open) {
+                whole.extend([" ", next.trim()]);
+                is_open = quotes(next) == 0;
+            }
+        }
+        whole.push('\n');
+    }
+    whole
 }
 
 /// Those of a line such as `Environment=A=1 "B=2 3"`.
@@ -49,7 +75,9 @@ pub fn add_files(pattern: &Path, entry: Autostart, files: &mut Files, found: &mu
         let source = &path.to_string_lossy();
         let own_name = name_of(&path);
         let name = if entry.name.is_empty() { &own_name } else { entry.name };
-        for (variable, value) in settings(&files.text(&path).unwrap_or_default()) {
+        for (variable, value) in
+            settings(&with_whole_values(&files.text(&path).unwrap_or_default()))
+        {
             // As a shell writes it, or PAM.
             let variable = variable.trim_start_matches("export ").split_whitespace().next();
             // A line of a key or a certificate may end with `=`.
@@ -74,7 +102,18 @@ pub fn of_the_system(files: &mut Files, found: &mut Found) {
         of_a_manager(&Path::new(top).join("systemd/user.conf"), "", files, found);
         add_files(&Path::new(top).join("environment.d/*.conf"), entry(""), files, found);
     }
-    for path in ["/etc/environment", "/etc/security/pam_env.conf"] {
+    let mut paths =
+        BTreeSet::from(["/etc/environment", "/etc/security/pam_env.conf"].map(String::from));
+    for service in ["/etc/pam.d", "/usr/lib/pam.d"].map(|it| files.list(it)).concat() {
+        let text = files.text(&service).unwrap_or_default().replace("\\\n", " ");
+        let rules = text.lines().filter_map(|it| it.split('#').next()?.split_once("pam_env.so"));
+        let options =
+            rules.flat_map(|it| it.1.split_whitespace()).filter_map(|it| it.split_once('='));
+        paths.extend(
+            options.filter(|it| ["envfile", "conffile"].contains(&it.0)).map(|it| it.1.into()),
+        );
+    }
+    for path in paths {
         add_files(path.as_ref(), entry(""), files, found);
     }
 }

@@ -86,9 +86,19 @@ fn read_as(manager: &'static str, files: &[PathBuf], installed: &mut Installed) 
                 (&name, version),
                 (source, words.next().unwrap_or(version)),
             );
+            if let Some(kernel) = before_signing(source) {
+                installed.add_built(manager, (&name, version), (&kernel, version));
+            }
         }
     }
     Ok(())
+}
+
+/// A signed kernel has a source of its own, such as `linux-signed-amd64`, which no advisory names.
+fn before_signing(source: &str) -> Option<String> {
+    let rest = source.strip_prefix("linux-signed")?;
+    let flavour = ["-amd64", "-arm64", "-i386"].iter().find_map(|it| rest.strip_suffix(it));
+    Some(format!("linux{}", flavour.unwrap_or(rest)))
 }
 
 /// It fails on a file that dpkg too would refuse, as one that is cut short or overwritten.
