@@ -32,6 +32,11 @@ Refusing the config would stop every scan, and reading the place would leak it. 
 - **A deep link.** An earlier fix excluded its target, and a link in a container's image then blinded the host. As a gap it can only cost a verdict. Searching only after a match would be cheaper, but `clean` against a gap would still tell a publisher what the file holds. So the search comes first, and takes 0.6 s of CPU in each scan for 40,000 directories, where a path had taken 0.03 s. Links in containers are no longer sought for a pattern for any depth.
 - **Two mounts of one directory.** A new namespace keeps the order only of mounts on one parent. Where that does not show which came first, the other is a gap.
 - **Relative layers** are looked for from the directories above the overlay and its other layers, where container engines start them. If they are not found, the overlay is a gap.
+- **Layers by another name.** That gap was at first only for hashes, and a full path was believed even if a container had mounted it. So a rule read an excluded directory through a container's overlay of a bind mount, or of relative layers. Now each file of such an overlay must be found in a layer on the host, with the same size and times or the same inode and birth, and is judged by that name. Otherwise it is a gap. So on a host with any `exclude`, a container that another container started is a gap. The host's own overlays with full paths are still believed.
+
+## Roots with one name
+
+A tree was known by its namespace and the text of its root's link. An unmounted jail's reads `/`, like the agent's own, and two jails may have one path, so both were `clean` unread. The root's mount, device and inode now count too. The kernel also lists a later mount over a jail's root as that jail's `/`, which would pass for read, so a mount at `/` that is not the root's own is left out of the table. That needs the mount's ID, which Linux gives since 5.8.
 
 ## Images before Linux 6.8
 

@@ -485,6 +485,7 @@ Models found all of these. K and J mark bugs that the README or the journal alre
 | 78 | On a host with any `exclude`, an overlay with relative layers is not hashed, as before. | `an_exclusion_elsewhere_hides_no_overlay_with_relative_layers` | Undone, since a layer may be excluded. |
 | 87, 96 | Before Linux 6.8, a partition that is rewritten with an image of fixed times, and mounted again within one boot, may keep its old hashes. | `a_rewritten_image_gets_new_stamps_on_a_kernel_that_reuses_mounts_ids` | The boot's ID, the mount's ID and the disk's sequence number are used, but the mount's ID is not unique there. |
 | 83 | On Windows, a program that is changed with its size and time kept keeps its old `sha256`. From reading the code. | none | Not tried: it needs real Windows. |
+| new | An excluded directory is read through an overlay that the host itself mounted by full paths, once the layer's path leads elsewhere, or through a jail below the top of an overlay that the host lacks. From reading the code. | none | Not tried. The first looks like a covered layer, whose files must be hashed. For the second, the kernel lists no layers: ../what-a-scan-did-not-read.md |
 | 62 | On Windows, `exclude` is not followed through junctions: name the real directory. | none | The scanner cannot tell a junction's owner, and following a user's would let it blind the scan. |
 | console 7 | An answer does not say which question its earlier matches matched, and its signed reason says "probably match". | `silent_matches_of_another_question_are_not_said_to_probably_match` | Reworded only (r3-console-07). |
 | K2 | If every keeper is cut off and no other relay shows that, a restore finishes without that time's revocations, unless a host or relay that enrolled then calls. | `a_revocation_that_no_keeper_has_taken_warns_that_a_restore_would_lose_it` | A later certificate now reopens the restore; r3-k02-every-keeper-is-cut-off.md says why the rest cannot be found. |

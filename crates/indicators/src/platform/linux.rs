@@ -331,19 +331,23 @@ pub fn mounts_of(process: &Path) -> io::Result<Vec<Mount>> {
         Some((id, parent, Mount { path, kind, source: Some((device, top)) }))
     };
     let table = fs::read(process.join("mountinfo"))?;
-    Ok(uncovered(table.split(|it| *it == b'\n').filter_map(mount).collect()))
+    let root = place_at(&process.join("root")).map(|it| it[0]).filter(|it| *it != 0);
+    let all = table.split(|it| *it == b'\n').filter_map(mount).collect();
+    Ok(uncovered(all, root.map(|it| it.to_string().into())))
 }
 
 /// Each comes with its ID and its parent's. A mount is covered, with all on it, if another on the same
-/// parent lies above it. One over the root covers nothing, since a process's root stays where it was.
-fn uncovered(all: Vec<(Vec<u8>, Vec<u8>, Mount)>) -> Vec<Mount> {
+/// parent lies above it. A process's root stays in the mount `root`, so one over that covers nothing,
+/// and is itself out of sight.
+fn uncovered(all: Vec<(Vec<u8>, Vec<u8>, Mount)>, root: Option<Vec<u8>>) -> Vec<Mount> {
     let places = HashSet::<_>::from_iter(all.iter().map(|it| (&it.1, it.2.path.as_path())));
     let by_id = HashMap::<_, _>::from_iter(all.iter().map(|it| (&it.0, it)));
     let is_covered = |mount| {
         let below = |it: &&(_, _, _)| by_id.get(&it.1).copied().filter(|below| below.0 != it.0);
-        std::iter::successors(Some(mount), below).take(all.len()).any(|(_, parent, mount)| {
+        std::iter::successors(Some(mount), below).take(all.len()).any(|(id, parent, mount)| {
             let mut above = mount.path.ancestors().skip(1).filter(|it| it.parent().is_some());
             above.any(|it| places.contains(&(parent, it)))
+                || (mount.path.parent().is_none() && root.as_ref().is_some_and(|it| it != id))
         })
     };
     let covered = Vec::from_iter(all.iter().map(is_covered));
@@ -446,6 +450,13 @@ pub fn device_at(path: &Path) -> Option<u64> {
     stamps::Stamp::at(path).ok().map(|it| it.device)
 }
 
+/// Its mount's ID, which is 0 before Linux 5.8, its device and its inode. It does not wait either.
+pub fn place_at(path: &Path) -> Option<[u64; 3]> {
+    let it =
+        statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO | StatxFlags::MNT_ID).ok()?;
+    Some([it.stx_mnt_id, rustix::fs::makedev(it.stx_dev_major, it.stx_dev_minor), it.stx_ino])
+}
+
 /// Returns once the file system that has `path` has answered, whatever is cached of it.
 pub fn touch(path: &Path) {
     statfs(path).ok();
@@ -468,7 +479,7 @@ mod tests {
         let table = table.map(|(id, parent, path)| {
             (id.into(), parent.into(), Mount { path: path.into(), kind: Kind::Local, source: None })
         });
-        let paths = Vec::from_iter(uncovered(table.into()).into_iter().map(|it| it.path));
+        let paths = Vec::from_iter(uncovered(table.into(), None).into_iter().map(|it| it.path));
         assert_eq!(paths, ["/", "/data/vol", "/srv/copy", "/data"].map(PathBuf::from));
     }
 }

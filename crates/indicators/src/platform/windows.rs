@@ -278,6 +278,10 @@ pub fn device_at(_path: &Path) -> Option<u64> {
     None
 }
 
+pub fn place_at(_path: &Path) -> Option<[u64; 3]> {
+    None
+}
+
 pub fn touch(path: &Path) {
     fs::metadata(path).ok();
 }

@@ -18,8 +18,9 @@ use crate::platform;
 /// A tree is a gap if the way into it is lost more often than this.
 const MAX_NEW_WAYS: usize = 20;
 
-/// A thread's mount namespace and root.
-type View = (PathBuf, PathBuf);
+/// A thread's mount namespace, its root's name, and that root itself. Two roots may have one name, and
+/// one that has been unmounted is named `/`.
+type View = (PathBuf, PathBuf, Option<[u64; 3]>);
 
 /// A search that can be made in one tree after another.
 pub trait Contained<'a> {
@@ -127,10 +128,12 @@ fn new_view(thread: &Path, known: &HashSet<View>) -> Result<View, Skip> {
 }
 
 fn view_of(thread: &Path) -> Result<View, Skip> {
-    Ok((fs::read_link(thread.join("ns/mnt"))?, fs::read_link(thread.join("root"))?))
+    let root = thread.join("root");
+    let place = platform::place_at(&root);
+    Ok((fs::read_link(thread.join("ns/mnt"))?, fs::read_link(root)?, place))
 }
 
-fn enter(thread: &Path, (_, outer_name): &View, host: &Rc<Scope>) -> Result<Scope, Skip> {
+fn enter(thread: &Path, (_, outer_name, _): &View, host: &Rc<Scope>) -> Result<Scope, Skip> {
     let (root, mut mounts) = (thread.join("root"), platform::mounts_of(thread)?);
     mounts.iter_mut().for_each(|it| it.path = platform::locate(&root, &it.path));
     let is_a_jail = !mounts.iter().any(|it| it.path == root);

@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 
 use super::exclusions::Exclusions;
 use super::hangs::Probes;
+use super::layers::Layers;
 use super::mounts::{Kind, Mount, Mounts, Source};
 use super::skips::Skip;
 use crate::paths::Account;
@@ -39,7 +40,7 @@ pub struct Scope {
     /// The directories that the agent's sandbox hides. No container is a way round that.
     masked: Vec<Source>,
     /// By each overlay's device, if anything is excluded. Those that the host has are in its own scope.
-    layers: HashMap<u64, Vec<PathBuf>>,
+    layers: HashMap<u64, Layers>,
     /// The real place of each start of a walk that the config gives another name.
     real_starts: RefCell<BTreeMap<PathBuf, PathBuf>>,
 }
@@ -96,7 +97,7 @@ impl Scope {
         let host = scope.host();
         let layers = |it: &Mount| {
             let device = it.device().filter(|it| !host.layers.contains_key(it))?;
-            Some((device, host.mounts.layers_of(it)?))
+            Some((device, Layers::of(it, &host.mounts, scope.is_contained())?))
         };
         scope.layers =
             scope.mounts.all().filter(|_| !written.is_empty()).filter_map(layers).collect();
@@ -224,28 +225,23 @@ impl Scope {
         let by_real_name = |(start, real): (&PathBuf, &PathBuf)| {
             by_name(&PathBuf::from_iter(real.iter().chain(located.strip_prefix(start).ok()?)))
         };
-        let here = || {
-            by_name(located)
-                .or_else(|| self.real_starts.borrow().iter().find_map(by_real_name))
-                .or_else(|| self.left_out_in_its_layer(located))
-        };
+        let here =
+            || by_name(located).or_else(|| self.real_starts.borrow().iter().find_map(by_real_name));
         (!self.exclusions.is_empty())
             .then(here)
             .flatten()
             .or_else(|| self.left_out_by_host(located))
+            .or_else(|| self.left_out_in_its_layer(located))
     }
 
     fn left_out_in_its_layer(&self, located: &Path) -> Option<Skip> {
-        let (host, (device, within)) = (self.host(), self.mounts.source_of(located)?);
+        let host =
+            Some(self.host()).filter(|it| !(it.layers.is_empty() && self.layers.is_empty()))?;
+        let (device, within) = self.mounts.source_of(located)?;
         let layers = host.layers.get(&device).or(self.layers.get(&device))?;
-        let state = |it: &Path| {
-            let file = it.symlink_metadata().ok().filter(Metadata::is_file)?;
-            Some((file.len(), platform::changed_at_s(&file)))
-        };
-        layers.iter().map(|it| platform::locate(it, &within)).find_map(|path| {
-            let skip = host.exclusions.judge(&platform::on_host(&host.root, &path))?;
-            (!host.mounts.is_shared(&path) && state(&path)? == state(located)?).then_some(skip)
-        })
+        // A container's root is a link in `/proc`.
+        let root = (located == self.root).then(|| located.join("."));
+        layers.leave_out(host, root.as_deref().unwrap_or(located), &within)
     }
 
     /// Whether a container's file is left out under every name that the host has for it.

@@ -21,6 +21,7 @@ mod hash_index;
 mod hashes;
 mod headers;
 mod hopeful;
+mod layers;
 pub(crate) mod mounts;
 pub(crate) mod moves;
 mod names;

@@ -126,6 +126,72 @@ fn no_container_is_a_way_into_what_the_host_excludes() {
 }
 
 #[test]
+fn an_overlay_whose_layers_have_other_names_on_the_host_is_a_gap_where_anything_is_excluded() {
+    let bound =
+        "mount --bind srv/keys mnt; mount -t overlay x -o lowerdir=$PWD/mnt:$PWD/srv/none tmp";
+    let relative = "(cd srv; mount -t overlay x -o lowerdir=keys:none ../tmp)";
+    for mount in [
+        format!("sandbox '{bound}'"),
+        format!("sandbox '{bound}; umount mnt'"),
+        format!("echo milk >mnt/key; sandbox '{bound}'"),
+        format!("sandbox '{relative}'"),
+        relative.into(),
+    ] {
+        let script =
+            format!("mkdir -p srv/keys srv/none mnt tmp; printf abc >srv/keys/key; {mount}");
+        assert_all(scans("", &script, "/tmp/key"), "found", &mount);
+        let Some(said) = scans("exclude = ['/srv/keys']", &script, "/tmp/key") else { return };
+        assert!(said[..3].iter().all(|it| it.contains("does not allow")), "{mount}: {said:?}");
+        assert!(!said[3].starts_with("found"), "{mount}: {said:?}");
+    }
+}
+
+#[test]
+fn a_container_on_an_overlay_is_searched_and_clean_whatever_else_is_excluded() {
+    let image = "rm -rf var; mkdir -p var/low/tmp var/up var/work var/c; ln -s low var/link
+        echo milk | tee var/low/tmp/receipt >var/low/tmp/log; ln -s log var/low/tmp/link";
+    let fill =
+        "echo eggs >>tmp/log; mkdir tmp/new; echo tea >tmp/new/receipt; mv tmp/receipt tmp/old";
+    let mount = |lower: &str| {
+        format!(
+            "(cd $top/var; mount -t overlay x -o lowerdir={lower},upperdir=$top/var/up,workdir=$top/var/work c)"
+        )
+    };
+    for (lower, is_on_host) in
+        [("$top/var/link", true), ("$top/var/link", false), ("link", true), ("link", false)]
+    {
+        let (outside, inside) =
+            if is_on_host { (mount(lower), ":".into()) } else { (":".into(), mount(lower)) };
+        for (last, start) in [(":", "clean"), ("printf abc >tmp/miner", "found")] {
+            let script = format!(
+                "export top=$PWD; {image}; {outside}; contain var/c '{inside}; cd $top/var/c; {fill}; {last}'"
+            );
+            assert_all(
+                scans("exclude = ['/srv/keys', '*.pem']", &script, "/tmp/miner"),
+                start,
+                &script,
+            );
+        }
+    }
+}
+
+#[test]
+fn a_jail_is_searched_though_it_is_unmounted_or_shares_its_path_with_another() {
+    let jail = r#"python3 -c 'import os, time; os.chroot("srv"); os.write(3, bytes([48, 10])); time.sleep(600)' & read _ <&3"#;
+    let mount = "mount -t tmpfs x srv; mkdir srv/tmp";
+    for (fill, start) in [("printf abc >srv/tmp/miner", "found"), (":", "clean")] {
+        for script in [
+            format!("{mount}; {fill}; {jail}; umount -l srv"),
+            format!("{jail}; {mount}; {fill}; {jail}"),
+            format!("{mount}; {fill}; {jail}; {mount}; {jail}"),
+            format!("{mount}; {jail}; {mount}; {fill}; {jail}"),
+        ] {
+            assert_all(scans("", &format!("mkdir -p srv; {script}"), "/tmp/miner"), start, &script);
+        }
+    }
+}
+
+#[test]
 fn rules_go_no_further_in_a_container_than_on_the_host() {
     for script in [
         "contain var/lib/c 'mkdir etc; printf abc >etc/key'",
