@@ -112,3 +112,10 @@ About 1,220 lines of the product and its unit tests went, and 1,600 came. The da
 The tests of earlier releases' backups now expect the hosts of the two earliest to be doubted too, and `an_agent_that_slept_while_its_name_was_taken_is_a_clone_until_that_name_is_revoked` gives its notice under the sleeper's own run.
 Four others kept their names and changed. `an_older_copy_never_says_no_for_a_frozen_host_however_it_is_restarted` gives the copy an identity before it expects a no, and `a_host_whose_run_the_ledger_does_not_name_is_heard_and_gets_leave_again` checks that there is none before a dismissal: both had the other run forgotten.
 `the_next_older_copy_is_doubted_too_and_the_original_is_believed_once_both_have_other_keys` no longer dismisses the original half way, since a dismissal now holds. `physical_hosts_whose_disks_are_rolled_back_or_emptied_say_no_again_by_themselves` rolls back the secrets in place of the dates.
+
+## Still open, as a tester found on the real programs
+
+**A dismissal and then a restore give a certain 0.** Take a backup. Pause a guest, start a copy of its disk, and dismiss the open run. The copy matches, fires an alarm and stops. Restore the backup, with the keepers running, and resume the first guest. All 41 answers were a certain 0, and the monitor recovered. With no restore the copy's run is left open, and `fd6e1ac4` is wrong too.
+By reading, a restore believes a run that claims to have had leave all along, unless an open row shows that it was displaced, and the dismissal deleted that row. A keepsake could hold the dismissed run instead. That was not tried.
+
+**An honest host can keep the doubt `open_run` after a crash loop.** After 25 quick kills and starts it did so for over 40 s, in two fleets of four. `host clones` listed nothing, and `--dismiss-open` ended nothing, though `--dismiss HOST` or a restart did. Probably a dead run of its own is noted as heard without leave after the last notice was judged, and then waits for the next check-in. That is not confirmed.

@@ -44,6 +44,8 @@ Two causes are left.
 | Count the receipt in the reply to a call | 0 | Not run |
 | That, and call every such host again after 40 ms | 0 | 0 |
 
+The last is [a patch](../../experiments/patches/count-a-returning-host.patch) of `d59a6324`, with a test. Only the tests of the direct path have been run with it.
+
 The last would still miss about one lone host in 4,000, by arithmetic. It doubles the calls to dead hosts, within the present limits, and that cost was not measured.
 
 ## The others
