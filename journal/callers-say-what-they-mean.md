@@ -26,6 +26,8 @@ A repeat, and a request that a proxy held up, still have the same bytes as a new
 
 A thief can also rotate somebody else's token, so a secret now records who rotated it. That is an optional field, and rotations by earlier releases are only in the audit log.
 
+The caller's token was at first spared by name, and so was a secret that the thief had got by rotating it. Ending just that secret would leave whatever was made with it, and would leave the caller an old secret that is about to expire. So `end` ends the rest, and then fails until it is repeated with another admin token, which ends the shared one like any other. The thief's secret works until that repeat.
+
 One atomic change was the first design. It would have to expect that nothing was made meanwhile, and a thief who keeps making tokens would then hold off their own revocation. So the admin is revoked first, and the rest is ended in rounds until none is left.
 
 ## Tests that were replaced

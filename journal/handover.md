@@ -48,6 +48,7 @@ These were weighed on paper, and only the chosen ones were built.
 - A process's own random generator is copied with its memory, so both copies would draw the same turns. They come from the kernel and the clock.
 - The same physical cards at first ended every run without leave. That included a copy's, heard while the physical host was only asleep. Each now has the run that had leave beside it, whose own notice does not end it.
 - A run that got leave during a sweep was reported as lacking it once its successor had started, while that sweep still listened for late hosts. It was then listed again after a dismissal, in two of twelve runs of the test of power cuts. Each receipt is now judged once.
+- Runs without leave went by their host's ID, so no keepsake had them. After a restore, a paused original gave a certain 0 for a copy that had matched. They now go by its key, and come back like open runs. Each batch of them makes a new keepsake, which holds up to 16,384; with more, a restore waits for an admin. No test reaches that limit, and the cost after a large outage was not measured. No release had the table, so nothing is migrated.
 - A clone's report had the same row as its open run, and would have ended it by lapsing. They are two rows.
 
 ## The date in the nonce, and the failures that it hides

@@ -71,3 +71,25 @@ fn what_a_leaver_made_can_be_kept_and_ended_later_and_the_caller_is_spared() {
     assert_eq!(revoke("?made=end"), 204);
     await_working(&rig, &["admin", "ann", "heir"], &[]);
 }
+
+#[test]
+fn a_thief_who_rotated_the_callers_own_token_is_not_reported_as_gone() {
+    let rig = Rig::start(3, 0, 0);
+    let thief = make(&rig, &rig.client, "stolen", "admin");
+    let bob = make(&rig, &rig.client, "bob", "admin");
+    let as_bob = secret_of(&rig, &thief, "/v1/tokens/bob/rotate", &json!({ "overlap_s": 3600 }));
+    let revoke = |by: &Client, choice: &str| {
+        by.delete(&format!("/v1/tokens/stolen{choice}")).unwrap().status
+    };
+    assert_eq!(revoke(&bob, ""), 409);
+    let step = make(&rig, &thief, "step", "admin");
+    let hidden = make(&rig, &as_bob, "hidden", "admin");
+    assert_eq!([revoke(&bob, "?made=end"), revoke(&bob, "?made=end")], [409, 409]);
+    await_working(&rig, &["admin", "bob", "hidden"], &[]);
+
+    assert_eq!(revoke(&make(&rig, &bob, "fresh", "admin"), "?made=end"), 204);
+    await_working(&rig, &["admin", "fresh"], &[]);
+    for ended in [thief, as_bob, step, hidden] {
+        assert_eq!(ended.get("/v1/whoami").unwrap().status, 401);
+    }
+}

@@ -24,7 +24,8 @@ const NAMED_IN_A_REFUSAL: usize = 20;
 pub struct Choice {
     /// What becomes of the tokens that this admin made or rotated, of all that those made, and of their
     /// webhooks. If any still works, a request without it gets a 409 that names them. The caller's own
-    /// token is spared, with all that it made.
+    /// token is spared, with all that it made. If one of those gave it another secret, `end` ends the rest
+    /// and gives 409: repeat it with another admin token.
     #[param(inline)]
     pub made: Option<Made>,
 }
@@ -42,6 +43,9 @@ pub struct Departure<'a> {
 struct Legacy {
     tokens: BTreeSet<String>,
     webhooks: Vec<Stored>,
+    /// The caller's token, if a rotation gave one of these admins a secret for it that the caller is not
+    /// using. Whatever was made under that name may then be theirs, even once the secret has ended.
+    shared: Option<String>,
 }
 
 impl Departure<'_> {
@@ -62,9 +66,12 @@ impl Departure<'_> {
             Some(Made::End) => {
                 // A person's sessions may have expired long ago.
                 let mut outcome = end_access.await;
-                while outcome.as_ref().err().is_none_or(|it| it.code == RefusalCode::NotFound)
-                    && self.end(self.legacy().await?).await?
-                {
+                while outcome.as_ref().err().is_none_or(|it| it.code == RefusalCode::NotFound) {
+                    let mut legacy = self.legacy().await?;
+                    let shared = legacy.shared.take();
+                    if !self.end(legacy).await? {
+                        return shared.map_or(outcome, |own| Err(self.not_by(&own)));
+                    }
                     outcome = Ok(());
                 }
                 outcome
@@ -72,12 +79,23 @@ impl Departure<'_> {
         }
     }
 
+    /// A token cannot revoke itself, lest no admin be left.
+    fn not_by(&self, own: &str) -> Refusal {
+        Refusal::conflict(format!(
+            "{admin} got a secret for your own token, {own}, by a rotation. So {own} and all that it \
+             made must end too, and only those are left. Create another admin token, and repeat this \
+             for {admin} with that one",
+            admin = self.name
+        ))
+    }
+
     async fn legacy(&self) -> Result<Legacy, Refusal> {
         self.ledger.sync(ledger_deadline()).await?;
         let mut makers = vec![Token::new(self.name.into(), Role::Admin)];
         let is_among = |makers: &[Token], name: &str| makers.iter().any(|it| it.is(name));
         let (mut others, mut legacy) = (self.tokens.all_secrets()?, Legacy::default());
-        others.retain(|it| it.name != self.name && it.name != self.by.name);
+        others.retain(|it| it.name != self.name);
+        let own = Vec::from_iter(others.extract_if(.., |it| it.name == self.by.name));
         loop {
             let is_made = |it: &mut Token| {
                 it.created_by.iter().chain(&it.rotated_by).any(|by| is_among(&makers, by))
@@ -90,6 +108,9 @@ impl Departure<'_> {
             legacy.tokens.extend(working.map(|it| it.name.clone()));
             makers.extend(made.into_iter().filter(|it| it.role == Role::Admin));
         }
+        let is_theirs = |it: &Token| it.rotated_by.iter().any(|by| is_among(&makers, by));
+        let theirs = own.iter().filter(|it| is_theirs(it)).count();
+        legacy.shared = (theirs > usize::from(is_theirs(self.by))).then(|| self.by.name.clone());
         legacy.webhooks = stored::read_all(self.ledger)?;
         legacy.webhooks.retain(|it| {
             it.definition.webhook.is_some() && is_among(&makers, &it.definition.set_by)
@@ -98,7 +119,7 @@ impl Departure<'_> {
     }
 
     /// Returns whether there was anything to end. A monitor stays, and loses only its webhook.
-    async fn end(&self, Legacy { tokens, webhooks }: Legacy) -> Result<bool, Refusal> {
+    async fn end(&self, Legacy { tokens, webhooks, .. }: Legacy) -> Result<bool, Refusal> {
         if tokens.is_empty() && webhooks.is_empty() {
             return Ok(false);
         }
@@ -120,7 +141,7 @@ impl Departure<'_> {
 
 impl Legacy {
     fn refuse(&self, admin: &str, outcome: &str) -> Result<(), Refusal> {
-        let tokens = self.tokens.iter().map(|it| format!("the token {it}"));
+        let tokens = self.shared.iter().chain(&self.tokens).map(|it| format!("the token {it}"));
         let webhooks =
             self.webhooks.iter().map(|it| format!("the webhook of {}", it.definition.name));
         let mut all = Vec::from_iter(tokens.chain(webhooks));
