@@ -41,3 +41,4 @@ Each of the first two passed 100 times of 100 on three cores that 12 fleets kept
 - `moving_a_match_that_has_not_said_no_is_no_recovery` failed once. A monitor's second check came 0.3 s after its first, and the test killed a host in it, between its receipt and its witness. Every later check was rightly `suspect`. The scene now waits for the second check.
 - `a_backup_may_be_restored_on_several_queriers` failed once, beside other builds: for 60 s after the restored queriers started, fewer than three were ready. **It is not traced,** and may be a fault. It did not recur in over 360 runs, of which one failed earlier, in taking the backup, with 16 at once on two cores.
 - At loads of 350 and 850, from builds beside them, 2 and 24 tests of the lab failed. Two of the 24 also showed something real about [a querier with no majority](../no-majority.md). All pass on quieter cores.
+- `a_share_that_hangs_is_a_gap_and_hides_no_other_file` failed once, on four cores that builds shared: its scan by path did not say that it could not read the share. **It is not traced.** It then passed seven times in seven.
