@@ -114,11 +114,18 @@ impl Pipeline {
                 None => answering.await,
             },
         };
-        // A 429 would tell the client to wait, when another querier could answer now.
-        reply.map_err(|refusal| match refusal.is_overload() && self.trust.seems_cut_off() {
-            true => Refusal::unavailable(CUT_OFF).coded(RefusalCode::NoMajority),
-            false => refusal,
-        })
+        match reply {
+            // A 429 would tell the client to wait, when another querier could answer now.
+            Err(refusal) if refusal.is_overload() && self.is_cut_off(&request).await => {
+                Err(Refusal::unavailable(CUT_OFF).coded(RefusalCode::NoMajority))
+            }
+            reply => reply,
+        }
+    }
+
+    async fn is_cut_off(&self, request: &Request) -> bool {
+        self.trust.seems_cut_off()
+            || !self.trust.catches_up(request.received, request.halfway()).await
     }
 
     async fn collect_and_catch_up(&self, request: &Request) -> Result<Counted, Refusal> {
