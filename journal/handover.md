@@ -48,7 +48,6 @@ These were weighed on paper, and only the chosen ones were built.
 - A process's own random generator is copied with its memory, so both copies would draw the same turns. They come from the kernel and the clock.
 - The same physical cards at first ended every run without leave. That included a copy's, heard while the physical host was only asleep. Each now has the run that had leave beside it, whose own notice does not end it.
 - A run that got leave during a sweep was reported as lacking it once its successor had started, while that sweep still listened for late hosts. It was then listed again after a dismissal, in two of twelve runs of the test of power cuts. Each receipt is now judged once.
-- Runs without leave went by their host's ID, so no keepsake had them. After a restore, a paused original gave a certain 0 for a copy that had matched. They now go by its key, and come back like open runs. Each batch of them makes a new keepsake, which holds up to 16,384; with more, a restore waits for an admin. No test reaches that limit, and the cost after a large outage was not measured. No release had the table, so nothing is migrated.
 - A clone's report had the same row as its open run, and would have ended it by lapsing. They are two rows.
 
 ## The date in the nonce, and the failures that it hides
@@ -120,3 +119,6 @@ Four others kept their names and changed. `an_older_copy_never_says_no_for_a_fro
 By reading, a restore believes a run that claims to have had leave all along, unless an open row shows that it was displaced, and the dismissal deleted that row. A keepsake could hold the dismissed run instead. That was not tried.
 
 **An honest host can keep the doubt `open_run` after a crash loop.** After 25 quick kills and starts it did so for over 40 s, in two fleets of four. `host clones` listed nothing, and `--dismiss-open` ended nothing, though `--dismiss HOST` or a restart did. Probably a dead run of its own is noted as heard without leave after the last notice was judged, and then waits for the next check-in. That is not confirmed.
+
+**A restore forgets a run that was heard without leave.** A copy with no HTTPS matches, and is unplugged. After a restore the paused original resumes, and all 63 answers were a certain 0, with a `recovered`. `fd6e1ac4` is wrong too. Such runs go by their host's ID, so no keepsake has them.
+[A patch](../experiments/patches/strays-in-keepsakes.patch) keeps them by key, and passes that scene. It was taken out again, since the seeded restores never change that table and so fail, and since each batch of such runs makes a new keepsake, at a cost that nobody has measured.

@@ -42,3 +42,6 @@ Each of the first two passed 100 times of 100 on three cores that 12 fleets kept
 - `a_backup_may_be_restored_on_several_queriers` failed once, beside other builds: for 60 s after the restored queriers started, fewer than three were ready. **It is not traced,** and may be a fault. It did not recur in over 360 runs, of which one failed earlier, in taking the backup, with 16 at once on two cores.
 - At loads of 350 and 850, from builds beside them, 2 and 24 tests of the lab failed. Two of the 24 also showed something real about [a querier with no majority](../no-majority.md). All pass on quieter cores.
 - `a_share_that_hangs_is_a_gap_and_hides_no_other_file` failed once, on four cores that builds shared: its scan by path did not say that it could not read the share. **It is not traced.** It then passed seven times in seven.
+- `a_querier_syncs_the_name_of_every_directory_and_blob_file_of_its_ledger` failed once on a line of `strace` that names no path. By reading, that was a call's `resumed` half, or a line that was still being written. It now passes over both.
+- `physical_hosts_whose_disks_are_rolled_back_or_emptied_say_no_again_by_themselves` failed once, with [the patch for runs without leave](../handover.md#still-open-as-a-tester-found-on-the-real-programs) applied: for 90 s some host did not say no. **It is not traced.** It may be that patch, or the race that a crash loop shows.
+- `the_benchmark_measures_the_loss_that_was_asked_for` once measured 17.7%, where it demands 18%. **It is not traced.** It used to run while no other lab could start.

@@ -107,8 +107,8 @@ tables! {
     NOTICES = "notices", Relearned, Dropped;
     /// One row, with the time until which notices from before the last outage are set aside.
     SETTLING = "settling", Relearned, Dropped;
-    /// For each run that was heard without leave, by its host's key and its number: the run that had it.
-    STRAYS = "stray-runs", Kept, ByItself;
+    /// For each run that was heard without leave, by its host's ID and its number: the run that had it.
+    STRAYS = "stray-runs", Lost, ByItself;
     /// Clones' reports of themselves, and open runs, by their key and run. See [`crate::fleet::clones`].
     CLONES = "clones", Kept, Dropped;
     /// One packed row, with the agents that are silent until it is known whether they are clones.

@@ -22,9 +22,11 @@ const STRACE: [&str; 8] = [
 /// The directories and blob files that were made, and whether each one's parent was synced after that.
 fn made(rig: &Rig) -> Vec<(PathBuf, bool)> {
     let (mut made, root) = (Vec::new(), rig.path("").canonicalize().unwrap());
-    for line in fs::read_to_string(rig.path("trace")).unwrap().lines() {
+    // The last line may be half written, and the second half of an interrupted call names no path.
+    let trace = fs::read_to_string(rig.path("trace")).unwrap();
+    for line in trace.split_inclusive('\n').filter(|it| it.ends_with('\n')) {
         let is_blob = line.contains("/blobs/") && line.contains("O_CREAT");
-        if is_blob || line.contains(" mkdir") {
+        if is_blob || line.contains(" mkdir(") || line.contains(" mkdirat(") {
             let path = root.join(line.split('"').nth(1).unwrap());
             if made.iter().all(|(it, _)| *it != path) {
                 made.push((path, false));

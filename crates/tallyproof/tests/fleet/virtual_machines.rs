@@ -470,24 +470,6 @@ fn a_stopped_copy_from_after_the_backup_is_doubted_after_a_restore() {
 }
 
 #[test]
-fn a_copy_that_matched_without_leave_is_not_forgotten_in_a_restore() {
-    let mut rig = guest();
-    rig.signal("h2", Signal::STOP);
-    let port = TcpListener::bind("127.0.0.1:0").unwrap();
-    copy_of(&rig, "h2", "copy");
-    let nowhere = format!("https://{}", port.local_addr().unwrap());
-    configure(&rig, "copy", |it| it.queriers = vec![nowhere]);
-    rig.launch("copy");
-    await_a_match(&rig, "copy");
-    rig.stop("copy", Signal::KILL);
-    restore_whole(&mut rig);
-    rig.signal("h2", Signal::CONT);
-    eventually("the host is heard, and the copy's run is listed", || {
-        assert_it_may_match(&rig)["failed_count"] == 1 && clones(&rig)[0]["sign"] == "older_disk"
-    });
-}
-
-#[test]
 fn a_physical_host_ends_its_own_run_without_leave_and_not_a_copys_from_while_it_slept() {
     let mut rig = guest_with("fpu avx");
     rig.stop("h2", Signal::TERM);

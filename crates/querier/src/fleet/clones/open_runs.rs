@@ -110,7 +110,7 @@ impl Clones {
         let agents = self.fleet.agents_with_key(&self.fleet.registry(), &host.key);
         let last = agents.iter().rev().find_map(|&it| self.notices.latest(it));
         let is_restored = last.is_some_and(|it| self.notices.predates_a_restore(&it));
-        let strays = self.strays.of(&host.key)?.into_iter().map(|((_, run), beside)| (run, beside));
+        let strays = self.strays.of(&agents)?.into_iter().map(|((_, run), beside)| (run, beside));
         let (strays, open) = (&Vec::from_iter(strays), &self.open_runs_of(&host.key)?);
         let cards = hardware::last_run_on(&self.ledger, host.key)?;
         let is_same_machine = claim.is_physical
@@ -175,7 +175,8 @@ impl Clones {
                 over.iter().fold(Change::new(), |all, &it| all.delete(CLONES, &row_key(key, it)));
             tables::commit(&self.ledger, change, "try again").await?;
         }
-        let mut strays = self.strays.of(key)?;
+        let mut strays =
+            self.strays.of(&self.fleet.agents_with_key(&self.fleet.registry(), key))?;
         strays.retain(|(_, run), _| own.contains(run) || judged.contains(run));
         self.strays.settle(strays).await
     }

@@ -3,7 +3,6 @@
 //! Their matches count, so each puts its host in doubt until the host's next notice. That ends it, by
 //! showing its secret, or else lists it as an [open run](super::open_runs). Most are only waiting for
 //! leave, and an outage can make one of every host, so they are written in batches and are not listed.
-//! They go by their host's key, since a restore brings them back and may give the host another ID.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -11,7 +10,7 @@ use std::time::Duration;
 
 use tallyproof_api::handover::UNKNOWN_RUN;
 use tallyproof_ledger::{Change, Ledger, Revision, Row, Scan};
-use tallyproof_registry::{AgentId, Bytes, PublicKey};
+use tallyproof_registry::AgentId;
 use tokio::sync::oneshot;
 
 use crate::blocking::run_blocking;
@@ -29,8 +28,8 @@ const ROWS_PER_CHANGE: usize = 4096;
 /// A stolen agent can make up any number. Further ones share a row, which no secret ends.
 const MAX_PER_HOST: usize = 16;
 
-/// A host's key, and a run of its agent.
-pub type Stray = (Bytes<32>, u32);
+/// A host, and a run of its agent.
+pub type Stray = (AgentId, u32);
 
 #[derive(Clone, Copy, PartialEq)]
 enum News {
@@ -41,7 +40,6 @@ enum News {
 
 pub struct Strays {
     ledger: Ledger,
-    fleet: Arc<Fleet>,
     overlay: Arc<Overlay>,
     notices: Arc<Leases>,
     unsaved: Mutex<BTreeMap<Stray, News>>,
@@ -58,31 +56,33 @@ impl Strays {
         notices: Arc<Leases>,
     ) -> Arc<Self> {
         let (unsaved, saved, saves) = Default::default();
-        let strays = Arc::new(Self { ledger, fleet, overlay, notices, unsaved, saved, saves });
+        let strays = Arc::new(Self { ledger, overlay, notices, unsaved, saved, saves });
         let shared = strays.clone();
         tokio::spawn(async move {
-            shared.fleet.settled().await;
+            fleet.settled().await;
             shared.saves.run("the runs without leave", SAVE_EVERY, || shared.save()).await
         });
         strays
     }
 
-    /// Every ID of the hosts that have one, other than the run that has since been given leave.
+    /// The hosts that have one, other than the run that has since been given leave.
     pub fn hosts(&self) -> BTreeSet<AgentId> {
         // In this order, so that none is missed on its way from the one to the other.
         let unsaved = self.unsaved().clone().into_iter().filter(|it| it.1 != News::Settled);
         let saved = self.saved();
         let all = unsaved.map(|it| it.0).chain(saved.iter().copied());
-        all.filter(|it| !self.has_had_leave(it)).flat_map(|it| self.agents(it.0)).collect()
+        all.filter(|it| !self.has_had_leave(it)).map(|it| it.0).collect()
     }
 
-    /// Those with this key, in this querier's copy of the ledger. Each has the run that last had leave
+    /// Those of these hosts, in this querier's copy of the ledger. Each has the run that last had leave
     /// when it was heard.
-    pub fn of(&self, key: &PublicKey) -> Result<BTreeMap<Stray, u32>, Refusal> {
+    pub fn of(&self, agents: &[AgentId]) -> Result<BTreeMap<Stray, u32>, Refusal> {
         let mut strays = BTreeMap::new();
-        let own = Scan { prefix: format!("{}/", key.0), ..Scan::default() };
-        for row in self.ledger.scan(STRAYS, own)? {
-            strays.extend(from_row(&row).zip(Some(tables::decode::<u32>(&row)?)));
+        for agent in agents {
+            let own = Scan { prefix: format!("{}/", agent.0), ..Scan::default() };
+            for row in self.ledger.scan(STRAYS, own)? {
+                strays.extend(from_row(&row).zip(Some(tables::decode::<u32>(&row)?)));
+            }
         }
         Ok(strays)
     }
@@ -124,37 +124,28 @@ impl Strays {
         Ok(())
     }
 
-    fn note(&self, heard: BTreeSet<(AgentId, u32)>) {
-        let registry = self.fleet.registry();
+    fn note(&self, heard: BTreeSet<Stray>) {
         let (saved, mut unsaved) = (self.saved(), self.unsaved());
         for (agent, run) in heard {
-            let Some(key) = registry.agents.get(agent.index()).map(|it| it.key.0) else { continue };
-            if saved.contains(&(key, run)) || self.has_had_leave(&(key, run)) {
+            if saved.contains(&(agent, run)) || self.has_had_leave(&(agent, run)) {
                 continue;
             }
-            let own = (key, 0)..=(key, u32::MAX);
+            let own = (agent, 0)..=(agent, u32::MAX);
             let has_room =
                 saved.range(own.clone()).count() + unsaved.range(own).count() < MAX_PER_HOST;
-            let is_known = |run| unsaved.contains_key(&(key, run)) || saved.contains(&(key, run));
+            let is_known =
+                |run| unsaved.contains_key(&(agent, run)) || saved.contains(&(agent, run));
             let run = if has_room || is_known(run) { run } else { UNKNOWN_RUN };
             if !is_known(run) {
-                let beside = self.last_run(key).unwrap_or(UNKNOWN_RUN);
-                unsaved.insert((key, run), News::Heard(beside));
+                let beside = self.notices.last_run(agent).unwrap_or(UNKNOWN_RUN);
+                unsaved.insert((agent, run), News::Heard(beside));
             }
         }
     }
 
     /// The next notice judges that run in any case.
-    fn has_had_leave(&self, &(key, run): &Stray) -> bool {
-        run != UNKNOWN_RUN && self.last_run(key) == Some(run)
-    }
-
-    fn last_run(&self, key: Bytes<32>) -> Option<u32> {
-        self.agents(key).into_iter().rev().find_map(|it| self.notices.last_run(it))
-    }
-
-    fn agents(&self, key: Bytes<32>) -> Vec<AgentId> {
-        self.fleet.agents_with_key(&self.fleet.registry(), &PublicKey(key))
+    fn has_had_leave(&self, &(agent, run): &Stray) -> bool {
+        run != UNKNOWN_RUN && self.notices.last_run(agent) == Some(run)
     }
 
     /// While the disk cannot be read, these are the ones that were last read.
@@ -174,11 +165,11 @@ impl Strays {
     }
 }
 
-fn row_key((key, run): &Stray) -> String {
-    format!("{key}/{run}")
+fn row_key((agent, run): &Stray) -> String {
+    format!("{}/{run}", agent.0)
 }
 
 fn from_row(row: &Row) -> Option<Stray> {
-    let (key, run) = row.key.split_once('/')?;
-    Some((key.parse().ok()?, run.parse().ok()?))
+    let (agent, run) = row.key.split_once('/')?;
+    Some((AgentId(agent.parse().ok()?), run.parse().ok()?))
 }

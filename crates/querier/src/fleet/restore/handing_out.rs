@@ -138,8 +138,7 @@ fn make(ledger: &Ledger, fleet: &Fleet, expired: &Expired) -> Option<Keepsake> {
         contents.hardware.extend(hardware::home_of(ledger, key).ok()?.map(|home| (key, home)));
     }
     if let Some((mark @ Mark { rotated_in, .. }, _)) = Mark::read(ledger).ok()? {
-        contents.owed.extend(mark.owed(ledger));
-        contents.may_be_stale = !mark.tokens_known;
+        (contents.owed, contents.may_be_stale) = (mark.owed(ledger), !mark.tokens_known);
         contents.layout.iter_mut().for_each(|it| it.rotated_in = it.rotated_in.max(rotated_in));
     }
     contents

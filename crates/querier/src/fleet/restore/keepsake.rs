@@ -19,7 +19,7 @@ use super::loss::Loss;
 use super::placed::Placed;
 use crate::refusal::Refusal;
 use crate::tables::{
-    self, AMENDMENTS, DECLARED, InRestore, QUESTIONS, REGAINED, RESTORE_MARK, SESSIONS, STRAYS,
+    self, AMENDMENTS, DECLARED, InRestore, QUESTIONS, REGAINED, RESTORE_MARK, SESSIONS,
 };
 
 /// How many relays hold one. Each fetches it whole at every change.
@@ -28,9 +28,6 @@ pub(super) const KEEPERS: usize = 16;
 const MAX_CHANGES: usize = 16_384;
 /// Any analyst can name questions. Beyond this a keepsake has only their names, so that it can be returned.
 const MAX_QUESTION_BYTES: usize = 1 << 20;
-/// An outage can leave one for every host. Beyond this a keepsake only says that it lacks them.
-const MAX_STRAYS: usize = 16_384;
-const TOO_MANY_STRAYS: &str = "the runs that were heard without leave, which were too many to keep";
 
 /// One that an earlier release made has only the first five fields.
 #[derive(Default, Serialize, Deserialize)]
@@ -54,7 +51,7 @@ pub struct Contents {
     pub expired: HashSet<PublicKey>,
     /// Each key whose host was reimaged, oldest first, and the key that stands for that host now.
     pub reimaged: Vec<(PublicKey, PublicKey)>,
-    /// What the ledger that made it was still waiting for, after a restore, and what found no room.
+    /// What the ledger that made it was still waiting for, after a restore.
     pub owed: Vec<Loss>,
     pub lacks_questions: bool,
     /// Whether that ledger had got too few keepsakes back to know that it had every revocation.
@@ -148,8 +145,6 @@ impl Contents {
             }
             if table == REGAINED {
                 contents.learned = learned_from(&rows)?;
-            } else if table == STRAYS && rows.len() > MAX_STRAYS {
-                contents.owed.push(Loss::of(TOO_MANY_STRAYS.into()));
             } else {
                 contents.tables.push(table.name().into());
                 contents.rows.extend(rows.into_iter().map(|row| KeptRow::new(table, row)));
